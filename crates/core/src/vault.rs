@@ -116,6 +116,13 @@ impl PackSet {
         })
     }
 
+    /// Takes out the first pack from `first` on, or else the first of all.
+    pub fn take_from(&mut self, first: PackId) -> Option<PackId> {
+        let pack = self.from(first).chain(self.iter()).next()?;
+        self.remove(pack);
+        Some(pack)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = PackId> + '_ {
         self.from(PackId::default())
     }

@@ -35,8 +35,8 @@ impl Node {
         self.claim_orphans();
         self.drop_idle_partials(PARTIAL_PATIENCE);
         self.let_go();
+        self.releases.retry_stowed();
         self.trim();
-        self.stow_idle_packs();
         self.collapse();
         self.publish_profile(
             last.is_none_or(|last| last / PROFILE_LIFE != self.now / PROFILE_LIFE),

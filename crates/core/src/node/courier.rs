@@ -115,6 +115,12 @@ impl Courier {
         self.in_flight.keys().copied()
     }
 
+    /// The packs that are on their way, or in line to be.
+    pub fn workload(&self) -> impl Iterator<Item = PackId> {
+        let queued = self.queue.iter().map(|&(_, pack)| pack);
+        self.offers.iter().flatten().copied().chain(queued).chain(self.in_flight())
+    }
+
     /// Whether it has considered all that it was given, and has little left to send.
     pub fn is_running_out(&self) -> bool {
         self.pending.is_empty() && self.offers.is_empty() && self.queue.len() < WINDOW_PACKS

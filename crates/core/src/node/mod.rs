@@ -27,6 +27,7 @@ mod packing;
 mod peers;
 mod plans;
 mod releases;
+mod repairs;
 mod results;
 mod retirement;
 mod room;
@@ -88,6 +89,7 @@ pub struct Node {
 
     shelf: shelf::Shelf,
     stowing: stowing::Stowing,
+    repairs: repairs::Repairs,
     packing: packing::Packing,
     custody: custody::Custody,
     incoming: BTreeMap<PackId, intake::Incoming>,
@@ -126,6 +128,7 @@ impl Node {
             seats: witness::Seats::default(),
             shelf: shelf::Shelf::new(boot.vault, boot.data_scale),
             stowing: stowing::Stowing::default(),
+            repairs: repairs::Repairs::default(),
             packing: packing::Packing::default(),
             custody: custody::Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
@@ -221,7 +224,9 @@ impl Node {
         self.now = self.now.max(now);
         self.step.wake_at = Millis::MAX;
         self.do_chores();
+        self.repair_in_time();
         self.stow_in_time();
+        self.settle();
         self.let_go_in_time();
         self.settle();
         self.start_jobs();

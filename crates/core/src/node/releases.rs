@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::execute::{LOGS, logged_task};
+use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId, StartId};
 use crate::io::Refusal;
@@ -21,11 +22,17 @@ use crate::ledger::{Shard, ShardKey};
 use crate::pack::{Item, Manifest, Origin};
 use crate::plan::{Plan, check_name, check_prefix};
 use crate::time::{Millis, SECOND};
+use crate::vault::PackSet;
 
 /// The most names in one shard: 24 kB.
 const SHARD_NAMES: usize = 2_000;
 /// Releases come in bursts, and each search of the shelf serves all that came before it.
 const GATHERING: Millis = 5 * SECOND;
+/// Stowed packs are judged where they lie, this many items a turn. Each item that goes rewrites a
+/// page of the index, and no commit should be long.
+const TURN_ITEMS: usize = 500;
+/// A turn also reads this many names from the index.
+const TURN_NAMES: usize = 5_000;
 
 type Found = SmallVec<[Shared<Release>; 1]>;
 
@@ -36,8 +43,13 @@ pub struct Releases {
     by_name: FxHashMap<NameKey, Found>,
     /// A release came since the shelf was last searched.
     stale: bool,
-    /// Stored packs of which every item is released.
+    /// Packs in memory of which every item is released.
     pending: BTreeSet<PackId>,
+    /// The prefixes under which to look for stowed packs, each with the name to go on from.
+    unsearched: BTreeMap<String, Box<str>>,
+    /// Stowed packs that wait for their turn, and those that could not go when it came.
+    unjudged: PackSet,
+    held_back: PackSet,
     /// When, on the local clock, to act on news. All else waits for the chores.
     due: Option<Millis>,
     has_news: bool,
@@ -57,13 +69,18 @@ impl Releases {
         read.min().map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
     }
 
-    /// Notes a stored pack if all of it is released. A failed run's log goes with its task.
+    /// A failed run's log goes with its task.
+    fn covers(&self, name: &str, pack: PackId) -> bool {
+        self.of(logged_task(name).unwrap_or(name)).any(|release| release.covers(pack))
+    }
+
+    fn covers_all(&self, manifest: &Manifest) -> bool {
+        manifest.items.iter().all(|item| self.covers(&item.name, manifest.id))
+    }
+
+    /// Notes a stored pack if all of it is released.
     pub fn consider(&mut self, manifest: &Manifest) {
-        let released = |item: &Item| {
-            let name = logged_task(&item.name).unwrap_or(&item.name);
-            self.of(name).any(|release| release.covers(manifest.id))
-        };
-        if manifest.items.iter().all(released) {
+        if self.covers_all(manifest) {
             self.pending.insert(manifest.id);
         }
     }
@@ -71,11 +88,25 @@ impl Releases {
     /// The same, to be acted on without waiting for the chores.
     pub fn consider_soon(&mut self, manifest: &Manifest) {
         self.consider(manifest);
-        self.has_news |= self.is_pending(manifest.id);
+        self.has_news |= self.pending.contains(&manifest.id);
     }
 
-    pub fn is_pending(&self, pack: PackId) -> bool {
-        self.pending.contains(&pack)
+    /// The search of the shelf that is due would no longer find the pack.
+    pub fn note_stowed(&mut self, pack: PackId) {
+        if self.pending.remove(&pack) || self.stale {
+            self.held_back.insert(pack);
+        }
+    }
+
+    pub fn judge_stowed(&mut self, pack: PackId) {
+        self.unjudged.insert(pack);
+    }
+
+    /// Gives the stowed packs that were held back another turn, once all others have had theirs.
+    pub fn retry_stowed(&mut self) {
+        if self.unjudged.is_empty() {
+            self.unjudged = std::mem::take(&mut self.held_back);
+        }
     }
 
     /// Notes a stored pack whose tokens say that it is released.
@@ -140,54 +171,98 @@ impl Node {
         (index.stale, index.has_news) = (true, true);
         let stowed = &self.shelf.stowed;
         if !stowed.inventory.packs.is_empty() {
-            let under = release.prefixes.iter().flat_map(|prefix| stowed.vault.under(prefix, ""));
-            let named = release.names.iter().flat_map(|&name| stowed.packs_with(name));
-            let logs = stowed.vault.under(LOGS, "").filter(|(name, _)| {
-                logged_task(name).is_some_and(|task| index.of(task).next().is_some())
-            });
-            let packs = under.chain(logs).map(|(_, pack)| pack).chain(named);
-            self.shelf.stirred.extend(packs.filter(|&pack| release.covers(pack)));
+            let prefixes = release.prefixes.iter().map(String::as_str).chain([LOGS]);
+            index.unsearched.extend(prefixes.map(|prefix| (prefix.into(), "".into())));
+            index.unjudged.extend(release.names.iter().flat_map(|&name| stowed.packs_with(name)));
         }
     }
 
     pub(super) fn let_go_in_time(&mut self) {
-        if std::mem::take(&mut self.releases.has_news) {
-            self.releases.due.get_or_insert(self.now + GATHERING);
-        }
-        if self.releases.due.is_some_and(|due| self.is_due(due)) {
+        if self.releases.due.is_some_and(|due| due <= self.now) {
             self.releases.due = None;
             self.let_go();
+            self.search_stowed();
+            self.let_go_of_stowed();
+        }
+        let Releases { has_news, unsearched, unjudged, due, .. } = &mut self.releases;
+        if std::mem::take(has_news) || !unsearched.is_empty() || !unjudged.is_empty() {
+            due.get_or_insert(self.now + GATHERING);
+        }
+        if let Some(due) = *due {
+            self.is_due(due);
         }
     }
 
-    /// Marks the packs that may go, and deletes those that are marked.
+    /// Marks the packs in memory that may go, and deletes those that are marked.
     pub(super) fn let_go(&mut self) {
         if std::mem::take(&mut self.releases.stale) {
             let sealed = self.shelf.packs().filter(|stored| !stored.open);
             sealed.for_each(|stored| self.releases.consider(&stored.manifest));
         }
         self.releases.pending.retain(|&pack| self.shelf.has(pack));
-        if self.releases.pending.is_empty() {
+        if !self.releases.pending.is_empty() {
+            let pinned = self.pins_if_informed();
+            for pack in self.releases.pending.clone() {
+                self.let_go_of(pack, pinned.as_ref());
+            }
+        }
+    }
+
+    /// Takes a turn at finding the stowed packs under released prefixes.
+    fn search_stowed(&mut self) {
+        let (vault, index) = (&self.shelf.stowed.vault, &mut self.releases);
+        let mut names = TURN_NAMES;
+        while names > 0
+            && let Some((prefix, first)) = index.unsearched.pop_first()
+        {
+            let mut entries = vault.under(&prefix, &first);
+            for (name, pack) in entries.by_ref().take(names) {
+                names -= 1;
+                if !index.unjudged.contains(pack) && index.covers(&name, pack) {
+                    index.unjudged.insert(pack);
+                }
+            }
+            index.unsearched.extend(entries.next().map(|(name, _)| (prefix.clone(), name)));
+        }
+    }
+
+    /// Takes a turn at the stowed packs. One that this node only caches waits for a keeper's mark.
+    fn let_go_of_stowed(&mut self) {
+        if self.releases.unjudged.is_empty() {
             return;
         }
-        // A plan that this node cannot read yet, or an old disk, could hide a task that needs them.
-        let informed = self.caught_up() && self.knows_every_plan();
-        let pinned = self.pinned_anywhere();
-        for pack in self.releases.pending.clone() {
-            let (Some(stored), Some(cell)) = (self.shelf.get(pack), self.ledger.pack(pack)) else {
-                continue;
-            };
-            let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
-            if !cell.released && cell.kept_by(self.me) {
-                self.take_plans_of(&manifest);
+        let pinned = self.pins_if_informed();
+        let mut items = 0;
+        while items < TURN_ITEMS
+            && let Some(pack) = self.releases.unjudged.take_from(PackId::default())
+        {
+            let ours = self.ledger.pack(pack).filter(|cell| cell.released || cell.kept_by(self.me));
+            let Some(cell) = ours else { continue };
+            let Some(Stored { manifest, .. }) = self.shelf.get(pack) else { continue };
+            items += manifest.items.len();
+            if cell.released || self.releases.covers_all(manifest) {
+                self.let_go_of(pack, pinned.as_ref());
+                self.releases.held_back.extend(self.shelf.has(pack).then_some(pack));
             }
-            if informed && !cell.released && self.may_release(&manifest, &cell, &pinned) {
-                cell = cell.release();
-                self.ledger.add_to_pack(pack, cell.clone());
-            }
-            if cell.released && self.may_delete_released(&manifest, &cell) {
-                self.unshelve(pack);
-            }
+        }
+    }
+
+    /// `pinned` is what [`Self::pins_if_informed`] gave.
+    fn let_go_of(&mut self, pack: PackId, pinned: Option<&BTreeSet<NameKey>>) {
+        let (Some(stored), Some(cell)) = (self.shelf.get(pack), self.ledger.pack(pack)) else {
+            return;
+        };
+        let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
+        if !cell.released && cell.kept_by(self.me) {
+            self.take_plans_of(&manifest);
+        }
+        if !cell.released && pinned.is_some_and(|pinned| self.may_release(&manifest, &cell, pinned))
+        {
+            cell = cell.release();
+            self.ledger.add_to_pack(pack, cell.clone());
+        }
+        if cell.released && self.may_delete_released(&manifest, &cell) {
+            self.unshelve(pack);
         }
     }
 
@@ -204,15 +279,16 @@ impl Node {
         concerned.into_iter().for_each(|plan| self.sync.take_plan(plan));
     }
 
-    fn knows_every_plan(&self) -> bool {
+    /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
+    /// yet, or an old disk, could hide a need for a pack.
+    fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
         let unread = |key| matches!(key, ShardKey::Header(id) if !self.plans.contains_key(&id));
-        !self.ledger.shards().any(|(key, _)| unread(key))
-    }
-
-    fn pinned_anywhere(&self) -> BTreeSet<NameKey> {
+        if !self.caught_up() || self.ledger.shards().any(|(key, _)| unread(key)) {
+            return None;
+        }
         let nodes = self.fleet.ids().filter(|&node| !self.is_retired(node));
         let pins = nodes.filter_map(|node| self.ledger.pins(node));
-        pins.flat_map(|pins| pins.names()).map(NameKey::of).collect()
+        Some(pins.flat_map(|pins| pins.names()).map(NameKey::of).collect())
     }
 
     /// Raw data must first have drained off the rovers. The two tokens then stay with the pack

@@ -20,7 +20,7 @@ pub struct Shelf {
     packs: BTreeMap<PackId, u32>,
     names: FxHashMap<NameKey, SmallVec<[Place; 2]>>,
     pub stowed: Stowed,
-    /// Packs that are or were stowed, and are due for a review.
+    /// Packs that were woken, and are due for a review.
     pub stirred: PackSet,
     /// At full scale.
     pub used_bytes: u64,
@@ -90,15 +90,16 @@ impl Shelf {
     }
 
     pub fn get(&self, pack: PackId) -> Option<&Stored> {
-        match self.packs.get(&pack) {
-            Some(&slot) => self.slots[slot as usize].as_ref(),
-            None => self.stowed.get(pack),
-        }
+        self.in_memory(pack).or_else(|| self.stowed.get(pack))
     }
 
     /// Gives no stowed pack.
     pub fn get_mut(&mut self, pack: PackId) -> Option<&mut Stored> {
         self.slots[*self.packs.get(&pack)? as usize].as_mut()
+    }
+
+    pub fn in_memory(&self, pack: PackId) -> Option<&Stored> {
+        self.slots[*self.packs.get(&pack)? as usize].as_ref()
     }
 
     pub fn has(&self, pack: PackId) -> bool {
@@ -117,10 +118,10 @@ impl Shelf {
     }
 
     pub fn copies(&self, name: NameKey) -> &[Place] {
-        self.stowed.copies(name, self.in_memory(name))
+        self.stowed.copies(name, self.copies_in_memory(name))
     }
 
-    fn in_memory(&self, name: NameKey) -> &[Place] {
+    fn copies_in_memory(&self, name: NameKey) -> &[Place] {
         self.names.get(&name).map_or(&[], |places| places)
     }
 
@@ -208,13 +209,14 @@ impl Shelf {
     pub fn has_rivals(&self, pack: &Manifest) -> bool {
         pack.items.iter().any(|item| {
             let differs = |&place: &Place| place.refused || self.item(place).blob != item.blob;
-            self.in_memory(NameKey::of(&item.name)).iter().any(differs)
+            self.copies_in_memory(NameKey::of(&item.name)).iter().any(differs)
         })
     }
 
     /// Removes a pack. Also gives the indices of the items whose names it leaves unusable.
     pub fn remove(&mut self, pack: PackId) -> Option<(Stored, Vec<usize>)> {
         self.wake(pack);
+        self.stirred.remove(pack);
         let (stored, mut gone) = self.take(pack)?;
         self.used_bytes -= stored.usage.bytes;
         gone.retain(|&index| !self.holds(NameKey::of(&stored.manifest.items[index].name)));

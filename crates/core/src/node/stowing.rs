@@ -2,8 +2,8 @@
 //!
 //! A stowed pack is still found by its id and by its items' names. But the parts of the node that
 //! go through the whole shelf see only what is in memory, so a pack is woken whenever one of them
-//! could have work to do for it: when its tokens are no longer at rest, a release or a new plan
-//! names an item in it, another copy of an item arrives, or an archive that lacks it has time for it.
+//! could have work to do for it: when its turn for a repair comes, a new plan names an item in it,
+//! another copy of an item arrives, or an archive that lacks it has time for it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,9 +21,13 @@ use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::{PackSet, STOWED_AFTER};
 
 const SEARCH_GAP: Millis = 20 * MINUTE;
+/// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
+const CROWD_ITEMS: usize = 50_000;
+/// In haste, this is both the time between searches and how long a pack must have lain unused.
+const HASTE: Millis = 30 * SECOND;
 /// The work is cut into turns of this many items, so that no step or commit is long.
-const TURN_ITEMS: usize = 2_000;
-const TURN_GAP: Millis = 2 * SECOND;
+pub const TURN_ITEMS: usize = 2_000;
+pub const TURN_GAP: Millis = 2 * SECOND;
 /// So many packs of the backlog are woken at a time.
 const BACKLOG_PACKS: usize = 256;
 /// Stowed packs cannot be evicted on the spot, so cached ones make way once less than one part in
@@ -34,7 +38,7 @@ const ROOM_SHARE: u64 = 16;
 #[derive(Debug, Default)]
 pub struct Stowing {
     pub recovered: bool,
-    next_search: Millis,
+    last_search: Millis,
     next_turn: Millis,
     /// Packs to ask the driver to index.
     idle: Vec<PackId>,
@@ -46,11 +50,8 @@ pub struct Stowing {
 
 impl Node {
     /// Finds the packs to stow, and lets go of those that the driver has indexed since last time.
-    pub(super) fn stow_idle_packs(&mut self) {
-        if self.spec().role == Role::Rover || self.now < self.stowing.next_search {
-            return;
-        }
-        self.stowing.next_search = self.now + SEARCH_GAP;
+    fn stow_idle_packs(&mut self) {
+        self.stowing.last_search = self.now;
         let mut room = self.room_for(Tenant::Guest).saturating_sub(self.room_margin() / 2);
         let fits = |stored: &&Stored| {
             let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
@@ -61,41 +62,50 @@ impl Node {
             .partition(|&pack| self.shelf.stowed.vault.has(pack));
         self.stowing.idle = idle;
         self.stowing.next_for.clear();
-        for pack in indexed {
-            if let Some(stored) = self.shelf.stow(pack) {
-                self.custody.count_out(&stored);
-                if self.custody.outbound.remove(&pack) {
-                    self.stowing.backlog.insert(pack);
-                }
-            }
-        }
+        indexed.into_iter().for_each(|pack| self.stow(pack));
+    }
+
+    /// Takes a pack that the driver has indexed out of memory.
+    pub(super) fn stow(&mut self, pack: PackId) {
+        let Some(stored) = self.shelf.stow(pack) else { return };
+        self.custody.count_out(&stored);
+        self.custody.outbound.remove(&pack);
+        self.releases.note_stowed(pack);
+        self.sort_stowed([pack]);
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.shelf.item_count > CROWD_ITEMS
     }
 
     fn room_margin(&self) -> u64 {
         self.capacity() / ROOM_SHARE
     }
 
-    fn may_stow(&self, Stored { manifest, usage, announced, .. }: &Stored) -> bool {
+    fn may_stow(&self, stored: &Stored) -> bool {
+        let Stored { manifest, usage, .. } = stored;
+        let unused_for = if self.is_crowded() { HASTE } else { STOWED_AFTER };
+        let delivered = |cell: &PackCell| {
+            manifest.label.to.iter().all(|&node| !cell.awaited_by(node) || self.is_retired(node))
+        };
+        usage.arrived.max(usage.last_read) + unused_for < self.now
+            && (self.ledger.pack(manifest.id))
+                .is_some_and(|cell| self.is_at_rest(cell) && self.may_wait(cell) && delivered(cell))
+            && self.is_done_with(stored)
+    }
+
+    /// Whether nothing but its tokens could keep the pack in memory.
+    pub(super) fn is_done_with(&self, Stored { manifest, announced, .. }: &Stored) -> bool {
         // Nothing is left to judge or announce, and so nothing to take up again after a restart.
         let judged = |Lineage { task, .. }: &Lineage| {
             self.plans.contains_key(&task.plan)
                 && self.ledger.task(*task).is_some_and(|cell| !cell.accepted.is_empty())
         };
-        let pack = manifest.id;
-        usage.arrived.max(usage.last_read).max(announced.unwrap_or(0)) + STOWED_AFTER < self.now
+        announced.is_none_or(|at| at + STOWED_AFTER < self.now)
+            && !self.shelf.stirred.contains(manifest.id)
             && !self.habits.flood
-            && !self.custody.popular.contains(&pack)
-            && !self.releases.is_pending(pack)
-            && !self.slots.reads(pack)
-            && self.ledger.pack(pack).is_some_and(|cell| {
-                self.is_at_rest(cell)
-                    && self.may_wait(cell)
-                    && !manifest
-                        .label
-                        .to
-                        .iter()
-                        .any(|&node| cell.awaited_by(node) && !self.is_retired(node))
-            })
+            && !self.custody.popular.contains(&manifest.id)
+            && !self.slots.reads(manifest.id)
             && manifest.items.iter().filter_map(|item| item.lineage()).all(judged)
             && !self.shelf.has_rivals(manifest)
             && manifest.items.iter().all(|item| self.producers(&item.name).nth(1).is_none())
@@ -120,7 +130,7 @@ impl Node {
 
     /// Whether these tokens leave a node that has the pack nothing to say, and nothing to send but
     /// to an archive.
-    fn is_at_rest(&self, cell: &PackCell) -> bool {
+    pub(super) fn is_at_rest(&self, cell: &PackCell) -> bool {
         let custody = &self.custody;
         !cell.released
             && cell.saved()
@@ -135,27 +145,31 @@ impl Node {
             })
     }
 
-    /// Has those of these stowed packs reviewed whose tokens call for it.
+    /// Lines these stowed packs up for whatever their tokens call for.
     pub(super) fn stir_among(&mut self, start: StartId, seqs: Range<u32>) {
         let stowed = self.shelf.stowed.inventory.packs.from(PackId { start, seq: seqs.start });
         let stowed = stowed.take_while(|pack| pack.start == start && pack.seq < seqs.end);
-        self.sort_stowed(stowed.collect());
+        self.sort_stowed(Vec::from_iter(stowed));
     }
 
     /// The same, of all stowed packs.
     pub(super) fn stir_all(&mut self) {
-        self.sort_stowed(self.shelf.stowed.inventory.packs.iter().collect());
+        self.sort_stowed(Vec::from_iter(self.shelf.stowed.inventory.packs.iter()));
     }
 
-    fn sort_stowed(&mut self, packs: Vec<PackId>) {
+    fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
         for pack in packs {
-            match self.ledger.pack(pack).filter(|cell| self.is_at_rest(cell)) {
-                None => self.shelf.stirred.insert(pack),
-                Some(cell) if self.custody.is_drained(&self.fleet, cell) => {
-                    self.stowing.backlog.remove(pack)
+            match self.ledger.pack(pack) {
+                Some(cell) if cell.released => self.releases.judge_stowed(pack),
+                Some(cell) if self.is_at_rest(cell) => {
+                    self.repairs.cancel(pack);
+                    match self.custody.is_drained(&self.fleet, cell) {
+                        true => self.stowing.backlog.remove(pack),
+                        false => self.stowing.backlog.insert(pack),
+                    };
                 }
-                Some(_) => self.stowing.backlog.insert(pack),
-            };
+                _ => self.repairs.request(pack),
+            }
         }
     }
 
@@ -194,9 +208,15 @@ impl Node {
         }
     }
 
-    /// Takes a turn at indexing idle packs, and at waking and reviewing stirred ones.
+    /// Searches for idle packs when that is due, and takes a turn at indexing them and at reviewing
+    /// those that were woken.
     pub(super) fn stow_in_time(&mut self) {
         self.shelf.stowed.forget_reads();
+        let hurries = self.is_crowded() && self.stowing.idle.is_empty();
+        let next_search = self.stowing.last_search + if hurries { HASTE } else { SEARCH_GAP };
+        if self.spec().role != Role::Rover && self.is_due(next_search) {
+            self.stow_idle_packs();
+        }
         let has_work =
             |node: &Self| !node.stowing.idle.is_empty() || !node.shelf.stirred.is_empty();
         if !has_work(self) || !self.is_due(self.stowing.next_turn) {

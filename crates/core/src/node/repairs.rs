@@ -1,0 +1,89 @@
+//! Waking stowed packs whose tokens are no longer at rest, a bounded number at a time.
+//!
+//! The loss of an archive concerns every pack that the other has. They take turns in memory, and
+//! one for which no peer has a use goes to the back of the line, so that it cannot starve the rest.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+
+use super::Node;
+use super::stowing::{TURN_GAP, TURN_ITEMS};
+use crate::ids::PackId;
+use crate::time::{MINUTE, Millis, SECOND};
+use crate::vault::PackSet;
+
+/// No more packs are woken while those awake hold this many items: about 13 MB.
+const AWAKE_ITEMS: usize = 20_000;
+/// How often it looks for packs that can make way.
+const FULL_GAP: Millis = 10 * SECOND;
+/// Time enough to offer a pack to the peers in reach, and to hear of their tokens.
+const PATIENCE: Millis = MINUTE;
+
+#[derive(Debug, Default)]
+pub struct Repairs {
+    waiting: PackSet,
+    /// The line is a ring, and goes on from here.
+    next: PackId,
+    /// Each with when it was woken, and its number of items.
+    awake: BTreeMap<PackId, (Millis, usize)>,
+    next_turn: Millis,
+}
+
+impl Repairs {
+    pub fn request(&mut self, pack: PackId) {
+        self.waiting.insert(pack);
+    }
+
+    pub fn cancel(&mut self, pack: PackId) {
+        self.waiting.remove(pack);
+    }
+
+    fn room(&self) -> usize {
+        AWAKE_ITEMS.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
+    }
+}
+
+impl Node {
+    pub(super) fn repair_in_time(&mut self) {
+        if self.repairs.waiting.is_empty() || !self.is_due(self.repairs.next_turn) {
+            return;
+        }
+        if self.repairs.room() == 0 {
+            self.make_way();
+        }
+        let mut room = self.repairs.room().min(TURN_ITEMS);
+        self.repairs.next_turn = self.now + if room == 0 { FULL_GAP } else { TURN_GAP };
+        while room > 0
+            && let Some(pack) = self.repairs.waiting.take_from(self.repairs.next)
+        {
+            self.repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
+            self.review_pack(pack, false);
+            let items = self.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
+            self.repairs.awake.insert(pack, (self.now, items));
+            room = room.saturating_sub(items);
+        }
+        if !self.repairs.waiting.is_empty() {
+            self.is_due(self.repairs.next_turn);
+        }
+    }
+
+    /// Stows the packs that are at rest again, and those that every peer in reach has passed over.
+    fn make_way(&mut self) {
+        let moving: FxHashSet<_> =
+            self.peers.values().flat_map(|peer| peer.courier.workload()).collect();
+        for (pack, entry @ (woken, _)) in std::mem::take(&mut self.repairs.awake) {
+            let Some(stored) = self.shelf.in_memory(pack) else { continue };
+            let at_rest = self.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
+            let passed_over = !self.peers.is_empty() && woken + PATIENCE <= self.now;
+            if moving.contains(&pack)
+                || self.shelf.stirred.contains(pack)
+                || !at_rest && !passed_over
+            {
+                self.repairs.awake.insert(pack, entry);
+            } else if self.is_done_with(stored) && self.shelf.stowed.vault.has(pack) {
+                self.stow(pack);
+            }
+        }
+    }
+}
