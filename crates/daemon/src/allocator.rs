@@ -1,4 +1,8 @@
-//! Makes the C library's allocator give large buffers back.
+//! Makes the C library's allocator give freed memory back.
+
+use std::time::Duration;
+
+const TRIM_GAP: Duration = Duration::from_secs(10);
 
 /// By default, each large buffer that is freed raises the size up to which glibc serves buffers from
 /// its per-thread heaps, which seldom shrink. A node that had read a few large plans kept twice the
@@ -17,3 +21,17 @@ pub fn fix_thresholds() {
 
 #[cfg(not(target_env = "gnu"))]
 pub fn fix_thresholds() {}
+
+/// By itself glibc shrinks a thread's heap only from its end, so each stays at its own peak. That
+/// was a quarter of a lander's memory.
+pub async fn trim_now_and_then() {
+    loop {
+        tokio::time::sleep(TRIM_GAP).await;
+        #[cfg(target_env = "gnu")]
+        #[allow(unsafe_code)]
+        // SAFETY: it takes a number, locks each heap in turn, and touches only free pages.
+        unsafe {
+            libc::malloc_trim(0);
+        }
+    }
+}

@@ -10,9 +10,11 @@ use corvid_store::{CHUNK_BYTES, Reader, Store};
 
 use crate::handle::{Handle, on_disk};
 
-/// The time for one pass, unless that takes more than [`MAX_BYTES_PER_SECOND`] of real reading.
+/// The time for one pass, unless that takes more real reading than these limits allow.
 const PASS: Millis = 6 * HOUR;
 const MAX_BYTES_PER_SECOND: f64 = 32e6;
+/// However small it is, a pack costs a lookup and a seek, and a stowed one some memory.
+const MAX_PACKS_PER_SECOND: f64 = 100.0;
 const GAP: Millis = MINUTE;
 const SHORTEST_GAP: Duration = Duration::from_millis(250);
 /// The most that is read in one trip to another thread, which a stopping node has to wait for.
@@ -28,8 +30,9 @@ pub async fn run(handle: Handle) {
     let mut scrub = Scrub { store: handle.store().clone(), pack: Some(pack), reader: None };
     loop {
         tokio::time::sleep(gap).await;
-        let (_, stored) = handle.store().totals();
-        let share = stored as f64 * gap.div_duration_f64(pass).min(1.0);
+        let (packs, stored) = handle.store().totals();
+        let pass = pass.as_secs_f64().max(packs as f64 / MAX_PACKS_PER_SECOND);
+        let share = stored as f64 * (gap.as_secs_f64() / pass).min(1.0);
         let mut budget = share.min(MAX_BYTES_PER_SECOND * gap.as_secs_f64()).ceil() as u64;
         while budget > 0 {
             let trip = budget.min(TRIP_BYTES);

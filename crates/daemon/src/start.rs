@@ -82,6 +82,7 @@ pub fn run(
     })?;
     runtime.spawn(session::accept(links, handle.clone()));
     runtime.spawn(scrub::run(handle.clone()));
+    runtime.spawn(crate::allocator::trim_now_and_then());
     let signed = setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string());
     tracing::info!(node = setup.settings.name, start = %handle.start(), signed, "started");
 
