@@ -30,7 +30,7 @@ use crate::settings::{SettingsError, replace_file};
 use crate::setup::Setup;
 use crate::succession::Succession;
 use crate::writer::Writer;
-use crate::{programs, retirement, scrub, session};
+use crate::{allocator, programs, retirement, scrub, session};
 
 const DEFAULT_THREADS: usize = 2;
 /// Threads for large reads and writes. They exist only while there is such work, and are few
@@ -82,7 +82,7 @@ pub fn run(
     })?;
     runtime.spawn(session::accept(links, handle.clone()));
     runtime.spawn(scrub::run(handle.clone()));
-    runtime.spawn(crate::allocator::trim_now_and_then());
+    runtime.spawn(allocator::trim_now_and_then());
     let signed = setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string());
     tracing::info!(node = setup.settings.name, start = %handle.start(), signed, "started");
 

@@ -1,5 +1,7 @@
 //! Old state shrinks, and nothing that depends on it changes.
 
+use std::collections::BTreeSet;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order};
 use corvid_core::ledger::Shard;
@@ -17,7 +19,7 @@ const STAYING: [&str; 7] =
     ["rover-1", "rover-2", "lander-1", "lander-2", "lander-3", "archive-1", "archive-2"];
 
 /// Rovers 1 and 3 each take 20 frames and run a task on each. Rover 2 only looks on.
-fn mission() -> Result<Simulation, Box<dyn std::error::Error>> {
+fn mission(blocks: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
     let block = |rover| {
         format!(
             "[[tasks]]\nname = 'mesh/{rover}/{{i}}'\neach = {{ i = '0..19' }}\nkind = 'work'\n\
@@ -29,6 +31,7 @@ fn mission() -> Result<Simulation, Box<dyn std::error::Error>> {
     let mut world = (Script::new().rovers(3, "64 GB").landers(3))
         .nodes("archive", 2, "storage = '1 PB'\nslots = 0")
         .submit("lander-1", &format!("{witnesses}{}{}", block(1), block(3)))
+        .with(blocks)
         .start();
     let [first, second, third] = world.ids(["rover-1", "rover-2", "rover-3"]);
     world.command(second, Command::Throttle { slots: 0, lasting: 30 * SOL })?;
@@ -72,7 +75,7 @@ fn is_final_on(world: &Simulation, node: NodeId, name: &str) -> bool {
 
 /// The plan is done, and four sols have passed.
 fn aged() -> Result<Simulation, Box<dyn std::error::Error>> {
-    let mut world = mission()?;
+    let mut world = mission("")?;
     let [third, lander] = world.ids(["rover-3", "lander-3"]);
     link(&mut world);
     world.connect(third, lander, FAST);
@@ -135,8 +138,8 @@ fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Out
 }
 
 #[test]
-fn a_rover_back_after_20_sols_reopens_nothing_and_its_wrong_results_are_flagged() -> Outcome {
-    let mut world = mission()?;
+fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flagged() -> Outcome {
+    let mut world = mission("[[release]]\nat = '10 sol'\nnode = 'lander-1'\nprefix = 'raw/3/'")?;
     let [absent, onlooker, lander, home] =
         world.ids(["rover-3", "rover-2", "lander-3", "lander-1"]);
     link(&mut world);
@@ -149,7 +152,13 @@ fn a_rover_back_after_20_sols_reopens_nothing_and_its_wrong_results_are_flagged(
     world.cut(absent, lander);
     world.inject(absent, FaultKind::WrongResults { lasting: 20 * SOL, share: 1.0 });
     world.put_now(absent, "raw/unseen", 40 * MB)?;
-    world.run_until(20 * SOL)?;
+    world.run_for(20 * SOL)?;
+    let frames: BTreeSet<_> =
+        (0..20).flat_map(|i| world.audit().packs_of(&format!("raw/3/{i}"))).collect();
+    let holders = |world: &Simulation| -> BTreeSet<_> {
+        frames.iter().flat_map(|&pack| world.audit().holders(pack)).collect()
+    };
+    assert_eq!(holders(&world), [absent].into(), "the fleet has released its frames");
     assert_eq!(accepted(&world, home), TASKS);
     let names: Vec<_> = (0..20).map(|i| format!("mesh/3/{i}")).collect();
     let rival = |name: &&String| !cell(&world, absent, name).runs.is_empty();
@@ -164,8 +173,12 @@ fn a_rover_back_after_20_sols_reopens_nothing_and_its_wrong_results_are_flagged(
     world.connect(absent, onlooker, SLOW);
     world.run_for(MINUTE)?;
     assert_eq!(accepted(&world, absent), TASKS);
-    world.run_for(SOL)?;
-    assert_eq!(runs(&world), runs_before);
+    let spreads = |world: &Simulation| {
+        holders(world).iter().any(|&node| node != absent)
+            || STAYING.iter().any(|&node| accepted(world, world.ids([node])[0]) < TASKS)
+    };
+    assert!(!spreads(&world) && !world.wait_for(SOL, spreads)?);
+    assert_eq!((runs(&world), holders(&world)), (runs_before, [].into()));
     for name in rivals {
         assert!(world.audit().was_flagged(name) && cell(&world, absent, name).flagged(), "{name}");
         assert!(is_final_on(&world, home, name) && !is_final_on(&world, absent, name), "{name}");

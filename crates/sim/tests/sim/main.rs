@@ -11,6 +11,7 @@ mod scheduling;
 mod stowing;
 mod swarm;
 mod threads;
+mod waking;
 
 const FAST: u64 = 40_000_000;
 const SLOW: u64 = 250_000;

@@ -1,0 +1,103 @@
+//! Work that concerns every stowed pack is done with few of them in memory.
+
+use std::error::Error;
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
+use corvid_core::node::inspect::{Filter, Inspector};
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const ITEMS: usize = 100_000;
+const NODES: [&str; 4] = ["lander-1", "rover-1", "archive-1", "archive-2"];
+const RELEASE: &str = "[[release]]\nat = '1 sol'\nnode = 'lander-1'\nprefix = 'raw/'";
+
+fn look(world: &Simulation, node: NodeId) -> Inspector<'_> {
+    world.node(node).expect("it is up").inspect(0)
+}
+
+fn stored(world: &Simulation, node: NodeId) -> usize {
+    look(world, node).catalog().names(&Filter::default(), "", usize::MAX).len()
+}
+
+/// Runs on, and gives the most items that each node had in memory meanwhile.
+fn peaks(world: &mut Simulation, span: Millis) -> Result<[usize; 4], Box<dyn Error>> {
+    let mut peaks = [0; 4];
+    for _ in 0..span / (2 * SECOND) {
+        world.run_for(2 * SECOND)?;
+        for (peak, node) in peaks.iter_mut().zip(world.ids(NODES)) {
+            let in_memory = world.node(node).map_or(0, |node| node.inspect(0).items_in_memory());
+            *peak = in_memory.max(*peak);
+        }
+    }
+    Ok(peaks)
+}
+
+/// The lander's data has drained to the archives, and all three have stowed it. The rover is away,
+/// and has room only for the last pack, which is a third of the size of the others.
+fn archived(blocks: &str) -> Result<Simulation, Box<dyn Error>> {
+    let script = Script::new().rovers(1, "8 MB").landers(1);
+    let script = script.nodes("archive", 2, "storage = '1 PB'\nslots = 0");
+    let mut world = script.with(blocks).start();
+    let [maker, _, near, far] = world.ids(NODES);
+    (0..ITEMS).try_for_each(|i| world.put_now(maker, &format!("raw/{i}"), 20_000))?;
+    world.connect_all(&[maker, near, far], FAST);
+    world.run_until(SOL - HOUR)?;
+    assert_eq!([maker, near, far].map(|node| stored(&world, node)), [ITEMS; 3]);
+    assert_eq!(peaks(&mut world, MINUTE)?, [0; 4]);
+    Ok(world)
+}
+
+#[test]
+fn a_release_wakes_nothing_while_it_waits_for_the_keepers_or_for_a_pin() -> Outcome {
+    let mut world = archived(RELEASE)?;
+    let all @ [maker, _, near, far] = world.ids(NODES);
+    let pin = |keep| Command::Pin { node: maker, names: vec!["raw/7".into()], keep };
+    world.command(maker, pin(true))?;
+    world.run_for(MINUTE)?;
+    world.cut_all(&all);
+    assert_eq!(peaks(&mut world, 3 * HOUR)?, [0; 4]);
+    assert_eq!(stored(&world, maker), ITEMS);
+
+    world.connect_all(&[maker, near, far], FAST);
+    assert_eq!(peaks(&mut world, HOUR)?, [0; 4]);
+    let pinned = stored(&world, near);
+    assert!((1..=512).contains(&pinned) && stored(&world, maker) == pinned, "{pinned}");
+    world.command(maker, pin(false))?;
+    world.run_for(HOUR)?;
+    assert_eq!(all.map(|node| stored(&world, node)), [0; 4]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_archive_is_filled_again_with_a_part_in_memory_at_a_time() -> Outcome {
+    let mut world = archived("")?;
+    let [_, _, wiped, _] = world.ids(NODES);
+    world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+    let [maker, _, taker, keeper] = peaks(&mut world, HOUR)?;
+    assert!(keeper < 25_000 && maker.max(taker) < 75_000, "{maker} {taker} {keeper}");
+    assert_eq!(stored(&world, wiped), ITEMS);
+    world.declare_repaired();
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn packs_that_no_peer_takes_make_way_for_those_that_one_does() -> Outcome {
+    let mut world = archived("")?;
+    let all @ [_, rover, dead, keeper] = world.ids(NODES);
+    world.cut_all(&all);
+    world.command(keeper, Command::Retire(dead))?;
+    let alone = peaks(&mut world, HOUR)?[3];
+    assert!((1..25_000).contains(&alone), "{alone}");
+
+    world.connect(keeper, rover, FAST);
+    assert!(peaks(&mut world, HOUR)?[3] < 25_000);
+    assert_eq!(stored(&world, rover), ITEMS % 512);
+    audited(world);
+    Ok(())
+}
