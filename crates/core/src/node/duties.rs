@@ -13,6 +13,9 @@ use crate::plan::Block;
 
 /// A task may fail on this many nodes before it is given up on.
 const ATTEMPTS: usize = 3;
+/// A token that has been handed on this often no longer goes to the site of its lead input, which
+/// may have sent it away for lack of room. The input is fetched instead.
+const HOPS_TO_SITE: u32 = 4;
 
 impl Node {
     pub(super) fn attempts(&self) -> usize {
@@ -38,7 +41,9 @@ impl Node {
                 updates.extend(ended(tasks));
                 continue;
             }
-            let elsewhere = cell.site.map(|site| site.node).filter(|&site| site != self.me);
+            let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
+            let elsewhere =
+                cell.site.map(|site| site.node).filter(|&site| site != self.me && may_travel);
             for (tasks, block) in known.plan.by_block(tasks) {
                 if !cell.needs_run(block.verify, self.attempts()) {
                     updates.extend(ended(tasks));

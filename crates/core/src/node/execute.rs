@@ -22,6 +22,9 @@ const FLOOD_STRIDE: u64 = 32;
 /// step would be idle for much of its time. So the driver gets this many jobs for each slot.
 const BRIEF_JOB: Millis = 10;
 const BRIEF_JOBS_A_SLOT: u32 = 4;
+/// After this many jobs in a row that it could not start or store, a node is stalled for so many beats.
+const STALL_SETBACKS: u32 = 3;
+const STALL_BEATS: u64 = 90;
 
 #[derive(Debug, Default)]
 pub struct Slots {
@@ -29,6 +32,8 @@ pub struct Slots {
     started: u64,
     /// No job starts before this, because the last could not read or write.
     resting_until: Millis,
+    /// The rests since a run was last stored.
+    setbacks: u32,
     /// A lower number of slots, and when it ends.
     throttle: Option<(u32, Millis)>,
     last_was_brief: bool,
@@ -64,6 +69,14 @@ impl Node {
     pub(super) fn slot_count(&self) -> u32 {
         let throttle = self.slots.throttle.filter(|&(_, until)| self.now < until);
         throttle.map_or(u32::MAX, |(slots, _)| slots).min(self.spec().slots)
+    }
+
+    /// Whether this node's own disk keeps it from running tasks. It then offers peers no slots, so
+    /// that its queue goes to them, and goes on trying with whatever is left.
+    pub(super) fn is_stalled(&self) -> bool {
+        let until = self.slots.resting_until + STALL_BEATS * self.pace.tempo();
+        self.slots.setbacks >= STALL_SETBACKS && self.now < until
+            || self.room_for(Tenant::Output) == 0
     }
 
     pub(super) fn throttle(&mut self, slots: u32, lasting: Millis) {
@@ -113,6 +126,7 @@ impl Node {
 
     fn rest(&mut self) {
         self.slots.resting_until = self.now + self.pace.tempo().max(SECOND);
+        self.slots.setbacks = self.slots.setbacks.saturating_add(1);
     }
 
     /// Gives `None` if no job can start now.
@@ -230,6 +244,7 @@ impl Node {
             return;
         };
         self.slots.last_was_brief = self.now - handed_over <= BRIEF_JOB;
+        self.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);
         let (name, marks, origin) = if failed {
             (log_name(&name, run), Marks::FAILED, Origin::Log { task, run })

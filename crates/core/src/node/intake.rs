@@ -3,6 +3,7 @@
 use super::Node;
 use super::packing::PACK_ITEMS;
 use super::room::Tenant;
+use super::wants::TooLarge;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
 use crate::ledger::copies::PackCell;
@@ -56,6 +57,9 @@ impl Node {
         let bytes = self.full_size(manifest.size());
         if self.make_room(bytes, self.tenant(&manifest, custody)).is_err() {
             self.incoming.extend(partial.map(|partial| (pack, partial)));
+            for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
+                self.requests.turn_away(name, TooLarge { bytes, offered_by: peer });
+            }
             return self.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
         }
         if partial.is_none() {
@@ -76,12 +80,14 @@ impl Node {
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
     }
 
+    fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
+        let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
+        names.filter(|&name| self.requests.is_wanted(name, self.me))
+    }
+
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
-        let asked = |name: &str| self.requests.is_wanted(NameKey::of(name), self.me);
         let sound = self.ledger.pack(manifest.id).is_some_and(|cell| self.custody.is_sound(cell));
-        if manifest.label.to.contains(&self.me)
-            || manifest.items.iter().any(|item| asked(&item.name))
-        {
+        if manifest.label.to.contains(&self.me) || self.wanted_names(manifest).next().is_some() {
             Tenant::Output
         } else if sound && !custody {
             Tenant::Cache

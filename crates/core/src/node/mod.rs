@@ -302,7 +302,7 @@ impl Node {
 
     fn load(&self) -> Load {
         Load {
-            slots: self.slot_count(),
+            slots: if self.is_stalled() { 0 } else { self.slot_count() },
             running: self.slots.running(),
             lanes: self.agenda.lanes().collect(),
             undrained_bytes: self.custody.undrained_bytes,

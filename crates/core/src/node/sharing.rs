@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::Node;
 use super::agenda::{Duty, State};
 use super::peers::kind_digest;
+use super::wants::TooLarge;
 use crate::ids::{NodeId, PackId, PlanId, TaskId};
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
@@ -93,8 +94,10 @@ impl Node {
         (promises.groups, promises.packs) = Default::default();
 
         if load.slots > 0 {
-            let misfits = self.agenda.misfits.iter().take(ROUND_TASKS).copied();
-            self.promise(&mut promises, to, misfits, Millis::MAX);
+            let fits =
+                |pack: TooLarge| pack.offered_by == to || pack.bytes <= load.result_room_bytes;
+            let stuck = self.agenda.misfits.iter().copied().chain(self.requests.blocked(fits));
+            self.promise(&mut promises, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         if load.slots > 0 && self.agenda.has_ready() {
             let grants = self.policy.borrow_mut().share(&self.view(), to, &load);
@@ -138,11 +141,12 @@ impl Node {
         }
     }
 
-    /// The packs with the task's inputs, if all of them are sealed.
+    /// The packs with those of the task's inputs that are here, if all of them are sealed.
     fn input_packs(&self, task: TaskId) -> Option<Packs> {
         let mut packs = Packs::new();
         for (name, _) in self.plans[&task.plan].real_inputs(task.index) {
-            let stored = self.shelf.pack_at(self.input_copy(task.plan, &name).ok()?);
+            let Ok(place) = self.input_copy(task.plan, &name) else { continue };
+            let stored = self.shelf.pack_at(place);
             packs.push((!stored.open).then_some(stored.manifest.id)?);
         }
         packs.sort_unstable();
@@ -163,7 +167,7 @@ impl Node {
         let due = peer.promises.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
         let mut duties: Vec<(TaskId, Duty)> = (due.flat_map(|(_, tasks)| tasks))
             .filter_map(|task| Some((task, self.agenda.get(task)?)))
-            .filter(|(_, duty)| matches!(duty.state, State::Ready | State::Misfit))
+            .filter(|(_, duty)| matches!(duty.state, State::Ready | State::Misfit | State::Short))
             .collect();
         if duties.is_empty() {
             return;

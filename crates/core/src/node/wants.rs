@@ -34,6 +34,8 @@ pub struct Requests {
     pinned: FxHashSet<NameKey>,
     /// The inputs that each short task lacked when first looked at, with the task that makes each.
     missing: BTreeMap<TaskId, Vec<(NameKey, Option<TaskId>)>>,
+    /// The wanted names that there was no room for.
+    too_large: FxHashMap<NameKey, TooLarge>,
     /// This node's published wants may be out of date.
     pub stale: bool,
 
@@ -42,6 +44,14 @@ pub struct Requests {
     by_name: FxHashMap<NameKey, Nodes>,
     by_pack: BTreeMap<PackId, Nodes>,
     newly_wanted: Vec<PackId>,
+}
+
+/// A pack that was turned away.
+#[derive(Clone, Copy, Debug)]
+pub struct TooLarge {
+    /// At full scale.
+    pub bytes: u64,
+    pub offered_by: NodeId,
 }
 
 impl Requests {
@@ -67,10 +77,23 @@ impl Requests {
 
     pub fn arrived(&mut self, name: NameKey, pack: PackId) {
         self.fetches.remove(&name);
+        self.too_large.remove(&name);
         for node in self.by_name.get(&name).cloned().unwrap_or_default() {
             self.stale = true;
             self.link(node, pack);
         }
+    }
+
+    pub fn turn_away(&mut self, name: NameKey, pack: TooLarge) {
+        self.too_large.insert(name, pack);
+    }
+
+    /// The short tasks that lack an input which was turned away, and which `fits` elsewhere.
+    pub fn blocked(&self, fits: impl Fn(TooLarge) -> bool) -> impl Iterator<Item = TaskId> {
+        let fits =
+            move |(name, _): &(NameKey, _)| self.too_large.get(name).is_some_and(|&p| fits(p));
+        let tasks = self.missing.iter().take_while(|_| !self.too_large.is_empty());
+        tasks.filter(move |(_, inputs)| inputs.iter().any(&fits)).map(|(&task, _)| task)
     }
 
     /// Drops what was noted about these tasks' inputs, because one has gone.
@@ -170,6 +193,7 @@ impl Node {
         self.requests.stale = false;
         self.pace.wants.spend(self.now);
         let value = self.current_wants();
+        self.requests.too_large.retain(|name, _| value.binary_search(name).is_ok());
         let published = self.ledger.wants(self.me);
         if published.map_or(&[][..], |wants| &wants.value) != value {
             let revision = published.map_or(0, |wants| wants.revision.saturating_add(1));

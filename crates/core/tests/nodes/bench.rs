@@ -216,7 +216,7 @@ impl Bench {
         done(self)
     }
 
-    fn handle(&mut self, index: usize, event: Event) {
+    pub fn handle(&mut self, index: usize, event: Event) {
         let host = &mut self.hosts[index];
         host.node.handle(self.now - host.born, event);
         self.poll(index);

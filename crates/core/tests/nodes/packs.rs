@@ -94,3 +94,18 @@ fn a_result_is_not_evicted_in_the_step_that_announces_it() {
     assert_eq!(step_on_full_disk(0), (true, true));
     assert_eq!(step_on_full_disk(MINUTE), (false, false));
 }
+
+#[test]
+fn a_node_whose_disk_is_full_of_records_gives_its_tasks_away() {
+    let mut bench = Bench::new();
+    let at_node_5 = |block| BlockDef { near: Some("node-5".into()), deadline: 40 * HOUR, ..block };
+    let blocks = [block("ready", 4, &[], false), block("short", 4, &["own", "far"], false)];
+    bench.put(5, "own", "own");
+    bench.put(0, "far", "far");
+    bench.submit(0, &plan(0..4, blocks.map(at_node_5).into()));
+    let metadata_bytes = bench.fleet.node(NodeId(5)).storage_bytes;
+    bench.handle(5, Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 });
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.len() == 8));
+    assert!(bench.now <= HOUR, "the leases last five hours, and it took {} ms", bench.now);
+}

@@ -103,6 +103,9 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
         }
         Wait::Holder => format!("has no result that this node has heard of{held}"),
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
+        Wait::Room => {
+            format!("waits for room on this node's disk, or for a node that has some{held}")
+        }
         Wait::Run => format!("is running{held}"),
         Wait::OtherNode => format!("waits for another node that can run it{held}"),
         Wait::SecondCopy(maker) => {

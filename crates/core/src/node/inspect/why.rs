@@ -30,6 +30,8 @@ pub enum Wait {
     /// Word from its holder, which is another node.
     Holder,
     Slot,
+    /// Room on this node's disk, or a node to hand it to.
+    Room,
     /// The end of its run on this node.
     Run,
     /// A node that has the program and has not had its turn.
@@ -111,9 +113,13 @@ impl Inspector<'_> {
         }
         match self.node.agenda.get(task).map(|duty| duty.state) {
             None => Wait::Holder,
+            Some(State::Short) if self.node.requests.blocked(|_| true).any(|t| t == task) => {
+                Wait::Room
+            }
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
+            Some(State::Ready) if self.node.is_stalled() => Wait::Room,
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
