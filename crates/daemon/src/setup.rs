@@ -17,6 +17,8 @@ use crate::settings::{ClockFault, Settings, SettingsError};
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
 const RESERVE_BYTES: u64 = 16 << 20;
 const LEAST_RESERVE_BYTES: u64 = 1 << 20;
+const LOG_BYTES: u64 = 2 << 20;
+const LEAST_LOG_BYTES: u64 = 128 << 10;
 
 /// The files that a node's settings name, read and checked.
 #[derive(Clone)]
@@ -129,6 +131,10 @@ impl Setup {
     pub fn reserve_bytes(&self) -> u64 {
         let storage = self.fleet.node(self.me).storage_bytes / self.settings.data_scale();
         (storage / 1000).clamp(LEAST_RESERVE_BYTES, RESERVE_BYTES)
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        (self.fleet.node(self.me).storage_bytes / 50).clamp(LEAST_LOG_BYTES, LOG_BYTES)
     }
 
     pub fn runner(&self) -> corvid_runner::Settings {

@@ -146,6 +146,7 @@ fn open(
     let options = corvid_store::Options {
         owner: setup.store_owner(),
         reserve_bytes: setup.reserve_bytes(),
+        log_bytes: setup.log_bytes(),
         on_rot: Box::new(move |pack| drop(engine.send(Input::Rotten(pack)))),
     };
     let Opened { store, committer, records, damage, salvaged } =

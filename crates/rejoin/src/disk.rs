@@ -76,7 +76,12 @@ pub fn write_backlog(fleet: &Fleet, settings: &Settings, tasks: u32) -> anyhow::
 /// Writes them through the node's own store, as the node would have.
 pub fn write(fleet: &Fleet, settings: &Settings, records: Vec<Record>) -> anyhow::Result<()> {
     let owner = corvid_daemon::store_owner(fleet, &settings.name);
-    let options = corvid_store::Options { owner, reserve_bytes: 1 << 20, on_rot: Box::new(drop) };
+    let options = corvid_store::Options {
+        owner,
+        reserve_bytes: 1 << 20,
+        log_bytes: 2 << 20,
+        on_rot: Box::new(drop),
+    };
     let mut opened = corvid_store::open(&settings.data, options)?;
     opened.store.apply(records.into_iter().map(Write::Put).collect());
     opened.committer.commit()?;

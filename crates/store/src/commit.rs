@@ -25,6 +25,7 @@ pub struct Committer {
 /// In real bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
+    /// All that is not packs: the database and the reserve.
     pub metadata_bytes: u64,
     /// What the file system has left for packs.
     pub free_bytes: u64,
@@ -126,6 +127,7 @@ impl Committer {
     }
 
     pub fn usage(&self) -> Result<Usage> {
-        Ok(Usage { metadata_bytes: self.table.bytes(), free_bytes: self.store.0.heap.room()? })
+        let metadata_bytes = self.table.bytes() + self.reserve.held();
+        Ok(Usage { metadata_bytes, free_bytes: self.store.0.heap.room()? })
     }
 }

@@ -27,6 +27,8 @@ pub struct Options {
     pub owner: String,
     /// Room held in a file for the records. Packs leave as much again free.
     pub reserve_bytes: u64,
+    /// The size at which the database's log starts over. A smaller one costs more fsyncs.
+    pub log_bytes: u64,
     /// Called by the reader that finds a stored pack's bytes missing or wrong.
     pub on_rot: Box<dyn Fn(PackId) + Send + Sync>,
 }
@@ -87,6 +89,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
             reserve.spend_on(|| Table::open(&database))?
         }
     };
+    table.limit_log(options.log_bytes)?;
     // A killed process can leave a commit that is in the page cache only, and so can a failed
     // fsync. It was just read, so it has to be on the disk before anyone hears of it.
     reserve.spend_on(|| table.checkpoint())?;

@@ -28,6 +28,10 @@ impl Reserve {
         Ok(Self { path: path.into(), file, held, wanted })
     }
 
+    pub fn held(&self) -> u64 {
+        self.held
+    }
+
     /// Repeats `attempt` with more and more of the reserve while it finds the disk full.
     pub fn spend_on<T>(&mut self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
         let mut slice = SLICE_BYTES;

@@ -16,20 +16,20 @@ use crate::error::{At, Damage, Error, Result};
 use crate::layout::Layout;
 use crate::vault;
 
-/// With `synchronous = FULL`, a commit returns once the log is synced. The small cache and log
-/// keep a node's memory and disk overhead at a few megabytes.
+/// With `synchronous = FULL`, a commit returns once the log is synced. The small cache keeps a
+/// node's memory low.
 const SETUP: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA journal_mode = WAL;
     PRAGMA cache_size = -1024;
-    PRAGMA wal_autocheckpoint = 500;
-    PRAGMA journal_size_limit = 4194304;
     CREATE TABLE IF NOT EXISTS entry (
         id INTEGER PRIMARY KEY,
         key BLOB NOT NULL UNIQUE,
         checksum INTEGER NOT NULL,
         value BLOB NOT NULL
     );";
+/// SQLite's default.
+const PAGE_BYTES: u64 = 4096;
 pub const SELECT: &str = "SELECT id, key, checksum, value FROM entry";
 const UPSERT: &str = "INSERT INTO entry (key, checksum, value) VALUES (?1, ?2, ?3)
     ON CONFLICT (key) DO UPDATE SET checksum = ?2, value = ?3";
@@ -139,6 +139,13 @@ impl Table {
         Ok(Self { path: path.into(), connection })
     }
 
+    /// Starts the log over once it has this size, and cuts it back after a commit that doubled it.
+    pub fn limit_log(&self, bytes: u64) -> Result<()> {
+        let pages = format!("PRAGMA wal_autocheckpoint = {};", bytes / PAGE_BYTES);
+        let limit = format!("PRAGMA journal_size_limit = {};", 2 * bytes);
+        self.connection.execute_batch(&(pages + &limit)).at(&self.path)
+    }
+
     pub fn connection(&self) -> &Connection {
         &self.connection
     }
@@ -157,10 +164,10 @@ impl Table {
         }
     }
 
-    /// The size of the database and its log.
+    /// The size of the database, its log and the index of that.
     pub fn bytes(&self) -> u64 {
         let len = |suffix| with_suffix(&self.path, suffix).metadata().map_or(0, |m| m.len());
-        len("") + len("-wal")
+        len("") + len("-wal") + len("-shm")
     }
 }
 

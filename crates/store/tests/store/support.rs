@@ -84,7 +84,12 @@ impl Disk {
     pub fn open_as(dir: &Path, owner: &str) -> Result<Self> {
         let (report, rotten) = mpsc::channel();
         let on_rot = Box::new(move |pack| report.send(pack).unwrap());
-        let options = Options { owner: owner.into(), reserve_bytes: MB as u64, on_rot };
+        let options = Options {
+            owner: owner.into(),
+            reserve_bytes: MB as u64,
+            log_bytes: 2 * MB as u64,
+            on_rot,
+        };
         let corvid_store::Opened { store, committer, records, damage, salvaged } =
             corvid_store::open(dir, options)?;
         Ok(Self { store, committer, records, damage, salvaged, rotten })
