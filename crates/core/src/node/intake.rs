@@ -6,8 +6,9 @@ use super::room::Tenant;
 use super::wants::TooLarge;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
-use crate::ledger::copies::PackCell;
-use crate::pack::{Manifest, SharedManifest};
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::task::Marks;
+use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 use crate::wire::{Message, Outcome};
@@ -80,6 +81,18 @@ impl Node {
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
     }
 
+    /// Whether these results were here before, and wait for nothing but votes. Until they have
+    /// them, they would only push out others that are in the same case.
+    fn can_wait_elsewhere(&self, manifest: &Manifest) -> bool {
+        let waits_for_votes = |&Lineage { task, run, .. }: &Lineage| {
+            let verify = self.plan_of(task).is_none_or(|known| known.plan.block(task.index).verify);
+            let cell = self.ledger.task(task).filter(|cell| !verify && !cell.flagged());
+            cell.is_some_and(|cell| cell.marked(run, Marks::GROUNDED))
+        };
+        self.ledger.pack(manifest.id).is_some_and(|c| c.arrival(self.me) == Some(Arrived::Lost))
+            && manifest.items.iter().all(|item| item.lineage().is_some_and(waits_for_votes))
+    }
+
     fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
         let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
         names.filter(|&name| self.requests.is_wanted(name, self.me))
@@ -87,7 +100,9 @@ impl Node {
 
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let sound = self.ledger.pack(manifest.id).is_some_and(|cell| self.custody.is_sound(cell));
-        if manifest.label.to.contains(&self.me) || self.wanted_names(manifest).next().is_some() {
+        if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest)
+            || self.wanted_names(manifest).next().is_some()
+        {
             Tenant::Output
         } else if sound && !custody {
             Tenant::Cache

@@ -62,7 +62,7 @@ impl Node {
     }
 
     /// A manifest may name a task that its plan does not have.
-    fn plan_of(&self, task: TaskId) -> Option<&Known> {
+    pub(super) fn plan_of(&self, task: TaskId) -> Option<&Known> {
         self.plans.get(&task.plan).filter(|known| task.index < known.plan.task_count())
     }
 

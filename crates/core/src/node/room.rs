@@ -1,11 +1,13 @@
 //! Escrowed room: who may fill how much of the disk, and what is deleted to make way.
 
 use super::Node;
+use super::inspect::Chances;
 use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
 use crate::io::Notice;
 use crate::ledger::copies::Arrived;
+use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Lineage, Manifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
@@ -220,13 +222,18 @@ impl Node {
             })
     }
 
-    /// Whether the pack has a result of a plan submitted here that is not accepted yet. Planners
+    /// Whether the pack has a result of a plan submitted here that may yet be accepted. Planners
     /// hear of a result only once it is both accepted and here, so such a pack must come back.
     fn has_yet_to_announce(&self, pack: PackId) -> bool {
         let items = self.shelf.get(pack).into_iter().flat_map(|stored| &stored.manifest.items);
-        items.filter_map(|item| item.lineage()).any(|Lineage { task, .. }| {
+        items.filter_map(|item| item.lineage()).any(|Lineage { task, run, .. }| {
+            let is_open = |cell: &TaskCell| {
+                !cell.closed
+                    && !cell.marked(*run, Marks::REFUSED)
+                    && !Chances::of(self).deadlocked(cell)
+            };
             self.ledger.header(task.plan).is_some_and(|header| header.homes.contains(&self.me))
-                && self.ledger.task(*task).is_none_or(|cell| !cell.closed)
+                && self.ledger.task(*task).is_none_or(|cell| is_open(cell))
         })
     }
 

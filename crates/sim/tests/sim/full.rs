@@ -1,7 +1,8 @@
-//! A node that has no room to run a task does not keep it from the nodes that have.
+//! A node with no room neither keeps tasks from the nodes that have some, nor fetches in circles.
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -25,10 +26,12 @@ fn fleet_with(inputs: &str, output_size: &str) -> Result<(Simulation, Vec<NodeId
     Ok((world, nodes))
 }
 
+fn all_final(world: &Simulation) -> bool {
+    (1..=TASKS).all(|i| world.audit().is_final(&format!("t/{i}")))
+}
+
 /// The leases last three hours, so only the holder can have moved the tokens.
 fn finishes_by_handoff(mut world: Simulation) -> Outcome {
-    let all_final =
-        |world: &Simulation| (1..=TASKS).all(|i| world.audit().is_final(&format!("t/{i}")));
     assert!(world.wait_for(HOUR, all_final)?);
     assert_eq!(audited(world).leases.claimed, 0);
     Ok(())
@@ -45,4 +48,51 @@ fn a_task_whose_input_does_not_fit_goes_to_a_node_with_room() -> Outcome {
 fn a_task_whose_output_does_not_fit_goes_to_a_node_with_room() -> Outcome {
     let (world, _) = fleet_with(r#"["raw/{i}"]"#, "300 MB")?;
     finishes_by_handoff(world)
+}
+
+/// A small rover with no slots, whose plan has more results than its disk can hold.
+fn small_home(head: &str, count: u32, verify: bool) -> (Simulation, Vec<NodeId>) {
+    let plan = format!(
+        "{head}[[tasks]]\nname = \"t/{{i}}\"\neach = {{ i = \"1..{count}\" }}\nkind = \"work\"\n\
+         verify = {verify}\nruntime = \"10m\"\noutput_size = \"20 MB\"\ndeadline = \"1d\"\n"
+    );
+    let script = Script::new().nodes("rover", 3, "storage = \"200 MB\"\nslots = 0").landers(3);
+    let world = script.submit("rover-1", &plan).start();
+    let nodes = world.ids(["rover-1", "lander-1", "lander-2", "lander-3", "rover-2", "rover-3"]);
+    (world, nodes.into())
+}
+
+fn comes_to_rest(world: &mut Simulation) -> Outcome {
+    world.run_for(12 * HOUR)?;
+    let moved = world.payload_bytes();
+    world.run_for(2 * HOUR)?;
+    assert_eq!(world.payload_bytes(), moved);
+    Ok(())
+}
+
+#[test]
+fn a_home_does_not_keep_fetching_results_that_can_never_be_accepted() -> Outcome {
+    let (mut world, nodes) = small_home("", 10, true);
+    for &lander in &nodes[1..4] {
+        world.inject(lander, FaultKind::WrongResults { share: 1.0, lasting: 100 * HOUR });
+    }
+    world.connect_all(&nodes[..4], FAST);
+    comes_to_rest(&mut world)?;
+    assert!((1..=10).all(|i| world.audit().was_flagged(&format!("t/{i}"))));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn results_that_only_wait_for_votes_come_back_when_they_have_them() -> Outcome {
+    let witnesses = "witnesses = [\"rover-{1..3}\", \"lander-1\"]\n";
+    let (mut world, nodes) = small_home(witnesses, TASKS, false);
+    world.connect_all(&nodes[..4], FAST);
+    comes_to_rest(&mut world)?;
+    assert!((1..=TASKS).all(|i| world.audit().was_saved(&format!("t/{i}"))));
+    assert!(!world.audit().is_final("t/1"));
+    world.connect_all(&nodes, FAST);
+    assert!(world.wait_for(2 * HOUR, all_final)?);
+    audited(world);
+    Ok(())
 }

@@ -23,7 +23,7 @@ pub use self::elsewhere::Trail;
 pub use self::flags::{Side, flagged_names};
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::plan_state::{PlanState, Progress};
-use self::stage::Chances;
+pub(super) use self::stage::Chances;
 pub use self::stage::Stage;
 pub use self::tasks::TaskReport;
 pub use self::why::{Hold, Wait};

@@ -19,7 +19,7 @@ pub enum Stage {
 
 /// What decides, in this fleet, that a task has failed for good.
 #[derive(Clone, Copy)]
-pub(super) struct Chances {
+pub(in crate::node) struct Chances {
     attempts: usize,
     runners: usize,
 }
