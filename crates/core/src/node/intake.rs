@@ -3,10 +3,12 @@
 use super::Node;
 use super::packing::PACK_ITEMS;
 use super::room::Tenant;
+use super::wants::TooLarge;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
-use crate::ledger::copies::PackCell;
-use crate::pack::{Manifest, SharedManifest};
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::task::Marks;
+use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 use crate::wire::{Message, Outcome};
@@ -56,6 +58,9 @@ impl Node {
         let bytes = self.full_size(manifest.size());
         if self.make_room(bytes, self.tenant(&manifest, custody)).is_err() {
             self.incoming.extend(partial.map(|partial| (pack, partial)));
+            for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
+                self.requests.turn_away(name, TooLarge { bytes, offered_by: peer });
+            }
             return self.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
         }
         if partial.is_none() {
@@ -76,11 +81,27 @@ impl Node {
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
     }
 
+    /// Whether these results were here before, and wait for nothing but votes. Until they have
+    /// them, they would only push out others that are in the same case.
+    fn can_wait_elsewhere(&self, manifest: &Manifest) -> bool {
+        let waits_for_votes = |&Lineage { task, run, .. }: &Lineage| {
+            let verify = self.plan_of(task).is_none_or(|known| known.plan.block(task.index).verify);
+            let cell = self.ledger.task(task).filter(|cell| !verify && !cell.flagged());
+            cell.is_some_and(|cell| cell.marked(run, Marks::GROUNDED))
+        };
+        self.ledger.pack(manifest.id).is_some_and(|c| c.arrival(self.me) == Some(Arrived::Lost))
+            && manifest.items.iter().all(|item| item.lineage().is_some_and(waits_for_votes))
+    }
+
+    fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
+        let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
+        names.filter(|&name| self.requests.is_wanted(name, self.me))
+    }
+
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
-        let asked = |name: &str| self.requests.is_wanted(NameKey::of(name), self.me);
         let sound = self.ledger.pack(manifest.id).is_some_and(|cell| self.custody.is_sound(cell));
-        if manifest.label.to.contains(&self.me)
-            || manifest.items.iter().any(|item| asked(&item.name))
+        if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest)
+            || self.wanted_names(manifest).next().is_some()
         {
             Tenant::Output
         } else if sound && !custody {
