@@ -156,7 +156,7 @@ fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flag
     let frames: BTreeSet<_> =
         (0..20).flat_map(|i| world.audit().packs_of(&format!("raw/3/{i}"))).collect();
     let holders = |world: &Simulation| -> BTreeSet<_> {
-        frames.iter().flat_map(|&pack| world.audit().holders(pack)).collect()
+        frames.iter().flat_map(|&pack| world.audit().holders(pack)).copied().collect()
     };
     assert_eq!(holders(&world), [absent].into(), "the fleet has released its frames");
     assert_eq!(accepted(&world, home), TASKS);
