@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery};
-use corvid_core::record::Record;
+use corvid_core::record::{DISK_VERSION, Record};
 use corvid_harness::{LocalFleet, Options};
 use corvid_store::Inspection;
 
@@ -79,7 +79,8 @@ async fn opens_whole(version: &str, role: &str) {
 
     let client = node.start().await.unwrap();
     let format = std::fs::read_to_string(node.settings().data.join("FORMAT")).unwrap();
-    assert!(!format.contains("1.1"), "the release would open this store, and misread it");
+    let current = format!("corvid store 1.{DISK_VERSION}\n");
+    assert!(format.starts_with(&current), "an earlier version would open this, and misread it");
     let status = client.status(&PlanQuery { plan: "sol-0".into(), stale: true }).await.unwrap();
     assert_eq!(status.answer.counts.accepted, 5);
     let read = async |name: &str| {

@@ -7,6 +7,7 @@ use corvid_core::ids::PlanId;
 use corvid_core::io::Write;
 use corvid_core::ledger::cards::Part;
 use corvid_core::ledger::clocks::Beacon;
+use corvid_core::ledger::definitions::Definition;
 use corvid_core::ledger::runs::{Runs, Shared};
 use corvid_core::ledger::task::TaskCell;
 use corvid_core::ledger::{BatchId, Header, Shard, ShardKey};
@@ -53,11 +54,13 @@ pub fn records(
     let plan = PlanId(std::array::from_fn(|k| def.content_hash().0[k]));
     let witnesses: Vec<_> = fleet.ids().skip(fleet.nodes.len() - 4).collect();
     let homes = witnesses[3..].into();
-    let header = Header { name: def.name.clone(), witnesses, tasks, parts: 1, submitted: 0, homes };
+    let header = Header { name: def.name.clone(), witnesses, tasks, homes, ..Header::default() };
+    let bytes = def.to_bytes();
+    let part = ShardKey::Part(Definition::of(plan, &bytes), 0);
     let beacon = |&(start, reading_s)| Beacon { start, reading_s, age_s: 60 };
     let mut records = vec![
         Record::Shard(ShardKey::Header(plan), Shard::Header(Shared::new(header))),
-        Record::Shard(ShardKey::Part(plan, 0), Shard::Part(Shared::new(Part(def.to_bytes())))),
+        Record::Shard(part, Shard::Part(Shared::new(Part(bytes)))),
         Record::Clocks(history.clocks.iter().map(beacon).collect()),
     ];
     records.extend(BatchId::covering(plan, 0..tasks).map(|(batch, tasks)| {

@@ -17,8 +17,8 @@ pub struct Header {
     /// Sorted.
     pub witnesses: Vec<NodeId>,
     pub tasks: u32,
-    /// How many parts the definition is cut into.
-    pub parts: u32,
+    /// Written by disk formats up to 1.2, and never read.
+    pub old_parts: u32,
     /// In mission time. Deadlines count from it.
     pub submitted: Millis,
     /// Where it was submitted, and so where its results go.
@@ -31,6 +31,7 @@ impl Lattice for Header {
         if self.homes.is_empty() {
             *self = other.clone();
         } else if !other.homes.is_empty() {
+            self.old_parts = self.old_parts.max(other.old_parts);
             self.submitted = self.submitted.min(other.submitted);
             join_sorted(&mut self.homes, &other.homes, |home| *home, |_, _| ());
         }

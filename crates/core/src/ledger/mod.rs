@@ -9,6 +9,7 @@ pub mod cards;
 pub mod clocks;
 pub mod copies;
 pub mod decrees;
+pub mod definitions;
 pub mod fold;
 pub mod panel;
 pub mod runs;
@@ -17,6 +18,7 @@ pub mod task;
 pub mod voting;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +46,8 @@ pub struct Ledger {
     unwritten: Vec<ShardKey>,
     /// The latest forecast that is here whole.
     pub(crate) edition: Option<decrees::Edition>,
+    /// The encodings of plans of which any part is here.
+    definitions: BTreeSet<definitions::Definition>,
     abridging: abridge::Abridging,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
@@ -117,6 +121,9 @@ impl Ledger {
             let shard = shard.unwrap_or_else(|| facts.clone());
             let entry = Entry { shard: shard.clone(), version: self.version + 1, written: false };
             self.shards.insert(key, entry);
+            if let ShardKey::Part(definition, _) = key {
+                self.definitions.insert(definition);
+            }
             (shard, true)
         };
         self.version += 1;

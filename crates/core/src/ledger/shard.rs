@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::cards::{Header, Latest, Part, Pins, Profile, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, FileId, Release, Retired, Seal};
+use super::definitions::Definition;
 use super::panel::{Panel, PanelId};
 use super::runs::{Lattice, Runs, Shared};
 use super::task::TaskCell;
@@ -73,7 +74,8 @@ pub enum ShardKey {
     Wants(NodeId),
     Pins(NodeId),
     Profile(NodeId),
-    Part(PlanId, u32),
+    /// A part of a plan as disk formats up to 1.2 filed it. No shard fits it.
+    OldPart(PlanId, u32),
     Retired,
     /// By its digest.
     Release([u8; 8]),
@@ -83,6 +85,8 @@ pub enum ShardKey {
     Forecast(Edition, u32),
     /// A numbered [`Part`] of an operator's file.
     File(FileId, u32),
+    /// A numbered [`Part`] of a plan.
+    Part(Definition, u32),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.

@@ -38,6 +38,7 @@ mod sites;
 mod stowed;
 mod stowing;
 mod submit;
+mod upgrade;
 mod wants;
 mod witness;
 
@@ -145,9 +146,10 @@ impl Node {
 
     fn recover(&mut self, mut records: Vec<Record>) {
         records.sort_by_cached_key(Record::key);
-        let (mut packs, mut open_items) = (Vec::new(), Vec::new());
+        let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
         for record in records {
             match record {
+                Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
                 Record::Shard(key, shard) => self.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.ledger.load_fold(key, runs),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.clocks.hear(*b, 0)),
@@ -164,6 +166,7 @@ impl Node {
                 }
             }
         }
+        self.refile_parts(old_parts);
         packs.into_iter().for_each(|manifest| self.shelve(manifest, false));
         self.seal_leftovers(open_items);
         self.settle();
@@ -259,7 +262,7 @@ impl Node {
                 self.take_seat(plan);
                 self.open_plan(plan);
             }
-            ShardKey::Part(plan, _) => self.open_plan(plan),
+            ShardKey::Part(definition, _) => self.open_plan(definition.plan),
             ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
             ShardKey::Packs(series) => self.packs_changed(series, range.clone()),
             ShardKey::Panel(panel) => self.panel_changed(panel),
@@ -270,7 +273,7 @@ impl Node {
             ShardKey::Seal(prefix) => self.seal_heard(prefix),
             ShardKey::Forecast(edition, _) => self.forecast_changed(edition),
             ShardKey::File(file, _) => self.file_changed(file),
-            ShardKey::Pins(_) | ShardKey::Profile(_) => {}
+            ShardKey::Pins(_) | ShardKey::Profile(_) | ShardKey::OldPart(..) => {}
         }
     }
 

@@ -11,8 +11,8 @@ use super::known::Known;
 use super::shelf::Place;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PlanId, TaskId};
+use crate::ledger::BatchId;
 use crate::ledger::task::TaskCell;
-use crate::ledger::{BatchId, ShardKey};
 use crate::pack::Lineage;
 use crate::plan::Plan;
 
@@ -33,9 +33,9 @@ impl Node {
             }
             return;
         }
-        let parts = (0..header.parts).map(|number| ShardKey::Part(id, number));
-        let Some(bytes) = self.ledger.join_parts(parts) else { return };
-        if let Ok(plan) = Plan::from_bytes(&bytes, &self.fleet) {
+        let read = |bytes: Vec<u8>| Plan::from_bytes(&bytes, &self.fleet).ok();
+        let plan = self.ledger.definitions(id).find_map(read);
+        if let Some(plan) = plan {
             self.adopt(id, Known::new(Arc::new(plan), header));
         }
     }

@@ -9,7 +9,6 @@ use super::known::Known;
 use super::selection::Choice;
 use crate::ids::{Hash, NodeId, PlanId};
 use crate::io::{Refusal, Reply};
-use crate::ledger::cards::Part;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::plan::{Draft, Plan, PlanDef};
@@ -93,12 +92,12 @@ impl Node {
         let id = plan_id(plan.content_hash(), &witnesses);
         // A header can outlive the only disk that had the rest, so what is missing is written anew.
         let known_before = self.ledger.header(id).is_some();
-        self.ledger.add_parts(&bytes, |number| ShardKey::Part(id, number));
+        self.ledger.add_definition(id, &bytes);
         let header = Shared::new(Header {
             name: plan.def().name.clone(),
             witnesses,
             tasks,
-            parts: Part::count(&bytes),
+            old_parts: 0,
             submitted: self.mission_time(),
             homes: smallvec![self.me],
         });
@@ -111,7 +110,7 @@ impl Node {
     }
 }
 
-fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {
+pub(super) fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&content.0);
     witnesses.iter().for_each(|witness| _ = hasher.update(&witness.0.to_le_bytes()));

@@ -16,7 +16,7 @@ const UNASKED_BYTES: usize = 32_000;
 /// stay, each whole, so that a large one does not hold them back.
 pub fn withhold_bulky(shards: &mut Vec<(ShardKey, Shard)>) -> Vec<ShardKey> {
     let whole = |key| match key {
-        ShardKey::Part(plan, _) => ShardKey::Header(plan),
+        ShardKey::Part(definition, _) => ShardKey::Part(definition, 0),
         ShardKey::Forecast(edition, _) => ShardKey::Forecast(edition, 0),
         ShardKey::File(file, _) => ShardKey::File(file, 0),
         other => other,

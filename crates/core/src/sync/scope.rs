@@ -54,7 +54,7 @@ impl Scope {
         match key {
             ShardKey::Tasks(batch) => self.plans.contains(&batch.plan),
             // A carrier must see if a distant plan uses or makes a name that it has.
-            ShardKey::Part(plan, _) => self.crossing.is_some() || self.plans.contains(&plan),
+            ShardKey::Part(of, _) => self.crossing.is_some() || self.plans.contains(&of.plan),
             ShardKey::Packs(series) => self.around.contains(series.start.node),
             // Carriers need these to find any dataset, and a way to any node.
             ShardKey::Wants(node) | ShardKey::Pins(node) | ShardKey::Profile(node) => {

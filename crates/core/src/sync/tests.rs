@@ -9,6 +9,7 @@ use super::*;
 use crate::ids::{PackId, PlanId, RunId};
 use crate::ledger::cards::Part;
 use crate::ledger::copies::PackCell;
+use crate::ledger::definitions::Definition;
 use crate::ledger::runs::Shared;
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::{Marks, TaskCell};
@@ -23,6 +24,10 @@ fn start(node: u16, life: u8) -> StartId {
 
 fn run(node: u16, attempt: u16) -> RunId {
     RunId { start: start(node, 0), attempt }
+}
+
+fn part_key(plan: PlanId, number: u32) -> ShardKey {
+    ShardKey::Part(Definition::of(plan, &[]), number)
 }
 
 struct Replica {
@@ -120,7 +125,7 @@ impl World {
 
     fn add_part(&mut self, node: u16, number: u32) {
         let part = Shard::Part(Shared::new(Part(vec![number as u8; 12_000])));
-        self.change(node, |ledger| ledger.add(ShardKey::Part(PLAN, number), part));
+        self.change(node, |ledger| ledger.add(part_key(PLAN, number), part));
     }
 
     /// Gives each of these batches 2,048 runs, with 50 distinct cells among them.
@@ -199,7 +204,7 @@ proptest! {
                 }
                 Step::AddPart(number) => {
                     world.add_part(node, number);
-                    let key = ShardKey::Part(PLAN, number);
+                    let key = part_key(PLAN, number);
                     let part = world.replicas[usize::from(node)].ledger.shard(key);
                     reference.add(key, part.unwrap().into_owned());
                 }
@@ -327,14 +332,14 @@ fn a_token_change_waits_behind_one_window_of_parts_and_each_part_comes_once() {
 fn a_small_definition_comes_no_later_than_its_tokens_beside_a_large_one() {
     let mut world = World::new();
     let large = Shard::Part(Shared::new(Part(vec![0; 60_000])));
-    world.change(0, |ledger| ledger.add(ShardKey::Part(PlanId([1; 8]), 0), large));
+    world.change(0, |ledger| ledger.add(part_key(PlanId([1; 8]), 0), large));
     world.add_part(0, 0);
     world.scatter(0, 0..100);
     world.link(0, 1);
     while world.digests(1).is_empty() {
         assert!(world.deliver(0, 1).or_else(|| world.deliver(1, 0)).is_some());
     }
-    let has = |plan| world.replicas[1].ledger.shard(ShardKey::Part(plan, 0)).is_some();
+    let has = |plan| world.replicas[1].ledger.shard(part_key(plan, 0)).is_some();
     assert!(world.digests(1).len() < 100 && has(PLAN) && !has(PlanId([1; 8])));
 }
 

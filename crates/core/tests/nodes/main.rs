@@ -4,6 +4,7 @@
 //! another races ahead. `CORVID_DEEP=1` runs many more seeds.
 
 mod bench;
+mod definitions;
 mod names;
 mod packs;
 
@@ -11,7 +12,6 @@ use std::thread::Builder;
 
 use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::Command;
-use corvid_core::ledger::ShardKey;
 use corvid_core::plan::{BlockDef, Plan, PlanDef, Values};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use rand::rngs::StdRng;
@@ -201,7 +201,7 @@ fn submitting_again_revives_a_plan_whose_definition_was_lost() {
     while bench.hosts[1].node.ledger().header(id).is_none() {
         assert!(bench.deliver(0, 1) || bench.deliver(1, 0));
     }
-    assert_eq!(bench.hosts[1].node.ledger().shard(ShardKey::Part(id, 0)), None);
+    assert_eq!(bench.hosts[1].node.ledger().definitions(id).next(), None);
     bench.restart(0, Disk::new());
     bench.link_all();
     bench.drain();

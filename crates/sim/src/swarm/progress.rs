@@ -2,7 +2,6 @@
 
 use corvid_core::Node;
 use corvid_core::ids::{NodeId, PlanId, TaskId};
-use corvid_core::ledger::ShardKey;
 use corvid_core::plan::Plan;
 use corvid_formats::scenario::{Ask, FaultKind};
 
@@ -149,9 +148,9 @@ impl Group<'_> {
     }
 }
 
-/// Whether the node has the plan's definition, which in these cases is one part.
+/// Whether the node has the plan's definition.
 fn knows(node: &Node, plan: PlanId) -> bool {
-    node.ledger().header(plan).is_some() && node.ledger().shard(ShardKey::Part(plan, 0)).is_some()
+    node.ledger().header(plan).is_some() && node.ledger().definitions(plan).next().is_some()
 }
 
 fn names<'a>(world: &'a Simulation, nodes: &[NodeId]) -> Vec<&'a str> {

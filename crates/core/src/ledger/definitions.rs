@@ -1,0 +1,40 @@
+//! The bytes of plans.
+//!
+//! A plan's id fixes its tasks, but not its bytes: those also follow from the version of the program
+//! that took it, and of its compressor. So parts are filed under a digest of the whole, and two
+//! encodings of one plan lie side by side. Any that is whole will do.
+
+use serde::{Deserialize, Serialize};
+
+use super::cards::Part;
+use super::runs::digest_of;
+use super::{Ledger, ShardKey};
+use crate::ids::PlanId;
+
+/// One encoding of a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Definition {
+    pub plan: PlanId,
+    digest: [u8; 8],
+    parts: u32,
+}
+
+impl Definition {
+    pub fn of(plan: PlanId, bytes: &[u8]) -> Self {
+        Self { plan, digest: digest_of(&bytes).to_le_bytes(), parts: Part::count(bytes) }
+    }
+}
+
+impl Ledger {
+    pub fn add_definition(&mut self, plan: PlanId, bytes: &[u8]) {
+        let definition = Definition::of(plan, bytes);
+        self.add_parts(bytes, |number| ShardKey::Part(definition, number));
+    }
+
+    /// The encodings of a plan that are here whole.
+    pub fn definitions(&self, plan: PlanId) -> impl Iterator<Item = Vec<u8>> {
+        let first = Definition { plan, digest: [0; 8], parts: 0 };
+        let begun = self.definitions.range(first..).take_while(move |d| d.plan == plan);
+        begun.filter_map(|&d| self.join_parts((0..d.parts).map(|number| ShardKey::Part(d, number))))
+    }
+}

@@ -1,0 +1,36 @@
+//! Replacing what earlier disk formats wrote, in a start's first commit.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use super::submit::plan_id;
+use crate::ids::PlanId;
+use crate::io::Write;
+use crate::ledger::{Shard, ShardKey};
+use crate::plan::Plan;
+use crate::record::Record;
+
+impl Node {
+    /// Files the parts of plans under their digests, given the records in the order of their keys.
+    ///
+    /// Nothing tells which encoding an old part is of. So parts that do not make up their plan are
+    /// dropped, and come again from a node that has it whole.
+    pub(super) fn refile_parts(&mut self, records: Vec<Record>) {
+        let mut plans: BTreeMap<PlanId, Vec<u8>> = BTreeMap::new();
+        for record in records {
+            self.write(Write::Delete(record.key()));
+            if let Record::Shard(ShardKey::OldPart(id, _), Shard::Part(part)) = record {
+                plans.entry(id).or_default().extend_from_slice(&part.0);
+            }
+        }
+        for (id, bytes) in plans {
+            let is_it = |plan: Plan| {
+                let header = self.ledger.header(id);
+                header.is_none_or(|header| plan_id(plan.content_hash(), &header.witnesses) == id)
+            };
+            if Plan::from_bytes(&bytes, &self.fleet).is_ok_and(is_it) {
+                self.ledger.add_definition(id, &bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! One plan in two encodings, as two versions of the program can give it.
+
+use corvid_core::ids::{Hash, PlanId};
+use corvid_core::ledger::cards::Part;
+use corvid_core::ledger::runs::Shared;
+use corvid_core::ledger::{Header, Shard, ShardKey};
+use corvid_core::plan::{BlockDef, Draft, PlanDef};
+use corvid_core::record::Record;
+use corvid_core::time::MINUTE;
+
+use crate::bench::{Bench, NODES};
+use crate::{block, plan};
+
+/// Enough rows to be kept as a table, and enough noise for several parts.
+fn rows() -> PlanDef {
+    let noise = |k: u32| (0..8).map(|n| Hash::of(&(k * 8 + n).to_le_bytes()).to_string()).collect();
+    let row = |k| BlockDef { args: vec![noise(k)], ..block(&format!("t{k}"), 1, &["raw"], false) };
+    plan(0..4, (0..600).map(row).collect())
+}
+
+/// As a table, and as it was written.
+fn encodings(bench: &Bench) -> [Vec<u8>; 2] {
+    let PlanDef { name, witnesses, blocks } = rows();
+    let table = Draft::from_iter(blocks).into_compact(name, witnesses, &bench.fleet).unwrap();
+    [table.to_bytes(), rows().to_bytes()]
+}
+
+/// Submits the plan, and restarts the node on what disk format 1.2 would hold of these parts.
+fn submit_of_old(bench: &mut Bench, node: usize, parts: &[&[u8]]) -> PlanId {
+    let id = bench.submit(node, &rows());
+    let mut disk = bench.hosts[node].disk.clone();
+    disk.retain(|_, record| !matches!(record, Record::Shard(_, Shard::Part(_))));
+    let header = Header::clone(bench.hosts[node].node.ledger().header(id).unwrap());
+    let header = Shard::Header(Shared::new(Header { old_parts: parts.len() as u32, ..header }));
+    let parts = parts.iter().zip(0..).map(|(part, number)| {
+        Record::Shard(ShardKey::OldPart(id, number), Shard::Part(Shared::new(Part(part.to_vec()))))
+    });
+    let records = parts.chain([Record::Shard(ShardKey::Header(id), header)]);
+    disk.extend(records.map(|record| (record.key(), record)));
+    bench.restart(node, disk);
+    id
+}
+
+fn cut(bytes: &[u8]) -> Vec<&[u8]> {
+    bytes.chunks(64_000).collect()
+}
+
+fn assert_every_node_reads_the_plan(bench: &mut Bench, id: PlanId) {
+    for (node, peer) in [(0, 5), (0, 1), (5, 4), (1, 2), (4, 2), (4, 3)] {
+        bench.link(node, peer);
+    }
+    for _ in 0..3 {
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    for node in 0..NODES {
+        bench.restart(node, bench.hosts[node].disk.clone());
+        let task = bench.hosts[node].node.inspect(0).producer("t599/1");
+        assert_eq!(task.map(|task| (task.plan, task.index)), Some((id, 599)), "node {node}");
+    }
+}
+
+#[test]
+fn the_parts_of_two_encodings_never_mix() {
+    let mut bench = Bench::new();
+    let [table, written] = encodings(&bench);
+    assert!(cut(&table).len() > 2 && table != written);
+    let id = submit_of_old(&mut bench, 0, &cut(&table));
+    assert_eq!(submit_of_old(&mut bench, 5, &cut(&written)), id);
+    assert_every_node_reads_the_plan(&mut bench, id);
+}
+
+#[test]
+fn parts_that_an_earlier_version_mixed_give_way_to_a_sound_copy() {
+    let mut bench = Bench::new();
+    let [table, written] = encodings(&bench);
+    let mixed = [&cut(&table)[..1], &cut(&written)[1..]].concat();
+    let id = submit_of_old(&mut bench, 0, &mixed);
+    assert_eq!(bench.hosts[0].node.inspect(0).producer("t0/1"), None);
+    bench.submit(5, &rows());
+    assert_every_node_reads_the_plan(&mut bench, id);
+}
