@@ -131,6 +131,9 @@ command = ["sh", "-c", 'echo "$CORVID_TASK" $(($(od -An -N1 -tu1 /dev/urandom) %
 
 [kind.noise]
 command = ["head", "-c", "32", "/dev/urandom"]
+
+[kind.broken]
+command = ["false"]
 "#
         )
     }

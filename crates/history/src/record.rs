@@ -31,6 +31,8 @@ pub enum Entry {
     },
     /// Load and faults are over, and the fleet has had its time. Every copy is read after this.
     Settled(Ms),
+    /// A second history begins, in which a node is retired. Its polls start from nothing.
+    Epilogue(Ms),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,12 +104,22 @@ pub enum Exchange {
     },
     Order {
         order: Order,
-        /// Of a task or dataset, or for a seal, the prefix.
+        /// Of a task, dataset or node, or for a seal, the prefix.
         name: String,
         outcome: Outcome<()>,
     },
     /// `where` answered that it is saved.
     Saved(Item),
+    /// `where` listed these bytes as on the node, just before the name was released.
+    Look {
+        name: String,
+        found: Vec<Item>,
+    },
+    /// The list that an acknowledged seal stored.
+    Sealed {
+        prefix: String,
+        names: BTreeSet<String>,
+    },
     Read {
         name: String,
         /// By name alone, and without asking for what is withdrawn.
@@ -123,11 +135,16 @@ pub enum Exchange {
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     Cancel,
+    Retry,
+    Priority(u8),
     Withdraw,
     Release,
     Pin,
+    /// On another node, by its place in the header.
+    PinOn(usize),
     Unpin,
     Seal,
+    Retire,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +235,8 @@ impl<K: Ord + Clone, V: PartialEq + Clone> Changes<K, V> {
 pub struct Copy {
     pub state: State,
     pub keepers: BTreeSet<String>,
+    #[serde(default)]
+    pub packs: BTreeSet<String>,
 }
 
 /// A pack on the node that listed it.
@@ -246,6 +265,8 @@ pub struct Token {
     /// Rises with each claim and handoff.
     pub revision: Vec<u64>,
     pub lease_ends: Option<Ms>,
+    #[serde(default)]
+    pub priority: u8,
     pub flagged: bool,
     pub withdrawn: bool,
 }

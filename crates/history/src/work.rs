@@ -20,6 +20,9 @@ pub struct Job {
     pub tasks: Vec<Task>,
     /// Without any, the node chooses.
     pub witnesses: Vec<String>,
+    /// The node was asked for a redo, and this is the plan that the manual says it makes.
+    #[serde(default)]
+    pub redo: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,9 +44,31 @@ pub enum Kind {
     Roll,
     /// Random bytes, so two runs never agree.
     Noise,
+    /// It always fails.
+    Broken,
 }
 
 impl Job {
+    pub fn new(name: &str, tasks: Vec<Task>) -> Self {
+        Self { name: name.into(), tasks, witnesses: Vec::new(), redo: false }
+    }
+
+    /// The plan that runs `first`, and all that is built on it, again.
+    pub fn redone(&self, first: &str, name: &str) -> Self {
+        let (mut chosen, mut tasks) = (vec![first], Vec::new());
+        let renamed = |old: &str| format!("{name}/{old}");
+        for task in &self.tasks {
+            let is_chosen = |name: &String| chosen.contains(&&**name);
+            if task.name == first || task.inputs.iter().any(is_chosen) {
+                let input = |old: &String| if is_chosen(old) { renamed(old) } else { old.clone() };
+                let inputs = task.inputs.iter().map(input).collect();
+                tasks.push(Task { name: renamed(&task.name), inputs, ..task.clone() });
+                chosen.push(&task.name);
+            }
+        }
+        Self { redo: true, ..Self::new(name, tasks) }
+    }
+
     pub fn plan_file(&self) -> String {
         let block = |task: &Task| {
             json!({
@@ -65,7 +90,7 @@ impl Task {
     /// Every output that a run can give, if each input is one of `input(name)`. Noise lists none.
     pub fn outputs<'a>(&self, input: impl Fn(&str) -> &'a [Vec<u8>]) -> Vec<Vec<u8>> {
         match self.kind {
-            Kind::Noise => Vec::new(),
+            Kind::Noise | Kind::Broken => Vec::new(),
             Kind::Roll => (0..FACES).map(|face| format!("{} {face}\n", self.name).into()).collect(),
             Kind::Join => {
                 let first = vec![format!("{}\n", self.name).into_bytes()];

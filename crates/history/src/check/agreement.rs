@@ -1,7 +1,7 @@
 //! Promise 5: after a minute of contact, each node knows all that the other knew at its start.
 
 use std::collections::BTreeMap;
-use std::fmt::{Debug, Display};
+use std::fmt::Debug;
 use std::ops::Range;
 
 use corvid_api::TaskState;
@@ -9,12 +9,17 @@ use itertools::Itertools;
 
 use super::history::{Series, row_of};
 use super::{History, Verdict};
-use crate::record::{Ms, Pack, Token};
+use crate::record::{Ms, NEVER, Pack, Token};
 
 /// What a node lists of a token.
 trait Knowledge: Debug {
     /// Whether a node that lists this may know all that one that lists `other` knows.
     fn covers(&self, other: &Self) -> bool;
+
+    /// Whether a retry makes a later answer look older than this.
+    fn is_stopped(&self) -> bool {
+        false
+    }
 
     /// What nodes that know the same must list alike.
     fn shown(&self) -> impl PartialEq + Debug;
@@ -35,7 +40,12 @@ impl Knowledge for Token {
     }
 
     fn shown(&self) -> impl PartialEq + Debug {
-        (self.state, &self.holder, &self.revision, self.flagged, self.withdrawn)
+        let priority = (self.state != TaskState::Accepted).then_some(self.priority);
+        (self.state, &self.holder, &self.revision, priority, self.flagged, self.withdrawn)
+    }
+
+    fn is_stopped(&self) -> bool {
+        matches!(self.state, TaskState::Cancelled | TaskState::Failed)
     }
 }
 
@@ -58,9 +68,11 @@ pub fn agreement(history: &History, verdict: &mut Verdict) {
         peers.iter().map(|&b| (b, history.contacts(a, b))).collect()
     };
     let judge = Judge { history, contacts: history.ids().map(contacts).collect() };
-    history.tokens.iter().for_each(|(name, nodes)| judge.compare(verdict, name, nodes));
+    for (name, nodes) in &history.tokens {
+        judge.compare(verdict, Key { name, retried: history.retried_at(name) }, nodes);
+    }
     for (id, nodes) in &history.packs {
-        judge.compare(verdict, format_args!("pack {id}"), nodes);
+        judge.compare(verdict, Key { name: &format!("pack {id}"), retried: NEVER }, nodes);
     }
 }
 
@@ -70,6 +82,13 @@ struct Judge<'a> {
     contacts: Vec<Vec<(usize, Vec<Range<Ms>>)>>,
 }
 
+/// A token, and when a retry of its task was sent.
+#[derive(Clone, Copy)]
+struct Key<'a> {
+    name: &'a str,
+    retried: Ms,
+}
+
 /// A node, and its rows for one token.
 type Side<'s, 'a, V> = (usize, &'s Series<'a, V>);
 
@@ -77,16 +96,16 @@ impl Judge<'_> {
     fn compare<V: Knowledge>(
         &self,
         verdict: &mut Verdict,
-        key: impl Display,
+        key: Key,
         nodes: &BTreeMap<usize, Series<V>>,
     ) {
         for (&a, ours) in nodes {
             for (b, contacts) in &self.contacts[a] {
                 let Some(theirs) = nodes.get(b) else { continue };
                 for contact in contacts {
-                    self.keeps_up(verdict, &key, (a, ours), (*b, theirs), contact);
+                    self.keeps_up(verdict, key, (a, ours), (*b, theirs), contact);
                     if a < *b {
-                        self.comes_level(verdict, &key, (a, ours), (*b, theirs), contact);
+                        self.comes_level(verdict, key.name, (a, ours), (*b, theirs), contact);
                     }
                 }
             }
@@ -98,7 +117,7 @@ impl Judge<'_> {
     fn keeps_up<V: Knowledge>(
         &self,
         verdict: &mut Verdict,
-        key: impl Display,
+        Key { name: key, retried }: Key,
         (a, ours): Side<V>,
         (b, theirs): Side<V>,
         contact: &Range<Ms>,
@@ -117,6 +136,9 @@ impl Judge<'_> {
                 row_of(series, poll).filter(|_| !history.lost_data(node, call.sent, until))
             };
             let (Some(_), Some(known)) = (listed(a, ours), listed(b, theirs)) else { continue };
+            if known.is_stopped() && retried <= asked.got {
+                continue;
+            }
             verdict.case(answer.covers(known), || {
                 let (start, asked) = (history.time(start), history.time(asked.sent));
                 let (a, b) = (history.name(a), history.name(b));
@@ -130,7 +152,7 @@ impl Judge<'_> {
     fn comes_level<V: Knowledge>(
         &self,
         verdict: &mut Verdict,
-        key: impl Display,
+        key: &str,
         (a, ours): Side<V>,
         (b, theirs): Side<V>,
         contact: &Range<Ms>,

@@ -1,5 +1,7 @@
 //! What the manual promises of single calls.
 
+use std::collections::BTreeMap;
+
 use corvid_api::{Code, TaskState};
 
 use super::history::row;
@@ -8,53 +10,49 @@ use crate::record::*;
 
 /// An acknowledged put, plan, cancel or withdrawal stays on its node through anything but a loss of its disk.
 pub fn durable(history: &History, verdict: &mut Verdict) {
-    for &(node, call) in &history.calls {
-        let Some(first) = history.poll_after(node, call.got) else { continue };
-        let intact =
-            |&poll: &usize| !history.lost_data(node, call.sent, history.polls[node][poll].0.got);
-        let mut polls = (first..history.polls[node].len()).take_while(intact);
+    for &(node, call) in history.calls.iter().filter(|(_, call)| call.is_done()) {
+        let mut polls = history.polls_since(node, call);
         let (name, missing) = match &call.exchange {
             // A rover may evict it, which `raw` judges. Landers have room for everything.
-            Exchange::Put { item, outcome: Outcome::Done(()), .. }
-                if !history.header.nodes[node].rover =>
-            {
+            Exchange::Put { item, .. } if !history.header.nodes[node].rover => {
                 // A full file system makes even a lander evict.
                 let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(&call.node);
-                let due = |&poll: &usize| {
-                    let at = history.polls[node][poll].0.got;
+                let due = |&(_, at): &(usize, Ms)| {
                     at < history.kept_until(item) && !history.any_fault(call.sent, at, full)
                 };
                 let mut polls = polls.take_while(due);
-                (item.name(), polls.find(|&poll| row(&history.copies, item, node, poll).is_none()))
+                (
+                    item.name(),
+                    polls.find(|&(poll, _)| row(&history.copies, item, node, poll).is_none()),
+                )
             }
-            Exchange::Submit { job, outcome: Outcome::Done(()) } => {
+            Exchange::Submit { job, .. } => {
                 let lacks = |poll, task| row(&history.tokens, task, node, poll).is_none();
                 (
                     &*job.name,
-                    polls.find(|&poll| job.tasks.iter().any(|task| lacks(poll, &task.name))),
+                    polls.find(|&(poll, _)| job.tasks.iter().any(|task| lacks(poll, &task.name))),
                 )
             }
-            Exchange::Order { order: order @ (Order::Cancel | Order::Withdraw), name, .. }
-                if call.is_done() =>
-            {
+            Exchange::Order { order: order @ (Order::Cancel | Order::Withdraw), name, .. } => {
                 let undone = |token: &Token| match order {
                     Order::Cancel => token.state == TaskState::Waiting,
                     _ => !token.withdrawn,
                 };
-                let lacks =
-                    |&poll: &usize| row(&history.tokens, name, node, poll).is_none_or(undone);
+                let lacks = |&(poll, at): &(usize, Ms)| {
+                    at < history.retried_at(name)
+                        && row(&history.tokens, name, node, poll).is_none_or(undone)
+                };
                 (&**name, polls.find(lacks))
             }
             _ => continue,
         };
-        verdict.case(missing.is_none(), || {
-            let at = history.polls[node][missing.unwrap_or(first)].0.got;
+        verdict.refute(missing.map(|(_, at)| {
             let (said, at) = (history.time(call.got), history.time(at));
             format!(
                 "{} acknowledged a change to {name} at {said}, and lacked it at {at}",
                 call.node
             )
-        });
+        }));
     }
 }
 
@@ -70,6 +68,51 @@ pub fn names(history: &History, verdict: &mut Verdict) {
                 format!("{} bound a name again, to {item}", call.node)
             });
         }
+    }
+}
+
+/// A node that has two nodes' different bytes under one name flags it, and gives a reader neither.
+/// Raw data that was put once is never flagged.
+pub fn clash(history: &History, verdict: &mut Verdict) {
+    let has_both = |name, node, polls: [usize; 2]| {
+        let has = |item| polls.iter().all(|&poll| row(&history.copies, item, node, poll).is_some());
+        let [from, to] = polls.map(|poll| history.polls[node][poll].0);
+        history.items(name).filter(|&item| has(item)).count() > 1
+            && !history.lost_data(node, from.sent, to.got)
+    };
+    for (_, put) in &history.rivals {
+        let Exchange::Put { item, .. } = &put.exchange else { continue };
+        for &node in history.copies.get(item).into_iter().flat_map(BTreeMap::keys) {
+            // A poll lists the flags after the datasets, so both must still be there in the next.
+            let mut polls = (1..history.polls[node].len())
+                .filter(|&next| has_both(item.name(), node, [next - 1, next]))
+                .peekable();
+            if polls.peek().is_some() {
+                let unflagged =
+                    polls.find(|next| row(&history.flags, &item.0, node, next - 1).is_none());
+                verdict.refute(unflagged.map(|next| {
+                    let (call, _) = history.polls[node][next - 1];
+                    let at = history.time(call.got);
+                    format!("{} had both sides of {} at {at}, and no flag", call.node, item.name())
+                }));
+            }
+        }
+    }
+    for &(node, call) in &history.calls {
+        let Exchange::Read { name, plain: true, outcome } = &call.exchange else { continue };
+        let polls = history.poll_by(node, call.sent).zip(history.poll_after(node, call.got));
+        if history.puts.contains_key(&**name)
+            && polls.is_some_and(|polls| has_both(name, node, polls.into()))
+        {
+            verdict.case(outcome.done().is_none(), || {
+                let at = history.time(call.got);
+                format!("{} chose one side of {name} for a reader at {at}", call.node)
+            });
+        }
+    }
+    for name in history.flags.keys().filter(|name| history.puts.contains_key(name.as_str())) {
+        verdict
+            .case(history.items(name).count() > 1, || format!("{name} is flagged, with one hash"));
     }
 }
 

@@ -9,23 +9,34 @@ use super::history::{Series, row};
 use super::{History, Verdict};
 use crate::record::*;
 
-/// When each node may have had an item: from the poll before one that lists it until the poll after.
-/// A released item can come and go between two polls, so from the poll before its release any node
-/// may have it.
+/// When each node may have had an item: from the poll before an answer that shows it there, until
+/// the poll after. A released item can come and go unseen, so any node may have it from the last
+/// time that it was asked before the release.
 fn tenures(history: &History, item: &Item) -> Vec<(usize, Range<Ms>)> {
+    let until = |node: usize, poll: usize| {
+        let destroys = |f: &&&Fault| f.kind == FaultKind::Destroy && f.hits(history.name(node));
+        let death = || history.faults.iter().find(destroys).map_or(NEVER, |f| f.from + f.doubt_ms);
+        history.polls[node].get(poll).map_or_else(death, |(call, _)| call.got)
+    };
     let mut tenures = Vec::new();
     for (&node, series) in history.copies.get(item).into_iter().flatten() {
-        let polls = &history.polls[node];
-        let destroys = |f: &&&Fault| f.kind == FaultKind::Destroy && f.hits(history.name(node));
-        let death = history.faults.iter().find(destroys).map_or(NEVER, |f| f.from + f.doubt_ms);
         for (shown, _) in series {
-            let from = shown.start.checked_sub(1).map_or(0, |poll| polls[poll].0.sent);
-            tenures.push((node, from..polls.get(shown.end).map_or(death, |(call, _)| call.got)));
+            let from =
+                shown.start.checked_sub(1).map_or(0, |poll| history.polls[node][poll].0.sent);
+            tenures.push((node, from..until(node, shown.end)));
         }
+    }
+    for &(node, call) in history.glimpses.get(item).into_iter().flatten() {
+        let next = history.poll_after(node, call.got).unwrap_or(usize::MAX);
+        tenures.push((node, history.last_seen(node, call.sent)..until(node, next)));
     }
     let released = history.kept_until(item);
     if released < NEVER {
-        tenures.extend(history.ids().map(|node| (node, history.last_seen(node, released)..NEVER)));
+        let asked = |node| {
+            let look = history.looks.get(&(item.name(), node)).copied();
+            history.last_seen(node, released).max(look.unwrap_or(0))
+        };
+        tenures.extend(history.ids().map(|node| (node, asked(node)..NEVER)));
     }
     tenures
 }
@@ -127,7 +138,7 @@ pub fn listed_twice(history: &History, verdict: &mut Verdict) {
 /// Raw data that a rover acknowledged or listed leaves it only when two other nodes have it.
 /// Once it is released they may delete theirs first, but none can have had it across a cut.
 pub fn raw(history: &History, verdict: &mut Verdict) {
-    for &(producer, put) in history.puts.values() {
+    for (producer, put) in history.all_puts() {
         let Exchange::Put { item, outcome, .. } = &put.exchange else { continue };
         let tenures = tenures(history, item);
         let mut deleted = |node: usize, had: Ms, missing: usize| {

@@ -38,6 +38,16 @@ pub struct History<'a> {
     pub tasks: BTreeMap<&'a str, (&'a Task, Calls<'a>)>,
     /// Every put that may have stored something.
     pub puts: BTreeMap<&'a str, (usize, &'a Call)>,
+    /// Those of other bytes under the same name, on another node.
+    pub rivals: Calls<'a>,
+    /// The answers, polls apart, that showed each item to be on their node.
+    pub glimpses: BTreeMap<&'a Item, Calls<'a>>,
+    /// When each node was asked for a name that was about to be released.
+    pub looks: BTreeMap<(&'a str, usize), Ms>,
+    /// Every order, with its node and the name that it concerns.
+    pub orders: Vec<(Order, usize, &'a Call, &'a String)>,
+    /// When the retry of each task was sent.
+    retried: BTreeMap<&'a str, Ms>,
     /// When the release of each name was sent. From then on the fleet need not keep it.
     released: BTreeMap<&'a str, Ms>,
     /// The first answer that called each item saved, or accepted.
@@ -68,6 +78,11 @@ impl<'a> History<'a> {
             flags: Table::new(),
             tasks: BTreeMap::new(),
             puts: BTreeMap::new(),
+            rivals: Vec::new(),
+            glimpses: BTreeMap::new(),
+            looks: BTreeMap::new(),
+            orders: Vec::new(),
+            retried: BTreeMap::new(),
             released: BTreeMap::new(),
             saved: BTreeMap::new(),
             accepted: BTreeMap::new(),
@@ -86,7 +101,7 @@ impl<'a> History<'a> {
                 }
                 Entry::Settled(at) => history.settled = Some(*at),
                 Entry::Exited { node, at, status } => history.exits.push((node, *at, status)),
-                Entry::Header(_) => {}
+                Entry::Header(_) | Entry::Epilogue(_) => {}
             }
         }
         let loss = |fault: &&'a Fault| {
@@ -109,13 +124,25 @@ impl<'a> History<'a> {
             Exchange::Put { outcome: Outcome::Refused(code), .. }
             | Exchange::Submit { outcome: Outcome::Refused(code), .. }
                 if *code != corvid_api::Code::Unavailable => {}
-            Exchange::Put { item, .. } => drop(self.puts.insert(item.name(), (node, call))),
+            Exchange::Put { item, .. } => {
+                self.rivals.extend(self.puts.insert(item.name(), (node, call)));
+                if call.is_done() {
+                    self.glimpse(item, node, call);
+                }
+            }
             Exchange::Submit { job, .. } => {
                 for task in &job.tasks {
                     self.tasks.entry(&task.name).or_insert((task, Vec::new())).1.push((node, call));
                 }
             }
-            Exchange::Saved(item) => self.sight(item, State::Saved, call),
+            Exchange::Saved(item) => {
+                self.sight(item, State::Saved, call);
+                self.glimpse(item, node, call);
+            }
+            Exchange::Look { name, found } => {
+                self.looks.insert((name, node), call.sent);
+                found.iter().for_each(|item| self.glimpse(item, node, call));
+            }
             Exchange::Final(item) => self.sight(item, State::Accepted, call),
             Exchange::Read { outcome: Outcome::Done(read), .. } => {
                 self.sight(&read.claimed, read.state, call);
@@ -130,11 +157,21 @@ impl<'a> History<'a> {
                 self.polls[node].push((call, poll));
                 self.end = self.end.max(call.got);
             }
-            Exchange::Order { order: Order::Release, name, .. } => {
-                self.released.entry(name).or_insert(call.sent);
+            Exchange::Order { order, name, .. } => {
+                self.orders.push((*order, node, call, name));
+                let times = match order {
+                    Order::Release => &mut self.released,
+                    Order::Retry => &mut self.retried,
+                    _ => return,
+                };
+                times.entry(name).or_insert(call.sent);
             }
-            Exchange::Read { .. } | Exchange::Rebind { .. } | Exchange::Order { .. } => {}
+            Exchange::Read { .. } | Exchange::Rebind { .. } | Exchange::Sealed { .. } => {}
         }
+    }
+
+    fn glimpse(&mut self, item: &'a Item, node: usize, call: &'a Call) {
+        self.glimpses.entry(item).or_default().push((node, call));
     }
 
     fn sight(&mut self, item: &'a Item, state: State, call: &'a Call) {
@@ -166,10 +203,18 @@ impl<'a> History<'a> {
 
     /// Every order of one kind, with its node and the name that it concerns.
     pub fn orders(&self, kind: Order) -> impl Iterator<Item = (usize, &'a Call, &'a String)> {
-        self.calls.iter().filter_map(move |&(node, call)| match &call.exchange {
-            Exchange::Order { order, name, .. } if *order == kind => Some((node, call, name)),
-            _ => None,
-        })
+        let orders = self.orders.iter().filter(move |(order, ..)| *order == kind);
+        orders.map(|&(_, node, call, name)| (node, call, name))
+    }
+
+    /// Every put that may have stored something, rivals too.
+    pub fn all_puts(&self) -> impl Iterator<Item = (usize, &'a Call)> {
+        self.puts.values().chain(&self.rivals).copied()
+    }
+
+    /// Until when a cancel or a failure of the task stands.
+    pub fn retried_at(&self, task: &str) -> Ms {
+        self.retried.get(task).copied().unwrap_or(NEVER)
     }
 
     /// Until when the fleet must keep an item.
@@ -196,6 +241,13 @@ impl<'a> History<'a> {
     pub fn poll_after(&self, node: usize, at: Ms) -> Option<usize> {
         let poll = self.polls[node].partition_point(|(call, _)| call.sent <= at);
         (poll < self.polls[node].len()).then_some(poll)
+    }
+
+    /// The polls that must show a change that the node acknowledged: all until its disk is lost.
+    pub fn polls_since(&self, node: usize, call: &Call) -> impl Iterator<Item = (usize, Ms)> {
+        let first = self.poll_after(node, call.got).unwrap_or(self.polls[node].len());
+        let polls = self.polls[node].iter().map(|(call, _)| call.got).enumerate().skip(first);
+        polls.take_while(move |&(_, at)| !self.lost_data(node, call.sent, at))
     }
 
     /// Whether the node still answered at the end.

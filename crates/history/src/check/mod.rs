@@ -9,8 +9,11 @@ mod copies;
 mod history;
 mod leases;
 mod orders;
+mod pins;
 mod progress;
 mod results;
+mod retirement;
+mod seals;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +23,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::Error;
-use crate::record::{Entry, FaultKind};
+use crate::record::{Entry, FaultKind, NEVER};
 pub use history::History;
 
 /// How many of a promise's violations are printed. The JSON has all.
@@ -28,7 +31,7 @@ const SHOWN: usize = 5;
 
 type Checker = fn(&History, &mut Verdict);
 
-const PROMISES: [(&str, Checker); 20] = [
+const PROMISES: [(&str, Checker); 25] = [
     ("saved", copies::saved),
     ("survives", copies::survives),
     ("raw", copies::raw),
@@ -42,12 +45,17 @@ const PROMISES: [(&str, Checker); 20] = [
     ("agreement", agreement::agreement),
     ("durable", calls::durable),
     ("names", calls::names),
+    ("clash", calls::clash),
     ("cancel", orders::cancel),
+    ("retry", orders::retry),
+    ("amended", orders::amended),
+    ("redo", orders::redo),
     ("withdrawn", orders::withdrawn),
-    ("pinned", orders::pinned),
-    ("sealed", orders::sealed),
+    ("pinned", pins::pinned),
+    ("sealed", seals::sealed),
     ("catch-up", calls::catch_up),
     ("finishes", progress::finishes),
+    ("failed", progress::failed),
     ("stays-up", calls::stays_up),
 ];
 
@@ -81,19 +89,39 @@ impl Verdict {
 }
 
 pub fn check(entries: &[Entry]) -> Result<Report, Error> {
-    let history = History::new(entries)?;
+    let (history, epilogue) = split(entries)?;
     if history.settled.is_none() {
         return Err(Error::Record("the run that wrote it did not finish".into()));
     }
     let mut faults = BTreeMap::new();
     history.faults.iter().for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
+    let mut verdicts =
+        Vec::from(PROMISES.map(|(promise, checker)| judge(&history, promise, checker)));
+    verdicts.push(judge(&epilogue, "retired", retirement::retired));
     Ok(Report {
         nodes: history.ids().len(),
-        real_s: history.end.saturating_sub(history.header.began) / 1000,
-        calls: history.calls.len(),
+        real_s: history.end.max(epilogue.end).saturating_sub(history.header.began) / 1000,
+        calls: history.calls.len() + epilogue.calls.len(),
         faults,
-        verdicts: PROMISES.map(|(promise, checker)| judge(&history, promise, checker)).into(),
+        verdicts,
     })
+}
+
+/// The main history, and its epilogue.
+fn split(entries: &[Entry]) -> Result<(History<'_>, History<'_>), Error> {
+    let begins = |entry: &Entry| if let Entry::Epilogue(at) = entry { Some(*at) } else { None };
+    let begins = entries.iter().find_map(begins).unwrap_or(NEVER);
+    let mut after = false;
+    let (epilogue, main): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| {
+        after |= matches!(entry, Entry::Epilogue(_));
+        match entry {
+            Entry::Call(_) => after,
+            // Those that were made from outside come last, whenever they were.
+            Entry::Fault(fault) => fault.from > begins,
+            _ => false,
+        }
+    });
+    Ok((History::new(main)?, History::new(entries.first().into_iter().chain(epilogue))?))
 }
 
 fn judge(history: &History, promise: &'static str, checker: Checker) -> Verdict {
@@ -104,8 +132,14 @@ fn judge(history: &History, promise: &'static str, checker: Checker) -> Verdict 
 
 /// Whether the nodes that still answer have nothing left to do.
 pub fn is_settled(history: &History) -> bool {
-    let checkers: [Checker; 3] = [progress::accepts, copies::listed_twice, results::flagged];
+    let checkers: [Checker; 5] =
+        [progress::accepts, progress::failed, copies::listed_twice, results::flagged, pins::arrive];
     checkers.into_iter().all(|checker| judge(history, "", checker).violations.is_empty())
+}
+
+/// Whether an epilogue has nothing left to wait for.
+pub fn is_retired(epilogue: &History) -> bool {
+    judge(epilogue, "", retirement::retired).violations.is_empty()
 }
 
 impl Report {

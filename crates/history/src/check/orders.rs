@@ -1,12 +1,16 @@
-//! What a planner's orders promise: cancels, withdrawals, pins and seals.
+//! What a planner's orders promise: cancels, retries, amendments, withdrawals and redos.
+
+use std::collections::BTreeMap;
 
 use corvid_api::{Code, TaskState};
 
 use super::history::row;
 use super::{History, Verdict};
 use crate::record::*;
+use crate::work::Job;
 
-/// A task never runs if every node that follows it had it as cancelled before its input existed.
+/// If every node that follows a task had it as cancelled before its input existed, it does not run
+/// until it is retried.
 pub fn cancel(history: &History, verdict: &mut Verdict) {
     for (_, call, name) in history.orders(Order::Cancel) {
         let Some((task, _)) = history.tasks.get(&**name) else { continue };
@@ -22,11 +26,70 @@ pub fn cancel(history: &History, verdict: &mut Verdict) {
             token.is_some_and(|token| token.state == TaskState::Cancelled)
         };
         if followers.keys().all(heard) && !history.under_repair(call.sent, put.got) {
-            let result = history.items(&task.name).next();
-            verdict.case(result.is_none(), || {
+            let copies = history.items(&task.name).flat_map(|item| &history.copies[item]);
+            let listed = copies.map(|(&node, series)| history.polls[node][series[0].0.start].0.got);
+            verdict.case(listed.min().is_none_or(|at| at >= history.retried_at(name)), || {
                 format!("{name} ran after every node had it as cancelled")
             });
         }
+    }
+}
+
+/// A node that took a retry no longer lists the task as cancelled. `agreement` has the others follow
+/// it, and `finishes` has the task run.
+pub fn retry(history: &History, verdict: &mut Verdict) {
+    for (node, call, name) in history.orders(Order::Retry) {
+        stands(history, verdict, (node, call, name), NEVER, |token| {
+            token.state != TaskState::Cancelled
+        });
+    }
+}
+
+/// A node lists the priority that it was given, until another is given anywhere.
+pub fn amended(history: &History, verdict: &mut Verdict) {
+    let mut overruled = BTreeMap::new();
+    for &(order, node, call, name) in history.orders.iter().rev() {
+        let Order::Priority(priority) = order else { continue };
+        let until = overruled.insert(name, call.sent).unwrap_or(NEVER);
+        stands(history, verdict, (node, call, name), until, |token| {
+            token.priority == priority || token.state == TaskState::Accepted
+        });
+    }
+}
+
+/// Each listing of a node that acknowledged an order shows it.
+fn stands(
+    history: &History,
+    verdict: &mut Verdict,
+    (node, call, name): (usize, &Call, &String),
+    until: Ms,
+    shows: impl Fn(&Token) -> bool,
+) {
+    if call.is_done() {
+        let polls = history.polls_since(node, call).take_while(|&(_, at)| at < until);
+        let mut rows =
+            polls.filter_map(|(poll, at)| Some((row(&history.tokens, name, node, poll)?, at)));
+        verdict.refute(rows.find(|(token, _)| !shows(token)).map(|(token, at)| {
+            let (said, at) = (history.time(call.got), history.time(at));
+            format!(
+                "{} took an order for {name} at {said}, and at {at} listed {token:?}",
+                call.node
+            )
+        }));
+    }
+}
+
+/// A redo makes no task but the chosen one and those built on it. `durable`, `finishes` and
+/// `answers` hold it to those, as they do any plan.
+pub fn redo(history: &History, verdict: &mut Verdict) {
+    for (_, call) in history.calls.iter().filter(|(_, call)| call.is_done()) {
+        let Exchange::Submit { job: job @ Job { redo: true, .. }, .. } = &call.exchange else {
+            continue;
+        };
+        let prefix = format!("{}/", job.name);
+        let mut listed = history.tokens.keys().filter(|name| name.starts_with(&prefix));
+        let stray = listed.find(|name| !history.tasks.contains_key(name.as_str()));
+        verdict.refute(stray.map(|name| format!("{name} is not built on what was redone")));
     }
 }
 
@@ -47,77 +110,6 @@ pub fn withdrawn(history: &History, verdict: &mut Verdict) {
                 let at = history.time(call.got);
                 format!("{} served {name} at {at}, knowing that {cause} is withdrawn", call.node)
             });
-        }
-    }
-}
-
-/// A node that has what it was asked to pin keeps it until the pin is taken away, unless its own
-/// raw data or results need the room.
-pub fn pinned(history: &History, verdict: &mut Verdict) {
-    for (node, pin, name) in history.orders(Order::Pin).filter(|(_, call, _)| call.is_done()) {
-        let unpin = history.orders(Order::Unpin).find(|(_, _, unpinned)| *unpinned == name);
-        let until = unpin.map_or(NEVER, |(_, call, _)| call.sent);
-        for item in history.items(name) {
-            for (polls, _) in history.copies[item].get(&node).into_iter().flatten() {
-                let Some((had, _)) = history.span(node, polls).last() else { continue };
-                let next = history.polls[node].get(polls.end).map(|(call, _)| call);
-                let dropped = next.filter(|call| {
-                    call.got < until
-                        && row(&history.copies, item, node, polls.end).is_none()
-                        && !history.lost_data(node, pin.sent, call.got)
-                        && !may_need_room(history, node, had.sent, polls.end)
-                });
-                if had.sent > pin.got {
-                    verdict.refute(dropped.map(|call| {
-                        format!("{} dropped pinned {item} by {}", call.node, history.time(call.got))
-                    }));
-                }
-            }
-        }
-    }
-}
-
-/// Whether a node that can fill up was sent a put since then, or has a new result in that poll.
-fn may_need_room(history: &History, node: usize, since: Ms, poll: usize) -> bool {
-    let (call, answer) = history.polls[node][poll];
-    let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(&call.node);
-    let put = |&(at, put): &(usize, &Call)| at == node && since <= put.got && put.sent <= call.got;
-    let result = |(item, _): &(Item, _)| {
-        history.tasks.contains_key(item.name())
-            && row(&history.copies, item, node, poll - 1).is_none()
-    };
-    (history.header.nodes[node].rover || history.any_fault(since, call.got, full))
-        && (history.puts.values().any(put) || answer.copies.0.iter().any(result))
-}
-
-/// A task is skipped if a seal leaves out its input, and only then.
-pub fn sealed(history: &History, verdict: &mut Verdict) {
-    let seals: Vec<_> = history.orders(Order::Seal).collect();
-    for (task, submits) in history.tasks.values() {
-        let [input] = &task.inputs[..] else { continue };
-        let Some((sealer, seal, _)) = seals.iter().find(|(.., prefix)| input.starts_with(*prefix))
-        else {
-            continue;
-        };
-        let is_skipped = |token: &Token| token.state == TaskState::Skipped;
-        if let Some((_, put)) = history.puts.get(&**input) {
-            if put.is_done() && !history.lost_data(*sealer, put.sent, seal.got) {
-                let mut rows = history.rows(&history.tokens, &task.name);
-                verdict.case(!rows.any(is_skipped), || {
-                    format!("{} was skipped, though {input} was put before the seal", task.name)
-                });
-            }
-        } else if seal.is_done() && !history.lost_data(*sealer, seal.sent, NEVER) {
-            for &(node, _) in submits {
-                let Some(token) = history.last(&history.tokens, &task.name, node) else { continue };
-                verdict.case(is_skipped(token), || {
-                    format!(
-                        "{input} is void, but {} has {} as {token:?}",
-                        history.name(node),
-                        task.name
-                    )
-                });
-            }
         }
     }
 }

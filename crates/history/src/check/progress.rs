@@ -15,7 +15,7 @@ const PATIENCE_S: f64 = 300.0;
 
 /// While others are out of reach, a group saves its puts, and runs and saves the tasks for them.
 pub fn group(history: &History, verdict: &mut Verdict) {
-    for &(node, put) in history.puts.values() {
+    for (node, put) in history.all_puts() {
         let Exchange::Put { item, outcome: Outcome::Done(()), .. } = &put.exchange else {
             continue;
         };
@@ -73,10 +73,21 @@ fn steady_group<'a>(
     (landers >= 2 && group.len() < history.ids().len()).then_some((group, due))
 }
 
-/// The tasks that a planner no longer wants.
+/// The tasks that a planner no longer wants, or whose retry a lost disk may have taken.
 fn stopped<'a>(history: &History<'a>) -> BTreeSet<&'a String> {
-    let orders = history.orders(Order::Cancel).chain(history.orders(Order::Withdraw));
-    orders.map(|(.., task)| task).collect()
+    let mut stopped: BTreeSet<_> = history.orders(Order::Cancel).map(|(.., task)| task).collect();
+    for (node, retry, task) in history.orders(Order::Retry) {
+        let cancelled = |node| {
+            let token = history.last(&history.tokens, task, node);
+            token.is_some_and(|token| token.state == TaskState::Cancelled)
+        };
+        let lost = history.lost_data(node, retry.sent, NEVER) && history.ids().any(cancelled);
+        if retry.is_done() && !lost {
+            stopped.remove(task);
+        }
+    }
+    stopped.extend(history.orders(Order::Withdraw).map(|(.., task)| task));
+    stopped
 }
 
 /// The tasks that must end accepted, each with a node where it was submitted.
@@ -90,7 +101,7 @@ fn owed<'a>(history: &History<'a>) -> Vec<(&'a Task, usize)> {
             let fed = |input: &'a String| {
                 possible.contains(input) || (history.puts.contains_key(&**input) && exists(input))
             };
-            let may_fail = task.verify && task.kind != Kind::Join;
+            let may_fail = task.kind == Kind::Broken || (task.verify && task.kind != Kind::Join);
             if !may_fail && !stopped.contains(&task.name) && task.inputs.iter().all(fed) {
                 possible.insert(&task.name);
                 // A plan that only a lost disk knew is gone, and `durable` judges other losses.
@@ -110,6 +121,20 @@ pub fn accepts(history: &History, verdict: &mut Verdict) {
         verdict.case(token.is_some_and(|token| token.state == TaskState::Accepted), || {
             format!("in the end {} has {} as {token:?}", history.name(node), task.name)
         });
+    }
+}
+
+/// A task whose program always fails has no result, and ends failed where it was submitted.
+pub fn failed(history: &History, verdict: &mut Verdict) {
+    for (task, submits) in history.tasks.values().filter(|(task, _)| task.kind == Kind::Broken) {
+        let result = history.items(&task.name).next();
+        verdict.refute(result.map(|item| format!("{item} is the result of a run that failed")));
+        for &(node, submit) in submits {
+            let Some(token) = history.last(&history.tokens, &task.name, node) else { continue };
+            verdict.case(token.state == TaskState::Failed, || {
+                format!("in the end {} has {} as {token:?}", submit.node, task.name)
+            });
+        }
     }
 }
 

@@ -17,12 +17,12 @@ use crate::record::{Entry, Fault, FaultKind, Ms, NEVER};
 const STORM_S: f64 = 150.0;
 const REPAIR_PATIENCE_S: f64 = 1_200.0;
 /// Longer than a lease, so that the others claim the exile's tokens while it still lives.
-const EXILE_S: f64 = 2_100.0;
+pub const EXILE_S: f64 = 2_100.0;
 
 pub async fn make(session: &Session, fleet: &LocalFleet, load: Load) -> Result<(), Error> {
     let mut nemesis = Nemesis { session, fleet, rng: StdRng::seed_from_u64(!load.seed) };
     let (duration, exile) = (load.duration.as_millis() as Ms, session.header.real(EXILE_S));
-    let with_exile = duration > exile * 3 / 2;
+    let with_exile = load.is_long();
     let end = session.now() + duration - if with_exile { exile } else { 0 };
     for kind in [FaultKind::Rollback, FaultKind::Wipe, FaultKind::Rot].into_iter().cycle() {
         if session.now() >= end {

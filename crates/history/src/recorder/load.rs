@@ -1,8 +1,7 @@
-//! What the clients do. None of them waits for another, or knows of the faults.
+//! What the clients do all the time. None of them waits for another, or knows of the faults.
 
 use std::sync::Arc;
 
-use corvid_api::{Action, Client, Lookup, NewDataset, Pin, Release, Seal, Selection, State};
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -10,6 +9,7 @@ use tokio::task::JoinSet;
 
 use super::Load;
 use super::session::Session;
+use super::user::{RETRY_S, TRIES, User, upload};
 use crate::record::{Exchange, Item, Order};
 use crate::work::{Job, Kind, Task, raw_bytes};
 
@@ -19,15 +19,8 @@ const PUTS_A_JOB: usize = 20;
 const BULK_BYTES: usize = 300_000;
 const INPUT_BYTES: usize = 8_000;
 /// Late inputs keep tokens waiting under a lease, so that every cut strands some.
-const LATE_S: f64 = 120.0;
+pub const LATE_S: f64 = 120.0;
 const PINNED_S: f64 = 120.0;
-/// Before a release, so that polls see the copies.
-const KEPT_S: f64 = 20.0;
-/// In a wide fleet, how often a user turns to a node of another basin.
-const FAR_SHARE: f64 = 0.125;
-/// How often a client asks again, and how many mission seconds apart.
-const TRIES: usize = 20;
-const RETRY_S: f64 = 3.0;
 
 pub async fn send(session: &Arc<Session>, load: Load) {
     let mut rng = StdRng::seed_from_u64(load.seed);
@@ -35,10 +28,7 @@ pub async fn send(session: &Arc<Session>, load: Load) {
     let mut users = JoinSet::new();
     let pace = session.layout.basins.div_ceil(4);
     for turn in (0..).take_while(|_| session.now() < end) {
-        // The time keeps names apart when one fleet is driven twice.
-        let name = format!("h{}-{turn}", session.header.began / 1000 % 1_000_000);
-        let basin = rng.random_range(0..session.layout.basins);
-        let user = User { session: session.clone(), rng: StdRng::from_rng(&mut rng), name, basin };
+        let user = User::new(session, &mut rng, turn);
         if turn % (PUTS_A_JOB * pace) == 0 {
             users.spawn(user.plan());
         } else {
@@ -49,25 +39,7 @@ pub async fn send(session: &Arc<Session>, load: Load) {
     users.join_all().await;
 }
 
-struct User {
-    session: Arc<Session>,
-    rng: StdRng,
-    name: String,
-    basin: usize,
-}
-
 impl User {
-    fn any_node(&mut self) -> usize {
-        let layout = self.session.layout;
-        let nodes = match self.rng.random_range(0..4) {
-            _ if layout.basins == 1 || self.rng.random_bool(FAR_SHARE) => self.session.ids(),
-            0 => layout.landers(self.basin),
-            1 => layout.rovers(self.basin),
-            _ => layout.busy(self.basin),
-        };
-        self.rng.random_range(nodes)
-    }
-
     /// Puts one item. Then it may wait for it, try to replace it, get it from another node, pin it
     /// there for a while, or release it.
     async fn store(mut self) {
@@ -97,48 +69,9 @@ impl User {
             }
             17..21 => {
                 self.wait_until_saved(node, &name).await;
-                self.session.sleep(KEPT_S).await;
-                self.order(node, Order::Release, name).await;
+                self.release(node, name).await;
             }
             _ => {}
-        }
-    }
-
-    async fn put(&self, node: usize, name: &str, size: usize) -> bool {
-        let bytes = raw_bytes(name, size);
-        let item = Item::of(name, &bytes);
-        let (sent, outcome) = self.session.call(node, |client| upload(client, name, bytes)).await;
-        let stored = outcome.done().is_some();
-        self.session.write_call(node, sent, Exchange::Put { item, size, outcome });
-        stored
-    }
-
-    async fn wait_until_saved(&self, node: usize, name: &str) {
-        self.session.call(node, |client| async move { client.flush().await }).await;
-        let lookup = &Lookup { names: vec![name.into()], stale: false };
-        for _ in 0..TRIES {
-            let call = self.session.call(node, |client| async move { client.lookup(lookup).await });
-            let (sent, outcome) = call.await;
-            let rows = outcome.done().into_iter().flat_map(|view| &view.answer);
-            if let Some(row) = rows.flat_map(|b| &b.datasets).find(|row| row.state >= State::Saved)
-            {
-                return self.session.write_call(
-                    node,
-                    sent,
-                    Exchange::Saved(Item::new(name, &row.hash)),
-                );
-            }
-            self.session.sleep(RETRY_S).await;
-        }
-    }
-
-    async fn get(&self, node: usize, name: &str) {
-        self.session.fetch(node, name).await;
-        for _ in 0..TRIES {
-            if self.session.read(node, name, None).await {
-                return;
-            }
-            self.session.sleep(RETRY_S).await;
         }
     }
 
@@ -150,7 +83,7 @@ impl User {
             let size = self.rng.random_range(16..INPUT_BYTES);
             self.put(producer, &input, size).await;
         }
-        self.order(producer, Order::Seal, self.part("in/")).await;
+        self.seal(producer, self.part("in/")).await;
         // Two planners who hand in the same plan across a cut cause duplicate runs.
         let twin = self.rng.random_bool(0.4).then(|| self.any_node()).filter(|&n| n != submitter);
         let layout = self.session.layout;
@@ -176,60 +109,11 @@ impl User {
         }
     }
 
-    /// Returns whether the node acknowledged it.
-    async fn order(&self, node: usize, order: Order, name: String) -> bool {
-        let names = vec![name.clone()];
-        let give = async |client: Client| {
-            let action = match order {
-                Order::Cancel => Action::Cancel,
-                Order::Withdraw => Action::Withdraw { reason: "a drill".into(), successor: None },
-                Order::Release => {
-                    return client
-                        .release(&Release { names, prefixes: Vec::new() })
-                        .await
-                        .map(drop);
-                }
-                Order::Pin | Order::Unpin => {
-                    let pin = Pin { names, node: None, keep: order == Order::Pin };
-                    return client.pin(&pin).await.map(drop);
-                }
-                Order::Seal => {
-                    return client
-                        .seal(&Seal { prefix: name.clone(), empty: false, partial: false })
-                        .await
-                        .map(drop);
-                }
-            };
-            let order = corvid_api::Order { tasks: Selection::Names(names), action };
-            client.order(&self.name, &order).await.map(drop)
-        };
-        let (sent, outcome) = self.session.call(node, give).await;
-        let done = outcome.done().is_some();
-        self.session.write_call(node, sent, Exchange::Order { order, name, outcome });
-        done
-    }
-
-    async fn submit(&self, node: usize, job: &Job) {
-        let submit = |client: Client| async move {
-            client.submit("plan.json", job.plan_file()).await.map(drop)
-        };
-        let (sent, outcome) = self.session.call(node, submit).await;
-        self.session.write_call(node, sent, Exchange::Submit { job: job.clone(), outcome });
-    }
-
-    fn part(&self, part: &str) -> String {
-        format!("{}/{part}", self.name)
-    }
-
     fn job(&mut self, producer: usize) -> Job {
         let [x, y, z] = [(); 3].map(|()| self.any_node());
-        let task = |name: &str, kind, inputs: &[&str], near: usize, verify| Task {
-            name: self.part(name),
-            kind,
-            inputs: inputs.iter().map(|input| self.part(input)).collect(),
-            near: self.session.name(near).into(),
+        let task = |name, kind, inputs, near, verify| Task {
             verify,
-            deliver: Vec::new(),
+            ..self.task(name, kind, inputs, near)
         };
         let tasks = vec![
             task("left", Kind::Join, &["in/a"], producer, false),
@@ -250,10 +134,6 @@ impl User {
             task("late-z", Kind::Join, &["late"], z, false),
             task("dropped", Kind::Join, &["late"], producer, false),
         ];
-        Job { name: self.name.clone(), tasks, witnesses: Vec::new() }
+        Job::new(&self.name, tasks)
     }
-}
-
-async fn upload(client: Client, name: &str, bytes: Vec<u8>) -> Result<(), corvid_api::Error> {
-    client.put(&NewDataset::named(name), false, bytes).await.map(drop)
 }

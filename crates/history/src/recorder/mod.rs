@@ -2,7 +2,10 @@
 
 mod faults;
 mod load;
+mod rarities;
+mod retirement;
 mod session;
+mod user;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +38,13 @@ pub struct Load {
     pub duration: Duration,
     pub time_scale: f64,
     pub seed: u64,
+}
+
+impl Load {
+    /// Whether the run has time for the parts that wait for a lease to end.
+    fn is_long(self) -> bool {
+        self.duration.as_secs_f64() * self.time_scale > faults::EXILE_S * 1.5
+    }
 }
 
 /// Starts a fleet of processes of `program` in `dir`, and records it under faults.
@@ -105,13 +115,16 @@ async fn record_with(
         watchers.spawn(watch::poll(session.clone(), node));
         watchers.spawn(watch::follow_feed(session.clone(), node));
     }
-    tokio::join!(faults, load::send(session, load)).0?;
+    tokio::join!(faults, load::send(session, load), rarities::send(session, load)).0?;
     session.wait_until(SETTLE_S, check::is_settled).await?;
     // What the last task changed gets its minute to spread, and a minute to be seen to hold.
     session.sleep(150.0).await;
     session.write(Entry::Settled(session.now()));
     watchers.shutdown().await;
     session.read_every_copy().await;
+    if load.is_long() {
+        retirement::record(session).await?;
+    }
     session.finish()
 }
 

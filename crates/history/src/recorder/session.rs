@@ -97,6 +97,12 @@ impl Session {
         self.write(Entry::Call(call));
     }
 
+    /// From now on [`Self::entries`] gives only the header and what follows.
+    pub fn begin_epilogue(&self) {
+        self.write(Entry::Epilogue(self.now()));
+        self.log.lock().entries.truncate(1);
+    }
+
     pub fn entries(&self) -> Vec<Arc<Entry>> {
         self.log.lock().entries.clone()
     }

@@ -59,7 +59,8 @@ async fn list(
         let item = Item::new(&dataset.name, &dataset.hash);
         // Two runs that agree are two rows. The safer one speaks for the bytes.
         if new.copies.get(&item).is_none_or(|copy| copy.state < dataset.state) {
-            new.copies.insert(item, Copy { state: dataset.state, keepers });
+            let packs = dataset.packs.iter().map(|pack| pack.pack.clone()).collect();
+            new.copies.insert(item, Copy { state: dataset.state, keepers, packs });
         }
         for pack in dataset.packs {
             let tokens = pack.tokens.into_iter().map(|token| CopyToken {
@@ -91,6 +92,7 @@ async fn list(
                 holder: task.holder.map(|peer| peer.node),
                 lease_ends: task.lease_left_s.map(ends),
                 revision: task.revision,
+                priority: task.priority,
                 flagged: task.flagged,
                 withdrawn: task.withdrawn,
             };

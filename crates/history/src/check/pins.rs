@@ -1,0 +1,108 @@
+//! What a pin promises.
+
+use std::collections::BTreeSet;
+
+use corvid_api::Code;
+
+use super::history::row;
+use super::{History, Verdict};
+use crate::record::*;
+
+/// A node that has what it was asked to pin keeps it until the pin is taken away, unless its own
+/// raw data or results need the room and no cache is left.
+pub fn pinned(history: &History, verdict: &mut Verdict) {
+    arrive(history, verdict);
+    for (node, pin, name) in history.orders(Order::Pin).filter(|(_, call, _)| call.is_done()) {
+        let unpin = history.orders(Order::Unpin).find(|(_, _, unpinned)| *unpinned == name);
+        let until = unpin.map_or(NEVER, |(_, call, _)| call.sent);
+        for item in history.items(name) {
+            for (polls, _) in history.copies[item].get(&node).into_iter().flatten() {
+                let Some((had, _)) = history.span(node, polls).last() else { continue };
+                let next = history.polls[node].get(polls.end).map(|(call, _)| call);
+                let dropped = next.filter(|call| {
+                    call.got < until
+                        && row(&history.copies, item, node, polls.end).is_none()
+                        && !history.lost_data(node, pin.sent, call.got)
+                        && (!may_need_room(history, node, had.sent, polls.end)
+                            || cache(history, node, [polls.end - 1, polls.end]).is_some())
+                });
+                if had.sent > pin.got {
+                    verdict.refute(dropped.map(|call| {
+                        format!("{} dropped pinned {item} by {}", call.node, history.time(call.got))
+                    }));
+                }
+            }
+        }
+    }
+}
+
+/// Whether a node that can fill up was sent a put since then, or has a new result in that poll.
+fn may_need_room(history: &History, node: usize, since: Ms, poll: usize) -> bool {
+    let (call, answer) = history.polls[node][poll];
+    let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(&call.node);
+    let put = |(at, put): (usize, &Call)| at == node && since <= put.got && put.sent <= call.got;
+    let result = |(item, _): &(Item, _)| {
+        history.tasks.contains_key(item.name())
+            && row(&history.copies, item, node, poll - 1).is_none()
+    };
+    (history.header.nodes[node].rover || history.any_fault(since, call.got, full))
+        && (history.all_puts().any(put) || answer.copies.0.iter().any(result))
+}
+
+/// A copy that the node had in both polls, and could have deleted instead: two others keep its
+/// pack, which holds only raw data that no task reads, and that nobody pinned or asked for here.
+fn cache<'a>(history: &History<'a>, node: usize, polls: [usize; 2]) -> Option<&'a Item> {
+    let inputs = history.tasks.values().flat_map(|(task, _)| &task.inputs);
+    let pins =
+        history.orders.iter().filter(|(order, ..)| matches!(order, Order::Pin | Order::PinOn(_)));
+    let reads = history.calls.iter().filter_map(|(at, call)| match &call.exchange {
+        Exchange::Read { name, plain: true, .. } if *at == node => Some(name),
+        _ => None,
+    });
+    let wanted: BTreeSet<_> = inputs.chain(pins.map(|&(.., name)| name)).chain(reads).collect();
+    let (mut spare, mut held) = (Vec::new(), BTreeSet::new());
+    for &item in history.copies.keys() {
+        let rows = polls.map(|poll| row(&history.copies, item, node, poll));
+        let others_keep =
+            |copy: &Copy| copy.keepers.len() == 2 && !copy.keepers.contains(history.name(node));
+        let idle = history.puts.contains_key(item.name()) && !wanted.contains(&item.0);
+        match rows {
+            [Some(old), Some(new)] if idle && others_keep(old) && others_keep(new) => {
+                spare.extend(old.packs.intersection(&new.packs).map(|pack| (item, pack)));
+            }
+            _ => held.extend(rows.into_iter().flatten().flat_map(|copy| &copy.packs)),
+        }
+    }
+    spare.into_iter().find(|(_, pack)| !held.contains(pack)).map(|(item, _)| item)
+}
+
+/// In the end a node has all that is still pinned on it, released or not, unless it ran out of room.
+pub fn arrive(history: &History, verdict: &mut Verdict) {
+    for &(order, asked, pin, name) in history.orders.iter().filter(|(.., pin, _)| pin.is_done()) {
+        let node = match order {
+            Order::Pin => asked,
+            Order::PinOn(node) if history.ids().contains(&node) => node,
+            _ => continue,
+        };
+        let Some(item) = history.items(name).find(|item| history.saved.contains_key(item)) else {
+            continue;
+        };
+        let unpinned = history.orders(Order::Unpin).any(|(.., unpinned)| unpinned == name);
+        if unpinned || history.lost_data(asked, pin.sent, NEVER) || !history.is_alive(node) {
+            continue;
+        }
+        let refused = |&(at, call): &(usize, &Call)| {
+            at == node
+                && matches!(
+                    call.exchange,
+                    Exchange::Put { outcome: Outcome::Refused(Code::Full), .. }
+                )
+        };
+        let last = history.polls[node].len() - 1;
+        let is_full =
+            || history.calls.iter().any(refused) && cache(history, node, [last; 2]).is_none();
+        verdict.case(history.last(&history.copies, item, node).is_some() || is_full(), || {
+            format!("in the end {} lacks {item}, which is pinned there", history.name(node))
+        });
+    }
+}
