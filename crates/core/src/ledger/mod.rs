@@ -236,6 +236,10 @@ impl Ledger {
         self.unfolded(key).map(Cow::Borrowed).or_else(|| Some(Cow::Owned(self.folded(key)?.0)))
     }
 
+    pub fn is_folded(&self, key: ShardKey) -> bool {
+        self.unfolded(key).is_none() && self.folded(key).is_some()
+    }
+
     fn unfolded(&self, key: ShardKey) -> Option<&Shard> {
         self.shards.get(&key).map(|entry| &entry.shard)
     }

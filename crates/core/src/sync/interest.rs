@@ -10,21 +10,29 @@ use std::mem::take;
 use std::ops::Range;
 
 use super::region::{Region, neighbours};
-use super::scope::Scope;
+use super::scope::{Gain, Scope};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::{Change, Ledger, SeriesId, ShardKey};
 
 #[derive(Debug)]
 pub struct Interest {
     pub scope: Scope,
-    /// Counts the times that the scope grew.
-    pub growth: u64,
+    /// How the scope grew, in order.
+    steps: Vec<Step>,
     me: NodeId,
     /// Plans that it has heard of and not taken.
     foreign: BTreeSet<PlanId>,
     /// The ledger may give cause to grow.
     stale: bool,
     carrier: Option<Carrier>,
+}
+
+#[derive(Debug)]
+enum Step {
+    HeardOf(NodeId),
+    Took(PlanId),
+    /// It names no more shards, but peers must be told.
+    Other,
 }
 
 /// A carrier's region, and what it has yet to hold against that.
@@ -40,10 +48,29 @@ struct Carrier {
 
 impl Interest {
     pub fn new(me: NodeId) -> Self {
-        let (scope, foreign) = Default::default();
-        let mut interest = Self { scope, growth: 0, me, foreign, stale: false, carrier: None };
+        let (scope, steps, foreign) = Default::default();
+        let mut interest = Self { scope, steps, me, foreign, stale: false, carrier: None };
         interest.meet(me);
         interest
+    }
+
+    /// Counts the times that the scope grew.
+    pub fn growth(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// What the scope has gained since it had that growth.
+    pub fn since(&self, growth: usize) -> Option<Gain> {
+        let mut gain = None::<Gain>;
+        for step in &self.steps[growth..] {
+            let gain = gain.get_or_insert_default();
+            match *step {
+                Step::HeardOf(node) => _ = gain.around.insert(node),
+                Step::Took(plan) => _ = gain.plans.insert(plan),
+                Step::Other => {}
+            }
+        }
+        gain
     }
 
     /// Makes this a carrier's interest, or gives it the region of a new forecast.
@@ -61,15 +88,15 @@ impl Interest {
 
     pub fn meet(&mut self, node: NodeId) {
         if self.scope.near.insert(node) {
-            self.scope.around.insert(node);
-            self.growth += 1;
+            self.hear_of(node);
+            self.steps.push(Step::Other);
             self.stale = true;
         }
     }
 
     pub fn take(&mut self, plan: PlanId) {
         if self.scope.plans.insert(plan) {
-            self.growth += 1;
+            self.steps.push(Step::Took(plan));
             self.stale = true;
         }
     }
@@ -202,16 +229,16 @@ impl Interest {
     fn cross_with_plan(&mut self, plan: PlanId) {
         self.take(plan);
         let crossing = self.scope.crossing.get_or_insert_default();
-        self.growth += u64::from(crossing.plans.insert(plan));
+        self.steps.extend(crossing.plans.insert(plan).then_some(Step::Other));
     }
 
     fn cross_with_packs(&mut self, maker: NodeId) {
         self.hear_of(maker);
         let crossing = self.scope.crossing.get_or_insert_default();
-        self.growth += u64::from(crossing.makers.insert(maker));
+        self.steps.extend(crossing.makers.insert(maker).then_some(Step::Other));
     }
 
     fn hear_of(&mut self, node: NodeId) {
-        self.growth += u64::from(self.scope.around.insert(node));
+        self.steps.extend(self.scope.around.insert(node).then_some(Step::HeardOf(node)));
     }
 }

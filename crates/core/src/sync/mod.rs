@@ -13,6 +13,7 @@
 //! is in its [scope].
 
 mod interest;
+mod listing;
 mod node_set;
 mod parcel;
 mod parts;
@@ -30,11 +31,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::interest::Interest;
+use self::listing::{Choice, Listing};
 pub use self::parcel::Parcel;
 use self::region::Region;
-use self::scope::Scope;
 pub use self::scope::is_scoped;
-use self::session::{Choice, Listing, Session};
+use self::scope::{Gain, Scope};
+use self::session::Session;
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
@@ -42,11 +44,12 @@ use crate::ledger::{Change, Ledger, Shard, ShardKey};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {
     /// The sender holds everything that this start of the receiver had at this version, as far as
-    /// its scope goes. Without a scope it takes everything.
+    /// its scope went then. Without a scope it takes everything.
     Open {
         start: StartId,
         level_with: Option<(StartId, u64)>,
-        scope: Option<Scope>,
+        scope: Option<Box<Scope>>,
+        gained: Option<Gain>,
     },
     Summary(Vec<Listing>),
     /// What to do about each listing of the summary.
@@ -66,7 +69,7 @@ pub enum SyncMessage {
     /// The answer to the oldest unanswered pull.
     Part(Option<Shard>),
     /// The sender's scope has grown to this.
-    Widen(Scope),
+    Widen(Box<Scope>),
     /// What that added has been sent.
     Widened,
 }
@@ -88,8 +91,8 @@ pub struct Sync {
 #[derive(Debug)]
 struct Cursor {
     level_with: (StartId, u64),
-    /// It holds only until this node's scope grows past this.
-    growth: u64,
+    /// How far this node's scope had grown by then.
+    growth: usize,
 }
 
 impl Sync {
@@ -116,11 +119,13 @@ impl Sync {
         self.interest.iter_mut().for_each(|interest| interest.meet(peer));
         let growth = self.growth();
         self.sessions.insert(peer, Session::new(peer, growth));
-        let cursor = self.cursors.get(&peer).filter(|cursor| cursor.growth == growth);
+        let cursor = self.cursors.get(&peer);
+        let gained = self.interest.as_ref().zip(cursor).map(|(it, then)| it.since(then.growth));
         SyncMessage::Open {
             start: self.me,
             level_with: cursor.map(|cursor| cursor.level_with),
-            scope: self.interest.as_ref().map(|interest| interest.scope.clone()),
+            scope: self.interest.as_ref().map(|interest| interest.scope.clone().into()),
+            gained: gained.flatten(),
         }
     }
 
@@ -136,6 +141,11 @@ impl Sync {
     /// Whether this start has had all the token state of any peer.
     pub fn caught_up(&self) -> bool {
         self.caught_up
+    }
+
+    /// Whether this is a lander or archive that takes only its region's state.
+    pub fn is_carrier(&self) -> bool {
+        self.interest.as_ref().is_some_and(|interest| interest.scope.crossing.is_some())
     }
 
     /// Brings a plan into this node's scope.
@@ -159,11 +169,11 @@ impl Sync {
 
     /// The scope that the peer has stated in this session.
     pub fn scope_of(&self, peer: NodeId) -> Option<&Scope> {
-        self.sessions.get(&peer)?.scope.as_ref()
+        self.sessions.get(&peer)?.scope.as_deref()
     }
 
-    fn growth(&self) -> u64 {
-        self.interest.as_ref().map_or(0, |interest| interest.growth)
+    fn growth(&self) -> usize {
+        self.interest.as_ref().map_or(0, Interest::growth)
     }
 
     /// Returns whether this message left this node with all the peer's token state.
@@ -218,11 +228,10 @@ impl Sync {
     pub fn widen(&mut self, ledger: &Ledger, send: &mut impl FnMut(NodeId, SyncMessage)) {
         let Some(interest) = &mut self.interest else { return };
         interest.refresh(ledger);
-        for (&peer, session) in
-            self.sessions.iter_mut().filter(|(_, s)| s.growth != interest.growth)
-        {
-            (session.growth, session.widenings) = (interest.growth, session.widenings + 1);
-            send(peer, SyncMessage::Widen(interest.scope.clone()));
+        let growth = interest.growth();
+        for (&peer, session) in self.sessions.iter_mut().filter(|(_, s)| s.growth != growth) {
+            (session.growth, session.widenings) = (growth, session.widenings + 1);
+            send(peer, SyncMessage::Widen(interest.scope.clone().into()));
         }
     }
 

@@ -1,11 +1,36 @@
 //! A set of nodes that costs a bit for each.
 
+use std::iter::repeat_n;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeId;
 
+/// Enough for every node number.
+const MOST_BYTES: usize = (u16::MAX as usize + 1) / 8;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct NodeSet(#[serde(with = "serde_bytes")] Vec<u8>);
+#[serde(from = "Sparse", into = "Sparse")]
+pub struct NodeSet(Vec<u8>);
+
+/// A set as it is sent: the bytes that are not zero, each after the number of zeros before it. A
+/// basin's nodes mostly have neighbouring numbers, so this does not grow with the fleet.
+#[derive(Serialize, Deserialize)]
+struct Sparse(Vec<(u16, u8)>);
+
+impl From<NodeSet> for Sparse {
+    fn from(set: NodeSet) -> Self {
+        let stretches = set.0.split_inclusive(|&byte| byte != 0);
+        Self(stretches.map(|bytes| (bytes.len() as u16 - 1, bytes[bytes.len() - 1])).collect())
+    }
+}
+
+impl From<Sparse> for NodeSet {
+    fn from(sparse: Sparse) -> Self {
+        let stretch = |(zeros, byte)| repeat_n(0, usize::from(zeros)).chain([byte]);
+        Self(sparse.0.into_iter().flat_map(stretch).take(MOST_BYTES).collect())
+    }
+}
 
 impl NodeSet {
     pub fn contains(&self, node: NodeId) -> bool {

@@ -43,10 +43,30 @@ pub struct Crossing {
     pub makers: NodeSet,
 }
 
+/// What a scope has come to name since its node was last level with a peer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gain {
+    pub(super) around: NodeSet,
+    pub(super) plans: BTreeSet<PlanId>,
+}
+
 impl Scope {
+    /// The scope as far as it named shards before that gain.
+    pub fn before(&self, gain: &Gain) -> Self {
+        let around = self.around.iter().filter(|&node| !gain.around.contains(node)).collect();
+        Self { around, plans: &self.plans - &gain.plans, ..self.clone() }
+    }
+
     /// Whether its node needs to know when that rover was last heard of.
     pub fn follows(&self, rover: NodeId) -> bool {
         self.around.contains(rover) || self.holders.contains(rover)
+    }
+
+    /// Whether results of this plan are none of its node's business. `parties` are those that
+    /// make, await or witness them.
+    pub fn is_bystander(&self, plan: PlanId, mut parties: impl Iterator<Item = NodeId>) -> bool {
+        let carries_plan = self.crossing.is_some() && self.plans.contains(&plan);
+        !carries_plan && !parties.any(|party| self.near.contains(party))
     }
 
     /// Whether it covers the shard whatever that holds. Kinds not named here reach every node.

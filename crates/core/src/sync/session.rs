@@ -2,35 +2,14 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::iter::repeat;
 
-use serde::{Deserialize, Serialize};
-
+use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
-use super::scope::Scope;
-use super::{Parcel, SyncMessage, progress};
+use super::scope::{Gain, Scope};
+use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Listing {
-    key: ShardKey,
-    digest: ShortDigest,
-    progress: u16,
-}
-
-/// Two versions of a shard share one once in 2^48, and then stay apart until either changes.
-type ShortDigest = [u8; 6];
-
-fn shorten(digest: u64) -> ShortDigest {
-    std::array::from_fn(|k| digest.to_le_bytes()[k])
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Choice {
-    Skip,
-    Compare,
-    Send,
-}
 
 #[derive(Debug)]
 pub struct Session {
@@ -39,14 +18,14 @@ pub struct Session {
     pub start: Option<StartId>,
     stage: Stage,
     /// The peer's. `None` if it takes everything.
-    pub scope: Option<Scope>,
+    pub scope: Option<Box<Scope>>,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     /// The peer's version of which this node has everything but `pulls` and `widenings`.
     pub level: Option<u64>,
     pub pulls: Pulls,
     /// How far this node's scope had grown when the peer was last told of it.
-    pub growth: u64,
+    pub growth: usize,
     /// How many of those tellings are unanswered.
     pub widenings: u32,
 }
@@ -56,7 +35,7 @@ enum Stage {
     AwaitingOpen,
     /// With this side's changed shards and their digests.
     AwaitingSummary(Vec<(ShardKey, u64)>),
-    AwaitingChoices(Vec<(ShardKey, u64)>),
+    AwaitingChoices(Vec<Listing>),
     /// With the shards to send once the peer's comparisons are answered.
     Answering(Vec<ShardKey>),
     /// The peer has been sent everything.
@@ -64,7 +43,7 @@ enum Stage {
 }
 
 impl Session {
-    pub fn new(peer: NodeId, growth: u64) -> Self {
+    pub fn new(peer: NodeId, growth: usize) -> Self {
         let (stage, pulls) = (Stage::AwaitingOpen, Pulls::default());
         Self {
             peer,
@@ -110,14 +89,18 @@ impl Session {
     ) {
         let source = Some(self.peer);
         match (message, &mut self.stage) {
-            (SyncMessage::Open { start, level_with, scope }, Stage::AwaitingOpen) => {
+            (SyncMessage::Open { start, level_with, scope, gained }, Stage::AwaitingOpen) => {
                 let since = level_with.filter(|(start, _)| *start == me);
                 let since = since.map_or(0, |(_, version)| version);
-                let mine = ledger.changed_among(since, |key, shard| covers(&scope, key, shard));
+                let mine = match (&scope, gained) {
+                    (Some(scope), Some(gain)) => changed_or_gained(ledger, since, scope, &gain),
+                    _ => ledger.changed_among(since, |key, shard| covers(&scope, key, shard)),
+                };
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
                 self.stage = if me.node < self.peer {
-                    send(SyncMessage::Summary(summarise(ledger, &mine)));
-                    Stage::AwaitingChoices(mine)
+                    let summary = summarise(ledger, &mine);
+                    send(SyncMessage::Summary(summary.clone()));
+                    Stage::AwaitingChoices(summary)
                 } else {
                     Stage::AwaitingSummary(mine)
                 };
@@ -125,12 +108,13 @@ impl Session {
             (SyncMessage::Summary(theirs), Stage::AwaitingSummary(mine)) => {
                 let mut duties: BTreeMap<_, _> =
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
-                let choose = |listing| choose(ledger, listing, &mut duties);
+                let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
                 send(SyncMessage::Choices(theirs.iter().map(choose).collect()));
                 self.stage = compare(ledger, duties, send);
             }
             (SyncMessage::Choices(choices), Stage::AwaitingChoices(mine)) => {
-                self.stage = compare(ledger, mine.iter().map(|(key, _)| *key).zip(choices), send);
+                let each = |(listing, choice): (&Listing, _)| listing.keys().zip(repeat(choice));
+                self.stage = compare(ledger, mine.iter().zip(choices).flat_map(each), send);
             }
             (SyncMessage::Compare(parcel), _) => {
                 let lacking = |(key, theirs): &(ShardKey, Shard)| {
@@ -171,32 +155,25 @@ impl Session {
     }
 }
 
-fn covers(scope: &Option<Scope>, key: ShardKey, shard: &Shard) -> bool {
+fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
     scope.as_ref().is_none_or(|scope| scope.covers(key, shard))
 }
 
-fn summarise(ledger: &Ledger, changed: &[(ShardKey, u64)]) -> Vec<Listing> {
-    let listing = |&(key, digest): &(ShardKey, u64)| Listing {
-        key,
-        digest: shorten(digest),
-        progress: ledger.shard(key).as_deref().map_or(0, progress::of),
-    };
-    changed.iter().map(listing).collect()
-}
-
-/// Decides who sends a listed shard: returns the peer's duty, and amends this side's.
-fn choose(ledger: &Ledger, theirs: &Listing, duties: &mut BTreeMap<ShardKey, Choice>) -> Choice {
-    let key = theirs.key;
-    let changed_here = duties.remove(&key).is_some();
-    match ledger.shard(key).as_deref() {
-        Some(_) if ledger.digest(key).map(shorten) == Some(theirs.digest) => Choice::Skip,
-        Some(mine) if changed_here && progress::of(mine) >= theirs.progress => {
-            duties.insert(key, Choice::Compare);
-            Choice::Skip
-        }
-        Some(_) => Choice::Compare,
-        None => Choice::Send,
-    }
+/// The shards of which a peer may lack something: those that changed since it was level, and those
+/// that its scope did not name then.
+fn changed_or_gained(
+    ledger: &Ledger,
+    since: u64,
+    scope: &Scope,
+    gain: &Gain,
+) -> Vec<(ShardKey, u64)> {
+    let before = scope.before(gain);
+    let mut shards = ledger.changed_among(since, |key, _| before.names(key));
+    shards.extend(
+        ledger.changed_among(0, |key, shard| !before.names(key) && scope.covers(key, shard)),
+    );
+    shards.sort_unstable();
+    shards
 }
 
 /// Sends the shards to compare, and keeps the others until the peer's have been answered.

@@ -11,7 +11,7 @@ use crate::ledger::cards::Part;
 use crate::ledger::copies::PackCell;
 use crate::ledger::definitions::Definition;
 use crate::ledger::runs::Shared;
-use crate::ledger::shard::BATCH_TASKS;
+use crate::ledger::shard::{BATCH_TASKS, SERIES_PACKS};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::wire::Message;
 
@@ -119,6 +119,17 @@ impl World {
         }
     }
 
+    /// Plays a whole contact of the first two nodes.
+    fn meet_and_count_listings(&mut self) -> usize {
+        self.link(0, 1);
+        self.deliver(0, 1);
+        self.deliver(1, 0);
+        let Some(SyncMessage::Summary(listings)) = self.deliver(0, 1) else { panic!("no summary") };
+        self.settle();
+        self.cut(0, 1);
+        listings.len()
+    }
+
     fn digests(&self, node: u16) -> Vec<(ShardKey, u64)> {
         self.replicas[usize::from(node)].ledger.changed_since(0)
     }
@@ -156,6 +167,7 @@ enum Step {
     Deliver(usize),
     Push,
     Restart,
+    Fold,
 }
 
 fn steps() -> impl Strategy<Value = Vec<(u16, u16, Step)>> {
@@ -165,12 +177,14 @@ fn steps() -> impl Strategy<Value = Vec<(u16, u16, Step)>> {
             .prop_map(|((first, count), attempt, marks)| Step::Run { first, count, attempt, marks }),
         1 => tasks().prop_map(|(first, count)| Step::Accept { first, count }),
         2 => (0..300u32).prop_map(Step::TakePack),
+        2 => (0..3u32).prop_map(|series| Step::TakePack(series * SERIES_PACKS)),
         2 => (0..20u32).prop_map(Step::AddPart),
         3 => Just(Step::Link),
         1 => Just(Step::Cut),
         12 => (1..6usize).prop_map(Step::Deliver),
         3 => Just(Step::Push),
         1 => Just(Step::Restart),
+        2 => Just(Step::Fold),
     ];
     let other = |(node, offset, step)| (node, (node + offset) % NODES, step);
     prop::collection::vec((0..NODES, 1..NODES, step).prop_map(other), 0..300)
@@ -213,6 +227,7 @@ proptest! {
                 Step::Cut => world.cut(node, other),
                 Step::Deliver(count) => (0..count).for_each(|_| _ = world.deliver(node, other)),
                 Step::Push => world.push(node),
+                Step::Fold => world.change(node, |ledger| _ = ledger.fold(ledger.version())),
                 Step::Restart => {
                     (0..NODES).for_each(|peer| world.cut(node, peer));
                     let replica = &mut world.replicas[usize::from(node)];
@@ -360,4 +375,39 @@ fn a_scoped_node_takes_a_plan_once_a_neighbour_holds_one_of_its_tokens() {
     world.settle();
     assert_eq!(world.digests(2).len(), 5);
     assert_eq!(world.digests(2), world.digests(0));
+}
+
+#[test]
+fn a_scope_that_has_grown_is_listed_only_what_it_gained() {
+    let mut world = World::with_scopes([false, true, false]);
+    let (other, accepted) = (PlanId([8; 8]), TaskCell::acceptance(run(0, 0)));
+    world.scatter(0, 0..100);
+    world.change(0, |ledger| ledger.add_to_tasks(other, 0..2 * BATCH_TASKS, accepted));
+    for (plan, listed, known) in [(PLAN, 100, 100), (other, 2, 102)] {
+        world.act(1, |replica, _| replica.sync.take_plan(plan));
+        assert_eq!(world.meet_and_count_listings(), listed);
+        assert_eq!(world.digests(1).len(), known);
+    }
+}
+
+#[test]
+fn folded_shards_are_listed_together_and_a_difference_among_them_still_crosses() {
+    let pack = |seq| PackId { start: start(0, 0), seq };
+    let first = PackCell::default().take(NodeId(0));
+    let second = first.take(NodeId(1));
+    for ahead in [None, Some(0), Some(1)] {
+        let mut world = World::new();
+        for node in [0, 1] {
+            world.change(node, |ledger| {
+                let own = (ahead == Some(node)).then(|| (pack(5001), second.take(NodeId(2))));
+                let shared = (0..300).flat_map(|k| {
+                    [&first, &second].map(|it| (pack(k * SERIES_PACKS + 9), it.clone()))
+                });
+                shared.chain(own).for_each(|(pack, fact)| ledger.add_to_pack(pack, fact));
+                ledger.fold(ledger.version());
+            });
+        }
+        assert_eq!(world.meet_and_count_listings(), 2);
+        assert_eq!(world.digests(0), world.digests(1));
+    }
 }

@@ -1,0 +1,86 @@
+//! The summary of one side's changed shards, and the other's choice of who sends each.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use serde::{Deserialize, Serialize};
+
+use super::progress;
+use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    key: ShardKey,
+    /// It stands for this many of the next shards too. Only folded shards are listed together: a
+    /// long mission has thousands, and they are so small that any difference can send them all.
+    more: u8,
+    digest: ShortDigest,
+    progress: u16,
+}
+
+/// Two versions of a shard share one once in 2^48, and then stay apart until either changes.
+type ShortDigest = [u8; 6];
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Choice {
+    Skip,
+    Compare,
+    Send,
+}
+
+/// `changed` are sorted, each with its digest.
+pub fn summarise(ledger: &Ledger, changed: &[(ShardKey, u64)]) -> Vec<Listing> {
+    let together = |&(a, _): &(ShardKey, u64), &(b, _): &(ShardKey, u64)| {
+        ledger.is_folded(a) && ledger.is_folded(b) && next(&a) == Some(b)
+    };
+    let listing = |shards: &[(ShardKey, u64)]| Listing {
+        key: shards[0].0,
+        more: (shards.len() - 1) as u8,
+        digest: shorten(shards.iter().map(|&(_, digest)| digest)),
+        progress: ledger.shard(shards[0].0).as_deref().map_or(0, progress::of),
+    };
+    let most = usize::from(u8::MAX) + 1;
+    changed.chunk_by(together).flat_map(|shards| shards.chunks(most)).map(listing).collect()
+}
+
+impl Listing {
+    pub fn keys(&self) -> impl Iterator<Item = ShardKey> + use<> {
+        successors(Some(self.key), next).take(usize::from(self.more) + 1)
+    }
+
+    /// Decides who sends what the peer has listed: returns its duty, and amends this side's.
+    pub fn choose(&self, ledger: &Ledger, duties: &mut BTreeMap<ShardKey, Choice>) -> Choice {
+        let changed_here = self.keys().filter_map(|key| duties.remove(&key)).count() > 0;
+        let digests: Vec<_> = self.keys().filter_map(|key| ledger.digest(key)).collect();
+        let is_ahead =
+            || ledger.shard(self.key).is_some_and(|it| progress::of(&it) >= self.progress);
+        if digests.is_empty() {
+            Choice::Send
+        } else if shorten(digests) == self.digest {
+            Choice::Skip
+        } else if self.more == 0 && changed_here && is_ahead() {
+            duties.insert(self.key, Choice::Compare);
+            Choice::Skip
+        } else {
+            Choice::Compare
+        }
+    }
+}
+
+/// A sum will do, because the digest of a batch or series covers the indices in it.
+fn shorten(digests: impl IntoIterator<Item = u64>) -> ShortDigest {
+    let sum = digests.into_iter().fold(0, u64::wrapping_add);
+    std::array::from_fn(|k| sum.to_le_bytes()[k])
+}
+
+fn next(key: &ShardKey) -> Option<ShardKey> {
+    match *key {
+        ShardKey::Tasks(BatchId { plan, number }) => {
+            Some(ShardKey::Tasks(BatchId { plan, number: number.checked_add(1)? }))
+        }
+        ShardKey::Packs(SeriesId { start, number }) => {
+            Some(ShardKey::Packs(SeriesId { start, number: number.checked_add(1)? }))
+        }
+        _ => None,
+    }
+}
