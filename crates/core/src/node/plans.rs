@@ -106,15 +106,19 @@ impl Node {
         // Data that is older than the plan may have left its maker, so its keepers speak up too.
         let kept = || self.ledger.pack(extent.pack).is_some_and(|cell| cell.kept_by(self.me));
         let kept_before_plan = only.is_some() && !made_here && kept();
-        let mut sharers = 0;
+        let (mut sharers, is_raw) = (0, item.lineage().is_none());
         for (plan, tasks, position) in self.uses_of(&item.name, only) {
             let Some(known) = self.plans.get_mut(&plan) else { continue };
-            if !known.count_input(tasks.clone(), position, true) {
+            let is_lead = known.count_input(tasks.clone(), position, true);
+            if !is_lead {
                 sharers += tasks.len();
             } else if made_here {
                 self.announce_birthplace(plan, tasks.clone());
             } else if kept_before_plan || self.habits.tokens_follow_data_to > Role::Rover {
                 self.announce_site(plan, tasks.clone(), true);
+            }
+            if is_lead && is_raw {
+                self.announce_from_afar(plan, tasks.clone(), place);
             }
             if only.is_none() {
                 self.inputs_changed(plan, tasks);

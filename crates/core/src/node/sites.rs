@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use super::Node;
 use super::known::Known;
-use crate::ids::PlanId;
-use crate::ledger::task::{Site, TaskCell};
+use super::shelf::Place;
+use crate::ids::{PlanId, TaskId};
+use crate::ledger::runs::{Shared, ranges_of};
+use crate::ledger::task::{Site, TaskCell, Token};
 
 /// How many tasks after one with a wrong hint are guessed to belong at the same site.
 const GUESSED_TASKS: u32 = 512;
@@ -25,6 +27,32 @@ impl Node {
             });
         }
         self.ledger.version() > before
+    }
+
+    /// Says that a raw lead input is here, though neither this node nor its maker may know the
+    /// tasks' tokens. That fact alone brings their plan into this node's scope.
+    pub(super) fn announce_from_afar(&mut self, id: PlanId, tasks: Range<u32>, input: Place) {
+        if !self.sync.is_carrier() || self.habits.flood {
+            return;
+        }
+        let (me, plan, (item, extent)) = (self.me, &self.plans[&id].plan, self.shelf.open(input));
+        let maker = extent.pack.start.node;
+        let is_named = self.fleet.contains(maker)
+            && item.name.split('/').any(|part| part == self.fleet.node(maker).name);
+        let is_stray = |&index: &u32| {
+            let unmoved = |token: Token| {
+                (token.epoch, token.hop) == (0, 0) && ![me, maker].contains(&token.holder)
+            };
+            let waits = |cell: &Shared<TaskCell>| {
+                cell.token.is_some_and(unmoved) && !cell.site.is_some_and(|site| site.sure)
+            };
+            !plan.near(index).map_or(is_named, |hint| hint == maker)
+                && self.ledger.task(TaskId { plan: id, index }).is_none_or(waits)
+        };
+        let fact = TaskCell { site: Some(Site { sure: true, node: me }), ..TaskCell::default() };
+        for tasks in ranges_of(tasks.filter(is_stray)) {
+            self.ledger.add_to_tasks(id, tasks, fact.clone());
+        }
     }
 
     /// Whether a task's token is still where it was minted, though its lead input was made here.
