@@ -182,6 +182,8 @@ pub struct Cargo<'a> {
     /// This node has steady links to most of the fleet, and every node that awaits the pack is
     /// linked, has no backlog and has not declined it.
     pub direct: bool,
+    /// It holds results, and the peer is in another basin than the nodes that they concern.
+    pub bystander: bool,
     /// Nodes that asked for something in it.
     pub wanted_by: &'a [NodeId],
     /// Many open tasks share something in it.

@@ -60,13 +60,6 @@ pub fn carry(
     }
     let keeping = custody(routes, view, peer, load, cargo);
     let closing = is_way_closing(routes, view, peer, cargo);
-    let mut closer = |to: NodeId, slack: Millis| {
-        let (mine, theirs) = (
-            routes.delay(view, view.me, Target::Node(to)),
-            routes.delay(view, peer, Target::Node(to)),
-        );
-        to == peer || mine >= FAR || theirs < mine + slack
-    };
     let due = cargo.label.due.unwrap_or(Millis::MAX);
     let pressing = (view.now..view.now + PRESSING).contains(&due);
     let slack = if pressing || closing || cargo.waited > STUCK { FAR } else { tuning.detour };
@@ -75,13 +68,21 @@ pub fn carry(
         cargo.label.to.iter().filter(|&&to| to != view.me && cargo.cell.awaited_by(to));
     let mut wanting =
         cargo.wanted_by.iter().filter(|&&by| by != view.me && view.silence(by) < WANT_PATIENCE);
-    let helps_deliver =
-        |&to: &NodeId| to == peer || view.silence(to) < view.fleet.silence && closer(to, slack);
+    let helps_deliver = |&to: &NodeId| {
+        // Results that went to every peer of every peer would cross the whole fleet.
+        to == peer
+            || view.silence(to) < view.fleet.silence
+                && if cargo.bystander {
+                    is_on_the_way(routes, view, peer, to)
+                } else {
+                    may_be_closer(routes, view, peer, to, slack)
+                }
+    };
     let lowness = MAX_PRIORITY.saturating_sub(cargo.label.priority);
 
     let (reason, order) = if awaiting.any(helps_deliver) {
         (Reason::Awaited, result_order(late_last(due), view.me, peer, cargo))
-    } else if wanting.any(|&by| closer(by, 0)) {
+    } else if wanting.any(|&by| may_be_closer(routes, view, peer, by, 0)) {
         (Reason::Wanted, cargo.bytes)
     } else if keeping.is_some() && cargo.label.is_urgent_raw() {
         (Reason::UrgentRaw, lowness.into())
@@ -102,6 +103,26 @@ pub fn carry(
     };
     let rank = (reason as u64) << ORDER_BITS | order.min((1 << ORDER_BITS) - 1);
     Some(Carry { rank, custody: keeping.is_some() })
+}
+
+/// With no known way to that node, any peer may be.
+fn may_be_closer(
+    routes: &mut Routes,
+    view: &View<'_>,
+    peer: NodeId,
+    to: NodeId,
+    slack: Millis,
+) -> bool {
+    let [mine, theirs] = [view.me, peer].map(|node| routes.delay(view, node, Target::Node(to)));
+    to == peer || mine >= FAR || theirs < mine + slack
+}
+
+/// Only landers and archives know the ways across a large fleet, so an unknown one leads to them.
+fn is_on_the_way(routes: &mut Routes, view: &View<'_>, peer: NodeId, to: NodeId) -> bool {
+    let is_known = routes.delay(view, view.me, Target::Node(to)) < FAR;
+    let target = if is_known { Target::Node(to) } else { Target::Above(Role::Rover) };
+    let [mine, theirs] = [view.me, peer].map(|node| routes.delay(view, node, target));
+    theirs < mine || !is_known && view.role(peer) > Role::Rover
 }
 
 /// Whether, by the forecast, these results will soon have no way from this node to their home in

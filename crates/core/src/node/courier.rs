@@ -9,6 +9,7 @@ use super::Node;
 use super::peers::Peer;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
+use crate::pack::{Item, Lineage, Manifest};
 use crate::policy::{Cargo, Carry, View};
 use crate::time::{Millis, SECOND};
 use crate::wire::{Message, Outcome};
@@ -188,12 +189,23 @@ impl Node {
             sound: self.custody.is_sound(cell),
             leaving: self.peers.values().any(|peer| peer.courier.in_flight.contains_key(&pack)),
             direct: self.goes_direct(pack, cell, &stored.manifest.label.to),
+            bystander: self.is_bystander(to, &stored.manifest),
             wanted_by: self.requests.wanters(pack),
             popular: self.custody.popular.contains(&pack),
             promised: peer.promises.urgency_of(pack),
         };
         let carry = self.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo)?;
         (carry.custody || stock != Some(Stock::Has)).then_some(carry)
+    }
+
+    fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
+        let Some(scope) = self.sync.scope_of(peer) else { return false };
+        // A pack's results all go to the same nodes, so its first stands for the rest.
+        manifest.items.first().and_then(Item::lineage).is_some_and(|Lineage { task, .. }| {
+            let witnesses = self.ledger.header(task.plan).into_iter().flat_map(|h| &h.witnesses);
+            let parties = manifest.label.to.iter().chain(witnesses).copied();
+            scope.is_bystander(task.plan, parties.chain([manifest.id.start.node]))
+        })
     }
 
     fn goes_direct(&self, pack: PackId, cell: &PackCell, to: &[NodeId]) -> bool {

@@ -98,6 +98,42 @@ fn a_plan_follows_its_rover_into_a_far_basin() -> Outcome {
 }
 
 #[test]
+fn an_input_that_is_put_in_a_far_basin_calls_its_token() -> Outcome {
+    for (task, put_after) in
+        [(LOCAL.1, 2 * HOUR), (LOCAL.1, 0), ("name = 't'\ninputs = ['raw/a']", 2 * HOUR)]
+    {
+        for on_lander in [false, true] {
+            let mut chain = Chain::with_tasks(&[(1, task)]);
+            let site = if on_lander { chain.landers[8] } else { chain.rovers[8] };
+            chain.world.run_for(put_after)?;
+            chain.world.put_now(site, "raw/a", MB)?;
+            chain.world.run_for(HOUR.saturating_sub(put_after))?;
+            chain.finishes("t")?;
+            assert_eq!(audited(chain.world).leases.claimed, 0);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn results_for_an_absent_rover_wait_in_their_own_region() -> Outcome {
+    let task = "name = 't'\ninputs = []\nnear = 'lander-1'\ndeliver = ['rover-1']";
+    let mut chain = Chain::with_tasks(&[(1, task)]);
+    let (rover, home) = (chain.rovers[0], chain.landers[0]);
+    chain.world.run_for(HOUR / 2)?;
+    chain.world.cut(rover, home);
+    chain.world.run_for(24 * HOUR)?;
+    let holds = |world: &Simulation, node| world.node(node).unwrap().locate("t").is_some();
+    let far = chain.landers[4..].iter().chain(&chain.rovers[2..]);
+    assert_eq!(far.filter(|&&node| holds(&chain.world, node)).count(), 0);
+
+    chain.world.connect(rover, chain.landers[8], FAST);
+    assert!(chain.world.wait_for(4 * HOUR, |world| holds(world, rover))?);
+    audited(chain.world);
+    Ok(())
+}
+
+#[test]
 fn a_task_is_built_on_a_result_of_a_far_basins_plan() -> Outcome {
     let far = (9, "name = 'u'\ninputs = ['raw/b', 't']\nnear = 'rover-9'");
     let mut chain = Chain::with_tasks(&[LOCAL, far]);
