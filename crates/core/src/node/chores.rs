@@ -36,6 +36,7 @@ impl Node {
         self.drop_idle_partials(PARTIAL_PATIENCE);
         self.let_go();
         self.releases.retry_stowed();
+        self.drop_relayed();
         self.trim();
         self.collapse();
         self.publish_profile(

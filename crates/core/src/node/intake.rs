@@ -122,6 +122,9 @@ impl Node {
         if let Some(peer) = from.and_then(|peer| self.peers.get_mut(&peer)) {
             peer.courier.has(pack);
         }
+        if self.tenant(&manifest, custody) != Tenant::Output {
+            self.note_relayed(&manifest);
+        }
         self.shelve(manifest, custody);
         from.into_iter().for_each(|peer| self.send_receipt(peer, pack));
     }

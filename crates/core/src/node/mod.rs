@@ -26,6 +26,7 @@ mod pace;
 mod packing;
 mod peers;
 mod plans;
+mod relayed;
 mod releases;
 mod repairs;
 mod results;
@@ -94,6 +95,7 @@ pub struct Node {
     packing: packing::Packing,
     custody: custody::Custody,
     incoming: BTreeMap<PackId, intake::Incoming>,
+    relayed: relayed::Relayed,
     disk: room::Disk,
     requests: wants::Requests,
     releases: releases::Releases,
@@ -133,6 +135,7 @@ impl Node {
             packing: packing::Packing::default(),
             custody: custody::Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
+            relayed: relayed::Relayed::new(),
             disk: room::Disk::default(),
             requests: wants::Requests::default(),
             releases: releases::Releases::default(),

@@ -8,6 +8,7 @@ mod full;
 mod physics;
 #[cfg(debug_assertions)]
 mod planted;
+mod relays;
 mod scheduling;
 mod stowing;
 mod swarm;

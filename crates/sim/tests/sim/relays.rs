@@ -1,0 +1,32 @@
+//! What a rover keeps of the results that pass through it.
+
+use corvid_core::io::Command;
+use corvid_core::time::HOUR;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const TASK: &str = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = []\nruntime = '60s'\n\
+    output_size = '10 kB'\ndeadline = '2d'\nnear = 'rover-1'\ndeliver = ['rover-3']";
+
+#[test]
+fn a_rover_drops_a_result_that_it_only_carried_and_not_before_it_has_arrived() -> Outcome {
+    let mut world = Script::new().rovers(4, "64 GB").landers(2).submit("lander-1", TASK).start();
+    let [maker, relay, addressee, asker] = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
+    let [home, other] = world.ids(["lander-1", "lander-2"]);
+    world.command(asker, Command::Fetch(vec!["t".into()]))?;
+    for (a, b) in [(maker, relay), (relay, home), (home, other), (asker, home)] {
+        world.connect(a, b, FAST);
+    }
+    let holders = |world: &Simulation| {
+        [maker, relay, addressee, asker].map(|it| world.node(it).unwrap().locate("t").is_some())
+    };
+    world.run_for(10 * HOUR)?;
+    assert_eq!(holders(&world), [true, true, false, true]);
+
+    world.connect(relay, addressee, FAST);
+    world.run_for(10 * HOUR)?;
+    assert_eq!(holders(&world), [true, false, true, true]);
+    audited(world);
+    Ok(())
+}
