@@ -18,6 +18,7 @@ mod layout;
 mod log;
 mod open;
 mod read;
+mod rebuild;
 mod reserve;
 mod restore;
 mod salvage;

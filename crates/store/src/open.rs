@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,9 +19,9 @@ use crate::layout::Layout;
 use crate::reserve::Reserve;
 use crate::restore::{claim, missing_packs, restore_packs};
 use crate::store::{Pack, Shared, State, Store};
-use crate::table::{Contents, Table};
+use crate::table::{Contents, Table, undecodable};
 use crate::vault::Lookups;
-use crate::{log, salvage};
+use crate::{log, rebuild, salvage};
 
 pub struct Options {
     /// Who the store is for. A store that was made for another is refused.
@@ -82,11 +83,20 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let table = match table {
         Some(table) if lost.is_empty() => table,
         damaged => {
-            drop(damaged);
-            salvaged = restore_packs(&heap_dir, &files, &mut contents)?;
-            reserve.spend_on(|| salvage::rebuild(&database, &contents))?;
+            let (old, mut kept) = (damaged.as_ref().map(Table::connection), take(&mut contents));
+            if let Some(old) = old.filter(|_| !kept.census.is_empty()) {
+                drop(kept);
+                kept = rebuild::read(old, &database, &files)?;
+            }
+            salvaged = restore_packs(&heap_dir, &files, &mut kept)?;
+            reserve.spend_on(|| rebuild::draft(old, &database, &kept))?;
+            drop((damaged, kept));
+            rebuild::replace(&database)?;
             directory::remove_if_present(&repairing)?;
-            reserve.spend_on(|| Table::open(&database))?
+            let table = reserve.spend_on(|| Table::open(&database))?;
+            let mut again = Vec::new();
+            contents = read(&table, &database, &files, &mut again)?;
+            again.pop().map_or(Ok(table), |harm| Err(undecodable(harm))).at(&database)?
         }
     };
     table.limit_log(options.log_bytes)?;
@@ -121,17 +131,7 @@ fn load(
 ) -> Result<(Option<Table>, Contents)> {
     match Table::open(database) {
         Ok(table) => {
-            let connection = table.connection();
-            let census = Census::begin(connection, files);
-            let mut contents = salvage::read(connection, database, census, damage)?;
-            let sound = damage.is_empty() && contents.census.tallies();
-            if !sound && !contents.census.is_empty() {
-                // The repair has to see every pack. It leaves none stowed.
-                if damage.is_empty() {
-                    damage.push(Damage::Stowed);
-                }
-                contents = salvage::read(connection, database, Census::default(), &mut Vec::new())?;
-            }
+            let contents = read(&table, database, files, damage)?;
             Ok((Some(table), contents))
         }
         Err(Error::Database { cause, .. }) if salvage::is_damage(&cause) => {
@@ -140,6 +140,20 @@ fn load(
         }
         Err(error) => Err(error),
     }
+}
+
+fn read(
+    table: &Table,
+    database: &Path,
+    files: &BTreeMap<u64, u64>,
+    damage: &mut Vec<Damage>,
+) -> Result<Contents> {
+    let census = Census::begin(table.connection(), files);
+    let contents = salvage::read(table.connection(), database, census, damage)?;
+    if damage.is_empty() && !contents.census.tallies() {
+        damage.push(Damage::Stowed);
+    }
+    Ok(contents)
 }
 
 /// The packs of which no record speaks are dropped by the first commit.

@@ -61,7 +61,8 @@ pub fn restore_packs(
 }
 
 fn whole_packs(contents: &Contents) -> impl Iterator<Item = PackId> {
-    contents.records.iter().filter_map(|r| if let Record::Pack(m) = r { Some(m.id) } else { None })
+    let whole = |record: &Record| if let Record::Pack(m) = record { Some(m.id) } else { None };
+    contents.records.iter().filter_map(whole).chain(contents.left_stowed.iter())
 }
 
 fn restore_whole(

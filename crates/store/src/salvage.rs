@@ -1,16 +1,14 @@
-//! Reading a database that may be damaged, and replacing one that is.
+//! Reading a database that may be damaged.
 
 use std::collections::VecDeque;
-use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, Row};
 
 use crate::census::Census;
-use crate::directory::{self, with_suffix};
 use crate::error::{At, Damage, Error, Result};
-use crate::table::{Contents, SELECT, Table};
+use crate::table::{Contents, SELECT};
 
 /// Bounds the search for readable rows between unreadable ones, to about a second.
 const MAX_PROBES: usize = 50_000;
@@ -42,11 +40,12 @@ pub fn read(
         Err(error) if is_damage(&error) => error.to_string(),
         other => other.at(path)?,
     };
+    let mut take = |row: &Row| contents.add(row);
     if verdict == "ok" {
-        scan(connection, &mut (0..i64::MAX), Order::Rising, &mut contents).at(path)?;
+        scan(connection, &mut (0..i64::MAX), Order::Rising, &mut take).at(path)?;
     } else {
         damage.push(Damage::Database(verdict.lines().last().unwrap_or_default().into()));
-        probe(connection, &mut contents).at(path)?;
+        probe(connection, &mut take).at(path)?;
     }
     if contents.unknown > 0 {
         return Err(Error::UnknownRecord(path.into()));
@@ -68,7 +67,7 @@ fn scan(
     connection: &Connection,
     ids: &mut Range<i64>,
     order: Order,
-    contents: &mut Contents,
+    take: &mut dyn FnMut(&Row),
 ) -> rusqlite::Result<()> {
     let direction = if let Order::Rising = order { "ASC" } else { "DESC" };
     let sql = format!("{SELECT} WHERE id >= ?1 AND id < ?2 ORDER BY id {direction}");
@@ -78,7 +77,7 @@ fn scan(
         let id = row.get(0)?;
         // A damaged page can give rows out of order.
         if ids.contains(&id) {
-            contents.add(row);
+            take(row);
             *ids = if let Order::Rising = order { id + 1..ids.end } else { ids.start..id };
         }
     }
@@ -87,12 +86,12 @@ fn scan(
 }
 
 /// Closes in on each unreadable stretch of ids from both ends, then tries its middle.
-fn probe(connection: &Connection, contents: &mut Contents) -> rusqlite::Result<()> {
+pub fn probe(connection: &Connection, take: &mut dyn FnMut(&Row)) -> rusqlite::Result<()> {
     let mut unread: VecDeque<_> = (0..48).map(|bit| 1_i64 << bit..2 << bit).collect();
     for _ in 0..MAX_PROBES {
         let Some(mut ids) = unread.pop_front() else { break };
         for order in [Order::Rising, Order::Falling] {
-            match scan(connection, &mut ids, order, contents) {
+            match scan(connection, &mut ids, order, take) {
                 Err(error) if !is_damage(&error) => return Err(error),
                 _ => {}
             }
@@ -103,27 +102,6 @@ fn probe(connection: &Connection, contents: &mut Contents) -> rusqlite::Result<(
         }
     }
     Ok(())
-}
-
-/// Replaces the database at `path`, which must be closed, with one that holds `contents`.
-pub fn rebuild(path: &Path, contents: &Contents) -> Result<()> {
-    let draft = with_suffix(path, ".new");
-    for suffix in ["", "-wal", "-shm"] {
-        directory::remove_if_present(&with_suffix(&draft, suffix))?;
-    }
-    let mut table = Table::open(&draft)?;
-    table.write(&contents.to_changes())?;
-    table.checkpoint()?;
-    drop(table);
-    // The old log must be gone for good before the new database takes the name, or SQLite would
-    // apply it there.
-    let dir = path.parent().expect("the database is in the data directory");
-    for suffix in ["-wal", "-shm"] {
-        directory::remove_if_present(&with_suffix(path, suffix))?;
-    }
-    directory::sync(dir)?;
-    fs::rename(&draft, path).at(path)?;
-    directory::sync(dir)
 }
 
 #[cfg(test)]

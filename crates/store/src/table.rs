@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
 use corvid_core::record::{Record, RecordKey};
+use corvid_core::vault::PackSet;
 use rusqlite::{Connection, OpenFlags, Row, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub struct Contents {
     pub layouts: BTreeMap<PackId, Layout>,
     /// It takes the rows of the packs that it knows to be stowed, in place of those two.
     pub census: Census,
+    /// During a repair, the whole packs whose manifests were not kept in `records`.
+    pub left_stowed: PackSet,
     pub bad_checksums: usize,
     /// Rows that are intact and yet do not decode, which no damage explains.
     pub unknown: usize,

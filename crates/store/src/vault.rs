@@ -1,7 +1,7 @@
 //! The index of the stowed packs' names, which lets a node and its store forget those packs.
 //!
 //! A stowed pack's record and layout are the rows that they always were. The index only repeats
-//! what its manifest says, so a start that finds the two at odds drops the index and loses nothing.
+//! what its manifest says, so a start that finds the two at odds writes the index again.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -30,6 +30,7 @@ pub const SETUP: &str = "
 const INSERT: &str = "INSERT OR IGNORE INTO stowed (name, pack, key) VALUES (?1, ?2, ?3)";
 const DELETE: &str = "DELETE FROM stowed WHERE name = ?1 AND pack = ?2 AND key = ?3";
 const FIND: &str = "SELECT name, pack FROM stowed WHERE key = ?1";
+const HAS: &str = "SELECT 1 FROM stowed WHERE name = ?1 AND pack = ?2";
 const PAGE: &str =
     "SELECT name, pack FROM stowed WHERE (name, pack) > (?1, ?2) ORDER BY name, pack LIMIT 512";
 
@@ -122,6 +123,13 @@ impl Lookups {
         };
         self.ask(|db| db.prepare_cached(sql)?.query_map(values, entry)?.collect())
             .unwrap_or_default()
+    }
+
+    /// Goes by one item, since a pack's names are all added and removed in one commit.
+    pub fn is_indexed(&self, pack: &Manifest) -> bool {
+        let Some(item) = pack.items.first() else { return false };
+        let values = params![item.name.as_bytes(), encode(&pack.id)];
+        self.ask(|db| db.prepare_cached(HAS)?.exists(values)).unwrap_or(false)
     }
 
     pub fn manifest(&self, pack: PackId) -> Option<SharedManifest> {

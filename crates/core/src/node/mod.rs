@@ -176,6 +176,8 @@ impl Node {
         packs.into_iter().for_each(|manifest| self.shelve(manifest, false));
         self.seal_leftovers(open_items);
         self.settle();
+        // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
+        self.stir_all();
         self.stowing.recovered = true;
         self.ledger.loaded_by = Some(self.start);
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use corvid_core::ids::NameKey;
 use corvid_core::io::Write;
+use corvid_core::pack::Item;
 use corvid_core::vault::Vault;
 use corvid_store::{Damage, Error, Inspection};
 
@@ -30,6 +31,17 @@ fn stocked(dir: &Path) -> Disk {
 fn names_under(disk: &Disk, prefix: &str) -> Vec<String> {
     let vault: &dyn Vault = &disk.store;
     vault.under(prefix, "").map(|(name, _)| name.into()).collect()
+}
+
+/// Every pack reads right, and is either one of those `loaded` or found by each of its names.
+fn assert_whole(disk: &Disk, loaded: &[u32]) {
+    assert_eq!(Vec::from_iter(disk.packs()), loaded);
+    assert_eq!(names_under(disk, "").len(), 3 * (PACKS as usize - loaded.len()));
+    for seq in 0..PACKS {
+        assert_eq!(disk.read(id(seq)).unwrap(), sample(seq).bytes);
+        let is_found = |item: &Item| disk.store.find(NameKey::of(&item.name)) == [id(seq)];
+        assert!(loaded.contains(&seq) || sample(seq).manifest.items.iter().all(is_found));
+    }
 }
 
 fn run_sql(dir: &Path, sql: &str) {
@@ -78,20 +90,22 @@ fn deleting_a_stowed_pack_frees_its_bytes_and_names() {
 }
 
 #[test]
-fn a_wrong_index_is_dropped_and_every_pack_kept() {
-    for harm in [
-        "DELETE FROM stowed WHERE name = CAST('raw/5/1' AS BLOB)",
-        "UPDATE stowed SET key = zeroblob(12) WHERE name = CAST('raw/5/1' AS BLOB)",
-        "UPDATE stowed SET pack = 3 WHERE name = CAST('raw/5/1' AS BLOB)",
+fn a_wrong_index_is_written_again_and_only_a_pack_that_it_lost_is_loaded() {
+    for (harm, loaded) in [
+        ("DELETE FROM stowed WHERE name = CAST('raw/5/1' AS BLOB)", &[7][..]),
+        ("UPDATE stowed SET key = zeroblob(12) WHERE name = CAST('raw/5/1' AS BLOB)", &[7]),
+        ("UPDATE stowed SET pack = 3 WHERE name = CAST('raw/5/1' AS BLOB)", &[7]),
+        ("DELETE FROM stowed WHERE name = CAST('raw/5/0' AS BLOB)", &[5, 7]),
     ] {
         let dir = tempfile::tempdir().unwrap();
         drop(stocked(dir.path()));
         run_sql(dir.path(), harm);
         let mut disk = Disk::open(dir.path());
         disk.commit(Vec::new());
-        assert_eq!((disk.packs().len(), &disk.damage[..]), (PACKS as usize, &[Damage::Stowed][..]));
-        assert!(names_under(&disk, "").is_empty());
-        assert_eq!(disk.read(id(5)).unwrap(), sample(5).bytes);
+        assert_eq!(disk.damage, [Damage::Stowed]);
+        assert_whole(&disk, loaded);
+        drop(disk);
+        assert_eq!(Disk::open(dir.path()).damage, []);
     }
 }
 
@@ -114,5 +128,28 @@ fn nothing_is_committed_after_a_failed_lookup_and_the_next_start_repairs() {
     assert!(matches!(disk.committer.commit(), Err(Error::Database { .. })));
     drop(disk);
     let disk = Disk::open(dir.path());
-    assert_eq!((disk.packs().len(), &disk.salvaged[..]), (PACKS as usize, &[id(5)][..]));
+    assert_eq!(disk.salvaged, [id(5)]);
+    assert_whole(&disk, &[5, 7]);
+}
+
+#[test]
+fn whichever_page_of_the_database_is_lost_every_stowed_pack_is_kept() {
+    const PAGE: usize = 4096;
+    let dir = tempfile::tempdir().unwrap();
+    drop(stocked(dir.path()));
+    let database = dir.path().join("records.db");
+    let sound = std::fs::read(&database).unwrap();
+    let mut loaded = Vec::new();
+    for page in 0..sound.len() / PAGE {
+        let mut harmed = sound.clone();
+        harmed[page * PAGE..][..PAGE].fill(0xa5);
+        std::fs::write(&database, harmed).unwrap();
+        let mut disk = Disk::open(dir.path());
+        disk.commit(Vec::new());
+        assert_whole(&disk, &Vec::from_iter(disk.packs()));
+        loaded.push(disk.packs().len());
+    }
+    // Only the loss of a tree's root hides every pack.
+    loaded.sort_unstable();
+    assert!(loaded[loaded.len() / 2] < PACKS as usize / 5, "{loaded:?}");
 }
