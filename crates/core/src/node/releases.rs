@@ -53,6 +53,8 @@ pub struct Releases {
     /// When, on the local clock, to act on news. All else waits for the chores.
     due: Option<Millis>,
     has_news: bool,
+    /// A pack that has arrived since then is not yet in a step that the driver has.
+    last_poll: Millis,
 }
 
 impl Releases {
@@ -191,6 +193,7 @@ impl Node {
         if let Some(due) = *due {
             self.is_due(due);
         }
+        self.releases.last_poll = self.now;
     }
 
     /// Marks the packs in memory that may go, and deletes those that are marked.
@@ -253,13 +256,14 @@ impl Node {
             return;
         };
         let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
-        if !cell.released && cell.kept_by(self.me) {
+        // This node's token will say for good that it had the pack, so its disk must have had it.
+        let was_stored = stored.usage.arrived < self.releases.last_poll;
+        if !cell.released && cell.kept_by(self.me) && was_stored {
             self.take_plans_of(&manifest);
-        }
-        if !cell.released && pinned.is_some_and(|pinned| self.may_release(&manifest, &cell, pinned))
-        {
-            cell = cell.release();
-            self.ledger.add_to_pack(pack, cell.clone());
+            if pinned.is_some_and(|pinned| self.may_release(&manifest, &cell, pinned)) {
+                cell = cell.release();
+                self.ledger.add_to_pack(pack, cell.clone());
+            }
         }
         if cell.released && self.may_delete_released(&manifest, &cell) {
             self.unshelve(pack);
@@ -302,8 +306,7 @@ impl Node {
             });
             judged && !pinned.contains(&NameKey::of(&item.name)) && !self.is_open_input(&item.name)
         };
-        cell.kept_by(self.me)
-            && cell.saved()
+        cell.saved()
             && !(on_rover && has_raw(pack))
             && !pack.label.to.iter().any(awaited)
             && pack.items.iter().all(unwanted)

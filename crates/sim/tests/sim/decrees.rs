@@ -89,6 +89,25 @@ fn a_rover_keeps_released_raw_data_until_two_others_have_stored_it() -> Outcome 
 }
 
 #[test]
+fn a_keeper_stores_a_released_pack_before_it_deletes_it() -> Outcome {
+    let mut world = basin().with(&release_at("1h", "raw/")).start();
+    let [a, _, first, second] = world.ids(BASIN);
+    world.put_now(a, "raw/0", 40 * MB)?;
+    world.connect(a, first, FAST);
+    world.run_until(2 * HOUR)?;
+    world.connect(first, second, FAST);
+    let fetched = |world: &Simulation| look(world, second).choose("raw/0", None).is_ok();
+    assert!(world.wait_for(HOUR, fetched)?);
+    // Another release makes it look at the pack in the very step that is to record it.
+    assert!(!holders(&world, "raw/0").contains(&second));
+    world.command(second, Command::Release { prefixes: vec!["old/".into()], names: vec![] })?;
+    world.run_for(2 * HOUR)?;
+    assert_eq!(holders(&world, "raw/0"), []);
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn a_release_spares_what_is_mixed_pinned_needed_or_unheard_of() -> Outcome {
     let plan = tasks("mesh", "inputs = ['raw/needed', 'maps/late']");
     let mut world = basin().submit("lander-1", &plan).with(&release_at("1h", "raw/")).start();
