@@ -22,7 +22,11 @@ gains are small. The order matters less than in an ordinary cache, because a nod
 of the tokens that it holds, whatever their age.
 
 Those rows are for three rovers. With twelve, on three further seeds, `frequent` kept its lead only where
-popularity stays and the skew is 1 or more, and `fifo` won five of the nine mixes. The cause was not sought.
+popularity stays and the skew is 1 or more, and `fifo` won five of the nine mixes. That cannot happen in a plain cache, and
+the fault was the drill's. Its lander had slots and every library, and ran 15 to 31% of the reads, each of which
+counted as a hit. Under `fifo` it ran more of them in every mix (1,340 of 4,320 against 987, at a skew of 1). With no
+slots on the landers, `frequent` beats `fifo` in all nine mixes, with a mean of 47.8% against 51.0%. The table above
+has the same fault, so the 3 h was tuned on a flawed measure, and was not tuned again.
 
 ## Room for guests
 

@@ -32,6 +32,8 @@ impl SkewedReads {
         let end = (self.hours + 2) * HOUR;
         let mut stage = Stage::basin(self.seed, self.rovers, end);
         stage.shrink_rovers("1050 MB", "10 MB");
+        // A lander has every library, so a task that it ran would count as a hit.
+        stage.idle_landers();
         let size = format!("{LIBRARY_BYTES} B");
         stage.produce("lander-1", &format!("libs/{{1..{LIBRARIES}}}"), None, &size, 0..0);
         let all = format!("1..{}", self.rovers);

@@ -51,6 +51,21 @@ impl Stage {
         *fleet = fleet.lines().map(line).collect();
     }
 
+    /// Leaves the landers no slots.
+    pub(crate) fn idle_landers(&mut self) {
+        let fleet = self.file(FLEET);
+        let mut is_lander = false;
+        let line = |line: &str| {
+            match line.split_once(" = ") {
+                Some(("role", role)) => is_lander = role.contains("lander"),
+                Some(("slots", _)) if is_lander => return "slots = 0\n".to_owned(),
+                _ => {}
+            }
+            format!("{line}\n")
+        };
+        *fleet = fleet.lines().map(line).collect();
+    }
+
     /// Takes out the contacts that overlap a time, for the nodes that `is_cut` picks. The forecast
     /// still promises them.
     pub(crate) fn cut(&mut self, during: Range<Millis>, is_cut: impl Fn(&str) -> bool) {
