@@ -80,6 +80,25 @@ Running a task before its plan is known would cure the first, but no run may go 
 Ten earlier draws (seeds 11 to 15 and 21 to 25, with 0.1.0) all met the aim of a quarter of the best
 baseline's shortfall, at 0.04 to 0.18. Three of the next ten did not, so ten draws say little about the worst.
 
+## Packs that mix results
+
+A node had one open pack for each destination, so results went in as they were made: a 50 kB hazard map
+between 200 kB meshes, and work with a later deadline among both. A contact that carries half of a backlog
+could then choose only among packs that were all alike. Results are now packed by deadline and size, in
+powers of four. Simulated, one run each:
+
+| case | short, mixed | short, graded | metadata a task, kB |
+| --- | --: | --: | --- |
+| seed 41 | 7,882 | 7,516 | 1.87, then 1.85 |
+| seed 45 | 17,759 | 17,346 | |
+| `--seed 5 --link-rate 0.4` | 5,785 | 5,599 | 2.06, then 2.07 |
+
+That is 2 to 5% of the shortfall. Thirteen other shapes of 20 rovers were short by the same as before. Grading makes more
+and smaller packs, so it starts only when home has been silent for two hours.
+
+Votes are a tenth of the shortfall on these seeds, and nearly all of it is results that came home in the
+last half hour. Letting the home decide alone would cure that, but a home that lost its disk could then accept twice.
+
 ## Left out on purpose
 
 A cut-off `deliver` node does not run a task without its token. With leases of an eighth of the span

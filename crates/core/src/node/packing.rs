@@ -12,9 +12,12 @@ use crate::pack::{Blob, Item, Label, Manifest, Origin};
 use crate::plan::check_name;
 use crate::policy::Usage;
 use crate::record::{Record, RecordKey};
+use crate::time::{HOUR, Millis};
 
 /// Smaller than a pack of raw data: a result is of no use at home until its whole pack is there.
 const RESULT_PACK_BYTES: u64 = 6_000_000;
+/// Results for a node that is unheard of for this long are a backlog, and are sorted by [`Grade`].
+const BACKLOG_AFTER: Millis = 2 * HOUR;
 pub const PACK_ITEMS: usize = 512;
 
 #[derive(Debug, Default)]
@@ -28,7 +31,14 @@ pub struct Packing {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stream {
     Raw { priority: u8 },
-    Results { to: Vec<NodeId> },
+    Results { to: Vec<NodeId>, grade: Option<Grade> },
+}
+
+/// What a link that cannot carry all results chooses them by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Grade {
+    due: Millis,
+    size_class: u32,
 }
 
 /// An item of a pack that an earlier start left open.
@@ -83,11 +93,16 @@ impl Node {
 
     /// Adds a dataset that was made here to the open pack of its stream.
     pub(super) fn append(&mut self, item: Item, label: Label, bytes: Staged) {
+        let size = self.full_size(item.blob.size);
         let (stream, limit) = match label.due {
             None => (Stream::Raw { priority: label.priority }, self.habits.raw_pack_bytes),
-            Some(_) => (Stream::Results { to: label.to.clone() }, RESULT_PACK_BYTES),
+            Some(due) => {
+                let is_away = |&node: &NodeId| self.clocks.silence(node, self.now) > BACKLOG_AFTER;
+                let grade = Grade { due, size_class: size.max(1).ilog(4) };
+                let grade = label.to.iter().any(is_away).then_some(grade);
+                (Stream::Results { to: label.to.clone(), grade }, RESULT_PACK_BYTES)
+            }
         };
-        let size = self.full_size(item.blob.size);
         if size >= limit {
             self.seal(&stream);
         }

@@ -259,3 +259,27 @@ fn a_result_takes_a_detour_when_the_forecast_closes_its_usual_way() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn a_brief_return_brings_home_all_the_small_results() -> Outcome {
+    let small = frames(60, "rover-1", "1d");
+    let large = small.replace("t/", "large/").replace("10 kB", "1 MB");
+    let script = Script::new().rovers(1, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &(small + &large)).start();
+    let nodes = everyone(&world);
+    world.connect_all(&nodes, FAST);
+    world.run_for(MINUTE)?;
+    nodes[1..].iter().for_each(|&lander| world.cut(nodes[0], lander));
+    world.run_for(3 * HOUR)?;
+    for i in 1..=60 {
+        world.put_now(nodes[0], &format!("raw/{i}"), MB)?;
+        world.run_for(3 * MINUTE)?;
+    }
+    // The contact carries 5 of the 60 MB.
+    world.connect(nodes[0], nodes[1], FAST / 60);
+    world.run_for(MINUTE)?;
+    world.cut(nodes[0], nodes[1]);
+    assert!(world.wait_for(10 * MINUTE, all_final(60))?);
+    audited(world);
+    Ok(())
+}
