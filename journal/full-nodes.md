@@ -1,0 +1,46 @@
+# A node with no room
+
+## The problem
+
+An 18-minute [history check](history-check.md) ended with 24 tasks that never ran, where the 7-minute one was
+clean. Its rovers have 6 MB, and by then the records of 360 plans and the database's log took nearly all of it.
+A rover that could not fetch an input kept the task's token. Others claim from a holder that is in touch only
+well after the deadline, because such a holder is usually just busy.
+
+The first guess was that only a disk of a few megabytes could get there. Two scripts in the simulator showed
+otherwise: a 200 MB rover held 20 tasks for over an hour when an input had 300 MB, and again when the outputs
+did. In the second case it ran them over and over, and threw each output away.
+
+The swarm had missed all this in over 100,000 seeds. Its smallest disk is twenty times its largest input, and
+it asks only that work is done in the end, which a late claim satisfies.
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+- **Claim sooner from a holder that is in touch.** It needs no knowledge of the cause, but it waits for the
+  lease, which is hours, and it would take work from every busy node.
+- **Keep room for the inputs of every token.** A token would then be refused where its data is, and one large
+  input would still not fit.
+- **The holder gives the token away.** It knows first, and a handoff needs no lease to end.
+
+The two causes need different cures. With no room for outputs nothing can run, so the node offers no slots, and
+the usual levelling empties its queue. That is also what it does after three runs in a row that its disk
+failed, whatever the reason. An input that does not fit concerns only its own tasks. Those go to the node that
+offered the input, or to one with room for it, so two full nodes do not pass them back and forth.
+
+A token without its lead input goes to where that input was made, which may be the node that just sent it away.
+So a token follows that rule only in its first four hops, and after that the input is fetched.
+
+## What else the record showed
+
+- **A 6 MB rover had 7 MB of files.** The reserve was not counted, and the log took 2 MB on a disk of any size.
+  The reserve now counts, and the log is a fiftieth of a small disk.
+- **Rovers fetched and evicted 33,800 copies after the load had ended.** A home asks again for a result that it
+  evicted before acceptance. If the task can never be accepted, that goes on for ever, and each copy pushes out
+  the next. In the simulator a 200 MB home moved 11 GB an hour that way, and 7 GB an hour while its results only
+  lacked votes. Results of the first kind are now let go, and those of the second come back only into free room.
+  Keeping out every unaccepted result was set aside: two runs must meet on one node to be compared.
+
+With the first two fixes, the same run left no task undone. Version 0.2.0 beside it had 38 violations of
+`finishes`.
