@@ -86,9 +86,29 @@ both give the short list. None of the options below was measured.
 
 | option | why it lost |
 | --- | --- |
-| Fetch the lost names | Data is asked for by name, and the names are what was lost |
-| Let a lander lengthen the list | Tasks that the short list skipped stay skipped |
+| Fetch the lost data | Data is asked for by name, and the names are what was lost |
 | Refuse for ever after a loss | An instrument's script would always pass `--partial`, and so never be guarded |
+| Refuse for three sols after a loss (0.2.0) | A prefix that is filled for longer gets through, and so does a loss that no peer in reach can tell of |
+| Wait after every start until all nodes have been heard from | A rolled-back disk looks like any restart, so every seal would wait for absent rovers |
 
-So a node refuses before its first sync, and for three sols after it hears of a pack of its own that its disk
-has no trace of. A prefix that is filled for longer, or a loss that no peer can tell of, still gets through.
+No rule at the sealing node can be complete, since the only trace of a frame may be on a rover that is cut off.
+So there are two parts. A node that hears of a forgotten pack says so in the ledger, and the holders answer with
+its *roll*: its names, and 8 bytes of each hash. And a holder publishes the roll of any pack that a seal leaves
+out, which makes being skipped revocable. A counter of skips and revivals was rejected: a start applies seals
+before rolls, so every restart would have raised it. An accepted result cannot be taken back, so one that
+gathered too little is flagged.
+
+## One raw name on two nodes
+
+Copy tokens name packs, so no node sees the names of a distant basin. Options, none measured:
+
+| option | why it lost |
+| --- | --- |
+| Every name in the ledger | 100,000 entries a sol and basin, on every lander, for good |
+| Send all names to one referee | It can be destroyed, and a fleet need have no archive |
+| Compare only names that lack their node's name | A camera that names frames its own way pays for every one |
+
+So keepers publish a few *stems* for each maker, and rolls only where two makers' stems overlap. The first rule
+for shortening stems counted siblings one level up. Names like `cam7/sol-3/12/left.png` have none, and got a stem
+each. It now counts branches at any level. Names that are random within a shared folder still cost a roll for
+every pack.

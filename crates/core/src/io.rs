@@ -130,21 +130,24 @@ pub enum Command {
         prefixes: Vec<String>,
         names: Vec<String>,
     },
-    /// Declares that the raw data which this node has had under a prefix is all there will be.
     /// The driver then puts the [list](crate::ledger::decrees::Seal::list_text) that it is given.
-    Seal {
-        prefix: String,
-        /// Without this, a prefix with nothing under it is taken for a slip, and refused.
-        empty: bool,
-        /// Without this, a node that may have lost data of its own refuses.
-        partial: bool,
-    },
+    Seal(Sealing),
     /// Replaces the forecast, on every node.
     Publish(Arc<Forecast>),
     /// Has a file carried to every node.
     Spread(FileKind, Vec<u8>),
     /// Gives up on a lost node for good.
     Retire(NodeId),
+}
+
+/// Declares that the raw data which this node has had under a prefix is all there will be.
+#[derive(Clone, Debug)]
+pub struct Sealing {
+    pub prefix: String,
+    /// Without this, a prefix with nothing under it is taken for a slip, and refused.
+    pub empty: bool,
+    /// Without this, a node that may have forgotten names of its own waits to be told them.
+    pub partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -185,6 +188,8 @@ pub enum Refusal {
     Sealed { name: String, prefix: String },
     #[error("plan {0} is not known on this node")]
     UnknownPlan(PlanId),
+    #[error("cannot seal {prefix} yet: {cause}")]
+    Incomplete { prefix: String, cause: String },
     #[error("{0}")]
     Invalid(String),
 }

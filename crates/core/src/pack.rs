@@ -58,6 +58,10 @@ pub struct Provisional {
 }
 
 impl Item {
+    pub fn is_raw(&self) -> bool {
+        matches!(self.origin, Origin::Raw { .. })
+    }
+
     pub fn lineage(&self) -> Option<&Lineage> {
         match &self.origin {
             Origin::Result(lineage) => Some(lineage),
@@ -102,6 +106,10 @@ impl Label {
 }
 
 impl Manifest {
+    pub fn raw(&self) -> impl Iterator<Item = &Item> {
+        self.items.iter().filter(|item| item.is_raw())
+    }
+
     pub fn size(&self) -> u64 {
         self.items.iter().fold(0, |sum, item| item.blob.size.saturating_add(sum))
     }

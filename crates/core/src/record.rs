@@ -38,7 +38,7 @@ pub enum Record {
     Fold(FoldKey, Shard),
     /// In place of [`Self::Departed`] records from this number on: so many names, compressed.
     DepartedBundle(u32, u32, Vec<u8>),
-    /// When, in mission time, the node last found that its disk had lost data made here.
+    /// Disk format 1.2 only: when the node last found that its disk had lost data made here.
     Loss(Millis),
 }
 

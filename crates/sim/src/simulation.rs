@@ -7,8 +7,9 @@ use corvid_audit::evidence::{Evidence, Question, Totals};
 use corvid_audit::{Auditor, Report};
 use corvid_core::Node;
 use corvid_core::fleet::Contact;
-use corvid_core::ids::{NodeId, PlanId};
+use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::{Command, Refusal, Reply};
+use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::{HOUR, Millis};
 use corvid_formats::scenario::{FaultKind, RawItem, Scenario};
 
@@ -184,6 +185,13 @@ impl Simulation {
     /// An instrument offers a raw dataset to a node that is awake.
     pub fn put(&mut self, item: RawItem) -> Result<(), Refusal> {
         self.act(|world| world.put(item))
+    }
+
+    /// Puts other bytes than the name stands for. The audit would report what is built on them.
+    pub fn put_rival(&mut self, node: NodeId, name: &str, size: u64) -> Result<(), Refusal> {
+        let item =
+            RawItem { at: self.now(), node, name: name.into(), size, priority: DEFAULT_PRIORITY };
+        self.act(|world| world.put_as(item, Hash::of(name.as_bytes())))
     }
 
     /// Applies a fault now. A `rollback` needs [`Self::keep_disk`] to have run `age` earlier.

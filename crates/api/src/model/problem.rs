@@ -33,6 +33,8 @@ pub enum Code {
     Full,
     /// The node has not synced with a peer since it started, so its disk could be old.
     CatchingUp,
+    /// The node may have lost some of the names that a seal must list, and waits to hear from its peers.
+    Incomplete,
     /// The stored bytes do not match their hash. The node is repairing them.
     Damaged,
     /// The node is stopping, or its disk failed. A change may or may not have been stored.
@@ -55,7 +57,7 @@ impl Code {
             Self::Withdrawn => 410,
             Self::TooLarge => 413,
             Self::Damaged => 500,
-            Self::CatchingUp | Self::Unavailable => 503,
+            Self::CatchingUp | Self::Incomplete | Self::Unavailable => 503,
             Self::Full => 507,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::rolls::Roll;
 use super::runs::Lattice;
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{Hash, NameKey, NodeId, PackId, StartId};
@@ -13,6 +14,7 @@ use crate::time::Millis;
 
 /// The most names that one seal lists. It travels as one message.
 pub const SEALED_NAMES: usize = 20_000;
+const LIST: &str = ".sealed";
 
 /// The nodes that are lost for good, each with when that was declared, in mission time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,7 +68,11 @@ impl Seal {
 
     /// The name of the dataset that lists what is under a sealed prefix.
     pub fn list_name(prefix: &str) -> String {
-        format!("{prefix}.sealed")
+        format!("{prefix}{LIST}")
+    }
+
+    pub fn prefix_of_list(name: &str) -> Option<&str> {
+        name.strip_suffix(LIST).filter(|prefix| prefix.ends_with('/'))
     }
 
     /// That dataset's bytes: one name a line.
@@ -87,7 +93,7 @@ macro_rules! greater_wins {
     )*};
 }
 
-greater_wins!(Release, Seal);
+greater_wins!(Release, Roll, Seal);
 
 /// One published forecast. The greatest that a node has whole is the one that it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

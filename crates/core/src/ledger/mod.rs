@@ -12,6 +12,7 @@ pub mod decrees;
 pub mod definitions;
 pub mod fold;
 pub mod panel;
+pub mod rolls;
 pub mod runs;
 pub mod shard;
 pub mod task;
@@ -51,8 +52,6 @@ pub struct Ledger {
     abridging: abridge::Abridging,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
-    /// It has heard of a pack that its own node made, and that the disk had no trace of.
-    pub(crate) had_forgotten: bool,
 }
 
 #[derive(Debug)]
@@ -86,18 +85,6 @@ impl Ledger {
         self.merge_as(key, facts, source, |ledger| ledger.may_abridge(key));
     }
 
-    /// A pack is on its maker's disk before anyone hears of it, so only a loss can make one news.
-    fn names_forgotten_pack(&self, key: ShardKey, facts: &Shard) -> bool {
-        let (ShardKey::Packs(series), Shard::Packs(runs), Some(me)) = (key, facts, self.loaded_by)
-        else {
-            return false;
-        };
-        let is_news = |seq| self.series(series).is_none_or(|known| known.get(seq).is_none());
-        series.start.node == me.node
-            && ![me, me.twin()].contains(&series.start)
-            && runs.iter().flat_map(|(seqs, _)| seqs).any(is_news)
-    }
-
     /// `may_abridge` tells whether a shard that is new here may stay as abridged as it comes.
     fn merge_as(
         &mut self,
@@ -109,7 +96,7 @@ impl Ledger {
         if !facts.fits(key) || self.is_superseded(key) || !self.unfold_for(key, facts) {
             return;
         }
-        self.had_forgotten |= self.names_forgotten_pack(key, facts);
+        self.notice_loss(key, facts);
         self.make_way_for_recalled(key, facts);
         let (news, was_written) = if let Some(entry) = self.shards.get_mut(&key) {
             let Some(news) = entry.shard.facts_new_in(facts) else { return };

@@ -10,6 +10,7 @@ use super::copies::PackCell;
 use super::decrees::{Edition, FileId, Release, Retired, Seal};
 use super::definitions::Definition;
 use super::panel::{Panel, PanelId};
+use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared};
 use super::task::TaskCell;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
@@ -87,6 +88,10 @@ pub enum ShardKey {
     File(FileId, u32),
     /// A numbered [`Part`] of a plan.
     Part(Definition, u32),
+    Forgotten(SeriesId),
+    /// By the node on which the data was put.
+    Stems(NodeId),
+    Roll(PackId, Audience),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -103,6 +108,9 @@ pub enum Shard {
     Retired(Shared<Retired>),
     Release(Shared<Release>),
     Seal(Shared<Seal>),
+    Forgotten(Shared<Forgotten>),
+    Stems(Shared<Stems>),
+    Roll(Shared<Roll>),
 }
 
 impl Shard {
@@ -121,6 +129,9 @@ impl Shard {
             | (ShardKey::Retired, Self::Retired(_))
             | (ShardKey::Release(_), Self::Release(_))
             | (ShardKey::Seal(_), Self::Seal(_))
+            | (ShardKey::Roll(..), Self::Roll(_))
+            | (ShardKey::Stems(..), Self::Stems(_))
+            | (ShardKey::Forgotten(..), Self::Forgotten(_))
             | (ShardKey::Part(..) | ShardKey::Forecast(..) | ShardKey::File(..), Self::Part(_)) => {
                 true
             }
@@ -141,6 +152,9 @@ impl Shard {
             Self::Retired(value) => value.digest(),
             Self::Release(value) => value.digest(),
             Self::Seal(value) => value.digest(),
+            Self::Roll(value) => value.digest(),
+            Self::Stems(value) => value.digest(),
+            Self::Forgotten(value) => value.digest(),
         }
     }
 
@@ -162,6 +176,9 @@ impl Shard {
             (Self::Retired(a), Self::Retired(b)) => a.joined(b).map(Self::Retired),
             (Self::Release(a), Self::Release(b)) => a.joined(b).map(Self::Release),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
+            (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
+            (Self::Stems(a), Self::Stems(b)) => a.joined(b).map(Self::Stems),
+            (Self::Forgotten(a), Self::Forgotten(b)) => a.joined(b).map(Self::Forgotten),
             _ => None,
         }
     }

@@ -105,8 +105,18 @@ pub struct Orders {
     /// From the plan's submission.
     pub deadline: Option<(u32, Millis)>,
     pub withdrawn: Option<Withdrawal>,
+    pub skip: Skip,
+}
+
+/// The later wins. Up to disk format 1.2 this was a `bool`, which encodes as the first two do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Skip {
+    #[default]
+    No,
     /// A seal showed that an input will never exist.
-    pub skipped: bool,
+    Skipped,
+    /// The input turned up after all. Nodes that have yet to hear that cannot skip it again.
+    Revived,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -153,7 +163,7 @@ impl Lattice for TaskCell {
             mine.priority = mine.priority.max(theirs.priority);
             mine.deadline = mine.deadline.max(theirs.deadline);
             mine.withdrawn = mine.withdrawn.take().max(theirs.withdrawn.clone());
-            mine.skipped |= theirs.skipped;
+            mine.skip = mine.skip.max(theirs.skip);
         }
         self.abridged |= other.abridged;
         if self.abridged {
@@ -182,8 +192,8 @@ impl TaskCell {
         Self { accepted: [run].into(), closed: true, ..Self::default() }
     }
 
-    pub fn skip() -> Self {
-        let orders = Orders { skipped: true, ..Orders::default() };
+    pub fn of_skip(skip: Skip) -> Self {
+        let orders = Orders { skip, ..Orders::default() };
         Self { orders: Some(Box::new(orders)), ..Self::default() }
     }
 
@@ -243,11 +253,15 @@ impl TaskCell {
         self.orders.as_ref().and_then(|orders| orders.cancelled).is_some_and(|(_, is)| is)
     }
 
-    pub fn skipped(&self) -> bool {
-        !self.closed && self.orders.as_ref().is_some_and(|orders| orders.skipped)
+    pub fn skip(&self) -> Skip {
+        self.orders.as_ref().map_or(Skip::No, |orders| orders.skip)
     }
 
-    /// Whether it is accepted or skipped, so that nothing can make it run.
+    pub fn skipped(&self) -> bool {
+        !self.closed && self.skip() == Skip::Skipped
+    }
+
+    /// Whether it is accepted or skipped, so that nothing but a late input can make it run.
     pub fn is_over(&self) -> bool {
         self.closed || self.skipped()
     }

@@ -101,6 +101,7 @@ impl Node {
         let (pack, items) = (manifest.id, manifest.items.len());
         let bytes = self.full_size(manifest.size());
         self.releases.consider(&manifest);
+        self.rolls.review(pack);
         if manifest.label.to.contains(&self.me) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());
             results.for_each(|lineage| self.sync.take_plan(lineage.task.plan));

@@ -31,12 +31,15 @@ mod releases;
 mod repairs;
 mod results;
 mod retirement;
+mod revival;
+mod rolls;
 mod room;
 mod seals;
 mod selection;
 mod sharing;
 mod shelf;
 mod sites;
+mod stems;
 mod stowed;
 mod stowing;
 mod submit;
@@ -100,6 +103,8 @@ pub struct Node {
     requests: wants::Requests,
     releases: releases::Releases,
     seals: seals::Seals,
+    rolls: rolls::Rolls,
+    stems: stems::Makers,
     files: BTreeSet<FileId>,
     collapse: collapse::Collapse,
 }
@@ -140,6 +145,8 @@ impl Node {
             requests: wants::Requests::default(),
             releases: releases::Releases::default(),
             seals: seals::Seals::default(),
+            rolls: rolls::Rolls::default(),
+            stems: stems::Makers::new(&boot.fleet, boot.start.node),
             files: BTreeSet::new(),
             collapse: collapse::Collapse::default(),
             fleet: boot.fleet,
@@ -153,6 +160,7 @@ impl Node {
     fn recover(&mut self, mut records: Vec<Record>) {
         records.sort_by_cached_key(Record::key);
         let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut had_loss = false;
         for record in records {
             match record {
                 Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
@@ -164,7 +172,7 @@ impl Node {
                     self.seals.departed.load_bundle(number, count, names)
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
-                Record::Loss(at) => self.seals.loss = Some(at),
+                Record::Loss(_) => had_loss = true,
                 Record::Pack(manifest) => packs.push(manifest),
                 Record::Partial(manifest) => self.resume_partial(manifest),
                 Record::OpenItem { pack, index, label, item, .. } => {
@@ -175,6 +183,9 @@ impl Node {
         self.refile_parts(old_parts);
         packs.into_iter().for_each(|manifest| self.shelve(manifest, false));
         self.seal_leftovers(open_items);
+        if had_loss {
+            self.ask_for_own_names();
+        }
         self.settle();
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.stir_all();
@@ -216,9 +227,7 @@ impl Node {
             Command::Order { plan, tasks, order } => self.order(plan, &tasks, &order)?,
             Command::Throttle { slots, lasting } => self.throttle(slots, lasting),
             Command::Release { prefixes, names } => self.release(prefixes, &names)?,
-            Command::Seal { prefix, empty, partial } => {
-                reply = self.seal_prefix(prefix, empty, partial)?
-            }
+            Command::Seal(sealing) => reply = self.seal_prefix(sealing)?,
             Command::Publish(forecast) => self.publish(&forecast)?,
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
@@ -237,8 +246,11 @@ impl Node {
         self.settle();
         self.let_go_in_time();
         self.settle();
+        self.revive();
         self.start_jobs();
         self.seal_in_time();
+        self.publish_rolls();
+        self.revive();
         self.publish_wants();
         self.settle();
         self.send_status();
@@ -246,7 +258,6 @@ impl Node {
         self.feed_archives();
         self.dispatch();
         self.push_in_time();
-        self.note_loss();
         let shards = self.ledger.take_unwritten();
         self.step.writes.extend(shards.map(|(key, shard)| Write::Put(Record::Shard(key, shard))));
         std::mem::take(&mut self.step)
@@ -283,6 +294,9 @@ impl Node {
             ShardKey::Seal(prefix) => self.seal_heard(prefix),
             ShardKey::Forecast(edition, _) => self.forecast_changed(edition),
             ShardKey::File(file, _) => self.file_changed(file),
+            ShardKey::Forgotten(series) => self.forgotten_changed(series),
+            ShardKey::Stems(maker) => self.stems_changed(maker),
+            ShardKey::Roll(pack, audience) => self.roll_heard(pack, audience),
             ShardKey::Pins(_) | ShardKey::Profile(_) | ShardKey::OldPart(..) => {}
         }
     }

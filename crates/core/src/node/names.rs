@@ -126,7 +126,8 @@ impl Node {
             other.blob.hash != chosen.blob.hash
                 && (maker(other).is_none() || maker(other) != maker(chosen))
         };
-        if self.shelf.usable(key).any(|place| is_at_odds(self.shelf.item(place))) {
+        let mut copies = self.shelf.usable(key).map(|place| self.shelf.item(place));
+        if self.is_disputed(chosen) || copies.any(is_at_odds) {
             return Err(Unreadable::Ambiguous);
         }
         Ok(best)

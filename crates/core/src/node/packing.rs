@@ -73,10 +73,11 @@ impl Node {
     fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<bool, Refusal> {
         check_name(name)?;
         check_priority(priority)?;
-        match self.best_copy(NameKey::of(name)).map(|place| self.shelf.item(place).blob) {
+        let key = NameKey::of(name);
+        match self.best_copy(key).map(|place| self.shelf.item(place).blob) {
             Some(known) if known == blob => return Ok(false),
             Some(_) => return Err(Refusal::NameTaken(name.into())),
-            None if self.producer_of(name).is_some() => {
+            None if self.producer_of(name).is_some() || self.rolls.contradict(key, blob.hash) => {
                 return Err(Refusal::NameTaken(name.into()));
             }
             None => {}
@@ -155,6 +156,7 @@ impl Node {
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
         self.write(Write::Put(Record::Pack(manifest)));
         self.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
+        self.rolls.review(pack);
         self.review_pack(pack, true);
     }
 

@@ -73,6 +73,13 @@ impl Node {
         BatchId::covering(id, 0..tasks).for_each(|(_, tasks)| self.tasks_changed(id, tasks));
     }
 
+    /// Counts the plan's inputs again, and announces the results that are here.
+    pub(super) fn adopt_afresh(&mut self, id: PlanId) {
+        if let (Some(known), Some(header)) = (self.plans.get(&id), self.ledger.header(id)) {
+            self.adopt(id, Known::new(known.plan.clone(), header.clone()));
+        }
+    }
+
     /// Stops tracking the inputs of batches that are accepted or skipped whole.
     pub(super) fn close_batches(&mut self, id: PlanId) {
         let Some(known) = self.plans.get_mut(&id) else { return };

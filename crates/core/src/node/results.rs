@@ -50,6 +50,9 @@ impl Node {
         if known.plan.producer(&item.name) != Some(task.index) {
             return self.put_aside(name, place);
         }
+        if item.lineage().is_some_and(|lineage| lineage.inputs.contains(&Hash::VOID)) {
+            self.seals.late.suspect();
+        }
         if self.is_delivered_here(task, place) {
             self.announce(place, Notice::Delivered { task, hash: item.blob.hash });
         }
@@ -119,6 +122,10 @@ impl Node {
         self.publish_comparison(task, facts);
     }
 
+    pub(super) fn flag(&mut self, task: TaskId) {
+        self.publish_comparison(task, TaskCell { mismatches: 2, ..TaskCell::default() });
+    }
+
     fn publish_comparison(&mut self, task: TaskId, facts: TaskCell) {
         if facts.flagged() && self.ledger.task(task).is_none_or(|cell| !cell.flagged()) {
             self.notice(Notice::Flagged(task));
@@ -140,7 +147,7 @@ impl Node {
         for &(source, hash) in &firm {
             let differs = firm.iter().any(|&(other, theirs)| other != source && theirs != hash);
             if let Some(task) = source.filter(|&task| differs && self.plan_of(task).is_some()) {
-                self.publish_comparison(task, TaskCell { mismatches: 2, ..TaskCell::default() });
+                self.flag(task);
             }
         }
     }

@@ -1,47 +1,51 @@
 //! Sealed prefixes, and what becomes of the tasks whose inputs will never exist.
 //!
 //! A name is *void* if a seal leaves it out, or if the task that would make it is skipped. A task
-//! with a void input is skipped, unless it gathers: then it runs on the rest.
+//! with a void input is skipped, unless it gathers: then it runs on the rest. A name that
+//! turns up all the same is [late](super::revival).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::Node;
 use super::departed::Departed;
+use super::revival::Late;
 use crate::ids::{NameKey, PlanId};
-use crate::io::{Refusal, Reply, Write};
+use crate::io::{Refusal, Reply, Sealing};
 use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{Skip, TaskCell};
 use crate::ledger::{Shard, ShardKey};
-use crate::pack::{Item, Manifest, Origin};
+use crate::pack::Manifest;
 use crate::plan::{Plan, check_name, check_prefix};
-use crate::record::Record;
-use crate::time::{Millis, SOL};
-
-/// How long after a loss a prefix may still be one that was being filled before it.
-const LOSS_SHADOW: Millis = 3 * SOL;
 
 #[derive(Debug, Default)]
 pub struct Seals {
     prefixes: BTreeSet<NameKey>,
     pub departed: Departed,
-    /// See [`Record::Loss`].
-    pub loss: Option<Millis>,
+    pub late: Late,
 }
 
-fn is_raw(item: &&Item) -> bool {
-    matches!(item.origin, Origin::Raw { .. })
+/// The lists of seals, each unpacked once.
+#[derive(Default)]
+pub struct Lists(BTreeMap<String, Option<Vec<String>>>);
+
+impl Lists {
+    /// Whether the name lies under a sealed prefix, and is not in its list.
+    pub fn leave_out(&mut self, node: &Node, name: &str) -> bool {
+        let Some(seal) = node.seal_over(name) else { return false };
+        let listed = self.0.entry(seal.prefix.clone()).or_insert_with(|| seal.names());
+        listed
+            .as_ref()
+            .is_some_and(|listed| listed.binary_search_by(|n| n.as_str().cmp(name)).is_err())
+            && Seal::prefix_of_list(name) != Some(&seal.prefix)
+    }
 }
 
 impl Node {
     /// Sealing a prefix again gives the same list.
-    pub(super) fn seal_prefix(
-        &mut self,
-        prefix: String,
-        empty: bool,
-        partial: bool,
-    ) -> Result<Reply, Refusal> {
+    pub(super) fn seal_prefix(&mut self, sealing: Sealing) -> Result<Reply, Refusal> {
+        let Sealing { prefix, empty, partial } = sealing;
         check_prefix(&prefix)?;
         let (key, list) = (NameKey::of(&prefix), Seal::list_name(&prefix));
         check_name(&list)?;
@@ -56,18 +60,8 @@ impl Node {
             return refuse("it lies under a prefix that is sealed".into());
         } else if self.seals.departed.may_have_forgotten(&prefix) {
             return refuse("its data left this node too long ago to be listed in full".into());
-        } else if !partial && !self.caught_up() {
-            return refuse(
-                "this node has met no other since it started, so its disk may be old; \
-                 wait for a contact, or seal it as partial"
-                    .into(),
-            );
-        } else if !partial && self.lost_data_lately() {
-            return refuse(
-                "this node's disk has lost data that other nodes may have, so the list may be short; \
-                 fetch what is missing to this node, and seal it as partial"
-                    .into(),
-            );
+        } else if let Some(cause) = self.doubt_of_own_names().filter(|_| !partial) {
+            return Err(Refusal::Incomplete { prefix, cause });
         }
         let vault = self.shelf.stowed.vault.clone();
         vault.under(&prefix, "").for_each(|(_, pack)| self.shelf.wake(pack));
@@ -88,17 +82,16 @@ impl Node {
         Ok(Reply::Sealed(names))
     }
 
-    fn lost_data_lately(&self) -> bool {
-        let lately = |at: Millis| self.mission_time() < at.saturating_add(LOSS_SHADOW);
-        self.ledger.had_forgotten || self.seals.loss.is_some_and(lately)
-    }
-
-    pub(super) fn note_loss(&mut self) {
-        if std::mem::take(&mut self.ledger.had_forgotten) {
-            let now = self.mission_time();
-            self.seals.loss = Some(now);
-            self.write(Write::Put(Record::Loss(now)));
+    /// Why this node may not know all that was put on it.
+    fn doubt_of_own_names(&self) -> Option<String> {
+        if !self.caught_up() {
+            return Some(
+                "this node has met no other since it started, so its disk may be old".into(),
+            );
         }
+        let keeper = self.owes_roll().filter(|&keeper| self.fleet.contains(keeper))?;
+        let keeper = &self.fleet.node(keeper).name;
+        Some(format!("this node's disk has lost data, and {keeper} has yet to tell it the names"))
     }
 
     /// The raw data under a prefix: what was put on this node, and its copies of the rest.
@@ -106,33 +99,39 @@ impl Node {
         let departed = self.seals.departed.names();
         let mut own: BTreeSet<_> = departed.filter(|name| name.starts_with(prefix)).collect();
         let mut others = BTreeSet::new();
-        for pack in self.shelf.packs().map(|stored| &stored.manifest) {
-            let names = pack.items.iter().filter(is_raw).map(|item| &*item.name);
-            let found = if pack.id.start.node == self.me { &mut own } else { &mut others };
-            found.extend(names.filter(|name| name.starts_with(prefix)).map(Box::from));
+        let packs = self.shelf.packs().map(|stored| &stored.manifest);
+        let stored = packs.flat_map(|pack| pack.raw().map(|item| (pack.id, &*item.name)));
+        let told =
+            self.public_rolls().flat_map(|(pack, roll)| roll.names().map(move |n| (pack, n)));
+        for (pack, name) in stored.chain(told).filter(|(_, name)| name.starts_with(prefix)) {
+            if pack.start.node == self.me { &mut own } else { &mut others }.insert(name.into());
         }
         (own, others)
     }
 
     pub(super) fn note_departure(&mut self, pack: &Manifest) {
-        let names: Vec<_> = pack.items.iter().filter(is_raw).map(|i| i.name.clone()).collect();
+        let names: Vec<_> = pack.raw().map(|item| item.name.clone()).collect();
         if pack.id.start.node == self.me && !names.is_empty() {
             self.seals.departed.add(names, &mut self.step.writes);
         }
     }
 
     /// The outermost seal that a name lies under.
-    fn seal_over(&self, name: &str) -> Option<&Seal> {
+    pub(super) fn seal_over(&self, name: &str) -> Option<&Seal> {
         if self.seals.prefixes.is_empty() {
             return None;
         }
         name.match_indices('/').find_map(|(at, _)| self.ledger.seal(NameKey::of(&name[..=at])))
     }
 
-    /// The sealed prefix whose list leaves this name out.
+    /// The sealed prefix whose list leaves this name out, unless it is known to exist.
     pub(super) fn sealed_out(&self, name: &str) -> Option<&str> {
         let seal = self.seal_over(name)?;
-        leaves_out(seal, &seal.names()?, name).then_some(&seal.prefix)
+        self.is_sealed_out(name, &mut Lists::default()).then_some(&seal.prefix)
+    }
+
+    fn is_sealed_out(&self, name: &str, lists: &mut Lists) -> bool {
+        !self.seals.late.contains(name) && lists.leave_out(self, name)
     }
 
     pub(super) fn check_outputs_unsealed(&self, plan: &Plan) -> Result<(), Refusal> {
@@ -145,6 +144,11 @@ impl Node {
 
     pub(super) fn seal_heard(&mut self, prefix: NameKey) {
         self.seals.prefixes.insert(prefix);
+        let Some(text) = self.ledger.seal(prefix).map(|seal| seal.prefix.clone()) else { return };
+        self.review_under(&text);
+        let rolls = self.public_rolls().map(|(_, roll)| roll);
+        let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&text)));
+        rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
             self.apply_seal(prefix, plan);
         }
@@ -166,9 +170,10 @@ impl Node {
     fn apply_seal(&mut self, prefix: NameKey, plan: PlanId) {
         let known = self.plans.get(&plan).filter(|known| !known.open_batches.is_empty());
         let (Some(seal), Some(known)) = (self.ledger.seal(prefix), known) else { return };
-        let mut inputs = known.plan.inputs_under(&seal.prefix);
-        let Some(listed) = (!inputs.is_empty()).then(|| seal.names()).flatten() else { return };
-        inputs.retain(|name| leaves_out(seal, &listed, name) && self.producer_of(name).is_none());
+        let (mut inputs, mut lists) = (known.plan.inputs_under(&seal.prefix), Lists::default());
+        inputs.retain(|name| {
+            self.is_sealed_out(name, &mut lists) && self.producer_of(name).is_none()
+        });
         inputs.iter().for_each(|name| self.void(name, Some(plan)));
     }
 
@@ -178,12 +183,15 @@ impl Node {
         let tasks = tasks.start..tasks.end.min(known.plan.task_count());
         let skipped = self.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped());
         let names: Vec<_> = skipped.flat_map(|(run, _)| run).map(|k| known.plan.name(k)).collect();
+        if !names.is_empty() {
+            self.seals.late.suspect();
+        }
         names.iter().for_each(|name| self.void(name, only));
     }
 
     fn void(&mut self, name: &str, only: Option<PlanId>) {
         let counted = self.shelf.holds(NameKey::of(name));
-        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(TaskCell::skip);
+        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::Skipped));
         for (plan, tasks, position) in self.uses_of(name, only) {
             if self.may_yet_be_made(plan, name) {
                 continue;
@@ -200,9 +208,4 @@ impl Node {
             }
         }
     }
-}
-
-fn leaves_out(seal: &Seal, listed: &[String], name: &str) -> bool {
-    listed.binary_search_by(|known| known.as_str().cmp(name)).is_err()
-        && name != Seal::list_name(&seal.prefix)
 }

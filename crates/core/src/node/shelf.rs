@@ -121,7 +121,7 @@ impl Shelf {
         self.stowed.copies(name, self.copies_in_memory(name))
     }
 
-    fn copies_in_memory(&self, name: NameKey) -> &[Place] {
+    pub fn copies_in_memory(&self, name: NameKey) -> &[Place] {
         self.names.get(&name).map_or(&[], |places| places)
     }
 

@@ -51,13 +51,9 @@ impl Node {
         else {
             return;
         };
-        let plan = known.plan.clone();
         let header = Header { homes: smallvec![self.me], ..Header::clone(&known.header) };
         self.ledger.add(ShardKey::Header(id), Shard::Header(Shared::new(header)));
-        if let Some(header) = self.ledger.header(id).cloned() {
-            // Afresh, so that the results which it already carries are announced too.
-            self.adopt(id, Known::new(plan, header));
-        }
+        self.adopt_afresh(id);
         self.push();
     }
 

@@ -8,9 +8,21 @@ use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::{Shard, ShardKey};
 use crate::plan::Plan;
-use crate::record::Record;
+use crate::record::{Record, RecordKey};
 
 impl Node {
+    /// A [`Record::Loss`] does not say which packs were forgotten, so it stands for all that are gone.
+    pub(super) fn ask_for_own_names(&mut self) {
+        self.write(Write::Delete(RecordKey::Loss));
+        for shard in self.ledger.tokens().shards {
+            if let (ShardKey::Packs(series), Shard::Packs(packs)) = shard
+                && series.start.node == self.me
+            {
+                self.ledger.forget(series, &packs, |_, pack| !self.shelf.has(pack));
+            }
+        }
+    }
+
     /// Files the parts of plans under their digests, given the records in the order of their keys.
     ///
     /// Nothing tells which encoding an old part is of. So parts that do not make up their plan are

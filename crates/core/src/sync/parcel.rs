@@ -58,6 +58,7 @@ fn most_bytes(shard: &Shard) -> usize {
     match shard {
         Shard::Tasks(runs) => runs.len() * (RUN_BYTES + CELL_BYTES),
         Shard::Packs(runs) => runs.len() * (RUN_BYTES + CELL_BYTES),
+        Shard::Roll(roll) => roll.names().map(|name| name.len() + CELL_BYTES).sum(),
         _ => OTHER_SHARD_BYTES,
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::node_set::NodeSet;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
+use crate::ledger::rolls::Audience;
 use crate::ledger::{Shard, ShardKey};
 
 /// A fleet of up to this many nodes counts as one basin.
@@ -80,6 +81,7 @@ impl Scope {
             ShardKey::Wants(node) | ShardKey::Pins(node) | ShardKey::Profile(node) => {
                 self.crossing.is_some() || self.around.contains(node)
             }
+            ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
             _ => true,
         }
     }

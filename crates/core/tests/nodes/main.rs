@@ -7,6 +7,7 @@ mod bench;
 mod definitions;
 mod names;
 mod packs;
+mod seals;
 
 use std::thread::Builder;
 

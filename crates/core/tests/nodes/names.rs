@@ -5,7 +5,7 @@ use std::sync::Arc;
 use corvid_core::Node;
 use corvid_core::fleet::{Contact, Fleet, Forecast, NodeSpec, Role};
 use corvid_core::ids::{Hash, NodeId, PlanId, StartId, TaskId};
-use corvid_core::io::{Boot, Command, Order, Reply};
+use corvid_core::io::{Boot, Command, Order, Reply, Sealing};
 use corvid_core::node::inspect::flagged_names;
 use corvid_core::node::inspect::{Unreadable, Wait};
 use corvid_core::plan::{BlockDef, PlanDef};
@@ -134,7 +134,10 @@ fn a_skipped_task_does_not_void_another_plan_s_result() {
     let mut bench = Bench::new();
     let skipped = bench.submit(5, &plan(2..6, vec![block("map", 1, &["raw/none/1"], false)]));
     bench
-        .command(5, Command::Seal { prefix: "raw/none/".into(), empty: true, partial: true })
+        .command(
+            5,
+            Command::Seal(Sealing { prefix: "raw/none/".into(), empty: true, partial: true }),
+        )
         .unwrap();
     let route = BlockDef { gather: true, ..block("route", 1, &["raw/late", MAP], false) };
     let id = bench.submit(0, &plan(0..4, vec![map(""), route]));
@@ -228,4 +231,28 @@ fn the_landers_of_a_basin_make_one_plan_of_one_file() {
     };
     assert_eq!([4, 5, 10].map(submit_at), [submit_at(3); 3]);
     assert_ne!(submit_at(0), submit_at(3));
+}
+
+#[test]
+fn a_node_with_one_side_of_a_raw_clash_does_not_serve_it() {
+    let mut bench = Bench::new();
+    bench.put(4, "raw/1", "one");
+    bench.put(5, "raw/1", "another");
+    bench.link_among(0..4);
+    bench.link(0, 4);
+    bench.link(1, 5);
+    bench.run_until(|_| false);
+    for node in 0..NODES {
+        bench.restart(node, bench.hosts[node].disk.clone());
+        let view = bench.hosts[node].node.inspect(0);
+        assert_eq!(flagged_names(&[], &view.catalog(), "", 10), ["raw/1"], "node {node}");
+        let mut makers = Vec::from_iter(view.sides("raw/1").iter().map(|side| side.node.0));
+        makers.sort_unstable();
+        assert!(view.has_flag("raw/1") && makers == [4, 5], "node {node}: {makers:?}");
+    }
+    for (node, text) in [(4, "one"), (5, "another")] {
+        assert_eq!(read(&bench, node, "raw/1"), Err(Unreadable::Ambiguous));
+        let hash = Hash::of(text.as_bytes()).to_string();
+        assert!(bench.hosts[node].node.inspect(0).choose("raw/1", Some(&hash)).is_ok());
+    }
 }

@@ -9,7 +9,9 @@ use corvid_core::ledger::cards::{Header, Part, Pins, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::panel::{Answer, Panel, Seat};
 use corvid_core::ledger::runs::{Lattice, Shared};
-use corvid_core::ledger::task::{Marks, Orders, Site, Stamp, TaskCell, Token, Vote, Withdrawal};
+use corvid_core::ledger::task::{
+    Marks, Orders, Site, Skip, Stamp, TaskCell, Token, Vote, Withdrawal,
+};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -72,14 +74,14 @@ fn orders() -> impl Strategy<Value = Orders> {
         option::of((0..2u32, 0..2u8)),
         option::of((0..2u32, 0..2u64)),
         option::of(withdrawal),
-        any::<bool>(),
+        proptest::sample::select(vec![Skip::No, Skip::Skipped, Skip::Revived]),
     )
-        .prop_map(|(cancelled, priority, deadline, withdrawn, skipped)| Orders {
+        .prop_map(|(cancelled, priority, deadline, withdrawn, skip)| Orders {
             cancelled,
             priority,
             deadline,
             withdrawn,
-            skipped,
+            skip,
         })
 }
 

@@ -18,7 +18,7 @@ pub struct Args {
     /// Seal it even if this node has never had anything under it
     #[arg(long)]
     empty: bool,
-    /// Seal it even if this node's disk may have lost some of the names
+    /// Do not wait for peers to tell this node of names that its disk may have lost
     #[arg(long)]
     partial: bool,
     #[command(flatten)]

@@ -149,7 +149,7 @@ fn exit_for(code: Code) -> Exit {
     match code {
         Code::Invalid | Code::Unknown | Code::NameTaken | Code::TooLarge => Exit::BadInput,
         Code::Ambiguous | Code::Withdrawn | Code::Full | Code::Damaged => Exit::Failed,
-        Code::NotHere | Code::CatchingUp => Exit::NotYet,
+        Code::NotHere | Code::CatchingUp | Code::Incomplete => Exit::NotYet,
         Code::Unauthorized | Code::Unavailable => Exit::Unreachable,
     }
 }

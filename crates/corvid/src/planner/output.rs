@@ -150,6 +150,7 @@ impl Output {
         let code = problem_of(&error).map(|problem| problem.code);
         let hint = match code {
             Some(Code::CatchingUp) => "; --stale answers anyway",
+            Some(Code::Incomplete) => "; --partial seals the names that it knows",
             Some(Code::Withdrawn) => "; --withdrawn reads it anyway",
             _ => "",
         };

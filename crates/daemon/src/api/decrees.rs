@@ -12,7 +12,7 @@ use corvid_api::{
     Seal, Sealed, View, ViewQuery, limits,
 };
 use corvid_core::fleet::Forecast;
-use corvid_core::io::{Command, Reply};
+use corvid_core::io::{Command, Reply, Sealing};
 use corvid_core::ledger::decrees;
 use corvid_core::node::inspect::Inspector;
 use corvid_formats::{Source, TraceOptions, parse_trace};
@@ -66,7 +66,7 @@ pub async fn seal(
 ) -> Result<Json<Sealed>> {
     let list = NewDataset::named(decrees::Seal::list_name(&prefix));
     let Reply::Sealed(names) =
-        api.handle.command(Command::Seal { prefix, empty, partial }).await??
+        api.handle.command(Command::Seal(Sealing { prefix, empty, partial })).await??
     else {
         unreachable!("a seal is answered with its names");
     };

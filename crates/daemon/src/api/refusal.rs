@@ -56,6 +56,7 @@ impl From<Refusal> for Refused {
             Refusal::Full { .. } => Code::Full,
             Refusal::NameTaken(_) | Refusal::Sealed { .. } => Code::NameTaken,
             Refusal::UnknownPlan(_) => Code::Unknown,
+            Refusal::Incomplete { .. } => Code::Incomplete,
             Refusal::Invalid(_) => Code::Invalid,
         };
         refuse(code, refusal)

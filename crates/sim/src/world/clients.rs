@@ -2,7 +2,7 @@
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::{Hash, NodeId, PlanId};
-use corvid_core::io::{Command, Refusal, Reply};
+use corvid_core::io::{Command, Refusal, Reply, Sealing};
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_formats::scenario::{Ask, RawItem, Scenario};
@@ -46,9 +46,10 @@ impl Request {
                 (Command::Release { prefixes: prefixes.clone(), names: Vec::new() }, None)
             }
             Ask::Publish(ref forecast) => (Command::Publish(forecast.clone()), None),
-            Ask::Seal { ref prefix } => {
-                (Command::Seal { prefix: prefix.clone(), empty: true, partial: true }, None)
-            }
+            Ask::Seal { ref prefix } => (
+                Command::Seal(Sealing { prefix: prefix.clone(), empty: true, partial: true }),
+                None,
+            ),
             Ask::Retire(lost) => (Command::Retire(lost), None),
         };
         Self { command, submission }
@@ -82,8 +83,12 @@ impl World {
     }
 
     pub fn put(&mut self, item: RawItem) -> Result<(), Refusal> {
+        let hash = answer(&item.name, []);
+        self.put_as(item, hash)
+    }
+
+    pub fn put_as(&mut self, item: RawItem, hash: Hash) -> Result<(), Refusal> {
         let RawItem { node: id, name, size, priority, .. } = item;
-        let hash = answer(&name, []);
         let put = Command::Put {
             name: name.clone(),
             bytes: self.stage(id),
@@ -113,7 +118,9 @@ impl World {
         let plan = match self.command(id, request.command.clone()) {
             Ok(Reply::Submitted { plan, .. }) => Some(plan),
             Ok(Reply::Sealed(names)) => {
-                let Command::Seal { prefix, .. } = &request.command else { unreachable!() };
+                let Command::Seal(Sealing { prefix, .. }) = &request.command else {
+                    unreachable!()
+                };
                 let (name, size) = (Seal::list_name(prefix), Seal::list_text(&names).len() as u64);
                 let (at, priority) = (self.now(), DEFAULT_PRIORITY);
                 let _ = self.put(RawItem { at, node: id, name, size, priority });

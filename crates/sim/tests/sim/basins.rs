@@ -3,6 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::ledger::ShardKey;
+use corvid_core::node::inspect::{Unreadable, flagged_names};
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -201,5 +202,54 @@ fn a_far_lander_refuses_a_plan_that_would_bind_a_name_again() -> Outcome {
     rival.name = "rival".into();
     let refusal = chain.world.command(chain.landers[8], Command::Submit(rival)).unwrap_err();
     assert!(refusal.to_string().contains("already makes t"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn raw_data_that_clashes_with_a_far_basin_s_is_flagged_at_both_ends() -> Outcome {
+    let flags = |world: &Simulation, node| {
+        flagged_names(&[], &world.node(node).unwrap().inspect(0).catalog(), "", 10)
+    };
+    // Under one rover's own name, in a folder of both, and in none.
+    for name in ["raw/rover-1/sol-0/7", "raw/sol-0/frame-7.png", "dem"] {
+        let Chain { mut world, landers, rovers } = Chain::with_tasks(&[]);
+        for (rover, k) in
+            [rovers[0], rovers[8]].into_iter().flat_map(|r| (0..9).map(move |k| (r, k)))
+        {
+            world.put_now(rover, &format!("raw/sol-0/frame-{}{k}.png", rover.0 + 1), MB)?;
+            world.put_now(rover, "raw/alike", MB)?;
+        }
+        world.run_for(HOUR)?;
+        world.put_now(rovers[0], name, MB)?;
+        // The first copy is stowed by the time that the second is put.
+        world.run_for(4 * HOUR)?;
+        world.put_rival(rovers[8], name, MB)?;
+        world.run_for(HOUR)?;
+        for node in [rovers[0], landers[0], landers[8], rovers[8]] {
+            assert_eq!(flags(&world, node), [name]);
+            let read = world.node(node).unwrap().inspect(0).choose(name, None).map(drop);
+            assert_eq!(read, Err(Unreadable::Ambiguous), "{name} on {node:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn names_that_tell_their_rover_cost_no_roll() -> Outcome {
+    let Chain { mut world, landers, rovers } = Chain::with_tasks(&[]);
+    for (sol, frame, k) in
+        (0..6).flat_map(|sol| (0..6).flat_map(move |f| [(sol, f, 0), (sol, f, 1)]))
+    {
+        world.put_now(rovers[k], &format!("raw/rover-{}/sol-{sol}/{frame}/0", k + 1), MB)?;
+        world.put_now(rovers[k], &format!("img/sol-{sol}/r{k}_{frame}.png"), MB)?;
+        world.run_for(MINUTE)?;
+    }
+    world.run_for(HOUR)?;
+    let count = |node, pick: fn(ShardKey) -> bool| {
+        world.node(node).unwrap().ledger().shards().filter(|&(key, _)| pick(key)).count()
+    };
+    assert_eq!(count(landers[8], |key| matches!(key, ShardKey::Stems(_))), 2);
+    assert_eq!(count(landers[0], |key| matches!(key, ShardKey::Roll(..))), 0);
+    assert_eq!(count(rovers[0], |key| matches!(key, ShardKey::Stems(_))), 0);
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use corvid_core::fleet::{Contact, Forecast};
 use corvid_core::ids::NodeId;
-use corvid_core::io::{Command, Order, Refusal, Reply};
+use corvid_core::io::{Command, Order, Refusal, Reply, Sealing};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::inspect::{Inspector, Stage};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
@@ -217,17 +217,17 @@ fn a_seal_lists_frames_that_have_left_the_rover_and_only_the_rover_can_give_it()
     world.inject(rover, FaultKind::Crash { lasting: MINUTE });
     world.run_for(5 * MINUTE)?;
     assert!(!holders(&world, &names[0]).contains(&rover));
-    let seal = || Command::Seal { prefix: "raw/sol/".into(), empty: true, partial: false };
+    let seal = || Command::Seal(Sealing { prefix: "raw/sol/".into(), empty: true, partial: false });
     assert!(matches!(world.command(lander, seal()), Err(Refusal::Invalid(_))));
     assert_eq!(world.command(rover, seal())?, Reply::Sealed(names));
     Ok(())
 }
 
 #[test]
-fn a_rover_that_lost_its_disk_does_not_seal_a_short_list_unasked() -> Outcome {
+fn a_rover_that_lost_its_disk_learns_the_names_back_before_it_seals() -> Outcome {
     let crash = FaultKind::Crash { lasting: MINUTE };
     let rollback = FaultKind::Rollback { lasting: MINUTE, age: 10 * MINUTE };
-    for (fault, knows) in [(crash, 3), (rollback, 2), (FaultKind::Wipe { lasting: MINUTE }, 1)] {
+    for fault in [crash, rollback, FaultKind::Wipe { lasting: MINUTE }] {
         let mut world = Script::new().rovers(1, "1 GB").landers(2).start();
         let nodes @ [rover, ..] = world.ids(["rover-1", "lander-1", "lander-2"]);
         world.connect_all(&nodes, FAST);
@@ -236,20 +236,21 @@ fn a_rover_that_lost_its_disk_does_not_seal_a_short_list_unasked() -> Outcome {
         world.keep_disk(rover);
         world.put_now(rover, "raw/sol/2", MB)?;
         world.run_for(10 * MINUTE)?;
-        let seal = |partial| Command::Seal { prefix: "raw/sol/".into(), empty: false, partial };
+        let seal =
+            || Command::Seal(Sealing { prefix: "raw/sol/".into(), empty: false, partial: false });
         // The second start has only the first one's word for the loss.
         for fault in [fault, crash] {
             world.cut_all(&nodes);
             world.inject(rover, fault);
             world.run_for(10 * MINUTE)?;
-            assert!(world.command(rover, seal(false)).is_err(), "{fault:?}, before a sync");
+            let early = world.command(rover, seal());
+            assert!(matches!(early, Err(Refusal::Incomplete { .. })), "{fault:?}: {early:?}");
             world.connect_all(&nodes, FAST);
             world.run_for(10 * MINUTE)?;
         }
         world.put_now(rover, "raw/sol/3", MB)?;
-        assert_eq!(world.command(rover, seal(false)).is_ok(), knows == 3, "{fault:?}");
-        let Reply::Sealed(names) = world.command(rover, seal(true))? else { panic!() };
-        assert_eq!(names.len(), knows, "{fault:?}");
+        let names = Vec::from_iter((1..=3).map(|k| format!("raw/sol/{k}")));
+        assert_eq!(world.command(rover, seal())?, Reply::Sealed(names), "{fault:?}");
     }
     Ok(())
 }

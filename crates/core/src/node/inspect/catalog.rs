@@ -16,9 +16,11 @@ use crate::vault::{Entry, PackSet, Vault};
 pub struct Catalog {
     /// Those in memory, each with whether it is saved.
     packs: Vec<(SharedManifest, bool)>,
-    /// The others, which are all saved and clash with nothing.
+    /// The others, which are all saved and clash with nothing here.
     stowed: PackSet,
     vault: Arc<dyn Vault>,
+    /// Raw data that is in doubt, whether or not it is here.
+    disputed: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -35,7 +37,9 @@ impl Inspector<'_> {
         let packs =
             shelf.packs().map(|stored| (stored.manifest.clone(), saved(stored.manifest.id)));
         let (stowed, vault) = (shelf.stowed.inventory.packs.clone(), shelf.stowed.vault.clone());
-        Catalog { packs: packs.collect(), stowed, vault }
+        let clashes = self.node.rolls.clashes.iter().map(|name| name.to_string());
+        let disputed = clashes.chain(self.node.short_lists()).collect();
+        Catalog { packs: packs.collect(), stowed, vault, disputed }
     }
 
     /// How many stored items are not stowed. The node's memory follows this.
@@ -151,7 +155,7 @@ impl Catalog {
         (in_memory.count() + under.count() + named.count()) as u64
     }
 
-    /// The names that are stored with different bytes.
+    /// The names that are stored with different bytes, or known to be in doubt. Some may repeat.
     pub fn clashes(&self) -> Vec<String> {
         let items = || self.packs.iter().flat_map(|(pack, _)| &pack.items);
         // A map of all names would take ten times the memory of this list.
@@ -163,7 +167,7 @@ impl Catalog {
         let bindings: BTreeSet<_> = twins.map(|item| (&*item.name, item.blob.hash)).collect();
         let bindings = Vec::from_iter(bindings);
         let names = bindings.chunk_by(|a, b| a.0 == b.0).filter(|hashes| hashes.len() > 1);
-        names.map(|hashes| hashes[0].0.to_owned()).collect()
+        names.map(|hashes| hashes[0].0.to_owned()).chain(self.disputed.clone()).collect()
     }
 }
 

@@ -75,7 +75,7 @@ impl<'a> Inspector<'a> {
             extent,
             standing,
             refused: lost && standing != Standing::Accepted,
-            flagged: result.is_some_and(|(cell, _)| cell.flagged()),
+            flagged: result.is_some_and(|(cell, _)| cell.flagged()) || self.node.is_disputed(item),
             keepers: tokens.into_iter().flat_map(|tokens| tokens.keepers()).collect(),
             tokens: tokens.map_or(&[], |tokens| &tokens.top),
             released: tokens.is_some_and(|tokens| tokens.released),

@@ -2,7 +2,8 @@
 
 use super::catalog::first_after;
 use super::{Catalog, Inspector, PlanState, Standing};
-use crate::ids::{Hash, NodeId, PlanId, RunId};
+use crate::ids::{Hash, NameKey, NodeId, PlanId, RunId};
+use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::Marks;
 
 /// One run's result, or one node's raw data, under a flagged name.
@@ -32,6 +33,8 @@ pub fn flagged_names(
 impl Inspector<'_> {
     pub fn has_flag(&self, name: &str) -> bool {
         self.node.producers(name).into_iter().any(|task| self.is_flagged(task))
+            || self.node.rolls.clashes.contains(name)
+            || self.node.is_short_list(name)
             || self.copies(name).iter().any(|copy| copy.flagged)
     }
 
@@ -57,6 +60,12 @@ impl Inspector<'_> {
                 standing: copy.standing,
                 refused: copy.refused,
             });
+        }
+        let here =
+            |bytes| self.copies(name).iter().any(|c| Fingerprint::of(c.item.blob.hash) == bytes);
+        for (_, node) in self.node.rolls.bindings(NameKey::of(name)).filter(|&(b, _)| !here(b)) {
+            let standing = Standing::Local;
+            add(Side { node, plan: None, run: None, hash: None, standing, refused: false });
         }
         for task in self.node.producers(name) {
             let Some(cell) = self.cell(task) else { continue };

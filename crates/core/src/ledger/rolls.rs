@@ -1,0 +1,141 @@
+//! What nodes tell each other of the names of raw data.
+//!
+//! Those names are in manifests, which only a pack's holders have. The ledger takes them in only
+//! for the few packs that some other node must know about.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::copies::PackCell;
+use super::runs::{Lattice, Runs, Shared, digest_of};
+use super::shard::SERIES_PACKS;
+use super::{Ledger, SeriesId, Shard, ShardKey};
+use crate::ids::{Hash, NodeId, PackId};
+use crate::pack::Manifest;
+
+/// The raw data in one pack. It never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roll(pub Vec<(Box<str>, Fingerprint)>);
+
+/// Enough of a hash to tell two datasets of one name apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 8]);
+
+impl Fingerprint {
+    pub fn of(hash: Hash) -> Self {
+        Self(digest_of(&hash).to_le_bytes())
+    }
+}
+
+impl Roll {
+    pub fn of(pack: &Manifest) -> Self {
+        Self(pack.raw().map(|item| (item.name.clone(), Fingerprint::of(item.blob.hash))).collect())
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(name, _)| &**name)
+    }
+}
+
+/// Who needs a roll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Audience {
+    /// The nodes on which raw data comes to rest, to compare it with theirs.
+    Keepers,
+    Fleet,
+}
+
+/// Beginnings of names, one of which starts each name that a node has put.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stems(pub BTreeSet<Box<str>>);
+
+impl Lattice for Stems {
+    fn join(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+}
+
+/// The packs of a series whose maker's disk has lost all trace of them, a bit for each.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Forgotten([u8; SERIES_PACKS as usize / 8]);
+
+impl Lattice for Forgotten {
+    fn join(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(mine, theirs)| *mine |= theirs);
+    }
+}
+
+impl Forgotten {
+    fn place(seq: u32) -> (usize, u8) {
+        ((seq % SERIES_PACKS / 8) as usize, 1 << (seq % 8))
+    }
+
+    fn has(&self, seq: u32) -> bool {
+        let (byte, bit) = Self::place(seq);
+        self.0[byte] & bit != 0
+    }
+}
+
+impl PackCell {
+    /// Whether the fleet keeps the pack, and it may be one of raw data, which has no destination.
+    pub fn may_hold_raw(&self) -> bool {
+        !self.released && self.arrivals.is_empty()
+    }
+}
+
+impl Ledger {
+    pub fn roll(&self, pack: PackId, audience: Audience) -> Option<&Shared<Roll>> {
+        match self.unfolded(ShardKey::Roll(pack, audience))? {
+            Shard::Roll(roll) => Some(roll),
+            _ => None,
+        }
+    }
+
+    pub fn stems(&self, maker: NodeId) -> Option<&Shared<Stems>> {
+        match self.unfolded(ShardKey::Stems(maker))? {
+            Shard::Stems(stems) => Some(stems),
+            _ => None,
+        }
+    }
+
+    pub fn is_forgotten(&self, pack: PackId) -> bool {
+        let shard = self.unfolded(ShardKey::Forgotten(SeriesId::of(pack)));
+        matches!(shard, Some(Shard::Forgotten(packs)) if packs.has(pack.seq))
+    }
+
+    pub fn forgotten_in(&self, series: SeriesId) -> impl Iterator<Item = PackId> {
+        let packs = series.packs().map(move |seq| PackId { start: series.start, seq });
+        packs.filter(|&pack| self.is_forgotten(pack))
+    }
+
+    /// Declares those of these packs forgotten that `pick` picks, unless they hold no raw data.
+    pub fn forget(
+        &mut self,
+        series: SeriesId,
+        packs: &Arc<Runs<PackCell>>,
+        pick: impl Fn(&Self, PackId) -> bool,
+    ) {
+        let mut forgotten = Forgotten::default();
+        let raw = packs.iter().filter(|(_, cell)| cell.may_hold_raw()).flat_map(|(seqs, _)| seqs);
+        for seq in raw.filter(|&seq| pick(self, PackId { start: series.start, seq })) {
+            let (byte, bit) = Forgotten::place(seq);
+            forgotten.0[byte] |= bit;
+        }
+        if forgotten != Forgotten::default() {
+            self.add(ShardKey::Forgotten(series), Shard::Forgotten(Shared::new(forgotten)));
+        }
+    }
+
+    /// A pack is on its maker's disk before anyone hears of it, so only a loss can make one news.
+    pub(super) fn notice_loss(&mut self, key: ShardKey, facts: &Shard) {
+        if let (ShardKey::Packs(series), Shard::Packs(packs)) = (key, facts)
+            && let Some(me) = self.loaded_by
+            && series.start.node == me.node
+            && ![me, me.twin()].contains(&series.start)
+        {
+            self.forget(series, packs, |ledger, pack| ledger.pack(pack).is_none());
+        }
+    }
+}

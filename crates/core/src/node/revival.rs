@@ -1,0 +1,117 @@
+//! Undoing what a seal did to the tasks of a *late* name: one that it left out, and that exists.
+//!
+//! No node can be sure that its disk has lost nothing, so a list can be short. The tasks that it
+//! skipped run after all. A result that was gathered without the name is flagged.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use super::names::maker;
+use super::seals::Lists;
+use crate::ids::{Hash, NameKey, PlanId, TaskId};
+use crate::ledger::BatchId;
+use crate::ledger::decrees::Seal;
+use crate::ledger::rolls::Roll;
+use crate::ledger::task::{Skip, TaskCell};
+
+#[derive(Debug, Default)]
+pub struct Late {
+    names: BTreeSet<Box<str>>,
+    /// Something may have been done without one of them.
+    stale: bool,
+}
+
+impl Late {
+    pub fn contains(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
+    pub fn suspect(&mut self) {
+        self.stale |= !self.names.is_empty();
+    }
+}
+
+impl Node {
+    pub(super) fn note_late(&mut self, roll: &Roll) {
+        let mut lists = Lists::default();
+        for name in roll.names() {
+            if lists.leave_out(self, name) {
+                self.seals.late.stale |= self.seals.late.names.insert(name.into());
+            }
+        }
+    }
+
+    /// Whether this is the list of a seal that has late names.
+    pub(super) fn is_short_list(&self, name: &str) -> bool {
+        let is_under = |prefix| self.seals.late.names.iter().any(|late| late.starts_with(prefix));
+        Seal::prefix_of_list(name).is_some_and(is_under)
+    }
+
+    pub(super) fn short_lists(&self) -> impl Iterator<Item = String> {
+        let seals = self.seals.late.names.iter().filter_map(|name| self.seal_over(name));
+        seals.map(|seal| Seal::list_name(&seal.prefix))
+    }
+
+    /// Follows the late names through every plan.
+    pub(super) fn revive(&mut self) {
+        while std::mem::take(&mut self.seals.late.stale) {
+            let mut names = Vec::from_iter(self.seals.late.names.iter().map(|n| n.to_string()));
+            let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
+            while let Some(name) = names.pop() {
+                for (task, position) in self.readers_of(&name) {
+                    if self.restore_input(task, position) {
+                        misled.insert(task.plan);
+                    }
+                    let revived = self.ledger.task(task).is_some_and(|c| c.skip() == Skip::Revived);
+                    if revived && followed.insert(task) {
+                        names.push(self.plans[&task.plan].plan.name(task.index));
+                    }
+                }
+            }
+            self.settle();
+            misled.into_iter().for_each(|plan| self.adopt_afresh(plan));
+            self.settle();
+        }
+    }
+
+    /// Each with the position of that input. Tasks that are over count too.
+    fn readers_of(&self, name: &str) -> Vec<(TaskId, u32)> {
+        let mut readers = Vec::new();
+        for (&plan, known) in &self.plans {
+            known.plan.consumers(name, |tasks, position| {
+                readers.extend(tasks.map(|index| (TaskId { plan, index }, position)));
+            });
+        }
+        readers
+    }
+
+    /// Tells whether this node's count of the plan's inputs has left that one out.
+    fn restore_input(&mut self, task: TaskId, position: u32) -> bool {
+        let plan = self.plans[&task.plan].plan.clone();
+        let gathers = plan.block(task.index).gather;
+        let has_void = || plan.inputs(task.index).iter().any(|name| self.is_void(task.plan, name));
+        if self.ledger.task(task).is_some_and(|cell| cell.skipped()) && (gathers || !has_void()) {
+            self.ledger.add_to_task(task, TaskCell::of_skip(Skip::Revived));
+        }
+        if gathers && self.has_result_without(&plan.name(task.index), task, position) {
+            self.flag(task);
+        }
+        let known = &self.plans[&task.plan];
+        self.ledger.task(task).is_some_and(|cell| !cell.is_over())
+            && (known.is_void(task.index, position)
+                || !known.open_batches.contains(&BatchId::of(task).number))
+    }
+
+    fn is_void(&self, plan: PlanId, name: &str) -> bool {
+        match self.producer_of(name) {
+            Some(_) => !self.may_yet_be_made(plan, name),
+            None => self.sealed_out(name).is_some(),
+        }
+    }
+
+    fn has_result_without(&self, output: &str, task: TaskId, position: u32) -> bool {
+        let items = self.shelf.usable(NameKey::of(output)).map(|place| self.shelf.item(place));
+        let mut runs = items.filter(|item| maker(item) == Some(task)).filter_map(|i| i.lineage());
+        runs.any(|run| run.inputs.get(position as usize) == Some(&Hash::VOID))
+    }
+}

@@ -1,0 +1,156 @@
+//! Publishing the names in a pack of raw data, and finding clashes among those that are published.
+//!
+//! Any holder publishes a pack's [`Roll`] if
+//! - its maker has forgotten the pack, and needs the names for a seal;
+//! - a seal leaves out one of its names;
+//! - one of its names is also bound to other bytes; or, for keepers only,
+//! - another node may have used one of its names, by their [stems](super::stems).
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use super::seals::Lists;
+use crate::ids::{Hash, NameKey, NodeId, PackId};
+use crate::ledger::rolls::{Audience, Fingerprint, Roll};
+use crate::ledger::runs::Shared;
+use crate::ledger::{SeriesId, Shard, ShardKey};
+use crate::pack::{Item, Manifest};
+
+#[derive(Debug, Default)]
+pub struct Rolls {
+    /// Every entry of every roll, with the node on which it was put.
+    bindings: BTreeSet<(NameKey, Fingerprint, NodeId)>,
+    /// The names to which they give different bytes.
+    pub clashes: BTreeSet<Box<str>>,
+    /// The packs whose rolls are for the whole fleet.
+    public: BTreeSet<PackId>,
+    /// The series in which this node has forgotten packs of its own.
+    forgotten: BTreeSet<SeriesId>,
+    /// Packs to review, and prefixes under which to review all.
+    unreviewed: BTreeSet<PackId>,
+    unsearched: BTreeSet<Box<str>>,
+}
+
+impl Rolls {
+    pub fn review(&mut self, pack: PackId) {
+        self.unreviewed.insert(pack);
+    }
+
+    /// What has been put under this name, and where.
+    pub fn bindings(&self, name: NameKey) -> impl Iterator<Item = (Fingerprint, NodeId)> {
+        let from = self.bindings.range((name, Fingerprint::default(), NodeId(0))..);
+        from.take_while(move |binding| binding.0 == name).map(|&(_, bytes, node)| (bytes, node))
+    }
+
+    /// Whether other bytes than these have been put under the name.
+    pub fn contradict(&self, name: NameKey, hash: Hash) -> bool {
+        self.bindings(name).any(|(bytes, _)| bytes != Fingerprint::of(hash))
+    }
+}
+
+impl Node {
+    /// Whether raw data must not be taken for what its name stands for.
+    pub(super) fn is_disputed(&self, item: &Item) -> bool {
+        item.is_raw()
+            && (self.rolls.contradict(NameKey::of(&item.name), item.blob.hash)
+                || self.is_short_list(&item.name))
+    }
+
+    /// The rolls that are for the whole fleet.
+    pub(super) fn public_rolls(&self) -> impl Iterator<Item = (PackId, &Shared<Roll>)> {
+        let roll = |&pack| Some((pack, self.ledger.roll(pack, Audience::Fleet)?));
+        self.rolls.public.iter().filter_map(roll)
+    }
+
+    /// A node that keeps a pack which this one has forgotten, and has yet to say what is in it.
+    pub(super) fn owes_roll(&self) -> Option<NodeId> {
+        let packs = self.rolls.forgotten.iter().flat_map(|&s| self.ledger.forgotten_in(s));
+        let unknown = packs.filter(|&p| !self.rolls.public.contains(&p) && !self.shelf.has(p));
+        let cells = unknown.filter_map(|pack| self.ledger.pack(pack));
+        let mut keepers = cells.filter(|cell| cell.may_hold_raw()).flat_map(|cell| cell.keepers());
+        keepers.find(|&keeper| keeper != self.me && !self.is_retired(keeper))
+    }
+
+    pub(super) fn forgotten_changed(&mut self, series: SeriesId) {
+        if series.start.node == self.me {
+            self.rolls.forgotten.insert(series);
+        }
+        self.rolls.unreviewed.extend(self.ledger.forgotten_in(series));
+    }
+
+    pub(super) fn roll_heard(&mut self, pack: PackId, audience: Audience) {
+        let Some(roll) = self.ledger.roll(pack, audience).cloned() else { return };
+        for (name, bytes) in &roll.0 {
+            let key = NameKey::of(name);
+            if self.rolls.bindings(key).any(|(other, _)| other != *bytes) {
+                self.rolls.clashes.insert(name.clone());
+            }
+            self.rolls.bindings.insert((key, *bytes, pack.start.node));
+            let copies = self.shelf.copies(key).iter().map(|&place| self.shelf.open(place));
+            let rivals = copies.filter(|(item, _)| Fingerprint::of(item.blob.hash) != *bytes);
+            self.rolls.unreviewed.extend(rivals.map(|(_, extent)| extent.pack));
+        }
+        if audience == Audience::Fleet {
+            self.rolls.public.insert(pack);
+            self.note_late(&roll);
+        }
+    }
+
+    pub(super) fn review_under(&mut self, prefix: &str) {
+        // A start reviews every pack in memory, and the stowed ones were reviewed before it.
+        if self.stowing.recovered {
+            self.rolls.unsearched.insert(prefix.into());
+        }
+    }
+
+    pub(super) fn publish_rolls(&mut self) {
+        let mut lists = Lists::default();
+        loop {
+            self.shelf.stowed.forget_reads();
+            self.search_prefixes();
+            let Some(pack) = self.rolls.unreviewed.pop_first() else { return };
+            let Some(stored) = self.shelf.get(pack).filter(|stored| !stored.open) else { continue };
+            let manifest = stored.manifest.clone();
+            self.add_stems(&manifest);
+            if let Some(audience) = self.audience_of(&manifest, &mut lists)
+                && self.ledger.roll(pack, audience).is_none()
+            {
+                let roll = Shard::Roll(Shared::new(Roll::of(&manifest)));
+                self.ledger.add(ShardKey::Roll(pack, audience), roll);
+                self.settle();
+            }
+        }
+    }
+
+    fn search_prefixes(&mut self) {
+        let prefixes = std::mem::take(&mut self.rolls.unsearched);
+        if prefixes.is_empty() {
+            return;
+        }
+        let concerned =
+            |item: &Item| prefixes.iter().any(|prefix| item.name.starts_with(&**prefix));
+        let packs = self.shelf.packs().map(|stored| &stored.manifest);
+        self.rolls.unreviewed.extend(packs.filter(|p| p.raw().any(concerned)).map(|pack| pack.id));
+        let stowed = &self.shelf.stowed;
+        for prefix in prefixes.iter().filter(|_| !stowed.inventory.packs.is_empty()) {
+            self.rolls.unreviewed.extend(stowed.vault.under(prefix, "").map(|(_, pack)| pack));
+        }
+    }
+
+    fn audience_of(&self, pack: &Manifest, lists: &mut Lists) -> Option<Audience> {
+        let clashes = |item: &Item| {
+            let name = NameKey::of(&item.name);
+            // A stowed rival is woken when another copy comes.
+            let mut copies =
+                self.shelf.copies_in_memory(name).iter().map(|&at| self.shelf.item(at));
+            copies.any(|other| other.is_raw() && other.blob.hash != item.blob.hash)
+                || self.rolls.contradict(name, item.blob.hash)
+        };
+        let mut is_news = |item: &Item| clashes(item) || lists.leave_out(self, &item.name);
+        if self.ledger.is_forgotten(pack.id) || pack.raw().any(&mut is_news) {
+            return Some(Audience::Fleet);
+        }
+        let shared = pack.raw().any(|item| self.may_be_shared(&item.name, pack.id.start.node));
+        shared.then_some(Audience::Keepers)
+    }
+}

@@ -1,0 +1,119 @@
+//! Seals by a rover whose disk has lost some of the frames.
+
+use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::io::{Command, Refusal, Reply, Sealing};
+use corvid_core::node::inspect::Unreadable;
+use corvid_core::plan::BlockDef;
+use corvid_core::time::SOL;
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+const ROVER: usize = 5;
+const LIST: &str = "raw/.sealed";
+/// After the meshes of up to four frames, and their tiles.
+const MAP: u32 = 8;
+
+fn seal(bench: &mut Bench) -> Result<Vec<String>, Refusal> {
+    let seal = Command::Seal(Sealing { prefix: "raw/".into(), empty: false, partial: false });
+    bench.command(ROVER, seal).map(|reply| match reply {
+        Reply::Sealed(names) => names,
+        other => panic!("{other:?}"),
+    })
+}
+
+fn submit_survey(bench: &mut Bench) -> PlanId {
+    let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 4, &["raw/{i}"], false) };
+    let map = BlockDef { gather: true, ..block("map", 1, &["tile/{1..4}"], false) };
+    bench.submit(0, &plan(0..4, vec![mesh, block("tile", 4, &["mesh/{i}"], false), map]))
+}
+
+fn rest(bench: &mut Bench) {
+    bench.run_until(|_| false);
+}
+
+/// Only node 4 hears of the first frame. The rover takes a second on a new disk, among the others.
+fn lose_a_frame_unnoticed() -> Bench {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.link(4, ROVER);
+    rest(&mut bench);
+    bench.restart(ROVER, Disk::new());
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    rest(&mut bench);
+    bench
+}
+
+#[test]
+fn a_seal_lists_what_the_disk_lost_however_long_ago() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/1", "one");
+    rest(&mut bench);
+    // A rover tells it of the lost pack, and then nobody is in reach for a long time.
+    bench.restart(ROVER, Disk::new());
+    bench.link(4, ROVER);
+    (0..4).for_each(|node| bench.cut(4, node));
+    bench.put(ROVER, "raw/2", "two");
+    rest(&mut bench);
+    bench.wait(10 * SOL);
+    bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+    bench.link(4, ROVER);
+    bench.drain();
+    let refusal = seal(&mut bench).unwrap_err();
+    assert!(
+        matches!(&refusal, Refusal::Incomplete { cause, .. } if cause.contains("node-")),
+        "{refusal}"
+    );
+
+    bench.link_all();
+    rest(&mut bench);
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/1", "raw/2"]);
+}
+
+#[test]
+fn tasks_that_a_short_seal_skipped_run_when_their_input_turns_up() {
+    let mut bench = lose_a_frame_unnoticed();
+    let plan = submit_survey(&mut bench);
+    let task = |index| TaskId { plan, index };
+    let skipped = |bench: &Bench, node: usize| {
+        let ledger = bench.hosts[node].node.ledger();
+        Vec::from_iter((0..=MAP).filter(|&k| ledger.task(task(k)).unwrap().skipped()))
+    };
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
+    bench.put(ROVER, LIST, "raw/2");
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(MAP))));
+    assert_eq!(skipped(&bench, 0), [0, 2, 3, 4, 6, 7]);
+
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(4))), "the lost frame's tile");
+    rest(&mut bench);
+    for node in 0..NODES {
+        bench.restart(node, bench.hosts[node].disk.clone());
+        assert_eq!(skipped(&bench, node), [2, 3, 6, 7], "node {node}");
+        let view = bench.hosts[node].node.inspect(0);
+        assert!(view.is_flagged(task(MAP)) && !view.is_flagged(task(4)), "node {node}");
+    }
+    let list = bench.hosts[ROVER].node.inspect(0).choose(LIST, None).map(drop);
+    assert_eq!(list, Err(Unreadable::Ambiguous));
+}
+
+#[test]
+fn a_task_that_has_yet_to_gather_takes_in_what_a_seal_left_out() {
+    let mut bench = lose_a_frame_unnoticed();
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
+    let map = block("map", 1, &["raw/{1..4}", "go"], false);
+    let plan = bench.submit(0, &plan(0..4, vec![BlockDef { gather: true, ..map }]));
+    rest(&mut bench);
+    bench.link_all();
+    rest(&mut bench);
+    bench.put(0, "go", "go");
+    let map = TaskId { plan, index: 0 };
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    let inputs = bench.accepted[&map].inputs.iter().map(|(name, _)| name);
+    assert_eq!(Vec::from_iter(inputs), ["raw/1", "raw/2", "go"]);
+    assert!(!bench.hosts[0].node.inspect(0).is_flagged(map));
+}
