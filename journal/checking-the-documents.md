@@ -21,9 +21,16 @@ of Rebello et al., "Can Applications Recover from fsync Failures?" (USENIX ATC 2
 | A write-back error goes to the descriptors that were open then, and the pages are marked clean | Keeps the writing descriptor until its sync, and fails all later commits | Holds |
 | Punching zeroes partial blocks | Punches whole free blocks only | Holds |
 
-One gap is left. A node that is killed just after a failed sync of the log reads that commit back from
-the page cache. If the power then fails before its first commit, the log on the disk is older than the
-database. That needs a device that fails on demand to test, and was not staged.
+The reading left one gap, which a test then showed to be real. Ext4 on a loop device fails just its data writes
+if its free blocks are holes in an image on a full tmpfs. After a failed sync of the log, and a failed checkpoint on
+closing, the next start read that commit from the page cache: it reported 400 records, of which a power cut left 100.
+A repair likewise restored a pack whose bytes were only in the cache. Syncing again does not help, since the pages
+are clean.
+
+The first fix dropped the log from the cache, and was worse. The blocks that had failed then gave `EIO`, SQLite would
+not open, and the repair began from no records at all. Any unreadable sector in the log had that effect. So a start now
+writes the log over itself, and cuts it where it cannot be read. A repair does drop the files that it restores from,
+since an item that cannot be read is just left out.
 
 ## Clocks
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use corvid_core::record::DISK_VERSION;
+use rustix::fs::Advice;
 
 use crate::error::{At, Error, Result};
 
@@ -51,6 +52,16 @@ pub fn create(dir: &Path) -> Result<()> {
 /// Makes a file durable, or a directory's entries, which syncing the files in it does not.
 pub fn sync(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).at(path)
+}
+
+/// Makes later reads of a file give what is on the disk.
+///
+/// A sync is not enough. Pages whose write-back failed stay in the cache, marked clean, and the
+/// error is told only once.
+pub fn settle(path: &Path) -> Result<()> {
+    let file = File::open(path).at(path)?;
+    file.sync_all().at(path)?;
+    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).at(path)
 }
 
 /// The bytes that the file system would still give an ordinary user.

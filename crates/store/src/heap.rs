@@ -24,7 +24,7 @@ use crate::error::{At, Error, Result};
 const SMALL_BYTES: u64 = 1 << 20;
 /// Bounds what one live item can pin on a file system that cannot punch holes.
 const SHARED_FILE_BYTES: u64 = 64 << 20;
-const BLOCK_BYTES: u64 = 4096;
+pub const BLOCK_BYTES: u64 = 4096;
 /// Every file is accounted for as if it were this long, so a growing file is no special case.
 const ENDLESS: u64 = 1 << 62;
 

@@ -1,17 +1,19 @@
-//! Finding a break in the middle of the write-ahead log, which SQLite silently takes for its end.
+//! Making sure of the write-ahead log before SQLite reads it.
 //!
-//! SQLite stops at the first frame that lacks the header's salts or fails a running checksum. A
+//! A break in its middle is silently taken for its end. SQLite stops at the first frame that lacks the header's salts or fails a running checksum. A
 //! crash can do that to the last transaction only, since each is synced before the next begins. So
 //! a bad frame is damage if a later transaction had begun.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::io::Errno;
 
 use crate::directory::with_suffix;
 use crate::error::{At, Damage, Result};
+use crate::heap::BLOCK_BYTES;
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
@@ -25,15 +27,41 @@ pub fn check(database: &Path) -> Result<Option<Damage>> {
     }
 }
 
+/// Writes the log over itself, so that all that SQLite will read of it is on the disk. After a
+/// failed fsync the page cache has a commit that the disk lacks, and no sync would write it.
+///
+/// The log is cut at a block that cannot be read, for which SQLite would give up all records.
+pub fn rewrite(database: &Path) -> Result<()> {
+    let path = with_suffix(database, "-wal");
+    let log = match File::options().read(true).write(true).open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        log => log.at(&path)?,
+    };
+    let (mut block, mut offset) = ([0; BLOCK_BYTES as usize], 0);
+    loop {
+        match log.read_at(&mut block, offset) {
+            Ok(0) => return log.sync_all().at(&path),
+            Ok(length) => {
+                log.write_all_at(&block[..length], offset).at(&path)?;
+                offset += length as u64;
+            }
+            Err(error) if is_unreadable(&error) => log.set_len(offset).at(&path)?,
+            Err(error) => return Err(error).at(&path),
+        }
+    }
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
 fn read(log: impl Read) -> io::Result<Option<Damage>> {
     let mut offset = 0;
     match find_break(log, &mut offset) {
         Ok(offset) => Ok(Some(Damage::Log(offset))),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
         // A sector that cannot be read would otherwise stop every start.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-            Ok(Some(Damage::Log(offset)))
-        }
+        Err(error) if is_unreadable(&error) => Ok(Some(Damage::Log(offset))),
         Err(error) => Err(error),
     }
 }

@@ -78,6 +78,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     } else if repairing.exists() {
         lost.push(Damage::Database("an earlier repair did not finish".into()));
     }
+    reserve.spend_on(|| log::rewrite(&database))?;
     let (table, mut contents) = reserve.spend_on(|| load(&database, &files, &mut lost))?;
     let mut salvaged = Vec::new();
     let table = match table {
@@ -100,8 +101,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         }
     };
     table.limit_log(options.log_bytes)?;
-    // A killed process can leave a commit that is in the page cache only, and so can a failed
-    // fsync. It was just read, so it has to be on the disk before anyone hears of it.
+    // This writes again the pages of any checkpoint that failed, before anyone hears what they hold.
     reserve.spend_on(|| table.checkpoint())?;
     directory::sync(dir)?;
     damage.append(&mut lost);

@@ -48,14 +48,14 @@ pub fn restore_packs(
     let whole: BTreeSet<_> = whole_packs(contents).filter(|pack| !missing.contains(pack)).collect();
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
     let spares = spare::find(heap_dir, files, intact.flat_map(|(_, layout)| layout.spans()))?;
+    // A spare is written before its commit, so the bytes may never have reached the disk.
+    let layouts = spares.packs.iter().map(|(_, layout)| layout);
+    let spans = layouts.chain(spares.items.iter().map(|item| &item.layout)).flat_map(Layout::spans);
+    for file in spans.map(|span| span.file).collect::<BTreeSet<_>>() {
+        directory::settle(&heap::file_path(heap_dir, file))?;
+    }
     let mut restored = restore_whole(heap_dir, contents, whole, spares.packs)?;
     restored.extend(restore_open(heap_dir, contents, spares.items)?);
-    // A spare is written before its commit, so the bytes may never have been synced.
-    let spans =
-        restored.iter().filter_map(|pack| contents.layouts.get(pack)).flat_map(Layout::spans);
-    for file in spans.map(|span| span.file).collect::<BTreeSet<_>>() {
-        directory::sync(&heap::file_path(heap_dir, file))?;
-    }
     directory::sync(heap_dir)?;
     Ok(restored)
 }

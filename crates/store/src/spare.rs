@@ -27,6 +27,7 @@ const WHOLE: u8 = b'p';
 const OPEN: u8 = b'o';
 const HEADER_BYTES: usize = 20;
 const MAX_BODY_BYTES: usize = 32 << 20;
+const BLOCK_BYTES: usize = heap::BLOCK_BYTES as usize;
 const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
@@ -105,14 +106,28 @@ pub fn find(
         let file = File::open(&path).at(&path)?;
         for start in (gap.offset..end).step_by(WINDOW_BYTES) {
             let len = (end - start).min(window.len() as u64) as usize;
-            if file.read_exact_at(&mut window[..len], start).is_ok() {
-                for hit in memchr::memmem::find_iter(&window[..len], MAGIC) {
-                    read(&file, gap.file, start + hit as u64, &mut spares);
-                }
+            read_what_is_readable(&file, &mut window[..len], start);
+            for hit in memchr::memmem::find_iter(&window[..len], MAGIC) {
+                read(&file, gap.file, start + hit as u64, &mut spares);
             }
         }
     }
     Ok(spares)
+}
+
+/// Gives zeros for the rest, so that a bad sector hides no spare beside it.
+fn read_what_is_readable(file: &File, bytes: &mut [u8], offset: u64) {
+    if file.read_exact_at(bytes, offset).is_err() {
+        let (head, rest) =
+            bytes.split_at_mut(bytes.len().min(BLOCK_BYTES - offset as usize % BLOCK_BYTES));
+        let mut at = offset;
+        for block in [head].into_iter().chain(rest.chunks_mut(BLOCK_BYTES)) {
+            if file.read_exact_at(block, at).is_err() {
+                block.fill(0);
+            }
+            at += block.len() as u64;
+        }
+    }
 }
 
 /// Adds the spare at that place, if there is a sound one.

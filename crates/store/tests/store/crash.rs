@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use tempfile::tempdir;
 
+use crate::device::Device;
 use crate::support::*;
 
 const VICTIM: &str = "CORVID_TEST_VICTIM";
@@ -81,21 +82,13 @@ fn a_kill_loses_no_acknowledged_step_and_splits_none() {
     }
 }
 
-/// A kill leaves the page cache, so only this tests the fsyncs. The store is on ext4 in an image
-/// file, and a copy of the image that is taken before unmounting has only what reached the "disk".
+/// A kill leaves the page cache, so only this tests the fsyncs.
 #[test]
 #[ignore = "needs root, to mount a loop device"]
 fn nor_does_a_power_cut() {
     if let Some(dir) = std::env::var_os(VICTIM) {
         return write_for_ever(dir.as_ref());
     }
-    let dir = tempdir().unwrap();
-    let shell = |script| {
-        Command::new("sh").args(["-ec", script]).current_dir(&dir).status().unwrap().success()
-    };
-    assert!(shell("truncate -s 128M disk; mkfs.ext4 -q disk; mkdir on; mount -o loop disk on"));
-    let cut_power = || assert!(shell("cp disk cut; umount on; mv cut disk; mount -o loop disk on"));
-    let outcome =
-        std::panic::catch_unwind(|| crash_repeatedly(&dir.path().join("on/data"), cut_power));
-    assert!(shell("umount on") && outcome.is_ok());
+    let device = Device::new();
+    crash_repeatedly(&device.data(), || device.cut_power(()));
 }

@@ -2,6 +2,8 @@
 
 mod crash;
 mod damage;
+mod device;
+mod failed_sync;
 mod full_disk;
 mod open_packs;
 mod packs;

@@ -1,0 +1,62 @@
+//! Ext4 on a loop device that can lose its power, or fail to write. It needs root.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::{TempDir, tempdir};
+
+pub struct Device(TempDir);
+
+impl Device {
+    /// The image lies in a tmpfs of its own.
+    pub fn new() -> Self {
+        let device = Self(tempdir().unwrap());
+        device.run("mkdir box on; mount -t tmpfs -o size=300M tmpfs box");
+        device
+            .run("truncate -s 128M box/disk; mkfs.ext4 -q -b 4096 -E lazy_itable_init=0 box/disk");
+        device.run("mount -o loop box/disk on");
+        device
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.path().join("on/data")
+    }
+
+    /// A copy of the image that is taken while it is mounted has only what reached the "disk".
+    /// `user` is dropped between the cut and the next mount.
+    pub fn cut_power<T>(&self, user: T) {
+        self.run("cp box/disk box/cut");
+        drop(user);
+        self.run("umount on; mv box/cut box/disk; mount -o loop box/disk on");
+    }
+
+    /// Makes writes to free blocks fail: they become holes in the image, and the tmpfs is filled.
+    /// The journal still works, so the file system stays writable.
+    pub fn fail(&self) {
+        self.run("sync -f on; fallocate -l 128M box/disk; fstrim on");
+        self.run("! cat /dev/zero > box/filler 2> /dev/null");
+    }
+
+    /// Drops a file's pages from the cache, as a lack of memory would.
+    pub fn evict(&self, file: &str) {
+        self.run(&format!("dd if=on/data/{file} iflag=nocache count=0 status=none"));
+    }
+
+    pub fn heal(&self) {
+        self.run("rm box/filler");
+    }
+
+    fn try_run(&self, script: &str) -> bool {
+        Command::new("sh").args(["-ec", script]).current_dir(&self.0).status().unwrap().success()
+    }
+
+    fn run(&self, script: &str) {
+        assert!(self.try_run(script), "{script}");
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        self.try_run("umount -l on box");
+    }
+}
