@@ -120,6 +120,14 @@ pub enum Command {
         tasks: Vec<Range<u32>>,
         order: Order,
     },
+    /// Precedes an order that the driver gives in parts. Should the node stop before
+    /// [`Self::EndOrder`], its next start gives all of it.
+    BeginOrder {
+        plan: PlanId,
+        tasks: Vec<Range<u32>>,
+        order: Order,
+    },
+    EndOrder,
     /// Runs at most this many tasks at a time for a while, as when power is low.
     Throttle {
         slots: u32,
@@ -150,7 +158,7 @@ pub struct Sealing {
     pub partial: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     Cancel,
     /// Undoes a cancel, and gives failed tasks a fresh set of attempts.

@@ -1,8 +1,11 @@
 //! What a node keeps on disk besides pack bytes.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::ids::PackId;
+use crate::ids::{PackId, PlanId};
+use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
@@ -40,6 +43,8 @@ pub enum Record {
     DepartedBundle(u32, u32, Vec<u8>),
     /// Disk format 1.2 only: when the node last found that its disk had lost data made here.
     Loss(Millis),
+    /// An order that is being given in parts, and when it began in mission time.
+    Order(PlanId, Vec<Range<u32>>, Order, Millis),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +58,7 @@ pub enum RecordKey {
     Throttle,
     Fold(FoldKey),
     Loss,
+    Order,
 }
 
 impl Record {
@@ -67,6 +73,7 @@ impl Record {
                 RecordKey::Departed(*number)
             }
             Self::Throttle(..) => RecordKey::Throttle,
+            Self::Order(..) => RecordKey::Order,
             Self::Loss(_) => RecordKey::Loss,
             Self::Fold(key, _) => RecordKey::Fold(*key),
         }

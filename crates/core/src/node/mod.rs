@@ -173,6 +173,10 @@ impl Node {
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
                 Record::Loss(_) => had_loss = true,
+                // Its key sorts after those of all shards and folds.
+                Record::Order(plan, tasks, order, at) => {
+                    self.finish_order(plan, &tasks, &order, at)
+                }
                 Record::Pack(manifest) => packs.push(manifest),
                 Record::Partial(manifest) => self.resume_partial(manifest),
                 Record::OpenItem { pack, index, label, item, .. } => {
@@ -225,6 +229,8 @@ impl Node {
             Command::Pin { node, names, keep } => self.pin(node, names, keep)?,
             Command::Fetch(names) => names.iter().for_each(|name| self.request(NameKey::of(name))),
             Command::Order { plan, tasks, order } => self.order(plan, &tasks, &order)?,
+            Command::BeginOrder { plan, tasks, order } => self.begin_order(plan, tasks, order)?,
+            Command::EndOrder => self.end_order(),
             Command::Throttle { slots, lasting } => self.throttle(slots, lasting),
             Command::Release { prefixes, names } => self.release(prefixes, &names)?,
             Command::Seal(sealing) => reply = self.seal_prefix(sealing)?,

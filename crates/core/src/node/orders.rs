@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use super::Node;
 use crate::ids::PlanId;
-use crate::io::{Order, Refusal};
+use crate::io::{Order, Refusal, Write};
 use crate::ledger::task::{Marks, Orders, Run, TaskCell, Withdrawal};
 use crate::plan::MAX_PRIORITY;
-use crate::time::SECOND;
+use crate::record::{Record, RecordKey};
+use crate::time::{Millis, SECOND};
 
 impl Node {
     pub(super) fn order(
@@ -16,19 +17,58 @@ impl Node {
         tasks: &[Range<u32>],
         order: &Order,
     ) -> Result<(), Refusal> {
+        self.check_order(plan, tasks, order)?;
+        self.give(plan, tasks, order, self.mission_time());
+        self.push();
+        Ok(())
+    }
+
+    pub(super) fn begin_order(
+        &mut self,
+        plan: PlanId,
+        tasks: Vec<Range<u32>>,
+        order: Order,
+    ) -> Result<(), Refusal> {
+        self.check_order(plan, &tasks, &order)?;
+        self.write(Write::Put(Record::Order(plan, tasks, order, self.mission_time())));
+        Ok(())
+    }
+
+    pub(super) fn end_order(&mut self) {
+        self.write(Write::Delete(RecordKey::Order));
+    }
+
+    /// Gives an order that an earlier start began. It keeps its time, so that one which was given
+    /// elsewhere since then still outranks it.
+    pub(super) fn finish_order(
+        &mut self,
+        plan: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+        at: Millis,
+    ) {
+        self.give(plan, tasks, order, at);
+        self.end_order();
+    }
+
+    fn check_order(
+        &self,
+        plan: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
         let count = self.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?.tasks;
         if let Some(range) = tasks.iter().find(|range| range.end > count) {
             return Err(Refusal::Invalid(format!("the plan has {count} tasks, not {}", range.end)));
         }
-        if let Order::Priority(priority) = *order {
-            check_priority(priority)?;
-        }
-        let revision = (self.mission_time() / SECOND) as u32;
+        if let Order::Priority(priority) = *order { check_priority(priority) } else { Ok(()) }
+    }
+
+    fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+        let revision = (at / SECOND) as u32;
         for tasks in tasks {
             self.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, revision));
         }
-        self.push();
-        Ok(())
     }
 }
 

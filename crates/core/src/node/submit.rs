@@ -40,7 +40,7 @@ impl Node {
     /// The id under which this node knows the plan.
     pub fn find_plan(&self, plan: &Plan) -> Option<PlanId> {
         let mut namesakes = self.plans.iter().filter(|(_, k)| k.header.name == plan.def().name);
-        namesakes.find(|(_, k)| k.plan.content_hash() == plan.content_hash()).map(|(&id, _)| id)
+        namesakes.find(|(_, known)| known.plan.is_same_work(plan)).map(|(&id, _)| id)
     }
 
     /// A planner who submits a known plan here expects its results here, whether or not this node

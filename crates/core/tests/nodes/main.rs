@@ -6,6 +6,7 @@
 mod bench;
 mod definitions;
 mod names;
+mod orders;
 mod packs;
 mod seals;
 

@@ -59,8 +59,14 @@ pub async fn order(
     // On a task of its own, so that a client which hangs up leaves no half of an order.
     let giving = tokio::spawn(async move {
         let _turn = api.ordering.lock().await;
-        for tasks in slices(plan, tasks) {
-            api.handle.command(Command::Order { plan, tasks, order: order.clone() }).await??;
+        let part = |tasks| Command::Order { plan, tasks, order: order.clone() };
+        let mut commands = Vec::from_iter(slices(plan, tasks.clone()).into_iter().map(part));
+        if commands.len() > 1 {
+            commands.insert(0, Command::BeginOrder { plan, tasks, order });
+            commands.push(Command::EndOrder);
+        }
+        for command in commands {
+            api.handle.command(command).await??;
         }
         Ok::<_, Refused>(())
     });
