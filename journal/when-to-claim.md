@@ -100,6 +100,21 @@ On three draws of the reference survey the shortfall moved by +1%, +2% and -7%. 
 twelve rovers went from 87.9% to 100% on time at a deadline of one sol. Sixty rovers gained nothing: over 72
 cases, 2.45% were late against 2.10% before, and 2.4% of a cut-off rover's tasks ran over twice against 2.8%.
 
+## Claiming what the holder could never do
+
+The drill's rover holds 42 slot hours and has two slots, so with a short deadline part of its queue is late
+even if it lives. Home was made to claim that part as soon as the lease allows, counting on the holder and its
+silent neighbours for the rest. It bought nothing, and was dropped. With 60 rovers on seeds 1 to 6:
+
+| case | on time, before and after | ran twice in one group |
+| --- | --- | --- |
+| dead, 6 h | 95.7%, 95.8% | 989, 1,009 |
+| dead, 12 h | 98.1%, 97.6% | 1,065, 1,769 |
+| cut off 8 h, 6 h | 90.0%, 90.3% | 1,736, 1,731 |
+| cut off 8 h, 12 h | 100.0%, 100.0% | 1,064, 1,469 |
+
+So those misses do not come from claims that start too late.
+
 ## Still open
 
 - A deadline of 6 h misses 99%. The claims come as soon as the lease allows, and the slots and contacts
