@@ -61,6 +61,10 @@ impl Seal {
         Self { count: names.len() as u32, prefix, packed: packed::pack(&names) }
     }
 
+    pub fn packed_bytes(&self) -> usize {
+        self.packed.len()
+    }
+
     /// Sorted. `None` if a peer sent a list that cannot be read.
     pub fn names(&self) -> Option<Vec<String>> {
         packed::unpack(&self.packed, (SEALED_NAMES + 1) * (MAX_NAME_BYTES + 2)).ok()

@@ -22,6 +22,8 @@ const JOINTS: [char; 4] = ['/', '-', '_', '.'];
 /// A stem is cut back by `n` joints to where a maker's others branch this many to the `n`th ways.
 /// The further back, the more likely that it covers other makers' names.
 const BRANCHES: usize = 4;
+/// A maker that has this many stems has the rest cut as short as they can be.
+const AMPLE_STEMS: usize = 1_000;
 /// Among so few nodes, any two pairs of keepers have one in common.
 const FEW_KEEPERS: usize = 3;
 
@@ -57,10 +59,16 @@ fn stems_of(name: &str) -> impl Iterator<Item = &str> {
 /// The stem to add for a name that has none. Most names say whose they are, and then end it there.
 fn choose<'a>(name: &'a str, maker: &str, known: &Stems) -> &'a str {
     let is_signed = |stem: &&str| stem.trim_end_matches(JOINTS).ends_with(maker);
-    let is_crowded = |&(root, height): &(&str, u32)| {
+    let under = |root: &'a str| {
         let after = known.0.range::<str, _>((Bound::Excluded(root), Bound::Unbounded));
-        let under = after.map_while(|stem| stem.strip_prefix(root));
-        let branches: BTreeSet<_> = under.map(|rest| rest.split(JOINTS).next()).collect();
+        after.map_while(move |stem| stem.strip_prefix(root))
+    };
+    if known.0.len() >= AMPLE_STEMS {
+        let shortest = stems_of(name).filter(|stem| !stem.is_empty()).last();
+        return shortest.filter(|root| under(root).next().is_some()).unwrap_or("");
+    }
+    let is_crowded = |&(root, height): &(&'a str, u32)| {
+        let branches: BTreeSet<_> = under(root).map(|rest| rest.split(JOINTS).next()).collect();
         branches.len() >= BRANCHES.saturating_pow(height)
     };
     let first = stems_of(name).nth(1).filter(|stem| !stem.is_empty()).unwrap_or(name);
@@ -129,5 +137,7 @@ mod tests {
         assert!(stems.len() < 30 * 20 && stems.iter().all(|stem| stem.starts_with("cam7/")));
         let stems = named(|sol, k| format!("img/{sol}/r7_{k}.png"));
         assert!(stems.len() < 30 * 20 && stems.iter().all(|stem| stem.contains("/r7_")));
+        let stems = named(|sol, k| format!("cam7/2027-03-{sol}T{}-{}-00_a-b-c.png", k / 9, k % 9));
+        assert!(stems.len() <= AMPLE_STEMS + 1 && stems.iter().all(|s| s.starts_with("cam7/")));
     }
 }

@@ -59,6 +59,8 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::Tasks(runs) => runs.len() * (RUN_BYTES + CELL_BYTES),
         Shard::Packs(runs) => runs.len() * (RUN_BYTES + CELL_BYTES),
         Shard::Roll(roll) => roll.names().map(|name| name.len() + CELL_BYTES).sum(),
+        Shard::Stems(stems) => stems.0.iter().map(|stem| stem.len() + 1).sum(),
+        Shard::Seal(seal) => OTHER_SHARD_BYTES + seal.packed_bytes(),
         _ => OTHER_SHARD_BYTES,
     }
 }
