@@ -94,8 +94,9 @@ both give the short list. None of the options below was measured.
 No rule at the sealing node can be complete, since the only trace of a frame may be on a rover that is cut off.
 So there are two parts. A node that hears of a forgotten pack says so in the ledger, and the holders answer with
 its *roll*: its names, and 8 bytes of each hash. And a holder publishes the roll of any pack that a seal leaves
-out, which makes being skipped revocable. A counter of skips and revivals was rejected: a start applies seals
-before rolls, so every restart would have raised it. An accepted result cannot be taken back, so one that
+out, which makes being skipped revocable. At first a revived task could never be skipped again, so a later seal
+of its other input left it waiting for ever. Skips and revivals are now counted. Only the code that follows late names
+raises the count past 1, because a start applies seals before rolls. An accepted result cannot be taken back, so one that
 gathered too little is flagged.
 
 ## One raw name on two nodes
@@ -110,5 +111,6 @@ Copy tokens name packs, so no node sees the names of a distant basin. Options, n
 
 So keepers publish a few *stems* for each maker, and rolls only where two makers' stems overlap. The first rule
 for shortening stems counted siblings one level up. Names like `cam7/sol-3/12/left.png` have none, and got a stem
-each. It now counts branches at any level. Names that are random within a shared folder still cost a roll for
+each. It now counts branches at any level. Names with a time and a UUID branch too little at each level, so past
+1,000 stems a maker's next ones are cut back to the first joint. Names that are random within a shared folder still cost a roll for
 every pack.

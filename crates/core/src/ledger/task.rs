@@ -108,15 +108,18 @@ pub struct Orders {
     pub skip: Skip,
 }
 
-/// The later wins. Up to disk format 1.2 this was a `bool`, which encodes as the first two do.
+/// How often a task has been skipped, because an input will never exist, or revived, because it
+/// turned up after all. Up to disk format 1.2 this was a `bool`, which encodes as 0 and 1 do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Skip {
-    #[default]
-    No,
-    /// A seal showed that an input will never exist.
-    Skipped,
-    /// The input turned up after all. Nodes that have yet to hear that cannot skip it again.
-    Revived,
+pub struct Skip(u32);
+
+impl Skip {
+    pub const NEVER: Self = Self(0);
+    pub const FIRST: Self = Self(1);
+
+    pub fn reversed(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -254,11 +257,11 @@ impl TaskCell {
     }
 
     pub fn skip(&self) -> Skip {
-        self.orders.as_ref().map_or(Skip::No, |orders| orders.skip)
+        self.orders.as_ref().map_or(Skip::NEVER, |orders| orders.skip)
     }
 
     pub fn skipped(&self) -> bool {
-        !self.closed && self.skip() == Skip::Skipped
+        !self.closed && self.skip().0 % 2 == 1
     }
 
     /// Whether it is accepted or skipped, so that nothing but a late input can make it run.

@@ -1,7 +1,7 @@
 //! Undoing what a seal did to the tasks of a *late* name: one that it left out, and that exists.
 //!
 //! No node can be sure that its disk has lost nothing, so a list can be short. The tasks that it
-//! skipped run after all. A result that was gathered without the name is flagged.
+//! skipped run after all, unless another input is void. A result that was gathered without the name is flagged.
 
 use std::collections::BTreeSet;
 
@@ -59,11 +59,14 @@ impl Node {
             let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
             while let Some(name) = names.pop() {
                 for (task, position) in self.readers_of(&name) {
-                    if self.restore_input(task, position) {
+                    let exists = !self.is_void(task.plan, &name);
+                    let reversed = self.review_skip(task, exists);
+                    if exists && self.restore_input(task, position) {
                         misled.insert(task.plan);
                     }
-                    let revived = self.ledger.task(task).is_some_and(|c| c.skip() == Skip::Revived);
-                    if revived && followed.insert(task) {
+                    let was_revived =
+                        self.ledger.task(task).is_some_and(|c| c.skip() > Skip::FIRST);
+                    if was_revived && (followed.insert(task) || reversed) {
                         names.push(self.plans[&task.plan].plan.name(task.index));
                     }
                 }
@@ -85,14 +88,29 @@ impl Node {
         readers
     }
 
+    /// Revives a skipped task that can run, or skips a revived one that cannot, and tells whether
+    /// it did. `has_input` says that one of its inputs is not void.
+    fn review_skip(&mut self, task: TaskId, has_input: bool) -> bool {
+        let cell = self.ledger.task(task).filter(|c| !c.closed && c.skip() != Skip::NEVER);
+        let Some((skip, skipped)) = cell.map(|cell| (cell.skip(), cell.skipped())) else {
+            return false;
+        };
+        let plan = &self.plans[&task.plan].plan;
+        let is_void = |name: &String| self.is_void(task.plan, name);
+        let can_run = match plan.block(task.index).gather {
+            true => has_input || !plan.inputs(task.index).iter().all(is_void),
+            false => has_input && !plan.inputs(task.index).iter().any(is_void),
+        };
+        if can_run == skipped {
+            self.ledger.add_to_task(task, TaskCell::of_skip(skip.reversed()));
+        }
+        can_run == skipped
+    }
+
     /// Tells whether this node's count of the plan's inputs has left that one out.
     fn restore_input(&mut self, task: TaskId, position: u32) -> bool {
-        let plan = self.plans[&task.plan].plan.clone();
+        let plan = &self.plans[&task.plan].plan;
         let gathers = plan.block(task.index).gather;
-        let has_void = || plan.inputs(task.index).iter().any(|name| self.is_void(task.plan, name));
-        if self.ledger.task(task).is_some_and(|cell| cell.skipped()) && (gathers || !has_void()) {
-            self.ledger.add_to_task(task, TaskCell::of_skip(Skip::Revived));
-        }
         if gathers && self.has_result_without(&plan.name(task.index), task, position) {
             self.flag(task);
         }

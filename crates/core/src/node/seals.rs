@@ -146,6 +146,7 @@ impl Node {
         self.seals.prefixes.insert(prefix);
         let Some(text) = self.ledger.seal(prefix).map(|seal| seal.prefix.clone()) else { return };
         self.review_under(&text);
+        self.seals.late.suspect();
         let rolls = self.public_rolls().map(|(_, roll)| roll);
         let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&text)));
         rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
@@ -191,7 +192,8 @@ impl Node {
 
     fn void(&mut self, name: &str, only: Option<PlanId>) {
         let counted = self.shelf.holds(NameKey::of(name));
-        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::Skipped));
+        // This leaves a revived task as it is, since this node may have yet to hear why it was.
+        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::FIRST));
         for (plan, tasks, position) in self.uses_of(name, only) {
             if self.may_yet_be_made(plan, name) {
                 continue;

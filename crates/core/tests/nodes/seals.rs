@@ -15,7 +15,11 @@ const LIST: &str = "raw/.sealed";
 const MAP: u32 = 8;
 
 fn seal(bench: &mut Bench) -> Result<Vec<String>, Refusal> {
-    let seal = Command::Seal(Sealing { prefix: "raw/".into(), empty: false, partial: false });
+    seal_prefix(bench, "raw/")
+}
+
+fn seal_prefix(bench: &mut Bench, prefix: &str) -> Result<Vec<String>, Refusal> {
+    let seal = Command::Seal(Sealing { prefix: prefix.into(), empty: false, partial: false });
     bench.command(ROVER, seal).map(|reply| match reply {
         Reply::Sealed(names) => names,
         other => panic!("{other:?}"),
@@ -116,4 +120,49 @@ fn a_task_that_has_yet_to_gather_takes_in_what_a_seal_left_out() {
     let inputs = bench.accepted[&map].inputs.iter().map(|(name, _)| name);
     assert_eq!(Vec::from_iter(inputs), ["raw/1", "raw/2", "go"]);
     assert!(!bench.hosts[0].node.inspect(0).is_flagged(map));
+}
+
+#[test]
+fn a_revived_task_is_skipped_again_by_a_seal_of_its_other_input() {
+    let mut bench = lose_a_frame_unnoticed();
+    let mesh = block("mesh", 2, &["raw/{i}", "pose/{i}"], false);
+    let map = BlockDef { gather: true, ..block("map", 1, &["mesh/{1..2}"], false) };
+    let plan = bench.submit(0, &plan(0..4, vec![mesh, map]));
+    seal(&mut bench).unwrap();
+    rest(&mut bench);
+    bench.link_all();
+    rest(&mut bench);
+    let is_skipped = |bench: &Bench| {
+        bench.hosts[0].node.ledger().task(TaskId { plan, index: 0 }).unwrap().skipped()
+    };
+    assert!(!is_skipped(&bench));
+
+    bench.put(ROVER, "pose/2", "two");
+    seal_prefix(&mut bench, "pose/").unwrap();
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 2 })));
+    assert!(is_skipped(&bench));
+    let skip = |bench: &Bench| {
+        bench.hosts[0].node.ledger().task(TaskId { plan, index: 0 }).unwrap().skip()
+    };
+    let before = skip(&bench);
+    bench.restart(0, bench.hosts[0].disk.clone());
+    rest(&mut bench);
+    assert_eq!(skip(&bench), before, "a start changes nothing");
+}
+
+#[test]
+fn a_name_that_one_plan_revives_stays_void_in_a_plan_that_skips_its_own() {
+    let mut bench = lose_a_frame_unnoticed();
+    let mesh = |inputs| block("mesh", 1, inputs, false);
+    let revived = bench.submit(4, &plan(0..4, vec![mesh(&["raw/1"])]));
+    let map = BlockDef { gather: true, ..block("map", 1, &["mesh/1", "go"], false) };
+    let twin = bench.submit(0, &plan(1..5, vec![mesh(&["raw/3"]), map]));
+    seal(&mut bench).unwrap();
+    rest(&mut bench);
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan: revived, index: 0 })));
+    bench.put(0, "go", "go");
+    let map = TaskId { plan: twin, index: 1 };
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    assert_eq!(bench.accepted[&map].inputs.len(), 1);
 }

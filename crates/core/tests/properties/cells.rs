@@ -74,7 +74,7 @@ fn orders() -> impl Strategy<Value = Orders> {
         option::of((0..2u32, 0..2u8)),
         option::of((0..2u32, 0..2u64)),
         option::of(withdrawal),
-        proptest::sample::select(vec![Skip::No, Skip::Skipped, Skip::Revived]),
+        proptest::sample::select(vec![Skip::NEVER, Skip::FIRST, Skip::FIRST.reversed()]),
     )
         .prop_map(|(cancelled, priority, deadline, withdrawn, skip)| Orders {
             cancelled,
