@@ -20,6 +20,10 @@ const WINDOW_BYTES: u64 = 40_000_000;
 const WINDOW_PACKS: usize = 64;
 /// On a far link a receipt takes minutes, and a contact may have time for only one window.
 const FAR_WINDOWS: usize = 16;
+/// A receipt waits for both disks, as the answer to an offer does. So each time that this fits in
+/// the last offer's round trip adds a window, up to a few.
+const WINDOW_TIME: Millis = 3 * SECOND;
+const SLOW_WINDOWS: usize = 4;
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
 
@@ -27,7 +31,9 @@ const OFFER_PACKS: usize = 2048;
 #[derive(Debug, Default)]
 pub struct Courier {
     stock: FxHashMap<PackId, Stock>,
-    offers: VecDeque<Vec<PackId>>,
+    /// Those that are unanswered, each with when it was made.
+    offers: VecDeque<(Millis, Vec<PackId>)>,
+    round_trip: Millis,
     /// By rank. The policy is asked again when a pack's turn comes.
     queue: BTreeSet<(u64, PackId)>,
     in_flight: BTreeMap<PackId, u64>,
@@ -119,7 +125,12 @@ impl Courier {
     /// The packs that are on their way, or in line to be.
     pub fn workload(&self) -> impl Iterator<Item = PackId> {
         let queued = self.queue.iter().map(|&(_, pack)| pack);
-        self.offers.iter().flatten().copied().chain(queued).chain(self.in_flight())
+        self.offers
+            .iter()
+            .flat_map(|(_, packs)| packs)
+            .copied()
+            .chain(queued)
+            .chain(self.in_flight())
     }
 
     /// Whether it has considered all that it was given, and has little left to send.
@@ -130,7 +141,8 @@ impl Courier {
     /// The window grows with the link's real rate. One pack that is larger than all of it does not
     /// count, so that others can travel while the peer verifies that one.
     fn has_window(&self) -> bool {
-        let windows = if self.is_far { FAR_WINDOWS } else { 1 };
+        let near_windows = SLOW_WINDOWS.min(1 + (self.round_trip / WINDOW_TIME) as usize);
+        let windows = if self.is_far { FAR_WINDOWS } else { near_windows };
         let window = (WINDOW_BYTES * windows as u64).max(self.receipts.per_second());
         let huge = self.in_flight.values().max().filter(|&&bytes| bytes > window).unwrap_or(&0);
         self.in_flight.len() < WINDOW_PACKS * windows
@@ -250,7 +262,7 @@ impl Node {
         }
         if !unknown.is_empty() {
             unknown.sort_unstable();
-            courier.offers.push_back(unknown.clone());
+            courier.offers.push_back((self.now, unknown.clone()));
             self.send(to, Message::Offer(unknown));
         }
     }
@@ -276,7 +288,9 @@ impl Node {
 
     pub(super) fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
         let Some(Peer { courier, .. }) = self.peers.get_mut(&from) else { return };
-        for (pack, &lacks) in courier.offers.pop_front().into_iter().flatten().zip(lacks) {
+        let Some((offered, packs)) = courier.offers.pop_front() else { return };
+        courier.round_trip = self.now - offered;
+        for (pack, &lacks) in packs.into_iter().zip(lacks) {
             courier.stock.insert(pack, if lacks { Stock::Lacks } else { Stock::Has });
             courier.consider(pack);
         }
