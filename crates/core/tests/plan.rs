@@ -486,10 +486,21 @@ fn a_dozing_plan_knows_all_its_names() {
 #[test]
 fn another_sols_names_do_not_wake_a_plan() {
     let mesh = block("mesh/sol-3/{i}", &[("i", "0..9")], &["raw/{i}/sol-3/left", "maps/dem"]);
+    let row = |i| {
+        let frame = format!("raw/{i}/sol-3/left");
+        block(&format!("mesh/sol-3/{i}"), &[], &[&frame, "maps/dem"])
+    };
     let fleet = Arc::new(fleet());
-    let mut dozing = Dozing::new(Arc::new(Plan::new(plan(vec![mesh]), &fleet).unwrap()));
-    dozing.doze(&fleet);
-    dozing.consumers("raw/4/sol-30/left", |_, _| panic!("it has no such input"));
-    assert!(dozing.producer("mesh/sol-4/4").is_none() && dozing.awake().is_none());
-    assert!(dozing.producer("mesh/sol-3/4") == Some(4) && dozing.awake().is_some());
+    for (blocks, is_table) in [(vec![mesh], false), ((0..600).map(row).collect(), true)] {
+        let mut dozing = Dozing::new(Arc::new(compact(plan(blocks), &fleet).unwrap()));
+        assert_eq!(dozing.is_slow_to_wake(), is_table);
+        dozing.doze(&fleet);
+        dozing.consumers("raw/4/sol-30/left", |_, _| panic!("it has no such input"));
+        assert!(dozing.producer("mesh/sol-4/4").is_none() && dozing.awake().is_none());
+        assert!(dozing.producer("mesh/sol-3/4") == Some(4) && dozing.awake().is_some());
+        dozing.doze(&fleet);
+        let mut users = 0;
+        dozing.consumers("maps/dem", |tasks, _| users += tasks.len() as u32);
+        assert_eq!(users, dozing.task_count());
+    }
 }

@@ -30,14 +30,16 @@ pub struct Collapse {
 impl Node {
     pub(super) fn collapse(&mut self) {
         let now = self.mission_time();
-        for known in self.plans.values_mut() {
+        let (last, version) = self.collapse.swept;
+        let sweeps = self.now >= last + SWEEP;
+        for known in self.plans.values_mut().filter(|known| sweeps || !known.plan.is_slow_to_wake())
+        {
             let is_idle = known.open_batches.is_empty() || known.live_blocks(now).next().is_none();
             if is_idle && known.header.submitted.saturating_add(OLD) < now {
                 known.doze(&self.fleet);
             }
         }
-        let (last, version) = self.collapse.swept;
-        if self.now < last + SWEEP {
+        if !sweeps {
             return;
         }
         self.collapse.swept = (self.now, self.ledger.version());

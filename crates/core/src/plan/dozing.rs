@@ -5,9 +5,10 @@
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
 
 use super::Plan;
 use super::template::Template;
@@ -15,6 +16,8 @@ use crate::fleet::Fleet;
 
 /// A plan that needs more marks than this stays awake.
 const MOST_MARKS: usize = 16;
+/// No name can hold it.
+const HOLE: &str = "\0";
 
 /// Any use but the methods here wakes the plan.
 #[derive(Debug)]
@@ -54,6 +57,11 @@ impl Dozing {
         self.awake.get().map(|plan| &**plan)
     }
 
+    /// A plan of one row a task takes as long to wake as to read.
+    pub fn is_slow_to_wake(&self) -> bool {
+        self.awake().is_some_and(|plan| plan.table.is_some())
+    }
+
     pub fn task_count(&self) -> u32 {
         self.tasks
     }
@@ -87,30 +95,35 @@ impl Deref for Dozing {
     }
 }
 
-/// The parts between slashes that all of a template's names have.
-fn fixed_parts(template: &Template) -> BTreeSet<String> {
+/// A template's text, with a [`HOLE`] for each of its holes.
+fn outline(template: &Template) -> String {
     let tails = template.holes.iter().map(|hole| hole.tail.as_str());
-    let text = [template.head.as_str()].into_iter().chain(tails).collect::<Vec<_>>().join("\0");
-    text.split('/').filter(|part| !part.contains('\0')).map(Into::into).collect()
+    [template.head.as_str()].into_iter().chain(tails).collect::<Vec<_>>().join(HOLE)
 }
 
-/// Takes the commonest fixed parts, such as `sol-3`, until every template has one.
 fn marks(plan: &Plan) -> Option<Vec<String>> {
-    if plan.table.is_some() {
-        return None;
+    if let Some(table) = &plan.table {
+        let names = |task| table.inputs(task).chain([table.name(task)]);
+        return cover((0..plan.task_count()).flat_map(names).collect());
     }
     let templates = plan
         .templates
         .iter()
         .flat_map(|block| block.inputs.iter().map(|(_, input)| input).chain([&block.name]));
-    let mut unmarked: Vec<_> = templates.map(fixed_parts).collect();
+    let outlines: Vec<_> = templates.map(outline).collect();
+    cover(outlines.iter().map(String::as_str).collect())
+}
+
+/// Takes the commonest fixed parts between slashes, such as `sol-3`, until every name has one.
+fn cover(mut unmarked: Vec<&str>) -> Option<Vec<String>> {
     let mut marks = Vec::new();
     while !unmarked.is_empty() && marks.len() < MOST_MARKS {
-        let mut counts = BTreeMap::<_, usize>::new();
-        unmarked.iter().flatten().for_each(|part| *counts.entry(part).or_default() += 1);
-        let mark = counts.into_iter().min_by_key(|&(_, count)| Reverse(count))?.0.clone();
-        unmarked.retain(|parts| !parts.contains(&mark));
-        marks.push(mark);
+        let mut counts = FxHashMap::<_, usize>::default();
+        let parts = unmarked.iter().flat_map(|name| name.split('/'));
+        parts.filter(|part| !part.contains(HOLE)).for_each(|p| *counts.entry(p).or_default() += 1);
+        let (mark, _) = counts.into_iter().min_by_key(|&(part, count)| (Reverse(count), part))?;
+        unmarked.retain(|name| name.split('/').all(|part| part != mark));
+        marks.push(mark.to_owned());
     }
     unmarked.is_empty().then_some(marks)
 }

@@ -119,6 +119,27 @@ fn an_old_plan_dozes_on_while_its_tasks_are_counted() -> Outcome {
 }
 
 #[test]
+fn an_old_plan_of_one_row_a_task_dozes_too() -> Outcome {
+    let row = |i| {
+        format!(
+            "[[tasks]]\nname = 'mesh/sol-0/{i}'\nkind = 'work'\nruntime = '1s'\n\
+             output_size = '1 kB'\ndeadline = '10h'\n"
+        )
+    };
+    let rows = String::from_iter((0..600).map(row));
+    let mut world = Script::new().rovers(1, "64 GB").landers(2).submit("lander-1", &rows).start();
+    let all = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.run_until(3 * SOL)?;
+    world.put_now(all[0], "raw/sol-3/0", MB)?;
+    world.run_for(HOUR)?;
+    assert_eq!(all.map(|node| look(&world, node).plans_awake()), [0; 3]);
+    assert!(is_final_on(&world, all[1], "mesh/sol-0/7"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Outcome {
     let mut world = aged()?;
     let [onlooker, home] = world.ids(["rover-2", "lander-1"]);
