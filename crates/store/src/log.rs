@@ -1,8 +1,9 @@
 //! Making sure of the write-ahead log before SQLite reads it.
 //!
-//! A break in its middle is silently taken for its end. SQLite stops at the first frame that lacks the header's salts or fails a running checksum. A
-//! crash can do that to the last transaction only, since each is synced before the next begins. So
-//! a bad frame is damage if a later transaction had begun.
+//! A break in its middle is silently taken for its end: SQLite stops at the first frame that lacks
+//! the header's salts or fails a running checksum. A crash can do that to the last transaction
+//! only, since each is synced before the next begins. So a bad frame is damage if a later
+//! transaction had begun.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};

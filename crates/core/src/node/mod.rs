@@ -193,8 +193,11 @@ impl Node {
         self.settle();
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.stir_all();
-        self.stowing.recovered = true;
         self.ledger.loaded_by = Some(self.start);
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.ledger.loaded_by.is_some()
     }
 
     pub fn handle(&mut self, now: Millis, event: Event) {
@@ -252,11 +255,11 @@ impl Node {
         self.settle();
         self.let_go_in_time();
         self.settle();
-        self.revive();
+        // Before jobs, lest one gather without an input that is here, and again for new packs.
+        self.publish_rolls();
         self.start_jobs();
         self.seal_in_time();
         self.publish_rolls();
-        self.revive();
         self.publish_wants();
         self.settle();
         self.send_status();

@@ -115,7 +115,7 @@ impl Node {
             self.flag(task);
         }
         let known = &self.plans[&task.plan];
-        self.ledger.task(task).is_some_and(|cell| !cell.is_over())
+        self.ledger.task(task).is_none_or(|cell| !cell.is_over())
             && (known.is_void(task.index, position)
                 || !known.open_batches.contains(&BatchId::of(task).number))
     }

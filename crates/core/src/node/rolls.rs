@@ -98,17 +98,18 @@ impl Node {
 
     pub(super) fn review_under(&mut self, prefix: &str) {
         // A start reviews every pack in memory, and the stowed ones were reviewed before it.
-        if self.stowing.recovered {
+        if self.has_recovered() {
             self.rolls.unsearched.insert(prefix.into());
         }
     }
 
+    /// Publishes the rolls that are called for, and acts on the late names in any roll.
     pub(super) fn publish_rolls(&mut self) {
         let mut lists = Lists::default();
         loop {
             self.shelf.stowed.forget_reads();
             self.search_prefixes();
-            let Some(pack) = self.rolls.unreviewed.pop_first() else { return };
+            let Some(pack) = self.rolls.unreviewed.pop_first() else { return self.revive() };
             let Some(stored) = self.shelf.get(pack).filter(|stored| !stored.open) else { continue };
             let manifest = stored.manifest.clone();
             self.add_stems(&manifest);

@@ -37,7 +37,6 @@ const ROOM_SHARE: u64 = 16;
 
 #[derive(Debug, Default)]
 pub struct Stowing {
-    pub recovered: bool,
     last_search: Millis,
     next_turn: Millis,
     /// Packs to ask the driver to index.
@@ -277,7 +276,7 @@ impl Node {
         }
         self.wake_inputs(id);
         // The results of a plan that is read from disk were judged before they were stowed.
-        if self.stowing.recovered {
+        if self.has_recovered() {
             let plan = self.plans[&id].plan.clone();
             (0..plan.task_count()).for_each(|k| self.shelf.wake_name(NameKey::of(&plan.name(k))));
         }

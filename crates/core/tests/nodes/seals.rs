@@ -166,3 +166,22 @@ fn a_name_that_one_plan_revives_stays_void_in_a_plan_that_skips_its_own() {
     assert!(bench.run_until(|bench| bench.finals.contains(&map)));
     assert_eq!(bench.accepted[&map].inputs.len(), 1);
 }
+
+#[test]
+fn a_node_that_holds_what_a_seal_left_out_does_not_gather_without_it() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    bench.put(4, "raw/1", "one");
+    let map = BlockDef { near: Some("node-4".into()), ..block("map", 1, &["raw/{1..4}"], false) };
+    let plan = bench.submit(4, &plan(0..4, vec![BlockDef { gather: true, ..map }]));
+    rest(&mut bench);
+    let seal = Sealing { prefix: "raw/".into(), empty: false, partial: true };
+    bench.put(ROVER, "raw/2", "two");
+    bench.put(4, "raw/2", "two");
+    rest(&mut bench);
+    bench.command(ROVER, Command::Seal(seal)).unwrap();
+    bench.link(4, ROVER);
+    let map = TaskId { plan, index: 0 };
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    assert_eq!(bench.accepted[&map].inputs.len(), 2);
+}
