@@ -147,7 +147,7 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
         ),
         (Unreadable::Ambiguous, _) => refuse(
             Code::Ambiguous,
-            format!("{name} is flagged: it is bound to different bytes, so choose by hash"),
+            format!("{name} is flagged: {}, so choose by hash", view::cause_of_flag(name)),
         ),
     })
 }

@@ -6,6 +6,7 @@ use axum::Json;
 use corvid_api::{self as model, AsOf, Code, Peer, State, TaskState, View};
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::copies::CopyToken;
+use corvid_core::ledger::decrees::Seal;
 use corvid_core::ledger::task::{Token, Withdrawal};
 use corvid_core::node::inspect::{Dataset, Inspector, PlanState, Stage, Standing, TaskReport};
 use corvid_core::pack::Origin;
@@ -79,6 +80,14 @@ pub fn node_name(node: &Inspector, id: NodeId) -> String {
     // Other nodes may have a newer fleet file.
     let spec = node.fleet().nodes.get(id.index());
     spec.map_or_else(|| stranger(id), |spec| spec.name.clone())
+}
+
+/// Why a name is refused without its hash.
+pub fn cause_of_flag(name: &str) -> &'static str {
+    match Seal::prefix_of_list(name) {
+        Some(_) => "its seal has left out data that exists",
+        None => "it is bound to different bytes",
+    }
 }
 
 fn stranger(id: NodeId) -> String {

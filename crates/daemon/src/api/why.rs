@@ -98,7 +98,8 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
         Wait::Input(input) => format!("waits for its input {input} to reach this node{held}"),
         Wait::Flagged(input) => {
             format!(
-                "is stuck, because its input {input} is flagged: it is bound to different bytes"
+                "is stuck, because its input {input} is flagged: {}",
+                view::cause_of_flag(&input)
             )
         }
         Wait::Holder => format!("has no result that this node has heard of{held}"),
