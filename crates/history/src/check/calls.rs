@@ -1,7 +1,5 @@
 //! What the manual promises of single calls.
 
-use std::collections::BTreeMap;
-
 use corvid_api::{Code, TaskState};
 
 use super::history::row;
@@ -68,51 +66,6 @@ pub fn names(history: &History, verdict: &mut Verdict) {
                 format!("{} bound a name again, to {item}", call.node)
             });
         }
-    }
-}
-
-/// A node that has two nodes' different bytes under one name flags it, and gives a reader neither.
-/// Raw data that was put once is never flagged.
-pub fn clash(history: &History, verdict: &mut Verdict) {
-    let has_both = |name, node, polls: [usize; 2]| {
-        let has = |item| polls.iter().all(|&poll| row(&history.copies, item, node, poll).is_some());
-        let [from, to] = polls.map(|poll| history.polls[node][poll].0);
-        history.items(name).filter(|&item| has(item)).count() > 1
-            && !history.lost_data(node, from.sent, to.got)
-    };
-    for (_, put) in &history.rivals {
-        let Exchange::Put { item, .. } = &put.exchange else { continue };
-        for &node in history.copies.get(item).into_iter().flat_map(BTreeMap::keys) {
-            // A poll lists the flags after the datasets, so both must still be there in the next.
-            let mut polls = (1..history.polls[node].len())
-                .filter(|&next| has_both(item.name(), node, [next - 1, next]))
-                .peekable();
-            if polls.peek().is_some() {
-                let unflagged =
-                    polls.find(|next| row(&history.flags, &item.0, node, next - 1).is_none());
-                verdict.refute(unflagged.map(|next| {
-                    let (call, _) = history.polls[node][next - 1];
-                    let at = history.time(call.got);
-                    format!("{} had both sides of {} at {at}, and no flag", call.node, item.name())
-                }));
-            }
-        }
-    }
-    for &(node, call) in &history.calls {
-        let Exchange::Read { name, plain: true, outcome } = &call.exchange else { continue };
-        let polls = history.poll_by(node, call.sent).zip(history.poll_after(node, call.got));
-        if history.puts.contains_key(&**name)
-            && polls.is_some_and(|polls| has_both(name, node, polls.into()))
-        {
-            verdict.case(outcome.done().is_none(), || {
-                let at = history.time(call.got);
-                format!("{} chose one side of {name} for a reader at {at}", call.node)
-            });
-        }
-    }
-    for name in history.flags.keys().filter(|name| history.puts.contains_key(name.as_str())) {
-        verdict
-            .case(history.items(name).count() > 1, || format!("{name} is flagged, with one hash"));
     }
 }
 

@@ -274,7 +274,7 @@ impl<'a> History<'a> {
     }
 
     /// Every item that was ever listed under a name.
-    pub fn items(&self, name: &'a str) -> impl Iterator<Item = &'a Item> {
+    pub fn items(&self, name: &str) -> impl Iterator<Item = &'a Item> {
         let first = Item::new(name, "");
         let items = self.copies.range::<Item, _>(first..).map(|(item, _)| *item);
         items.take_while(move |item| item.name() == name)

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod calls;
+mod clashes;
 mod copies;
 mod history;
 mod leases;
@@ -13,6 +14,7 @@ mod pins;
 mod progress;
 mod results;
 mod retirement;
+mod room;
 mod seals;
 #[cfg(test)]
 mod tests;
@@ -45,7 +47,7 @@ const PROMISES: [(&str, Checker); 25] = [
     ("agreement", agreement::agreement),
     ("durable", calls::durable),
     ("names", calls::names),
-    ("clash", calls::clash),
+    ("clash", clashes::clash),
     ("cancel", orders::cancel),
     ("retry", orders::retry),
     ("amended", orders::amended),
@@ -132,8 +134,14 @@ fn judge(history: &History, promise: &'static str, checker: Checker) -> Verdict 
 
 /// Whether the nodes that still answer have nothing left to do.
 pub fn is_settled(history: &History) -> bool {
-    let checkers: [Checker; 5] =
-        [progress::accepts, progress::failed, copies::listed_twice, results::flagged, pins::arrive];
+    let checkers: [Checker; 6] = [
+        progress::accepts,
+        progress::failed,
+        copies::listed_twice,
+        results::flagged,
+        pins::arrive,
+        clashes::all_flag,
+    ];
     checkers.into_iter().all(|checker| judge(history, "", checker).violations.is_empty())
 }
 

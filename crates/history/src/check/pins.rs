@@ -1,10 +1,9 @@
 //! What a pin promises.
 
-use std::collections::BTreeSet;
-
 use corvid_api::Code;
 
 use super::history::row;
+use super::room::{cache, can_fill};
 use super::{History, Verdict};
 use crate::record::*;
 
@@ -39,41 +38,13 @@ pub fn pinned(history: &History, verdict: &mut Verdict) {
 /// Whether a node that can fill up was sent a put since then, or has a new result in that poll.
 fn may_need_room(history: &History, node: usize, since: Ms, poll: usize) -> bool {
     let (call, answer) = history.polls[node][poll];
-    let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(&call.node);
     let put = |(at, put): (usize, &Call)| at == node && since <= put.got && put.sent <= call.got;
     let result = |(item, _): &(Item, _)| {
         history.tasks.contains_key(item.name())
             && row(&history.copies, item, node, poll - 1).is_none()
     };
-    (history.header.nodes[node].rover || history.any_fault(since, call.got, full))
+    can_fill(history, node, since, call.got)
         && (history.all_puts().any(put) || answer.copies.0.iter().any(result))
-}
-
-/// A copy that the node had in both polls, and could have deleted instead: two others keep its
-/// pack, which holds only raw data that no task reads, and that nobody pinned or asked for here.
-fn cache<'a>(history: &History<'a>, node: usize, polls: [usize; 2]) -> Option<&'a Item> {
-    let inputs = history.tasks.values().flat_map(|(task, _)| &task.inputs);
-    let pins =
-        history.orders.iter().filter(|(order, ..)| matches!(order, Order::Pin | Order::PinOn(_)));
-    let reads = history.calls.iter().filter_map(|(at, call)| match &call.exchange {
-        Exchange::Read { name, plain: true, .. } if *at == node => Some(name),
-        _ => None,
-    });
-    let wanted: BTreeSet<_> = inputs.chain(pins.map(|&(.., name)| name)).chain(reads).collect();
-    let (mut spare, mut held) = (Vec::new(), BTreeSet::new());
-    for &item in history.copies.keys() {
-        let rows = polls.map(|poll| row(&history.copies, item, node, poll));
-        let others_keep =
-            |copy: &Copy| copy.keepers.len() == 2 && !copy.keepers.contains(history.name(node));
-        let idle = history.puts.contains_key(item.name()) && !wanted.contains(&item.0);
-        match rows {
-            [Some(old), Some(new)] if idle && others_keep(old) && others_keep(new) => {
-                spare.extend(old.packs.intersection(&new.packs).map(|pack| (item, pack)));
-            }
-            _ => held.extend(rows.into_iter().flatten().flat_map(|copy| &copy.packs)),
-        }
-    }
-    spare.into_iter().find(|(_, pack)| !held.contains(pack)).map(|(item, _)| item)
 }
 
 /// In the end a node has all that is still pinned on it, released or not, unless it ran out of room.

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use corvid_api::{Code, TaskState};
 
 use super::results::has_saved;
+use super::room::crowded_by_a_put;
 use super::{History, Verdict};
 use crate::record::*;
 use crate::work::{Kind, Task};
 
 /// Mission seconds in which a group must save what it is given. The manual allows a pack two
 /// minutes before it leaves, once for the input and once for the result, and agreement one.
-const PATIENCE_S: f64 = 300.0;
+pub const PATIENCE_S: f64 = 300.0;
 
 /// While others are out of reach, a group saves its puts, and runs and saves the tasks for them.
 pub fn group(history: &History, verdict: &mut Verdict) {
@@ -169,22 +170,34 @@ pub fn finishes(history: &History, verdict: &mut Verdict) {
 }
 
 /// A read that follows an announcement at once finds the result, unless the node stopped between.
+/// New raw data may take its room, but then a fetch must bring it back.
 fn announcements_hold(history: &History, verdict: &mut Verdict) {
-    let mut unread = BTreeMap::new();
+    let (mut unread, mut awaited) = (BTreeMap::new(), BTreeMap::new());
+    let evidence = |name: &str, feed: &Call, read: &Call| {
+        let [said, at] = [feed.got, read.got].map(|at| history.time(at));
+        format!("{} announced {name} at {said}, and lacked it at {at}", read.node)
+    };
     for &(node, call) in &history.calls {
         match &call.exchange {
             Exchange::Final(item) => drop(unread.insert((item.name(), node), call)),
             Exchange::Read { name, outcome, .. } => {
-                let Some(feed) = unread.remove(&(&**name, node)) else { continue };
+                let key = (&**name, node);
+                if outcome.done().is_some() {
+                    awaited.remove(&key);
+                }
+                let Some(feed) = unread.remove(&key) else { continue };
                 let stops = |f: &Fault| f.kind.stops_the_node() && f.hits(&call.node);
                 if !history.any_fault(feed.sent, call.got, stops) {
-                    verdict.case(*outcome != Outcome::Refused(Code::NotHere), || {
-                        let [said, at] = [feed.got, call.got].map(|at| history.time(at));
-                        format!("{} announced {name} at {said}, and lacked it at {at}", call.node)
-                    });
+                    let gone = *outcome == Outcome::Refused(Code::NotHere);
+                    let crowded = gone && crowded_by_a_put(history, node, feed.sent, call.got);
+                    verdict.case(!gone || crowded, || evidence(name, feed, call));
+                    awaited.extend(crowded.then_some((key, (feed, call))));
                 }
             }
             _ => {}
         }
+    }
+    for ((name, node), (feed, read)) in awaited {
+        verdict.case(!history.is_alive(node), || evidence(name, feed, read) + ", and ever since");
     }
 }

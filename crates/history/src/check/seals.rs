@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use corvid_api::{Code, TaskState};
 
+use super::progress::PATIENCE_S;
 use super::{History, Verdict};
 use crate::record::*;
 
@@ -114,18 +115,32 @@ fn closes(history: &History, verdict: &mut Verdict, node: usize, seal: &Call, pr
     }
 }
 
-/// A node that has synced, and has never lost anything, has no reason to refuse.
+/// A node that has synced has no reason to refuse, unless it lost its disk and has yet to get its
+/// names back from the landers.
 fn is_granted(history: &History, verdict: &mut Verdict, node: usize, seal: &Call, prefix: &str) {
     let Exchange::Order { outcome, .. } = &seal.exchange else { return };
     let polls = history.poll_by(node, seal.sent).zip(history.poll_after(node, seal.got));
     let Some((before, after)) = polls else { return };
     let [(_, before), (_, after)] = [before, after].map(|poll| history.polls[node][poll]);
     let synced = before.caught_up && before.start == after.start;
-    let has_some = puts(history, prefix).any(|(_, put)| put.got <= seal.sent);
-    if synced && has_some && !history.lost_data(node, 0, seal.got) {
-        verdict.case(*outcome != Outcome::Refused(Code::Invalid), || {
-            let at = history.time(seal.got);
-            format!("{} refused to seal {prefix} at {at}, though it had lost nothing", seal.node)
+    let has_some = puts(history, prefix)
+        .any(|(_, put)| put.got <= seal.sent && !history.lost_data(node, put.sent, seal.got));
+    let has_its_names = || {
+        let group = history.group(
+            node,
+            seal.sent.saturating_sub(history.header.real(PATIENCE_S)),
+            seal.got,
+        );
+        history.ids().all(|other| history.header.nodes[other].rover || group.contains(&other))
+    };
+    if synced && has_some && (!history.lost_data(node, 0, seal.got) || has_its_names()) {
+        let refused = matches!(outcome, Outcome::Refused(Code::Invalid | Code::Incomplete));
+        verdict.case(!refused, || {
+            format!(
+                "{} refused to seal {prefix} at {}, for no reason",
+                seal.node,
+                history.time(seal.got)
+            )
         });
     }
 }

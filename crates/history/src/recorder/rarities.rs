@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::Load;
 use super::load::LATE_S;
 use super::session::Session;
-use super::user::User;
+use super::user::{RETRY_S, TRIES, User};
 use crate::record::{Ms, Order};
 use crate::work::{Job, Kind};
 
@@ -49,7 +49,12 @@ impl User {
         let left_s = end.saturating_sub(self.session.now()) as f64 / 1e3;
         self.session.sleep(SURVEY_S.min(left_s * self.session.header.time_scale)).await;
         self.put(node, &frame(1), BYTES).await;
-        self.seal(node, self.part("frames/")).await;
+        for _ in 0..TRIES {
+            if self.seal(node, self.part("frames/")).await {
+                break;
+            }
+            self.session.sleep(RETRY_S).await;
+        }
         self.put(node, &frame(2), BYTES).await;
     }
 

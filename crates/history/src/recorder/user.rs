@@ -175,10 +175,10 @@ impl User {
         }
     }
 
-    /// Seals a prefix, and reads the list of its names.
-    pub async fn seal(&self, node: usize, prefix: String) {
+    /// Seals a prefix, and reads the list of its names. Returns whether the node acknowledged it.
+    pub async fn seal(&self, node: usize, prefix: String) -> bool {
         if !self.order(node, Order::Seal, prefix.clone()).await {
-            return;
+            return false;
         }
         let query = GetQuery::named(format!("{prefix}.sealed"));
         let read = async |client: Client| client.get(&query).await?.bytes().await;
@@ -186,6 +186,7 @@ impl User {
             let names = String::from_utf8_lossy(&list).lines().map(str::to_owned).collect();
             self.session.write_call(node, sent, Exchange::Sealed { prefix, names });
         }
+        true
     }
 
     pub async fn submit(&self, node: usize, job: &Job) {

@@ -103,6 +103,8 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("clash", "a side is served", |s| s.call(0, 50, plain_read(bytes("twin", 0), None))),
     ("clash", "no flag", |s| s.edit(&[1], 50, |view| view.flags.retain(|name, ()| name != "twin"))),
+    ("clash", "a rover never hears", |s| s.edit(&[3], 0, |view| view.flags.clear())),
+    ("clash", "a rover serves its one side", |s| s.call(2, 50, plain_read(bytes("twin", 0), None))),
     ("clash", "a false alarm", |s| {
         s.edit(&[1], 50, |view| view.flags.extend([("raw".into(), ())]))
     }),
@@ -147,8 +149,7 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("pinned", "evicted", |s| s.lose(&[2], 22, raw())),
     ("pinned", "evicted for new data, while cache is kept", |s| {
         s.crowd_out_the_pin();
-        s.call(0, 10, put("cache", 1));
-        s.copy(&[0, 1, 2], 10, bytes("cache", 1), State::Saved);
+        s.add_cache();
     }),
     ("pinned", "never fetched", |s| s.call(0, 40, order(Order::PinOn(3), "twin"))),
     ("sealed", "a short list", |s| s.call(2, 17, list("raw", &[]))),
@@ -157,6 +158,12 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.call(2, 87, list("frames/", &[]));
     }),
     ("sealed", "a put after the seal", |s| s.call(2, 75, put("raw-late", 1))),
+    ("sealed", "a wiped node waits for ever", |s| {
+        s.fault(FaultKind::Wipe, 2, 35, 36);
+        s.call(2, 89, put("rare", 1));
+        let outcome = Outcome::Refused(Code::Incomplete);
+        s.call(2, 90, Exchange::Order { order: Order::Seal, name: "ra".into(), outcome });
+    }),
     ("sealed", "refused for no reason", |s| {
         let outcome = Outcome::Refused(Code::Invalid);
         s.call(2, 20, Exchange::Order { order: Order::Seal, name: "ra".into(), outcome });
@@ -170,6 +177,21 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("finishes", "gone when it is announced, and read later", |s| {
         s.call(0, 30, Exchange::Final(joined()));
         s.call(0, 30, plain_read(joined(), Some(Code::NotHere)));
+    }),
+    ("finishes", "gone from a rover that took no put", |s| s.announce_in_vain(2)),
+    ("finishes", "gone from a lander, for a put", |s| s.crowd_out_a_result(0)),
+    ("finishes", "gone for a put, while cache is kept", |s| {
+        s.crowd_out_a_result(2);
+        s.add_cache();
+    }),
+    ("finishes", "gone for a put, and never fetched", |s| {
+        s.crowd_out_a_result(2);
+        s.entries.retain(|entry| {
+            !matches!(
+                entry,
+                Entry::Call(Call { sent: 45_000, exchange: Exchange::Read { .. }, .. })
+            )
+        });
     }),
     ("finishes", "not delivered", |s| {
         s.entries.retain(|entry| {
@@ -249,12 +271,13 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 3] = [
+    let allowed: [(&str, Doctor); 4] = [
+        ("an announced result gives way to a put, and is fetched", |s| s.crowd_out_a_result(2)),
         ("copies that no poll saw, before a release", |s| s.release_soon(true)),
         ("a pinned copy gives way when no cache is left", Story::crowd_out_the_pin),
         ("a wiped node refuses to seal", |s| {
             s.lose_a_frame();
-            let outcome = Outcome::Refused(Code::Invalid);
+            let outcome = Outcome::Refused(Code::Incomplete);
             s.call(2, 87, Exchange::Order { order: Order::Seal, name: "frames/".into(), outcome });
         }),
     ];

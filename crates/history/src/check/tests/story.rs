@@ -201,7 +201,7 @@ impl Story {
             self.call(node, 30, put("twin", node));
             self.copy(&[0, 1], 30, bytes("twin", node), State::Saved);
         }
-        self.edit(&[0, 1], 30, |view| view.flags.extend([("twin".into(), ())]));
+        self.edit(&[0, 1, 2, 3], 30, |view| view.flags.extend([("twin".into(), ())]));
         self.call(0, 40, plain_read(bytes("twin", 0), Some(Code::Ambiguous)));
     }
 
@@ -240,6 +240,26 @@ impl Story {
         self.call(2, 22, put("new", 1));
         self.copy(&[0, 1, 2], 22, bytes("new", 1), State::Saved);
         self.lose(&[2], 22, raw());
+    }
+
+    /// A node announces `join` at 40 s, and lacks it a second later. It has it again at 45 s.
+    pub fn announce_in_vain(&mut self, node: usize) {
+        self.call(node, 40, Exchange::Final(joined()));
+        self.call(node, 41, plain_read(joined(), Some(Code::NotHere)));
+        self.call(node, 45, plain_read(joined(), None));
+    }
+
+    /// The same, with a put in between.
+    pub fn crowd_out_a_result(&mut self, node: usize) {
+        self.announce_in_vain(node);
+        self.call(node, 40, put("new", 1));
+        self.copy(&[0, 1, node], 40, bytes("new", 1), State::Saved);
+    }
+
+    /// rover-1 has a copy that the landers keep, and nobody asked for.
+    pub fn add_cache(&mut self) {
+        self.call(0, 10, put("cache", 1));
+        self.copy(&[0, 1, 2], 10, bytes("cache", 1), State::Saved);
     }
 
     /// rover-1 puts `brief` at 80 s, evicts it before its next poll, and releases it at 82 s.

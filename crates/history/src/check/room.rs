@@ -1,0 +1,51 @@
+//! Whether a node was short of room, which the manual lets it drop some copies for.
+
+use std::collections::BTreeSet;
+
+use super::History;
+use super::history::row;
+use crate::record::*;
+
+/// A lander has room for everything, unless its file system is full.
+pub fn can_fill(history: &History, node: usize, from: Ms, to: Ms) -> bool {
+    let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(history.name(node));
+    history.header.nodes[node].rover || history.any_fault(from, to, full)
+}
+
+/// Whether the node took new raw data in that time, and had no cache to make room from.
+pub fn crowded_by_a_put(history: &History, node: usize, from: Ms, to: Ms) -> bool {
+    let taken = |(at, put): (usize, &Call)| {
+        at == node && put.is_done() && from <= put.got && put.sent <= to
+    };
+    let polls = history.poll_by(node, from).zip(history.poll_after(node, to));
+    can_fill(history, node, from, to)
+        && history.all_puts().any(taken)
+        && polls.is_some_and(|polls| cache(history, node, polls.into()).is_none())
+}
+
+/// A copy that the node had in both polls, and could have deleted instead: two others keep its
+/// pack, which holds only raw data that no task reads, and that nobody pinned or asked for here.
+pub fn cache<'a>(history: &History<'a>, node: usize, polls: [usize; 2]) -> Option<&'a Item> {
+    let inputs = history.tasks.values().flat_map(|(task, _)| &task.inputs);
+    let pins =
+        history.orders.iter().filter(|(order, ..)| matches!(order, Order::Pin | Order::PinOn(_)));
+    let reads = history.calls.iter().filter_map(|(at, call)| match &call.exchange {
+        Exchange::Read { name, plain: true, .. } if *at == node => Some(name),
+        _ => None,
+    });
+    let wanted: BTreeSet<_> = inputs.chain(pins.map(|&(.., name)| name)).chain(reads).collect();
+    let (mut spare, mut held) = (Vec::new(), BTreeSet::new());
+    for &item in history.copies.keys() {
+        let rows = polls.map(|poll| row(&history.copies, item, node, poll));
+        let others_keep =
+            |copy: &Copy| copy.keepers.len() == 2 && !copy.keepers.contains(history.name(node));
+        let idle = history.puts.contains_key(item.name()) && !wanted.contains(&item.0);
+        match rows {
+            [Some(old), Some(new)] if idle && others_keep(old) && others_keep(new) => {
+                spare.extend(old.packs.intersection(&new.packs).map(|pack| (item, pack)));
+            }
+            _ => held.extend(rows.into_iter().flatten().flat_map(|copy| &copy.packs)),
+        }
+    }
+    spare.into_iter().find(|(_, pack)| !held.contains(pack)).map(|(item, _)| item)
+}
