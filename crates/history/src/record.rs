@@ -110,7 +110,8 @@ pub enum Exchange {
     },
     /// `where` answered that it is saved.
     Saved(Item),
-    /// `where` listed these bytes as on the node, just before the name was released.
+    /// `where` listed these bytes as on the node. It is asked of rovers that are named as keepers, and
+    /// of all nodes in reach just before a release.
     Look {
         name: String,
         found: Vec<Item>,

@@ -42,7 +42,7 @@ pub struct History<'a> {
     pub rivals: Calls<'a>,
     /// The answers, polls apart, that showed each item to be on their node.
     pub glimpses: BTreeMap<&'a Item, Calls<'a>>,
-    /// When each node was asked for a name that was about to be released.
+    /// When each node was asked for a name, for the last time before any release.
     pub looks: BTreeMap<(&'a str, usize), Ms>,
     /// Every order, with its node and the name that it concerns.
     pub orders: Vec<(Order, usize, &'a Call, &'a String)>,
@@ -140,7 +140,9 @@ impl<'a> History<'a> {
                 self.glimpse(item, node, call);
             }
             Exchange::Look { name, found } => {
-                self.looks.insert((name, node), call.sent);
+                if self.released.get(&**name).is_none_or(|&released| call.sent <= released) {
+                    self.looks.insert((name, node), call.sent);
+                }
                 found.iter().for_each(|item| self.glimpse(item, node, call));
             }
             Exchange::Final(item) => self.sight(item, State::Accepted, call),

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use corvid_api::{Client, Code, GetQuery};
+use corvid_api::{Binding, Client, Code, Dataset, GetQuery, Lookup};
 use corvid_harness::LocalFleet;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::watch;
@@ -150,6 +151,32 @@ impl Session {
     /// Asks the node to bring a dataset from others. A later read tells whether it did.
     pub async fn fetch(&self, node: usize, name: &str) {
         self.call(node, |client| async move { client.fetch(vec![name.into()]).await }).await;
+    }
+
+    /// Asks whether the node has these names, and records its answer for each.
+    pub async fn look(&self, node: usize, names: Vec<String>) {
+        let lookup = Lookup { names, stale: true };
+        let ask = async |client: Client| client.lookup(&lookup).await;
+        let (sent, Outcome::Done(view)) = self.call(node, ask).await else { return };
+        for Binding { name, datasets, .. } in view.answer {
+            let found = datasets.iter().map(|row| Item::new(&name, &row.hash)).collect();
+            self.write_call(node, sent, Exchange::Look { name, found });
+        }
+    }
+
+    /// A full rover can take a second copy, pass it on and delete it between two polls. So it is
+    /// asked as soon as another node names it as a keeper.
+    pub fn ask_keepers<'a>(self: &Arc<Self>, node: usize, rows: impl Iterator<Item = &'a Dataset>) {
+        let kept = rows.flat_map(|row| {
+            let keepers = row.keepers.iter().filter_map(|peer| self.numbers.get(&peer.node));
+            let rovers =
+                keepers.filter(|&&keeper| keeper != node && self.header.nodes[keeper].rover);
+            rovers.map(|&keeper| (keeper, row.name.clone()))
+        });
+        for (keeper, names) in kept.into_group_map() {
+            let session = self.clone();
+            tokio::spawn(async move { session.look(keeper, names).await });
+        }
     }
 
     /// Reads what the name stands for, or with a hash, those bytes even if they are withdrawn.

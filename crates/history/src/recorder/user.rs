@@ -4,15 +4,15 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use corvid_api::{
-    Action, Client, Dataset, GetQuery, Lookup, NewDataset, Pin, Redo, Release, Retire, Seal,
-    Selection, State, TasksQuery,
+    Action, Client, GetQuery, Lookup, NewDataset, Pin, Redo, Release, Retire, Seal, Selection,
+    State, TasksQuery,
 };
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::session::Session;
-use crate::record::{Exchange, Item, Ms, Order, Outcome};
+use crate::record::{Exchange, Item, Order, Outcome};
 use crate::work::{Job, Kind, Task, raw_bytes};
 
 /// Mission seconds before a release, so that polls see the copies.
@@ -76,24 +76,21 @@ impl User {
         stored
     }
 
-    /// The bytes that the node has under a name.
-    async fn lookup(&self, node: usize, name: &str, stale: bool) -> (Ms, Outcome<Vec<Dataset>>) {
-        let lookup = Lookup { names: vec![name.into()], stale };
-        let ask = async |client: Client| {
-            let bindings = client.lookup(&lookup).await?.answer;
-            Ok(bindings.into_iter().flat_map(|binding| binding.datasets).collect())
-        };
-        self.session.call(node, ask).await
-    }
-
     pub async fn wait_until_saved(&self, node: usize, name: &str) {
         self.session.call(node, |client| async move { client.flush().await }).await;
+        let lookup = Lookup { names: vec![name.into()], stale: false };
         for _ in 0..TRIES {
-            let (sent, outcome) = self.lookup(node, name, false).await;
-            let mut rows = outcome.done().into_iter().flatten();
-            if let Some(row) = rows.find(|row| row.state >= State::Saved) {
-                let item = Item::new(name, &row.hash);
-                return self.session.write_call(node, sent, Exchange::Saved(item));
+            let (sent, outcome) =
+                self.session.call(node, async |client| client.lookup(&lookup).await).await;
+            let rows = outcome.done().into_iter().flat_map(|view| &view.answer);
+            if let Some(row) = rows.flat_map(|b| &b.datasets).find(|row| row.state >= State::Saved)
+            {
+                self.session.ask_keepers(node, [row].into_iter());
+                return self.session.write_call(
+                    node,
+                    sent,
+                    Exchange::Saved(Item::new(name, &row.hash)),
+                );
             }
             self.session.sleep(RETRY_S).await;
         }
@@ -113,12 +110,7 @@ impl User {
     /// whether they have one. Those that are slow to answer do not hold the release up.
     pub async fn release(&self, node: usize, name: String) {
         self.session.sleep(KEPT_S - LOOK_S).await;
-        let look = async |&node: &usize| {
-            if let (sent, Outcome::Done(rows)) = self.lookup(node, &name, true).await {
-                let found = rows.iter().map(|row| Item::new(&name, &row.hash)).collect();
-                self.session.write_call(node, sent, Exchange::Look { name: name.clone(), found });
-            }
-        };
+        let look = |&node| self.session.look(node, vec![name.clone()]);
         let looks = async {
             join_all(self.session.header.nodes[node].peers.iter().chain([&node]).map(look)).await;
             std::future::pending().await

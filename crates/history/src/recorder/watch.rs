@@ -28,7 +28,7 @@ struct Listings {
 pub async fn poll(session: Arc<Session>, node: usize) {
     let mut old = Listings::default();
     loop {
-        let call = session.call(node, |client| list(&session, client, &old)).await;
+        let call = session.call(node, |client| list(&session, node, client, &old)).await;
         if let (sent, Outcome::Done(Some(new))) = call {
             let poll = Poll {
                 start: new.start.clone(),
@@ -47,14 +47,21 @@ pub async fn poll(session: Arc<Session>, node: usize) {
 
 /// `None` if the node restarted meanwhile.
 async fn list(
-    session: &Session,
+    session: &Arc<Session>,
+    node: usize,
     client: Client,
     old: &Listings,
 ) -> Result<Option<Listings>, Error> {
     let health = client.health().await?;
     let mut new =
         Listings { start: health.start, caught_up: health.caught_up, ..Listings::default() };
-    for dataset in datasets(client.clone()).await? {
+    let datasets = datasets(client.clone()).await?;
+    let is_news = |row: &&Dataset| {
+        let copy = old.copies.get(&Item::new(&row.name, &row.hash));
+        copy.is_none_or(|copy| row.keepers.iter().any(|peer| !copy.keepers.contains(&peer.node)))
+    };
+    session.ask_keepers(node, datasets.iter().filter(is_news));
+    for dataset in datasets {
         let keepers = dataset.keepers.into_iter().map(|peer| peer.node).collect();
         let item = Item::new(&dataset.name, &dataset.hash);
         // Two runs that agree are two rows. The safer one speaks for the bytes.
