@@ -44,15 +44,21 @@ pub fn never_taken_back(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Two saved results that differ end up flagged where the plan was submitted. Runs that cannot
-/// differ are never flagged.
+/// Two saved results that differ end up flagged where the plan was submitted. If they differ
+/// because an input did, the flag may be on that input. Runs that cannot differ are never flagged.
 pub fn flagged(history: &History, verdict: &mut Verdict) {
     for (name, (task, submits)) in &history.tasks {
         let sides = history.items(name).filter(|item| history.saved.contains_key(item)).count();
         for &(node, _) in submits.iter().filter(|_| sides > 1) {
-            let Some(token) = history.last(&history.tokens, &task.name, node) else { continue };
-            let listed = history.last(&history.flags, &task.name, node).is_some();
-            verdict.case(token.flagged && listed, || {
+            if history.last(&history.tokens, &task.name, node).is_none() {
+                continue;
+            }
+            let is_flagged = |name| {
+                history.last(&history.tokens, name, node).is_some_and(|token| token.flagged)
+                    && history.last(&history.flags, name, node).is_some()
+            };
+            let mut disputed = task.inputs.iter().filter(|input| history.items(input).count() > 1);
+            verdict.case(is_flagged(&task.name) || disputed.any(is_flagged), || {
                 format!(
                     "{name} has {sides} results that differ, and {} does not flag it",
                     history.name(node)

@@ -50,6 +50,9 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("accepted", "two hashes", |s| s.copy(&[1], 30, roll(1), State::Accepted)),
     ("final", "back to saved", |s| s.task(&[0, 1], 60, "join", token(TaskState::Saved))),
     ("flagged", "a mismatch is not listed", |s| s.edit(&[0], 0, |view| view.flags.clear())),
+    ("flagged", "two results of equal inputs", |s| {
+        s.copy(&[0, 1], 30, Item::of("join", b"other"), State::Saved)
+    }),
     ("flagged", "a false alarm", |s| {
         s.edit(&[1], 30, |view| view.flags.extend([("join".into(), ())]))
     }),
@@ -271,7 +274,10 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 4] = [
+    let allowed: [(&str, Doctor); 5] = [
+        ("only the input is flagged, if it made two results differ", |s| {
+            s.copy(&[0, 1], 30, on_roll(1), State::Saved)
+        }),
         ("an announced result gives way to a put, and is fetched", |s| s.crowd_out_a_result(2)),
         ("copies that no poll saw, before a release", |s| s.release_soon(true)),
         ("a pinned copy gives way when no cache is left", Story::crowd_out_the_pin),
