@@ -78,6 +78,10 @@ impl Script {
 
     /// Panics if the script is not a valid scenario.
     pub fn start(self) -> Simulation {
+        self.start_with(Options::default())
+    }
+
+    pub fn start_with(self, options: Options) -> Simulation {
         let scenario = format!(
             "fleet = \"fleet.toml\"\ncontacts = \"contacts.csv\"\nduration = \"10d\"\nseed = {}\n{}",
             self.seed, self.blocks
@@ -90,7 +94,7 @@ impl Script {
         files.extend(self.files);
         files.push(("contacts.csv".into(), "start,end,a,b,rate\n".into()));
         let scenario = Scenario::from_files(&files).unwrap_or_else(|error| panic!("{error}"));
-        Simulation::new(scenario, Options { thorough: true, ..Options::default() })
+        Simulation::new(scenario, Options { thorough: true, ..options })
             .unwrap_or_else(|error| panic!("{error}"))
     }
 }

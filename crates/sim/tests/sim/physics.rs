@@ -3,8 +3,8 @@
 use corvid_audit::report::Cause;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::Script;
 use corvid_sim::swarm::Case;
+use corvid_sim::{Options, Script};
 
 use crate::{FAST, MB, Outcome, audited};
 
@@ -25,6 +25,26 @@ fn a_transfer_takes_its_size_over_the_rate() -> Outcome {
     assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw/large"))?);
     assert!((100 * SECOND..103 * SECOND).contains(&world.now()), "{} ms", world.now());
     assert_eq!(audited(world).payload_bytes, 25 * MB);
+    Ok(())
+}
+
+#[test]
+fn a_link_between_slow_disks_is_kept_busy_once_an_offer_has_met_them() -> Outcome {
+    let options = Options { fsync: 10 * SECOND, ..Options::default() };
+    let mut world = Script::new().rovers(1, "64 GB").landers(1).start_with(options);
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    (0..200).try_for_each(|i| world.put_now(rover, &format!("raw/{i}"), 32 * MB))?;
+    world.connect(rover, lander, FAST);
+    let mut saved_at = Vec::new();
+    for name in (0..200).map(|i| format!("raw/{i}")) {
+        assert!(world.wait_for(HOUR, |world| world.audit().was_saved(&name))?);
+        saved_at.push(world.now());
+    }
+    // The first offer finds both disks idle. The bytes of the second half alone take 640 s, and
+    // with one window it took 1,424 s.
+    let took = saved_at[199] - saved_at[99];
+    assert!(took < 800 * SECOND, "{took} ms");
+    audited(world);
     Ok(())
 }
 
