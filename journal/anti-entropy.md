@@ -126,6 +126,20 @@ released nothing, as it waits until it can read every plan, and that it no longe
 that rebinds a distant plan's name. Definitions reach every lander again. One test of the scope
 passed with its rule removed, because in a chain of seven landers both ends' regions meet.
 
+## Listing less
+
+A cursor held only while its node's scope stayed as it was. In a large fleet that grew between most
+contacts, so they listed every shard: 690 kB a rover at 252 nodes, against 180 at 63. A node now says
+what its scope has gained, and is listed that besides what changed. With
+[fewer foreign results](thousand-processes.md#what-a-rover-had-no-use-for), which landed beside it,
+the figure is 268 kB. All three are simulated.
+
+A restart still voids every cursor, and a long mission has 370 more shards each sol. Cursors on disk
+were rejected for the reason that logs were: they go wrong on an old disk. Instead, up to 256
+consecutive folded shards share a line and a digest. If that differs they are all sent, with no second
+round to find which, because a folded shard is mostly one run and about the size of its own line. In a
+test, 300 folded series take two lines. It was not measured on a long run.
+
 ## Fuzzing
 
 Damaged messages that still decoded were fed to real nodes. The usual 100 seeds found nothing, and

@@ -51,23 +51,68 @@ late, each with a lander, and ten had a stall long enough to excuse them. The ot
 | 48 landers, on the disk | 4,601 | 3,295 | 5.8 s |
 | 952 rovers, on tmpfs | 0 | 0 | 0.23 s |
 
-The log does not say whether those were commits or the giving back of room. The disk took up to
-15,600 writes a second, and another fleet was using it too. The rule for an excuse was left as it is,
-and the run was not repeated. The next to try has all files on tmpfs and nothing else on the machine.
+The disk took up to 15,600 writes a second, which is all that it can, and another fleet was using it too.
+The rule for an excuse was left as it is.
 
-## What still grows
+A node does not seem to ask much more of its disk than it must. At 63 nodes on that disk, a lander's
+writer was traced for 100 real seconds of the busy hours. It made 4,303 syncs, which took 3.2 s. Giving
+back room, the other suspect, took under 0.2 s.
 
-A rover's processor time is flat, and its metadata is 1.73 times that at 63 nodes. Simulated, in kB
-for each node of the fleet, with each link counted once:
+## What the files are
 
-| nodes | manifests | facts and comparisons | listings | offers | clocks | the rest |
-| --- | --- | --- | --- | --- | --- | --- |
-| 63 | 3,198 | 1,008 | 106 | 336 | 111 | 1,190 |
-| 1,000 | 4,922 | 1,894 | 584 | 699 | 427 | 1,337 |
+The release at 63 nodes, and then 252 nodes with the changes below, in MB on tmpfs:
 
-The 63-node draw has more cuts, with a ceiling of 83% of its tasks against 96%, so not all of this is
-the fleet's size. Two likely causes were not tested: results that have waited go to every peer, in
-whatever basin, and any growth of a scope makes the next contact list every shard.
+| nodes | packs' bytes | databases | their logs | reserves | event logs | all |
+| --- | --: | --: | --: | --: | --: | --: |
+| 63 | 2,816 | 493 | 144 | 82 | 336 | 3,943 |
+| 252 | 12,275 | 1,668 | 592 | 328 | 1,420 | 16,589 |
 
-Late in the run, the console's history, which samples every plan twice a real second, and the scrub's
-count of stored bytes were the largest named items in a profile of the nodes.
+The audit's logs and the stores' overhead were the suspects, and are under a third. Most is the mission's
+own data at `data_scale` 1,000: on the landers, and cached on rovers that have room for it. Deleting
+small results frees little of it, since only whole blocks can be given back. A larger `--data-scale`
+would shrink it, but would be another scenario. What the full run needed was the machine to itself, and
+smaller processes.
+
+## What a rover had no use for
+
+A rover's processor time was flat, but its metadata at 1,000 nodes was 1.73 times that at 63, and its
+records 1.65 times. The first guess was that the 63-node draw was just kinder. It was not: three
+other draws have 9.1 to 9.6 MB a rover in `sim`, and that one 9.3.
+
+So every message to or from a rover was counted by kind, and every manifest by why it was sent and whose
+it was. Simulated, in kB a rover:
+
+| | 63 nodes | 252, before | 252, after | 1,000, after |
+| --- | --: | --: | --: | --: |
+| manifests of awaited results, of its own basin | 3,225 | 3,501 | 3,474 | 3,251 |
+| the same, of other basins | 0 | 1,149 | 274 | 389 |
+| facts and comparisons | 1,493 | 2,472 | 2,045 | 2,026 |
+| listings | 180 | 690 | 268 | 264 |
+| offers and receipts | 272 | 498 | 346 | 368 |
+| clocks | 176 | 504 | 447 | 530 |
+| all metadata | 9,312 | 13,085 | 10,920 | 10,758 |
+| `on_time` | 164,702 | 753,165 | 752,966 | 3,020,588 |
+
+Results that had waited two hours went to every peer, and so did any for which a rover knew no route. A
+result for a cut-off rover thus walked from basin to basin. Each one also drew its maker into the
+carrier's scope, with that node's copy tokens and clock, and each such growth made the next contacts
+[list every shard](anti-entropy.md#listing-less).
+
+| Who still gets a waiting result | Verdict |
+| --- | --- |
+| Peers within some delay of the sender's own | Not built. The result would walk outwards one step at a time |
+| Rovers that have its plan | Not built. Border landers share work, and a rover takes any plan that a neighbour holds a token of |
+| Nodes within two hops of its maker | Not built. It would change fleets of one basin too |
+| **Rovers that meet its maker, a destination or a witness, and landers that have its plan** | Built. Others get it only if they are on the way |
+
+It may have a price. With a rover that drives into another basin, `on_time` fell from 153,385 to
+153,066, all of it for full links. That is one run each, with other changes between them. With a plan
+that spans all basins it was the same.
+
+Records and memory had another cause. One rover ended with 26,668 datasets in its store, where its
+share of the tasks is 3,300: relayed results stayed until the cache of 30,000 items was full. They now go
+once they have arrived and are 4 hours old. That figure was not tuned. In four draws of 63 nodes it cost
+86, 0, 13 and 71 of 200,010 tasks on time.
+
+What still grows with the fleet is the clocks, since every rover hears every lander's, and the
+forecast, which takes 4 MB of each node's memory at 1,000 nodes.
