@@ -127,6 +127,10 @@ pub enum Exchange {
         plain: bool,
         outcome: Outcome<Reading>,
     },
+    /// The feed gave the events that follow. They all arose after its last answer was asked for.
+    Feed {
+        since: Ms,
+    },
     /// The feed announced an accepted result.
     Final(Item),
     Poll(Box<Poll>),

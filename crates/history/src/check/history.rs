@@ -168,7 +168,10 @@ impl<'a> History<'a> {
                 };
                 times.entry(name).or_insert(call.sent);
             }
-            Exchange::Read { .. } | Exchange::Rebind { .. } | Exchange::Sealed { .. } => {}
+            Exchange::Read { .. }
+            | Exchange::Rebind { .. }
+            | Exchange::Sealed { .. }
+            | Exchange::Feed { .. } => {}
         }
     }
 

@@ -173,12 +173,15 @@ pub fn finishes(history: &History, verdict: &mut Verdict) {
 /// New raw data may take its room, but then a fetch must bring it back.
 fn announcements_hold(history: &History, verdict: &mut Verdict) {
     let (mut unread, mut awaited) = (BTreeMap::new(), BTreeMap::new());
+    // For each node, the earliest that the events of its feed's last answer can have arisen.
+    let mut arose = vec![NEVER; history.ids().len()];
     let evidence = |name: &str, feed: &Call, read: &Call| {
         let [said, at] = [feed.got, read.got].map(|at| history.time(at));
         format!("{} announced {name} at {said}, and lacked it at {at}", read.node)
     };
     for &(node, call) in &history.calls {
         match &call.exchange {
+            Exchange::Feed { since } => arose[node] = *since,
             Exchange::Final(item) => drop(unread.insert((item.name(), node), call)),
             Exchange::Read { name, outcome, .. } => {
                 let key = (&**name, node);
@@ -189,7 +192,8 @@ fn announcements_hold(history: &History, verdict: &mut Verdict) {
                 let stops = |f: &Fault| f.kind.stops_the_node() && f.hits(&call.node);
                 if !history.any_fault(feed.sent, call.got, stops) {
                     let gone = *outcome == Outcome::Refused(Code::NotHere);
-                    let crowded = gone && crowded_by_a_put(history, node, feed.sent, call.got);
+                    let crowded = gone
+                        && crowded_by_a_put(history, node, arose[node].min(feed.sent), call.got);
                     verdict.case(!gone || crowded, || evidence(name, feed, call));
                     awaited.extend(crowded.then_some((key, (feed, call))));
                 }

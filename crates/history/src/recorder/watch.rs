@@ -142,6 +142,7 @@ where
 /// Reads each result as soon as it is announced, as a planner would.
 pub async fn follow_feed(session: Arc<Session>, node: usize) {
     let (mut cursor, mut unread) = (None, BTreeMap::<String, String>::new());
+    let mut since = session.now();
     loop {
         // A node that was down or catching up may have evicted it since, so fetch as `get` does.
         for (name, hash) in std::mem::take(&mut unread) {
@@ -156,12 +157,15 @@ pub async fn follow_feed(session: Arc<Session>, node: usize) {
             session.sleep(POLL_S).await;
             continue;
         };
+        if !feed.events.is_empty() {
+            session.write_call(node, sent, Exchange::Feed { since });
+        }
         for event in feed.events.iter().filter(|event| event.kind == FeedKind::Final) {
             session.write_call(node, sent, Exchange::Final(Item::new(&event.name, &event.hash)));
             if !session.read(node, &event.name, None).await {
                 unread.insert(event.name.clone(), event.hash.clone());
             }
         }
-        cursor = Some(feed.cursor);
+        (cursor, since) = (Some(feed.cursor), sent);
     }
 }

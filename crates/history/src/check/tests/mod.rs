@@ -182,13 +182,14 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.call(0, 30, plain_read(joined(), Some(Code::NotHere)));
     }),
     ("finishes", "gone from a rover that took no put", |s| s.announce_in_vain(2)),
-    ("finishes", "gone from a lander, for a put", |s| s.crowd_out_a_result(0)),
+    ("finishes", "gone, for a put from before its event", |s| s.crowd_out_a_result(2, 37)),
+    ("finishes", "gone from a lander, for a put", |s| s.crowd_out_a_result(0, 39)),
     ("finishes", "gone for a put, while cache is kept", |s| {
-        s.crowd_out_a_result(2);
+        s.crowd_out_a_result(2, 39);
         s.add_cache();
     }),
     ("finishes", "gone for a put, and never fetched", |s| {
-        s.crowd_out_a_result(2);
+        s.crowd_out_a_result(2, 39);
         s.entries.retain(|entry| {
             !matches!(
                 entry,
@@ -278,7 +279,7 @@ fn what_the_manual_allows_is_no_violation() {
         ("only the input is flagged, if it made two results differ", |s| {
             s.copy(&[0, 1], 30, on_roll(1), State::Saved)
         }),
-        ("an announced result gives way to a put, and is fetched", |s| s.crowd_out_a_result(2)),
+        ("an announced result gives way to a put, and is fetched", |s| s.crowd_out_a_result(2, 39)),
         ("copies that no poll saw, before a release", |s| s.release_soon(true)),
         ("a pinned copy gives way when no cache is left", Story::crowd_out_the_pin),
         ("a wiped node refuses to seal", |s| {

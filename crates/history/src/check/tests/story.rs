@@ -242,18 +242,19 @@ impl Story {
         self.lose(&[2], 22, raw());
     }
 
-    /// A node announces `join` at 40 s, and lacks it a second later. It has it again at 45 s.
+    /// A node announces `join` at 40 s, as news since 38 s, and lacks it a second later. It has it again at 45 s.
     pub fn announce_in_vain(&mut self, node: usize) {
+        self.call(node, 40, Exchange::Feed { since: 38_000 });
         self.call(node, 40, Exchange::Final(joined()));
         self.call(node, 41, plain_read(joined(), Some(Code::NotHere)));
         self.call(node, 45, plain_read(joined(), None));
     }
 
-    /// The same, with a put in between.
-    pub fn crowd_out_a_result(&mut self, node: usize) {
+    /// The same, with a put in that second.
+    pub fn crowd_out_a_result(&mut self, node: usize, second: usize) {
         self.announce_in_vain(node);
-        self.call(node, 40, put("new", 1));
-        self.copy(&[0, 1, node], 40, bytes("new", 1), State::Saved);
+        self.call(node, second as u64, put("new", 1));
+        self.copy(&[0, 1, node], second, bytes("new", 1), State::Saved);
     }
 
     /// rover-1 has a copy that the landers keep, and nobody asked for.
