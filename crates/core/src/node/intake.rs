@@ -75,7 +75,7 @@ impl Node {
     /// by the room that it last heard of, which other peers may have filled since.
     fn would_crowd_instrument(&self, manifest: &Manifest) -> bool {
         let is_own_copy =
-            self.shelf.has(manifest.id) || self.tenant(manifest, true) == Tenant::Output;
+            self.shelf.has(manifest.id) || self.tenant(manifest, true) >= Tenant::Asked;
         manifest.label.due.is_none()
             && is_own_copy
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
@@ -100,10 +100,10 @@ impl Node {
 
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let sound = self.ledger.pack(manifest.id).is_some_and(|cell| self.custody.is_sound(cell));
-        if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest)
-            || self.wanted_names(manifest).next().is_some()
-        {
+        if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest) {
             Tenant::Output
+        } else if self.wanted_names(manifest).next().is_some() {
+            Tenant::Asked
         } else if sound && !custody {
             Tenant::Cache
         } else if manifest.label.is_results() {
@@ -122,7 +122,7 @@ impl Node {
         if let Some(peer) = from.and_then(|peer| self.peers.get_mut(&peer)) {
             peer.courier.has(pack);
         }
-        if self.tenant(&manifest, custody) != Tenant::Output {
+        if self.tenant(&manifest, custody) < Tenant::Asked {
             self.note_relayed(&manifest);
         }
         self.shelve(manifest, custody);

@@ -34,6 +34,8 @@ enum Reach {
     Cached,
     /// Also those that this node has a use for.
     Needed,
+    /// Also those that a planner has pinned here.
+    Pinned,
     /// Also results that clients may be about to read.
     Announced,
 }
@@ -45,7 +47,7 @@ pub struct Disk {
     file_system_bytes: Option<u64>,
 }
 
-/// Who asks for room. The last two may evict even what this node still has a use for.
+/// Who asks for room. The last three may evict even what this node still has a use for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tenant {
     /// A pack that this node will have to keep for others.
@@ -54,6 +56,8 @@ pub enum Tenant {
     GuestResult,
     /// A copy that this node can delete again at any time.
     Cache,
+    /// A dataset that this node has asked for.
+    Asked,
     /// A result made here or awaited here.
     Output,
     Instrument,
@@ -76,9 +80,12 @@ impl Node {
     /// before the allowance does, their room has to be made ahead of time.
     fn clear_file_system(&mut self, file_system_bytes: u64) {
         let ample = self.reserve().clamp(file_system_bytes / 4, file_system_bytes / 2);
-        for (reach, free) in
-            [(Reach::Cached, ample), (Reach::Needed, ample / 4), (Reach::Announced, ample / 16)]
-        {
+        for (reach, free) in [
+            (Reach::Cached, ample),
+            (Reach::Needed, ample / 4),
+            (Reach::Pinned, ample / 4),
+            (Reach::Announced, ample / 16),
+        ] {
             let short = |node: &Self| node.shelf.used_bytes + free > file_system_bytes;
             if short(self) {
                 self.evict_while(reach, short);
@@ -122,8 +129,8 @@ impl Node {
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve() / 4,
             Tenant::Guest | Tenant::GuestResult => self.reserve(),
-            Tenant::Output if results < share => self.reserve() / 32,
-            Tenant::Output => self.reserve() / 4,
+            Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
+            Tenant::Asked | Tenant::Output => self.reserve() / 4,
             Tenant::Cache | Tenant::Instrument => 0,
         };
         self.capacity().saturating_sub(stuck + kept_free)
@@ -146,11 +153,14 @@ impl Node {
         if short(self, bytes) {
             self.drop_idle_partials(0);
         }
-        if short(self, bytes) && tenant >= Tenant::Output {
-            self.evict_while(Reach::Needed, |node| short(node, bytes));
-        }
-        if short(self, bytes) && tenant == Tenant::Instrument {
-            self.evict_while(Reach::Announced, |node| short(node, bytes));
+        for (least, reach) in [
+            (Tenant::Asked, Reach::Needed),
+            (Tenant::Output, Reach::Pinned),
+            (Tenant::Instrument, Reach::Announced),
+        ] {
+            if short(self, bytes) && tenant >= least {
+                self.evict_while(reach, |node| short(node, bytes));
+            }
         }
         if short(self, bytes) {
             Err(self.capacity().saturating_sub(self.taken_bytes()))
@@ -162,8 +172,14 @@ impl Node {
     /// Shrinks the cache if the disk has shrunk, or if the node knows too many names.
     pub(super) fn trim(&mut self) {
         self.free_stowed_room(0);
-        if self.taken_bytes() > self.capacity() {
-            self.evict_while(Reach::Needed, |node| node.taken_bytes() > node.capacity());
+        let over = |node: &Self| node.taken_bytes() > node.capacity();
+        // A copy that is being read, or may be about to be, can go soon. Pins wait for that.
+        let only_pins =
+            |node: &Self| node.shelf.packs().all(|stored| !stored.spare || node.is_pinned(stored));
+        for reach in [Reach::Cached, Reach::Needed, Reach::Pinned] {
+            if over(self) && (reach < Reach::Pinned || only_pins(self)) {
+                self.evict_while(reach, over);
+            }
         }
         if self.spec().role == Role::Rover && self.shelf.item_count > ROVER_ITEMS {
             self.evict_while(Reach::Cached, |node| node.shelf.item_count > ROVER_ITEMS / 10 * 8);
@@ -200,11 +216,22 @@ impl Node {
         for (_, pack) in spare {
             if !pressed(self) {
                 break;
-            } else if reach >= Reach::Needed || self.shelf.get(pack).is_some_and(|s| !self.needs(s))
-            {
+            } else if self.shelf.get(pack).is_some_and(|stored| self.is_within(reach, stored)) {
                 self.evict(pack);
             }
         }
+    }
+
+    fn is_within(&self, reach: Reach, stored: &Stored) -> bool {
+        match reach {
+            Reach::Cached => !self.needs(stored),
+            Reach::Needed => !self.is_pinned(stored),
+            Reach::Pinned | Reach::Announced => true,
+        }
+    }
+
+    fn is_pinned(&self, stored: &Stored) -> bool {
+        stored.manifest.items.iter().any(|item| self.requests.is_pinned(NameKey::of(&item.name)))
     }
 
     /// Whether this node has a use for a pack that it is allowed to delete.
@@ -216,10 +243,8 @@ impl Node {
                 || own && self.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
         };
         manifest.label.to.iter().any(awaited)
-            || manifest.items.iter().any(|item| {
-                self.requests.is_pinned(NameKey::of(&item.name))
-                    || self.is_input_of_duty(&item.name)
-            })
+            || self.is_pinned(stored)
+            || manifest.items.iter().any(|item| self.is_input_of_duty(&item.name))
     }
 
     /// Whether the pack has a result of a plan submitted here that may yet be accepted. Planners

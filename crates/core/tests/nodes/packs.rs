@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, TaskId};
-use corvid_core::io::{Effect, Event, Notice};
+use corvid_core::io::{Command, Effect, Event, Notice};
 use corvid_core::pack::{Label, Origin, SharedManifest};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
@@ -108,4 +108,31 @@ fn a_node_whose_disk_is_full_of_records_gives_its_tasks_away() {
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.len() == 8));
     assert!(bench.now <= HOUR, "the leases last five hours, and it took {} ms", bench.now);
+}
+
+#[test]
+fn a_pin_is_the_last_copy_to_make_way_for_records() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let mut fetch = |name: &str, command| {
+        bench.put(0, name, name);
+        bench.command(5, command).unwrap();
+        assert!(bench.run_until(|bench| bench.hosts[5].node.locate(name).is_some()));
+    };
+    fetch("pinned", Command::Pin { node: NodeId(5), names: vec!["pinned".into()], keep: true });
+    fetch("cached", Command::Fetch(vec!["cached".into()]));
+    bench.wait(5 * MINUTE);
+    bench.drain();
+
+    let storage = bench.fleet.node(NodeId(5)).storage_bytes;
+    let size = bench.hosts[5].node.locate("pinned").unwrap().0.blob.size;
+    let mut kept_with_room_for = |bytes: u64| {
+        let metadata_bytes = storage - storage / 200 - bytes;
+        bench.handle(5, Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 });
+        bench.wait(HOUR);
+        ["pinned", "cached"].map(|name| bench.hosts[5].node.locate(name).is_some())
+    };
+    assert_eq!(kept_with_room_for(2 * size), [true, true]);
+    assert_eq!(kept_with_room_for(size), [true, false]);
+    assert_eq!(kept_with_room_for(0), [false, false]);
 }
