@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PackId, PlanId};
+use crate::ids::{NodeId, PackId, PlanId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
@@ -45,6 +45,8 @@ pub enum Record {
     Loss(Millis),
     /// An order that is being given in parts, and when it began in mission time.
     Order(PlanId, Vec<Range<u32>>, Order, Millis),
+    /// The node's place in the fleet file, which its driver holds against the file at each start.
+    Number(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub enum RecordKey {
     Fold(FoldKey),
     Loss,
     Order,
+    Number,
 }
 
 impl Record {
@@ -73,6 +76,7 @@ impl Record {
                 RecordKey::Departed(*number)
             }
             Self::Throttle(..) => RecordKey::Throttle,
+            Self::Number(_) => RecordKey::Number,
             Self::Order(..) => RecordKey::Order,
             Self::Loss(_) => RecordKey::Loss,
             Self::Fold(key, _) => RecordKey::Fold(*key),

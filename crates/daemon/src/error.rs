@@ -14,6 +14,10 @@ pub enum Error {
     File(#[from] corvid_formats::Error),
     #[error("{} has no node named {name}", fleet.display())]
     UnknownNode { name: String, fleet: PathBuf },
+    #[error(
+        "{name} is node {now} of its fleet file, but was node {was}; put the nodes back in order"
+    )]
+    Moved { name: String, now: usize, was: usize },
     #[error(transparent)]
     Keys(#[from] corvid_link::KeyError),
     #[error(transparent)]

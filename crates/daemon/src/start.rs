@@ -8,13 +8,13 @@ use std::{io, thread};
 
 use corvid_core::Node;
 use corvid_core::ids::StartId;
-use corvid_core::io::{Boot, Event};
+use corvid_core::io::{Boot, Event, Write};
 use corvid_core::pack::SharedManifest;
 use corvid_core::policy::Policy;
 use corvid_core::record::Record;
 use corvid_link::Links;
 use corvid_runner::Runner;
-use corvid_store::{Committer, Damage, Opened, Usage};
+use corvid_store::{Committer, Damage, Opened, Store, Usage};
 use tokio::runtime::Runtime;
 use tokio::sync::broadcast;
 
@@ -152,6 +152,7 @@ fn open(
     };
     let Opened { store, committer, records, damage, salvaged } =
         corvid_store::open(&settings.data, options)?;
+    keep_number(setup, &store, &records)?;
     for damage in &damage {
         tracing::error!(data = %settings.data.display(), %damage, "the store is damaged");
     }
@@ -179,6 +180,20 @@ fn open(
     };
     shared.clock.set_drift(setup.clock_fault.drift_ppm);
     Ok((Handle(Arc::new(shared)), committer, records))
+}
+
+/// Tokens name nodes by number, so a node that moved would take another's copies for its own.
+fn keep_number(setup: &Setup, store: &Store, records: &[Record]) -> Result<(), Error> {
+    let number = |record: &Record| if let Record::Number(was) = *record { Some(was) } else { None };
+    match records.iter().find_map(number) {
+        None => store.apply(vec![Write::Put(Record::Number(setup.me))]),
+        Some(was) if was == setup.me => {}
+        Some(was) => {
+            let [now, was] = [setup.me, was].map(|node| node.index() + 1);
+            return Err(Error::Moved { name: setup.settings.name.clone(), now, was });
+        }
+    }
+    Ok(())
 }
 
 fn start_node(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::rolls::Roll;
-use super::runs::Lattice;
+use super::runs::{Lattice, Shared};
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{Hash, NameKey, NodeId, PackId, StartId};
 use crate::packed;
@@ -140,7 +140,7 @@ impl Ledger {
         self.retired().find_map(|(retired, at)| (retired == node).then_some(at))
     }
 
-    pub fn seal(&self, prefix: NameKey) -> Option<&Seal> {
+    pub fn seal(&self, prefix: NameKey) -> Option<&Shared<Seal>> {
         match self.unfolded(ShardKey::Seal(prefix))? {
             Shard::Seal(seal) => Some(seal),
             _ => None,

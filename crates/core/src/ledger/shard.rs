@@ -92,6 +92,8 @@ pub enum ShardKey {
     /// By the node on which the data was put.
     Stems(NodeId),
     Roll(PackId, Audience),
+    /// As a [`Seal`], by its digest: the names that a seal left out, and the one that replaced it lists.
+    Omitted([u8; 8]),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -128,7 +130,7 @@ impl Shard {
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
             | (ShardKey::Release(_), Self::Release(_))
-            | (ShardKey::Seal(_), Self::Seal(_))
+            | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
             | (ShardKey::Forgotten(..), Self::Forgotten(_))

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::io::Write;
 use crate::ledger::decrees::SEALED_NAMES;
 use crate::packed;
@@ -23,6 +25,16 @@ pub struct Departed {
     /// Each with how many names it holds.
     bundles: BTreeMap<u32, (u32, Vec<u8>)>,
     loose: BTreeMap<u32, Names>,
+    /// For each bundle, short hashes of its names, sorted.
+    hints: BTreeMap<u32, Box<[u32]>>,
+}
+
+fn unpack(bundle: &[u8]) -> Names {
+    packed::unpack(bundle, u32::MAX as usize).expect("this node packed them")
+}
+
+fn hint(name: &str) -> u32 {
+    xxh3_64(name.as_bytes()) as u32
 }
 
 impl Departed {
@@ -31,15 +43,23 @@ impl Departed {
     }
 
     pub fn load_bundle(&mut self, number: u32, count: u32, names: Vec<u8>) {
+        let mut hints: Box<[_]> = unpack(&names).iter().map(|name| hint(name)).collect();
+        hints.sort_unstable();
+        self.hints.insert(number, hints);
         self.bundles.insert(number, (count, names));
+    }
+
+    /// Wrongly true of about one name in 100,000.
+    pub fn may_include(&self, name: &str) -> bool {
+        let hint = hint(name);
+        self.hints.values().any(|hints| hints.binary_search(&hint).is_ok())
+            || self.loose.values().flatten().any(|known| **known == *name)
     }
 
     /// Oldest first.
     pub fn names(&self) -> impl Iterator<Item = Box<str>> {
-        let unpack = |(_, names): &(_, Vec<u8>)| {
-            packed::unpack::<Names>(names, u32::MAX as usize).expect("this node packed them")
-        };
-        self.bundles.values().flat_map(unpack).chain(self.loose.values().flatten().cloned())
+        let bundled = self.bundles.values().flat_map(|(_, names)| unpack(names));
+        bundled.chain(self.loose.values().flatten().cloned())
     }
 
     fn numbers(&self) -> impl DoubleEndedIterator<Item = u32> {
@@ -64,6 +84,7 @@ impl Departed {
             if count < KEPT_NAMES {
                 break;
             }
+            self.hints.remove(oldest.key());
             writes.push(Write::Delete(RecordKey::Departed(oldest.remove_entry().0)));
         }
     }
@@ -80,7 +101,7 @@ impl Departed {
         let (count, mut names) = (names.len() as u32, packed::pack(&names));
         names.shrink_to_fit();
         writes.push(Write::Put(Record::DepartedBundle(first, count, names.clone())));
-        self.bundles.insert(first, (count, names));
+        self.load_bundle(first, count, names);
     }
 }
 
@@ -116,6 +137,7 @@ mod tests {
             }
         }
         assert!(restarted.names().map(String::from).eq((20_000..60_000).map(name)));
+        assert!(restarted.may_include(&name(20_000)) && !restarted.may_include(&name(19_999)));
         assert!(!restarted.may_have_forgotten("raw/rover-7/sol-29/"));
     }
 }

@@ -172,6 +172,7 @@ impl Node {
                     self.seals.departed.load_bundle(number, count, names)
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
+                Record::Number(_) => {}
                 Record::Loss(_) => had_loss = true,
                 // Its key sorts after those of all shards and folds.
                 Record::Order(plan, tasks, order, at) => {
@@ -303,6 +304,7 @@ impl Node {
             ShardKey::Seal(prefix) => self.seal_heard(prefix),
             ShardKey::Forecast(edition, _) => self.forecast_changed(edition),
             ShardKey::File(file, _) => self.file_changed(file),
+            ShardKey::Omitted(_) => self.omitted_heard(*key),
             ShardKey::Forgotten(series) => self.forgotten_changed(series),
             ShardKey::Stems(maker) => self.stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.roll_heard(pack, audience),

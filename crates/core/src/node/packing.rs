@@ -154,9 +154,9 @@ impl Node {
         Arc::make_mut(&mut stored.manifest).items.shrink_to_fit();
         let manifest = stored.manifest.clone();
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
+        self.review_own(&manifest);
         self.write(Write::Put(Record::Pack(manifest)));
         self.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
-        self.rolls.review(pack);
         self.review_pack(pack, true);
     }
 
@@ -208,6 +208,7 @@ impl Node {
             let manifest = Arc::new(Manifest { id: self.new_pack_id(&label), label, items });
             self.write(Write::Rename { from: old, to: manifest.id });
             self.write(Write::Put(Record::Pack(manifest.clone())));
+            self.review_own(&manifest);
             self.shelve(manifest, true);
         }
     }

@@ -9,10 +9,11 @@ use super::Node;
 use super::names::maker;
 use super::seals::Lists;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
-use crate::ledger::BatchId;
 use crate::ledger::decrees::Seal;
 use crate::ledger::rolls::Roll;
+use crate::ledger::runs::Shared;
 use crate::ledger::task::{Skip, TaskCell};
+use crate::ledger::{BatchId, Shard, ShardKey};
 
 #[derive(Debug, Default)]
 pub struct Late {
@@ -26,8 +27,12 @@ impl Late {
         self.names.contains(name)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
     pub fn suspect(&mut self) {
-        self.stale |= !self.names.is_empty();
+        self.stale |= !self.is_empty();
     }
 }
 
@@ -38,6 +43,24 @@ impl Node {
             if lists.leave_out(self, name) {
                 self.seals.late.stale |= self.seals.late.names.insert(name.into());
             }
+        }
+    }
+
+    /// Only the nodes that applied the shorter of two seals can tell what it left out.
+    pub(super) fn publish_omissions(&mut self, shorter: &Seal, longer: &Seal) {
+        let (Some(listed), Some(mut names)) = (shorter.names(), longer.names()) else { return };
+        names.retain(|name| listed.binary_search(name).is_err());
+        if !names.is_empty() {
+            let omitted = Shared::new(Seal::new(longer.prefix.clone(), &names));
+            self.ledger
+                .add(ShardKey::Omitted(omitted.digest().to_le_bytes()), Shard::Seal(omitted));
+        }
+    }
+
+    pub(super) fn omitted_heard(&mut self, key: ShardKey) {
+        if let Some(Shard::Seal(omitted)) = self.ledger.shard(key).as_deref() {
+            self.seals.late.names.extend(omitted.names().into_iter().flatten().map(Box::from));
+            self.seals.late.suspect();
         }
     }
 
@@ -64,9 +87,11 @@ impl Node {
                     if exists && self.restore_input(task, position) {
                         misled.insert(task.plan);
                     }
-                    let was_revived =
-                        self.ledger.task(task).is_some_and(|c| c.skip() > Skip::FIRST);
-                    if was_revived && (followed.insert(task) || reversed) {
+                    // One that was skipped on one side of a cut can be accepted on the other.
+                    let came_back = self.ledger.task(task).is_some_and(|cell| {
+                        cell.skip() > if cell.closed { Skip::NEVER } else { Skip::FIRST }
+                    });
+                    if came_back && (followed.insert(task) || reversed) {
                         names.push(self.plans[&task.plan].plan.name(task.index));
                     }
                 }

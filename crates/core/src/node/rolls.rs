@@ -3,7 +3,7 @@
 //! Any holder publishes a pack's [`Roll`] if
 //! - its maker has forgotten the pack, and needs the names for a seal;
 //! - a seal leaves out one of its names;
-//! - one of its names is also bound to other bytes; or, for keepers only,
+//! - one of its names is also bound to other bytes, or was used by its maker before; or, for keepers only,
 //! - another node may have used one of its names, by their [stems](super::stems).
 
 use std::collections::BTreeSet;
@@ -54,6 +54,20 @@ impl Node {
         item.is_raw()
             && (self.rolls.contradict(NameKey::of(&item.name), item.blob.hash)
                 || self.is_short_list(&item.name))
+    }
+
+    /// Takes a pack that this node has just sealed.
+    pub(super) fn review_own(&mut self, pack: &Manifest) {
+        self.rolls.review(pack.id);
+        // Only the keepers of the earlier copy still know its hash.
+        if pack.raw().any(|item| self.seals.departed.may_include(&item.name)) {
+            self.publish_roll(pack, Audience::Fleet);
+        }
+    }
+
+    fn publish_roll(&mut self, pack: &Manifest, audience: Audience) {
+        self.ledger
+            .add(ShardKey::Roll(pack.id, audience), Shard::Roll(Shared::new(Roll::of(pack))));
     }
 
     /// The rolls that are for the whole fleet.
@@ -113,11 +127,8 @@ impl Node {
             let Some(stored) = self.shelf.get(pack).filter(|stored| !stored.open) else { continue };
             let manifest = stored.manifest.clone();
             self.add_stems(&manifest);
-            if let Some(audience) = self.audience_of(&manifest, &mut lists)
-                && self.ledger.roll(pack, audience).is_none()
-            {
-                let roll = Shard::Roll(Shared::new(Roll::of(&manifest)));
-                self.ledger.add(ShardKey::Roll(pack, audience), roll);
+            if let Some(audience) = self.audience_of(&manifest, &mut lists) {
+                self.publish_roll(&manifest, audience);
                 self.settle();
             }
         }

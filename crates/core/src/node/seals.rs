@@ -21,7 +21,8 @@ use crate::plan::{Plan, check_name, check_prefix};
 
 #[derive(Debug, Default)]
 pub struct Seals {
-    prefixes: BTreeSet<NameKey>,
+    /// Each with the seal that this node last applied.
+    prefixes: BTreeMap<NameKey, Shared<Seal>>,
     pub departed: Departed,
     pub late: Late,
 }
@@ -49,7 +50,7 @@ impl Node {
         check_prefix(&prefix)?;
         let (key, list) = (NameKey::of(&prefix), Seal::list_name(&prefix));
         check_name(&list)?;
-        if let Some(names) = self.ledger.seal(key).and_then(Seal::names) {
+        if let Some(names) = self.ledger.seal(key).and_then(|seal| seal.names()) {
             return Ok(Reply::Sealed(names));
         }
         let refuse =
@@ -121,7 +122,8 @@ impl Node {
         if self.seals.prefixes.is_empty() {
             return None;
         }
-        name.match_indices('/').find_map(|(at, _)| self.ledger.seal(NameKey::of(&name[..=at])))
+        let seal = |(at, _)| self.ledger.seal(NameKey::of(&name[..=at]));
+        name.match_indices('/').find_map(seal).map(|seal| &**seal)
     }
 
     /// The sealed prefix whose list leaves this name out, unless it is known to exist.
@@ -135,7 +137,7 @@ impl Node {
     }
 
     pub(super) fn check_outputs_unsealed(&self, plan: &Plan) -> Result<(), Refusal> {
-        let mut seals = self.seals.prefixes.iter().filter_map(|&key| self.ledger.seal(key));
+        let mut seals = self.seals.prefixes.values();
         match seals.find_map(|seal| Some((plan.output_under(&seal.prefix)?, &seal.prefix))) {
             Some((name, prefix)) => Err(Refusal::Sealed { name, prefix: prefix.clone() }),
             None => Ok(()),
@@ -143,12 +145,14 @@ impl Node {
     }
 
     pub(super) fn seal_heard(&mut self, prefix: NameKey) {
-        self.seals.prefixes.insert(prefix);
-        let Some(text) = self.ledger.seal(prefix).map(|seal| seal.prefix.clone()) else { return };
-        self.review_under(&text);
+        let Some(seal) = self.ledger.seal(prefix).cloned() else { return };
+        if let Some(replaced) = self.seals.prefixes.insert(prefix, seal.clone()) {
+            self.publish_omissions(&replaced, &seal);
+        }
+        self.review_under(&seal.prefix);
         self.seals.late.suspect();
         let rolls = self.public_rolls().map(|(_, roll)| roll);
-        let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&text)));
+        let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&seal.prefix)));
         rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
             self.apply_seal(prefix, plan);
@@ -160,7 +164,7 @@ impl Node {
         if self.seals.prefixes.is_empty() || self.plans[&plan].open_batches.is_empty() {
             return;
         }
-        for prefix in self.seals.prefixes.clone() {
+        for prefix in Vec::from_iter(self.seals.prefixes.keys().copied()) {
             self.apply_seal(prefix, plan);
         }
         for other in self.plans.keys().copied().filter(|&id| id != plan).collect::<Vec<_>>() {
@@ -182,11 +186,13 @@ impl Node {
     pub(super) fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
         let Some(known) = self.plans.get(&plan) else { return };
         let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        let skipped = self.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped());
-        let names: Vec<_> = skipped.flat_map(|(run, _)| run).map(|k| known.plan.name(k)).collect();
-        if !names.is_empty() {
+        if !self.seals.late.is_empty()
+            && self.ledger.tasks(plan, tasks.clone()).any(|(_, cell)| cell.skip() != Skip::NEVER)
+        {
             self.seals.late.suspect();
         }
+        let skipped = self.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped());
+        let names: Vec<_> = skipped.flat_map(|(run, _)| run).map(|k| known.plan.name(k)).collect();
         names.iter().for_each(|name| self.void(name, only));
     }
 

@@ -117,10 +117,14 @@ impl Bench {
     }
 
     pub fn put(&mut self, index: usize, name: &str, text: &str) {
+        self.try_put(index, name, text).unwrap();
+    }
+
+    pub fn try_put(&mut self, index: usize, name: &str, text: &str) -> Result<Reply, Refusal> {
         let blob = Blob { hash: Hash::of(text.as_bytes()), size: 1000, tree: false };
         let (name, attributes) = (name.into(), Vec::new());
         let put = Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes };
-        self.command(index, put).unwrap();
+        self.command(index, put)
     }
 
     pub fn command(&mut self, index: usize, command: Command) -> Result<Reply, Refusal> {

@@ -4,7 +4,9 @@ use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
-use corvid_core::time::SOL;
+use corvid_core::time::{HOUR, SOL};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
@@ -184,4 +186,65 @@ fn a_node_that_holds_what_a_seal_left_out_does_not_gather_without_it() {
     let map = TaskId { plan, index: 0 };
     assert!(bench.run_until(|bench| bench.finals.contains(&map)));
     assert_eq!(bench.accepted[&map].inputs.len(), 2);
+}
+
+#[test]
+fn tasks_that_the_shorter_of_two_seals_skipped_run_too() {
+    let mut bench = Bench::new();
+    bench.link(4, ROVER);
+    bench.put(ROVER, "raw/1", "one");
+    bench.put(ROVER, "raw/2", "two");
+    rest(&mut bench);
+    seal(&mut bench).unwrap();
+    rest(&mut bench);
+    bench.restart(ROVER, Disk::new());
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    let plan = submit_survey(&mut bench);
+    rest(&mut bench);
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: MAP })));
+
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 4 })));
+    assert!(bench.hosts[0].node.inspect(0).is_flagged(TaskId { plan, index: MAP }));
+}
+
+#[test]
+fn under_random_cuts_losses_and_seals_no_frame_is_left_out_unflagged() {
+    let seeds = if std::env::var_os("CORVID_DEEP").is_some() { 600 } else { 16 };
+    // In 125, a tile is skipped on one side of a cut and accepted on the other.
+    for seed in (0..seeds).chain([125]) {
+        let (mut bench, mut dice) = (Bench::new(), StdRng::seed_from_u64(seed));
+        let (plan, mut old_disk) = (submit_survey(&mut bench), Disk::new());
+        for _ in 0..120 {
+            let (a, b) = (dice.random_range(0..NODES), dice.random_range(0..NODES));
+            match dice.random_range(0..20) {
+                0 => bench.restart(ROVER, old_disk.clone()),
+                1 => old_disk = bench.hosts[ROVER].disk.clone(),
+                2 => bench.restart(a, bench.hosts[a].disk.clone()),
+                3 => _ = seal(&mut bench),
+                4 => _ = bench.try_put(ROVER, &format!("raw/{}", 1 + a % 4), "frame"),
+                5..8 => bench.link(a, b),
+                8..16 => (0..NODES).for_each(|peer| bench.cut(a, peer)),
+                _ => bench.link(ROVER, a),
+            }
+            bench.wait(dice.random_range(0..HOUR));
+            bench.drain();
+        }
+        bench.link_all();
+        (0..2).for_each(|_| rest(&mut bench));
+        let exists = |k: &u32| bench.hosts[0].node.locate(&format!("raw/{}", k + 1)).is_some();
+        let frames = Vec::from_iter((0..4).filter(exists));
+        for k in &frames {
+            assert!(
+                bench.finals.contains(&TaskId { plan, index: 4 + k }),
+                "seed {seed}, frame {k}"
+            );
+        }
+        let map = TaskId { plan, index: MAP };
+        let is_short = bench.accepted.get(&map).is_some_and(|run| run.inputs.len() < frames.len());
+        assert!(!is_short || bench.hosts[0].node.inspect(0).is_flagged(map), "seed {seed}");
+    }
 }

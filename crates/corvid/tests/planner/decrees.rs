@@ -16,6 +16,20 @@ storage = '200 MB'
 slots = 2";
 
 #[test]
+fn a_wiped_rover_says_not_yet_and_then_seals_the_frames_that_it_lost() {
+    let basin = Basin::of(2);
+    basin.exec("r1", &["put", "raw/1", "-", "--wait"], b"one").exits(0);
+    basin.fleet.node("r2").kill();
+    basin.fleet.node("r1").wipe().unwrap();
+    basin.restart("r1");
+    basin.put("r1", "raw/2", "two");
+    basin.run("r1", "seal raw/").exits(3).says("--partial");
+    basin.restart("r2");
+    basin.until("r1", "seal raw/", |ran| ran.code != 3).exits(0);
+    assert_eq!(basin.run("r1", "get raw/.sealed").out, "raw/1\nraw/2\n");
+}
+
+#[test]
 fn a_seal_finishes_a_plan_for_more_frames_than_were_taken() {
     let basin = Basin::of(4);
     let blocks = [

@@ -42,3 +42,21 @@ fn a_drift_and_a_clock_jump_reach_the_node() {
     basin.restart("r1");
     basin.until("r1", "nodes --stale --json", |ran| lead_s(ran) > 5.0 * 3_600.0);
 }
+
+/// Tokens name nodes by number, so it would count another node's copies and votes as its own.
+#[test]
+fn a_node_that_has_moved_in_its_fleet_file_does_not_start_on_its_store() {
+    let block = |name| {
+        format!("[[node]]\nname = '{name}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1\n")
+    };
+    let basin = Basin::with(&["r1", "r2", "r3"].map(block).concat());
+    basin.put("r1", "frame", "first");
+    let node = basin.fleet.node("r1");
+    node.kill();
+    let swap = |fleet: String| {
+        fleet.replace("'r1'", "'r0'").replace("'r2'", "'r1'").replace("'r0'", "'r2'")
+    };
+    basin.edit_fleet("r1", swap);
+    assert!(basin.runtime.block_on(node.start()).is_err());
+    assert!(node.log_tail().contains("r1 is node 2 of its fleet file, but was node 1"));
+}

@@ -147,13 +147,17 @@ impl Basin {
 
     /// Restarts a node on a changed copy of its fleet file. The others keep theirs.
     pub fn upgrade(&self, node: &str, change: impl FnOnce(String) -> String) {
+        self.edit_fleet(node, change);
+        self.restart(node);
+    }
+
+    pub fn edit_fleet(&self, node: &str, change: impl FnOnce(String) -> String) {
         let dir = self.fleet.node(node).dir();
         let mut settings = Settings::load(dir).unwrap();
         let fleet = change(fs::read_to_string(&settings.fleet).unwrap());
         settings.fleet = dir.join("own-fleet.toml");
         fs::write(&settings.fleet, fleet).unwrap();
         fs::write(dir.join("node.toml"), settings.to_toml().unwrap()).unwrap();
-        self.restart(node);
     }
 
     pub fn restart(&self, node: &str) {
