@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery};
+use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery, Seal};
 use corvid_core::record::{DISK_VERSION, Record};
 use corvid_harness::{LocalFleet, Options};
 use corvid_store::Inspection;
@@ -42,7 +42,8 @@ async fn start(dir: &Path, role: &str, time_scale: f64) -> LocalFleet {
     LocalFleet::start(dir, &fleet, options).await.unwrap()
 }
 
-/// Leaves a store with an accepted plan, a fold, an open pack and, on a lander, stowed packs.
+/// Leaves a store with an accepted plan, a fold, an open pack, a seal, stems and rolls and, on a lander,
+/// stowed packs.
 async fn write(role: &str, kept: &Path) {
     let dir = tempfile::tempdir().unwrap();
     let fleet = start(dir.path(), role, 1_000.0).await;
@@ -50,6 +51,9 @@ async fn write(role: &str, kept: &Path) {
     let client = node.client().await.unwrap();
     client.put(&NewDataset::named("raw/sealed"), false, "raw/sealed").await.unwrap();
     client.flush().await.unwrap();
+    let other = fleet.nodes()[1].client().await.unwrap();
+    other.put(&NewDataset::named("raw/other"), false, "raw/other").await.unwrap();
+    client.seal(&Seal { prefix: "none/".into(), empty: true, partial: true }).await.unwrap();
     client.submit("plan.toml", PLAN).await.unwrap();
     while client.feed(&FeedQuery { cursor: None, wait_ms: 1000 }).await.unwrap().events.len() < 5 {}
     let is_fold = |record: &Record| matches!(record, Record::Fold(..));
@@ -99,4 +103,9 @@ async fn a_store_of_format_1_1_opens_whole() {
 #[tokio::test]
 async fn a_store_of_format_1_2_opens_whole() {
     opens_whole("1.2", "lander").await;
+}
+
+#[tokio::test]
+async fn a_store_of_format_1_3_opens_whole() {
+    opens_whole("1.3", "lander").await;
 }
