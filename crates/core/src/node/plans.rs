@@ -46,7 +46,7 @@ impl Node {
         self.plans.insert(id, known);
         self.close_batches(id);
         self.set_tempo();
-        self.wake_for_plan(id);
+        self.wake_outputs(id);
         let manifests: Vec<_> = self.shelf.packs().map(|stored| stored.manifest.clone()).collect();
         let mut seen = FxHashSet::default();
         for item in manifests.iter().flat_map(|manifest| &manifest.items) {
@@ -69,6 +69,7 @@ impl Node {
                 places.into_iter().for_each(|place| self.file_result(name, place));
             }
         }
+        self.count_stowed_inputs(id, seen);
         self.recall_voids(id);
         BatchId::covering(id, 0..tasks).for_each(|(_, tasks)| self.tasks_changed(id, tasks));
     }

@@ -2,11 +2,13 @@
 //!
 //! A stowed pack is still found by its id and by its items' names. But the parts of the node that
 //! go through the whole shelf see only what is in memory, so a pack is woken whenever one of them
-//! could have work to do for it: when its turn for a repair comes, a new plan names an item in it,
+//! could have work to do for it: when its turn for a repair comes, a new plan makes one of its names,
 //! another copy of an item arrives, or an archive that lacks it has time for it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+use rustc_hash::FxHashSet;
 
 use super::Node;
 use super::room::Tenant;
@@ -243,8 +245,8 @@ impl Node {
         }
     }
 
-    /// Wakes the packs that hold an input of the plan's open batches.
-    fn wake_inputs(&mut self, id: PlanId) {
+    /// The stowed packs that hold an input of the plan's open batches.
+    fn stowed_inputs(&self, id: PlanId) -> PackSet {
         let (stowed, known) = (&self.shelf.stowed, &self.plans[&id]);
         let batches = known.open_batches.iter().map(|&number| BatchId { plan: id, number });
         let blocks: Vec<_> = batches.flat_map(|batch| known.plan.by_block(batch.tasks())).collect();
@@ -265,18 +267,40 @@ impl Node {
                 known.plan.consumers(&name, |_, _| _ = packs.insert(pack));
             }
         }
-        packs.iter().for_each(|pack| self.shelf.wake(pack));
+        packs
     }
 
-    /// Wakes the packs that hold what the plan reads, and those with a name that it makes: another
-    /// plan's rivals, or its own results on a node that has become a home.
-    pub(super) fn wake_for_plan(&mut self, id: PlanId) {
+    /// Counts the plan's stowed inputs where they lie, a pack at a time. `seen` holds the names with
+    /// several copies that have been counted.
+    pub(super) fn count_stowed_inputs(&mut self, id: PlanId, mut seen: FxHashSet<NameKey>) {
         if self.shelf.stowed.inventory.packs.is_empty() {
             return;
         }
-        self.wake_inputs(id);
+        for pack in self.stowed_inputs(id).iter() {
+            let Some(manifest) = self.shelf.stowed.get(pack).map(|s| s.manifest.clone()) else {
+                continue;
+            };
+            for item in &manifest.items {
+                if self.uses_of(&item.name, Some(id)).is_empty() {
+                    continue;
+                }
+                let name = NameKey::of(&item.name);
+                let copies = self.shelf.copies(name);
+                if (copies.len() == 1 || seen.insert(name))
+                    && let Some(&place) = copies.iter().find(|place| !place.refused)
+                {
+                    self.name_arrived(place, Some(id));
+                }
+            }
+            self.shelf.stowed.forget_reads();
+        }
+    }
+
+    /// Wakes the packs with a name that the plan makes: another plan's rivals, or its own results on
+    /// a node that has become a home.
+    pub(super) fn wake_outputs(&mut self, id: PlanId) {
         // The results of a plan that is read from disk were judged before they were stowed.
-        if self.has_recovered() {
+        if self.has_recovered() && !self.shelf.stowed.inventory.packs.is_empty() {
             let plan = self.plans[&id].plan.clone();
             (0..plan.task_count()).for_each(|k| self.shelf.wake_name(NameKey::of(&plan.name(k))));
         }

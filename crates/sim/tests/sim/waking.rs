@@ -38,10 +38,10 @@ fn peaks(world: &mut Simulation, span: Millis) -> Result<[usize; 4], Box<dyn Err
 
 /// The lander's data has drained to the archives, and all three have stowed it. The rover is away,
 /// and has room only for the last pack, which is a third of the size of the others.
-fn archived(blocks: &str) -> Result<Simulation, Box<dyn Error>> {
-    let script = Script::new().rovers(1, "8 MB").landers(1);
+fn archived(script: Script) -> Result<Simulation, Box<dyn Error>> {
+    let script = script.rovers(1, "8 MB").landers(1);
     let script = script.nodes("archive", 2, "storage = '1 PB'\nslots = 0");
-    let mut world = script.with(blocks).start();
+    let mut world = script.start();
     let [maker, _, near, far] = world.ids(NODES);
     (0..ITEMS).try_for_each(|i| world.put_now(maker, &format!("raw/{i}"), 20_000))?;
     world.connect_all(&[maker, near, far], FAST);
@@ -53,7 +53,7 @@ fn archived(blocks: &str) -> Result<Simulation, Box<dyn Error>> {
 
 #[test]
 fn a_release_wakes_nothing_while_it_waits_for_the_keepers_or_for_a_pin() -> Outcome {
-    let mut world = archived(RELEASE)?;
+    let mut world = archived(Script::new().with(RELEASE))?;
     let all @ [maker, _, near, far] = world.ids(NODES);
     let pin = |keep| Command::Pin { node: maker, names: vec!["raw/7".into()], keep };
     world.command(maker, pin(true))?;
@@ -75,7 +75,7 @@ fn a_release_wakes_nothing_while_it_waits_for_the_keepers_or_for_a_pin() -> Outc
 
 #[test]
 fn a_wiped_archive_is_filled_again_with_a_part_in_memory_at_a_time() -> Outcome {
-    let mut world = archived("")?;
+    let mut world = archived(Script::new())?;
     let [_, _, wiped, _] = world.ids(NODES);
     world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
     let [maker, _, taker, keeper] = peaks(&mut world, HOUR)?;
@@ -88,7 +88,7 @@ fn a_wiped_archive_is_filled_again_with_a_part_in_memory_at_a_time() -> Outcome 
 
 #[test]
 fn packs_that_no_peer_takes_make_way_for_those_that_one_does() -> Outcome {
-    let mut world = archived("")?;
+    let mut world = archived(Script::new())?;
     let all @ [_, rover, dead, keeper] = world.ids(NODES);
     world.cut_all(&all);
     world.command(keeper, Command::Retire(dead))?;
@@ -98,6 +98,25 @@ fn packs_that_no_peer_takes_make_way_for_those_that_one_does() -> Outcome {
     world.connect(keeper, rover, FAST);
     assert!(peaks(&mut world, HOUR)?[3] < 25_000);
     assert_eq!(stored(&world, rover), ITEMS % 512);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_plan_that_reads_every_stowed_item_wakes_none_when_it_comes_or_at_a_start() -> Outcome {
+    let plan = "name = 'survey'\n[[tasks]]\nname = 'map'\nkind = 'work'\nruntime = '60s'\n\
+                inputs = ['raw/{0..99999}', 'late']\noutput_size = '1 kB'\ndeadline = '10h'";
+    let submit = "[[submit]]\nat = '1 sol'\nnode = 'lander-1'\nplan = 'survey.toml'";
+    let mut world = archived(Script::new().file("survey.toml", plan).with(submit))?;
+    let [home, _, archive, _] = world.ids(NODES);
+    assert_eq!(peaks(&mut world, 2 * HOUR)?, [0; 4]);
+    for node in [home, archive] {
+        world.inject(node, FaultKind::Crash { lasting: MINUTE });
+    }
+    assert_eq!(peaks(&mut world, 10 * MINUTE)?, [0; 4]);
+    world.put_now(home, "late", 1)?;
+    world.run_for(HOUR)?;
+    assert!(world.audit().is_final("map"));
     audited(world);
     Ok(())
 }
