@@ -208,6 +208,9 @@ pub struct Reading {
 pub struct Poll {
     pub start: String,
     pub caught_up: bool,
+    /// The share of its `storage` that a rover said it uses. It is asked only if a copy is gone.
+    #[serde(default)]
+    pub used: Option<f64>,
     pub copies: Changes<Item, Copy>,
     pub packs: Changes<String, Pack>,
     pub tokens: Changes<String, Token>,

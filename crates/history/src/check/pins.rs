@@ -3,12 +3,15 @@
 use corvid_api::Code;
 
 use super::history::row;
-use super::room::{cache, can_fill};
+use super::room::{cache, can_fill, spare};
 use super::{History, Verdict};
 use crate::record::*;
 
-/// A node that has what it was asked to pin keeps it until the pin is taken away, unless its own
-/// raw data or results need the room and no cache is left.
+/// Of `storage`. The manual has a node keep a twentieth free, and a bulk item is another.
+const NEARLY_FULL: f64 = 0.9;
+
+/// A node that has what it was asked to pin keeps it until the pin is taken away, unless it
+/// runs out of room.
 pub fn pinned(history: &History, verdict: &mut Verdict) {
     arrive(history, verdict);
     for (node, pin, name) in history.orders(Order::Pin).filter(|(_, call, _)| call.is_done()) {
@@ -22,8 +25,7 @@ pub fn pinned(history: &History, verdict: &mut Verdict) {
                     call.got < until
                         && row(&history.copies, item, node, polls.end).is_none()
                         && !history.lost_data(node, pin.sent, call.got)
-                        && (!may_need_room(history, node, had.sent, polls.end)
-                            || cache(history, node, [polls.end - 1, polls.end]).is_some())
+                        && !may_give_way(history, node, polls.end)
                 });
                 if had.sent > pin.got {
                     verdict.refute(dropped.map(|call| {
@@ -35,16 +37,21 @@ pub fn pinned(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whether a node that can fill up was sent a put since then, or has a new result in that poll.
-fn may_need_room(history: &History, node: usize, since: Ms, poll: usize) -> bool {
-    let (call, answer) = history.polls[node][poll];
+/// Whether the manual lets a pinned copy be gone in that poll: for the node's own puts and results
+/// once no cache is left, and for its records once no other copy can go.
+fn may_give_way(history: &History, node: usize, poll: usize) -> bool {
+    let (since, (call, answer)) = (history.polls[node][poll - 1].0.sent, history.polls[node][poll]);
     let put = |(at, put): (usize, &Call)| at == node && since <= put.got && put.sent <= call.got;
     let result = |(item, _): &(Item, _)| {
         history.tasks.contains_key(item.name())
             && row(&history.copies, item, node, poll - 1).is_none()
     };
+    let (polls, own) =
+        ([poll - 1, poll], history.all_puts().any(put) || answer.copies.0.iter().any(result));
     can_fill(history, node, since, call.got)
-        && (history.all_puts().any(put) || answer.copies.0.iter().any(result))
+        && ((own && cache(history, node, polls).is_none())
+            || (answer.used >= Some(NEARLY_FULL)
+                && spare(history, node, polls, |_| true).is_none()))
 }
 
 /// In the end a node has all that is still pinned on it, released or not, unless it ran out of room.

@@ -23,23 +23,34 @@ pub fn crowded_by_a_put(history: &History, node: usize, from: Ms, to: Ms) -> boo
         && polls.is_some_and(|polls| cache(history, node, polls.into()).is_none())
 }
 
-/// A copy that the node had in both polls, and could have deleted instead: two others keep its
-/// pack, which holds only raw data that no task reads, and that nobody pinned or asked for here.
+/// A [`spare`] copy of raw data that nobody asked for here, which goes before all others.
 pub fn cache<'a>(history: &History<'a>, node: usize, polls: [usize; 2]) -> Option<&'a Item> {
+    let reads = history.calls.iter().filter_map(|(at, call)| match &call.exchange {
+        Exchange::Read { name, plain: true, .. } if *at == node => Some(&**name),
+        _ => None,
+    });
+    let reads: BTreeSet<_> = reads.collect();
+    spare(history, node, polls, |name| history.puts.contains_key(name) && !reads.contains(name))
+}
+
+/// A copy that the node had in both polls, and could have deleted: two others keep its pack, and
+/// all in that pack pass the test, are pinned nowhere, and are no task's input.
+pub fn spare<'a>(
+    history: &History<'a>,
+    node: usize,
+    polls: [usize; 2],
+    test: impl Fn(&str) -> bool,
+) -> Option<&'a Item> {
     let inputs = history.tasks.values().flat_map(|(task, _)| &task.inputs);
     let pins =
         history.orders.iter().filter(|(order, ..)| matches!(order, Order::Pin | Order::PinOn(_)));
-    let reads = history.calls.iter().filter_map(|(at, call)| match &call.exchange {
-        Exchange::Read { name, plain: true, .. } if *at == node => Some(name),
-        _ => None,
-    });
-    let wanted: BTreeSet<_> = inputs.chain(pins.map(|&(.., name)| name)).chain(reads).collect();
+    let wanted: BTreeSet<_> = inputs.chain(pins.map(|&(.., name)| name)).collect();
+    let others_keep =
+        |copy: &Copy| copy.keepers.len() == 2 && !copy.keepers.contains(history.name(node));
     let (mut spare, mut held) = (Vec::new(), BTreeSet::new());
     for &item in history.copies.keys() {
         let rows = polls.map(|poll| row(&history.copies, item, node, poll));
-        let others_keep =
-            |copy: &Copy| copy.keepers.len() == 2 && !copy.keepers.contains(history.name(node));
-        let idle = history.puts.contains_key(item.name()) && !wanted.contains(&item.0);
+        let idle = test(item.name()) && !wanted.contains(&item.0);
         match rows {
             [Some(old), Some(new)] if idle && others_keep(old) && others_keep(new) => {
                 spare.extend(old.packs.intersection(&new.packs).map(|pack| (item, pack)));

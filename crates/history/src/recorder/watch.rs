@@ -19,6 +19,7 @@ pub const LEASE_WAVER_MS: Ms = 500;
 struct Listings {
     start: String,
     caught_up: bool,
+    used: Option<f64>,
     copies: BTreeMap<Item, Copy>,
     packs: BTreeMap<String, Pack>,
     tokens: BTreeMap<String, Token>,
@@ -33,6 +34,7 @@ pub async fn poll(session: Arc<Session>, node: usize) {
             let poll = Poll {
                 start: new.start.clone(),
                 caught_up: new.caught_up,
+                used: new.used,
                 copies: Changes::between(&old.copies, &new.copies),
                 packs: Changes::between(&old.packs, &new.packs),
                 tokens: Changes::between(&old.tokens, &new.tokens),
@@ -77,6 +79,13 @@ async fn list(
             });
             new.packs.insert(pack.pack, Pack { tokens: tokens.collect(), released: pack.released });
         }
+    }
+    if session.header.nodes[node].rover
+        && old.copies.keys().any(|item| !new.copies.contains_key(item))
+    {
+        let nodes = client.nodes(&ViewQuery { stale: true }).await?.answer;
+        let own = nodes.iter().find(|row| row.node == session.name(node));
+        new.used = own.and_then(|row| Some(row.used_bytes? as f64 / row.storage_bytes as f64));
     }
     let plans = client.plans(&ViewQuery { stale: true }).await?.answer;
     for status in plans.into_iter().filter(|status| status.counts.unknown < status.tasks) {

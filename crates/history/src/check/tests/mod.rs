@@ -149,7 +149,11 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("cancel", "it ran", |s| s.copy(&[0], 30, Item::of("dropped", b""), State::Local)),
     ("withdrawn", "served", |s| s.call(1, 90, plain_read(roll(0), None))),
     ("withdrawn", "what is built on it is served", |s| s.call(1, 90, plain_read(on_roll(0), None))),
-    ("pinned", "evicted", |s| s.lose(&[2], 22, raw())),
+    ("pinned", "evicted from a disk with room", |s| s.drop_the_pin(0.8)),
+    ("pinned", "evicted from a full disk, while a result is kept", |s| {
+        s.drop_the_pin(1.0);
+        s.copy(&[2], 20, joined(), State::Accepted);
+    }),
     ("pinned", "evicted for new data, while cache is kept", |s| {
         s.crowd_out_the_pin();
         s.add_cache();
@@ -275,7 +279,8 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 5] = [
+    let allowed: [(&str, Doctor); 6] = [
+        ("a pinned copy gives way to records", |s| s.drop_the_pin(1.0)),
         ("only the input is flagged, if it made two results differ", |s| {
             s.copy(&[0, 1], 30, on_roll(1), State::Saved)
         }),

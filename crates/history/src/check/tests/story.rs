@@ -17,6 +17,7 @@ const EPILOGUE: Ms = 2 * END * 1_000;
 pub struct View {
     pub start: &'static str,
     pub catching_up: bool,
+    pub used: Option<f64>,
     pub copies: BTreeMap<Item, Copy>,
     pub packs: BTreeMap<String, Pack>,
     pub tokens: BTreeMap<String, Token>,
@@ -242,6 +243,12 @@ impl Story {
         self.lose(&[2], 22, raw());
     }
 
+    /// rover-1 drops its pinned copy at 22 s, and says how much of its disk it uses.
+    pub fn drop_the_pin(&mut self, used: f64) {
+        self.lose(&[2], 22, raw());
+        self.edit(&[2], 22, |view| view.used = Some(used));
+    }
+
     /// A node announces `join` at 40 s, as news since 38 s, and lacks it a second later. It has it again at 45 s.
     pub fn announce_in_vain(&mut self, node: usize) {
         self.call(node, 40, Exchange::Feed { since: 38_000 });
@@ -371,6 +378,7 @@ impl Story {
                 let poll = Poll {
                     start: new.start.into(),
                     caught_up: !new.catching_up,
+                    used: new.used,
                     copies: Changes::between(&old.copies, &new.copies),
                     packs: Changes::between(&old.packs, &new.packs),
                     tokens: Changes::between(&old.tokens, &new.tokens),
