@@ -1,9 +1,11 @@
-//! The names of raw data that was put on this node and has moved on. A seal must still list it.
+//! The names of raw data that was put on this node and has moved on. A seal must still list it,
+//! and a put must not bind it again.
 
 use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::ids::Hash;
 use crate::io::Write;
 use crate::ledger::decrees::SEALED_NAMES;
 use crate::packed;
@@ -17,7 +19,27 @@ const FADING_NAMES: usize = KEPT_NAMES / 4;
 /// So many are compressed together, to a few bytes each.
 const BUNDLE_NAMES: usize = 1_000;
 
+/// No name can hold it.
+const SEPARATOR: char = '\0';
+
+/// Each is an [`entry`], or up to disk format 1.2 a bare name.
 type Names = Vec<Box<str>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlierBytes {
+    Same,
+    Other,
+    Unknown,
+}
+
+/// A name, and enough of its hash to tell other bytes from it.
+pub fn entry(name: &str, Hash([a, b, c, d, ..]): Hash) -> Box<str> {
+    format!("{name}{SEPARATOR}{:08x}", u32::from_be_bytes([a, b, c, d])).into()
+}
+
+fn name_in(entry: &str) -> &str {
+    entry.split_once(SEPARATOR).map_or(entry, |(name, _)| name)
+}
 
 /// Records by number, oldest first. All bundles are older than all loose ones.
 #[derive(Debug, Default)]
@@ -43,23 +65,31 @@ impl Departed {
     }
 
     pub fn load_bundle(&mut self, number: u32, count: u32, names: Vec<u8>) {
-        let mut hints: Box<[_]> = unpack(&names).iter().map(|name| hint(name)).collect();
+        let mut hints: Box<[_]> = unpack(&names).iter().map(|entry| hint(name_in(entry))).collect();
         hints.sort_unstable();
         self.hints.insert(number, hints);
         self.bundles.insert(number, (count, names));
     }
 
-    /// Wrongly true of about one name in 100,000.
-    pub fn may_include(&self, name: &str) -> bool {
+    /// Whether the name was used for these bytes. `None` if it is not known to have been used.
+    pub fn had(&self, name: &str, hash: Hash) -> Option<EarlierBytes> {
         let hint = hint(name);
-        self.hints.values().any(|hints| hints.binary_search(&hint).is_ok())
-            || self.loose.values().flatten().any(|known| **known == *name)
+        let hinted = self.hints.iter().filter(|(_, hints)| hints.binary_search(&hint).is_ok());
+        let bundled: Names =
+            hinted.flat_map(|(number, _)| unpack(&self.bundles[number].1)).collect();
+        let mut entries = bundled.iter().chain(self.loose.values().flatten());
+        let found = entries.find(|entry| entry.starts_with(name) && name_in(entry) == name)?;
+        Some(match found.contains(SEPARATOR) {
+            true if *found == entry(name, hash) => EarlierBytes::Same,
+            true => EarlierBytes::Other,
+            false => EarlierBytes::Unknown,
+        })
     }
 
     /// Oldest first.
     pub fn names(&self) -> impl Iterator<Item = Box<str>> {
         let bundled = self.bundles.values().flat_map(|(_, names)| unpack(names));
-        bundled.chain(self.loose.values().flatten().cloned())
+        bundled.chain(self.loose.values().flatten().cloned()).map(|entry| name_in(&entry).into())
     }
 
     fn numbers(&self) -> impl DoubleEndedIterator<Item = u32> {
@@ -112,10 +142,12 @@ mod tests {
     #[test]
     fn the_latest_names_survive_a_restart_in_a_few_bytes_each() {
         let name = |k: usize| format!("raw/rover-7/sol-{}/{}/{}", k / 2_000, k / 10 % 200, k % 10);
+        let hash = |k: usize| Hash::of(&k.to_le_bytes());
         let (mut departed, mut writes) = (Departed::default(), Vec::new());
         for first in (0..60_000).step_by(8) {
             assert_eq!(departed.may_have_forgotten("raw/"), first >= KEPT_NAMES + BUNDLE_NAMES);
-            departed.add((first..first + 8).map(|k| name(k).into()).collect(), &mut writes);
+            departed
+                .add((first..first + 8).map(|k| entry(&name(k), hash(k))).collect(), &mut writes);
         }
         let mut disk = BTreeMap::new();
         for write in writes {
@@ -125,7 +157,7 @@ mod tests {
                 other => panic!("{other:?}"),
             };
         }
-        assert!(postcard::to_stdvec(&disk).unwrap().len() < 3 * KEPT_NAMES);
+        assert!(postcard::to_stdvec(&disk).unwrap().len() < 12 * KEPT_NAMES);
         let mut restarted = Departed::default();
         for record in disk.into_values() {
             match record {
@@ -137,7 +169,11 @@ mod tests {
             }
         }
         assert!(restarted.names().map(String::from).eq((20_000..60_000).map(name)));
-        assert!(restarted.may_include(&name(20_000)) && !restarted.may_include(&name(19_999)));
+        let uses = [(20_000, 20_000), (20_000, 1), (19_999, 19_999)];
+        let uses = uses.map(|(k, bytes)| restarted.had(&name(k), hash(bytes)));
+        assert_eq!(uses, [Some(EarlierBytes::Same), Some(EarlierBytes::Other), None]);
+        restarted.load(u32::MAX, vec!["of-1.2".into()]);
+        assert_eq!(restarted.had("of-1.2", hash(0)), Some(EarlierBytes::Unknown));
         assert!(!restarted.may_have_forgotten("raw/rover-7/sol-29/"));
     }
 }

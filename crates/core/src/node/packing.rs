@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Node;
+use super::departed::EarlierBytes;
 use super::orders::check_priority;
 use super::room::Tenant;
 use crate::ids::{NameKey, NodeId, PackId};
@@ -77,7 +78,10 @@ impl Node {
         match self.best_copy(key).map(|place| self.shelf.item(place).blob) {
             Some(known) if known == blob => return Ok(false),
             Some(_) => return Err(Refusal::NameTaken(name.into())),
-            None if self.producer_of(name).is_some() || self.rolls.contradict(key, blob.hash) => {
+            None if self.producer_of(name).is_some()
+                || self.rolls.contradict(key, blob.hash)
+                || self.seals.departed.had(name, blob.hash) == Some(EarlierBytes::Other) =>
+            {
                 return Err(Refusal::NameTaken(name.into()));
             }
             None => {}

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::Node;
+use super::departed::EarlierBytes;
 use super::seals::Lists;
 use crate::ids::{Hash, NameKey, NodeId, PackId};
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
@@ -59,8 +60,9 @@ impl Node {
     /// Takes a pack that this node has just sealed.
     pub(super) fn review_own(&mut self, pack: &Manifest) {
         self.rolls.review(pack.id);
-        // Only the keepers of the earlier copy still know its hash.
-        if pack.raw().any(|item| self.seals.departed.may_include(&item.name)) {
+        // Of a name that left under disk format 1.2, only the keepers still know the hash.
+        let had = |item: &Item| self.seals.departed.had(&item.name, item.blob.hash);
+        if pack.raw().any(|item| had(item) == Some(EarlierBytes::Unknown)) {
             self.publish_roll(pack, Audience::Fleet);
         }
     }

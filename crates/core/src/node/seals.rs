@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::Node;
-use super::departed::Departed;
+use super::departed::{Departed, entry};
 use super::revival::Late;
 use crate::ids::{NameKey, PlanId};
 use crate::io::{Refusal, Reply, Sealing};
@@ -111,7 +111,7 @@ impl Node {
     }
 
     pub(super) fn note_departure(&mut self, pack: &Manifest) {
-        let names: Vec<_> = pack.raw().map(|item| item.name.clone()).collect();
+        let names: Vec<_> = pack.raw().map(|item| entry(&item.name, item.blob.hash)).collect();
         if pack.id.start.node == self.me && !names.is_empty() {
             self.seals.departed.add(names, &mut self.step.writes);
         }

@@ -224,23 +224,19 @@ fn a_seal_lists_frames_that_have_left_the_rover_and_only_the_rover_can_give_it()
 }
 
 #[test]
-fn a_name_that_a_rover_deleted_and_puts_again_among_other_landers_is_flagged() -> Outcome {
-    let mut world = Script::new().rovers(1, "1 GB").landers(4).start();
-    let [rover, a, b, c, d] =
-        world.ids(["rover-1", "lander-1", "lander-2", "lander-3", "lander-4"]);
-    world.connect_all(&[rover, a, b], FAST);
+fn a_name_that_a_rover_has_deleted_takes_no_other_bytes() -> Outcome {
+    let mut world = Script::new().rovers(1, "1 GB").landers(2).start();
+    let nodes @ [rover, ..] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&nodes, FAST);
     for i in 0..30 {
-        world.put_now(rover, &format!("raw/rover-1/{i}"), 50 * MB)?;
+        world.put_now(rover, &format!("raw/{i}"), 50 * MB)?;
         world.run_for(5 * MINUTE)?;
     }
-    world.cut_all(&[rover, a, b]);
-    world.connect_all(&[rover, c, d], FAST);
-    world.put_rival(rover, "raw/rover-1/0", MB)?;
-    world.run_for(HOUR)?;
-    world.connect(a, b, FAST);
-    world.connect(b, c, FAST);
-    world.run_for(HOUR)?;
-    assert_eq!([a, d].map(|node| look(&world, node).has_flag("raw/rover-1/0")), [true; 2]);
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(5 * MINUTE)?;
+    assert!(!holders(&world, "raw/0").contains(&rover));
+    assert_eq!(world.put_rival(rover, "raw/0", MB), Err(Refusal::NameTaken("raw/0".into())));
+    world.put_now(rover, "raw/0", 50 * MB)?;
     Ok(())
 }
 
