@@ -44,3 +44,14 @@ So a token follows that rule only in its first four hops, and after that the inp
 
 With the first two fixes, the same run left no task undone. Version 0.2.0 beside it had 38 violations of
 `finishes`.
+
+## What the records were
+
+A run of 25 minutes then filled the 6 MB disks with records alone, and a home with no room cannot take its
+results. The guess was token state, which is not folded in a run that short. Counting a rover's rows after 17
+minutes showed 0.2 MB of tokens, and 1.6 MB in 729 releases of one name each. A release lists how many packs of
+each start its node had heard of, so that it spares data taken since, and the run had made some hundred starts.
+
+A release now names an earlier one and lists only what has changed, if that is at most a third. Naming only whole
+lists keeps a lookup to two maps, where a chain would be smaller still but grow with every release. Listing only the
+starts that hold the name was set aside: the releasing node often has no copy, and does not know of other runs.

@@ -28,6 +28,10 @@ impl Lattice for Retired {
     }
 }
 
+pub type Horizon = BTreeMap<StartId, u32>;
+/// The digest of a [`Release`] or a [`Sequel`].
+pub type ReleaseId = [u8; 8];
+
 /// Datasets that the fleet need no longer keep. Its key is its digest, so it never changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
@@ -35,13 +39,33 @@ pub struct Release {
     pub names: Vec<NameKey>,
     /// For each start, how many of its packs the releasing node had heard of. What a cut-off
     /// rover has taken since is not released, though its name may match.
-    pub horizon: BTreeMap<StartId, u32>,
+    pub horizon: Horizon,
 }
 
 impl Release {
     pub fn covers(&self, pack: PackId) -> bool {
         self.horizon.get(&pack.start).is_some_and(|&packs| pack.seq < packs)
     }
+
+    pub fn most_bytes(&self) -> usize {
+        let prefixes: usize = self.prefixes.iter().map(|prefix| prefix.len() + 2).sum();
+        prefixes + size_of_val(&*self.names) + self.horizon.len() * size_of::<(StartId, u32)>()
+    }
+
+    /// What a later horizon adds to this one, unless it lacks something of it.
+    pub fn advance_to(&self, later: &Horizon) -> Option<Horizon> {
+        let is_within = |(start, packs): (_, &u32)| later.get(start) >= Some(packs);
+        let added = later.iter().filter(|&(start, packs)| self.horizon.get(start) != Some(packs));
+        self.horizon.iter().all(is_within).then(|| added.map(|(&start, &n)| (start, n)).collect())
+    }
+}
+
+/// A release whose horizon has only what it adds to that of an earlier one. A whole horizon names
+/// every start in the fleet, and every node keeps every release.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sequel {
+    pub base: ReleaseId,
+    pub release: Release,
 }
 
 /// All the names that there will ever be under a prefix.
@@ -97,7 +121,7 @@ macro_rules! greater_wins {
     )*};
 }
 
-greater_wins!(Release, Roll, Seal);
+greater_wins!(Release, Roll, Seal, Sequel);
 
 /// One published forecast. The greatest that a node has whole is the one that it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

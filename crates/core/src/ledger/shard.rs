@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cards::{Header, Latest, Part, Pins, Profile, Wants};
 use super::copies::PackCell;
-use super::decrees::{Edition, FileId, Release, Retired, Seal};
+use super::decrees::{Edition, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
 use super::panel::{Panel, PanelId};
 use super::rolls::{Audience, Forgotten, Roll, Stems};
@@ -78,8 +78,7 @@ pub enum ShardKey {
     /// A part of a plan as disk formats up to 1.2 filed it. No shard fits it.
     OldPart(PlanId, u32),
     Retired,
-    /// By its digest.
-    Release([u8; 8]),
+    Release(ReleaseId),
     /// By its prefix.
     Seal(NameKey),
     /// A numbered [`Part`] of a forecast.
@@ -113,6 +112,7 @@ pub enum Shard {
     Forgotten(Shared<Forgotten>),
     Stems(Shared<Stems>),
     Roll(Shared<Roll>),
+    Sequel(Shared<Sequel>),
 }
 
 impl Shard {
@@ -129,7 +129,7 @@ impl Shard {
             | (ShardKey::Pins(_), Self::Pins(_))
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
-            | (ShardKey::Release(_), Self::Release(_))
+            | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
@@ -153,6 +153,7 @@ impl Shard {
             Self::Part(value) => value.digest(),
             Self::Retired(value) => value.digest(),
             Self::Release(value) => value.digest(),
+            Self::Sequel(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
@@ -177,6 +178,7 @@ impl Shard {
             (Self::Part(a), Self::Part(b)) => a.joined(b).map(Self::Part),
             (Self::Retired(a), Self::Retired(b)) => a.joined(b).map(Self::Retired),
             (Self::Release(a), Self::Release(b)) => a.joined(b).map(Self::Release),
+            (Self::Sequel(a), Self::Sequel(b)) => a.joined(b).map(Self::Sequel),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
             (Self::Stems(a), Self::Stems(b)) => a.joined(b).map(Self::Stems),

@@ -27,6 +27,7 @@ mod packing;
 mod peers;
 mod plans;
 mod relayed;
+mod released;
 mod releases;
 mod repairs;
 mod results;
@@ -300,7 +301,7 @@ impl Node {
             ShardKey::Wants(node) => self.wants_changed(node),
             ShardKey::Pins(node) if node == self.me => self.pins_changed(),
             ShardKey::Retired => self.retired_changed(),
-            ShardKey::Release(_) => self.release_heard(*key),
+            ShardKey::Release(id) => self.release_heard(id),
             ShardKey::Seal(prefix) => self.seal_heard(prefix),
             ShardKey::Forecast(edition, _) => self.forecast_changed(edition),
             ShardKey::File(file, _) => self.file_changed(file),

@@ -6,18 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-
 use super::Node;
-use super::execute::{LOGS, logged_task};
+use super::execute::LOGS;
+use super::released::Released;
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PackId, StartId};
+use crate::ids::{NameKey, PackId};
 use crate::io::Refusal;
 use crate::ledger::copies::PackCell;
-use crate::ledger::decrees::Release;
-use crate::ledger::runs::Shared;
+use crate::ledger::decrees::{Horizon, Release, ReleaseId};
 use crate::ledger::{Shard, ShardKey};
 use crate::pack::{Item, Manifest, Origin};
 use crate::plan::{Plan, check_name, check_prefix};
@@ -34,13 +31,9 @@ const TURN_ITEMS: usize = 500;
 /// A turn also reads this many names from the index.
 const TURN_NAMES: usize = 5_000;
 
-type Found = SmallVec<[Shared<Release>; 1]>;
-
 #[derive(Debug, Default)]
 pub struct Releases {
-    by_prefix: FxHashMap<String, Found>,
-    prefix_lengths: BTreeSet<usize>,
-    by_name: FxHashMap<NameKey, Found>,
+    pub known: Released,
     /// A release came since the shelf was last searched.
     stale: bool,
     /// Packs in memory of which every item is released.
@@ -58,26 +51,14 @@ pub struct Releases {
 }
 
 impl Releases {
-    /// The releases that match a name, whichever packs they cover.
-    pub fn of(&self, name: &str) -> impl Iterator<Item = &Shared<Release>> {
-        let prefixes = self.prefix_lengths.iter().filter_map(|&length| name.get(..length));
-        let by_prefix = prefixes.filter_map(|prefix| self.by_prefix.get(prefix));
-        by_prefix.chain(self.by_name.get(&NameKey::of(name))).flatten()
-    }
-
     /// Warns of a plan that reads under a released prefix.
     pub fn warning(&self, plan: &Plan) -> Option<String> {
-        let read = self.by_prefix.keys().filter(|prefix| plan.input_under(prefix).is_some());
+        let read = self.known.prefixes().filter(|prefix| plan.input_under(prefix).is_some());
         read.min().map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
     }
 
-    /// A failed run's log goes with its task.
-    fn covers(&self, name: &str, pack: PackId) -> bool {
-        self.of(logged_task(name).unwrap_or(name)).any(|release| release.covers(pack))
-    }
-
     fn covers_all(&self, manifest: &Manifest) -> bool {
-        manifest.items.iter().all(|item| self.covers(&item.name, manifest.id))
+        manifest.items.iter().all(|item| self.known.covers(&item.name, manifest.id))
     }
 
     /// Notes a stored pack if all of it is released.
@@ -134,18 +115,18 @@ impl Node {
         });
         let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
         for release in named.chain(prefixed) {
-            let release = Shared::new(Release { horizon: horizon.clone(), ..release });
-            let key = ShardKey::Release(release.digest().to_le_bytes());
-            self.ledger.add(key, Shard::Release(release));
+            let shard =
+                self.releases.known.shard_for(Release { horizon: horizon.clone(), ..release });
+            self.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
+            self.settle();
         }
-        self.settle();
         self.let_go();
         self.push();
         Ok(())
     }
 
     /// For each start with a pack that is still kept, how many of its packs this node knows of.
-    fn horizon(&self) -> BTreeMap<StartId, u32> {
+    fn horizon(&self) -> Horizon {
         let mut horizon = BTreeMap::new();
         let unfolded = self.ledger.shards().map(|(key, shard)| (key, shard.clone()));
         for (key, shard) in unfolded.chain(self.ledger.folded_since(0)) {
@@ -159,23 +140,17 @@ impl Node {
         horizon
     }
 
-    pub(super) fn release_heard(&mut self, key: ShardKey) {
-        let shard = self.ledger.shard(key);
-        let Some(Shard::Release(release)) = shard.as_deref() else { return };
-        let index = &mut self.releases;
-        for prefix in &release.prefixes {
-            index.prefix_lengths.insert(prefix.len());
-            index.by_prefix.entry(prefix.clone()).or_default().push(release.clone());
-        }
-        for &name in &release.names {
-            index.by_name.entry(name).or_default().push(release.clone());
-        }
-        (index.stale, index.has_news) = (true, true);
-        let stowed = &self.shelf.stowed;
-        if !stowed.inventory.packs.is_empty() {
-            let prefixes = release.prefixes.iter().map(String::as_str).chain([LOGS]);
-            index.unsearched.extend(prefixes.map(|prefix| (prefix.into(), "".into())));
-            index.unjudged.extend(release.names.iter().flat_map(|&name| stowed.packs_with(name)));
+    pub(super) fn release_heard(&mut self, id: ReleaseId) {
+        let Some(shard) = self.ledger.shard(ShardKey::Release(id)) else { return };
+        let (index, stowed) = (&mut self.releases, &self.shelf.stowed);
+        for entry in index.known.hear(id, &shard) {
+            (index.stale, index.has_news) = (true, true);
+            if !stowed.inventory.packs.is_empty() {
+                let Release { prefixes, names, .. } = entry.release();
+                let prefixes = prefixes.iter().map(String::as_str).chain([LOGS]);
+                index.unsearched.extend(prefixes.map(|prefix| (prefix.into(), "".into())));
+                index.unjudged.extend(names.iter().flat_map(|&name| stowed.packs_with(name)));
+            }
         }
     }
 
@@ -221,7 +196,7 @@ impl Node {
             let mut entries = vault.under(&prefix, &first);
             for (name, pack) in entries.by_ref().take(names) {
                 names -= 1;
-                if !index.unjudged.contains(pack) && index.covers(&name, pack) {
+                if !index.unjudged.contains(pack) && index.known.covers(&name, pack) {
                     index.unjudged.insert(pack);
                 }
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use corvid_core::fleet::{Contact, Forecast};
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order, Refusal, Reply, Sealing};
-use corvid_core::ledger::ShardKey;
+use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::node::inspect::{Inspector, Stage};
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::Scenario;
@@ -70,6 +70,38 @@ fn a_release_frees_every_disk_and_an_old_copy_does_not_come_back() -> Outcome {
     assert_eq!(holders(&world, "raw/old/0"), []);
     assert!([first, second].iter().all(|node| holders(&world, "raw/kept").contains(node)));
     assert_eq!(audited(world).raw.saved, 2);
+    Ok(())
+}
+
+#[test]
+fn a_later_release_records_only_what_is_new_and_covers_no_more() -> Outcome {
+    let releases = [("1h", "none/"), ("2h", "raw/")];
+    let releases = releases.map(|(at, prefix)| release_at(at, prefix)).join("\n");
+    let mut world = Script::new().rovers(9, "64 GB").landers(2).with(&releases).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let (away, lander) = (nodes[8], nodes[9]);
+    for &rover in &nodes[..9] {
+        world.put_now(rover, &format!("raw/{}/old", rover.0), 40 * MB)?;
+    }
+    world.connect_all(&nodes, FAST);
+    world.run_until(90 * MINUTE)?;
+    world.cut_all(&nodes);
+    world.connect_all(&[nodes[0], lander, nodes[10]], FAST);
+    world.put_now(nodes[0], "raw/0/new", 40 * MB)?;
+    world.put_now(away, "raw/8/unheard", 40 * MB)?;
+    world.run_until(3 * HOUR)?;
+    world.connect_all(&nodes, FAST);
+    world.run_for(2 * HOUR)?;
+
+    let shards = world.node(away).ok_or("down")?.ledger().shards();
+    let sequels = shards.filter_map(|(_, shard)| match shard {
+        Shard::Sequel(sequel) => Some(sequel.release.horizon.len()),
+        _ => None,
+    });
+    assert_eq!(sequels.collect::<Vec<_>>(), [1]);
+    let names = ["raw/0/old", "raw/0/new", "raw/8/old", "raw/8/unheard"];
+    assert_eq!(names.map(|name| holders(&world, name).is_empty()), [true, true, true, false]);
+    audited(world);
     Ok(())
 }
 

@@ -89,7 +89,7 @@ impl Inspector<'_> {
 
     /// Whether a planner has released the name. Its bytes may have come too late for that.
     pub fn is_released(&self, name: &str) -> bool {
-        self.node.releases.of(name).next().is_some()
+        self.node.releases.known.matches(name)
     }
 
     fn wait_to_run(&self, task: TaskId, plan: &Plan) -> Wait {
