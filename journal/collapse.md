@@ -117,6 +117,7 @@ every plan every ten seconds, which was found by reading.
 
 ## What misses
 
-- The first contact after a restart still lists every shard. Listing a digest for each fold would end that.
-- Plans of one row a task have no templates to take marks from, and stay in memory.
+- A plan of one row a task takes its marks from its names. If those share no part with it alone, such as
+  `sol-3`, later names wake it again, so it tries to doze only every 12 hours. For 200,000 rows the first doze
+  took 100 ms and left 241 kB, and waking took 29 ms.
 - A lander's memory has [its own entry](stowing.md).

@@ -25,7 +25,7 @@ they were: a pack is *woken* into memory whenever one of them could have work fo
 down to the list of reasons to wake, in `node/stowing.rs`.
 
 A stowed pack's record is the row that it always was, and the index only repeats it. A start adds up hashes of
-both, and drops the index if they differ. So repair, `fsck` and the audit did not change. A lookup that fails
+both, and writes the index again if they differ. So `fsck` and the audit did not change. A lookup that fails
 stops the next commit, since the node may have acted on "absent".
 
 There is no threshold of size. Every pack at rest is stowed after two hours, so the swarm and the history
@@ -62,8 +62,56 @@ an archive, but it has one, through the other lander. The second asked whether t
 sooner, which it never does when both wait for the same pass. The rule now is that a lander which meets no archive
 passes packs to any that is nearer to one.
 
+## Bounding what wakes
+
+At first waking had no bound. On 0.2.0, a real home lander at full size went from 133 to 203 MB within a minute
+of its first release, and had 260 MB in sol 6. We had put such a step down to packs being woken faster than they
+were deleted. That was wrong. A lander only caches most of them, so it woke a sol's packs and then held them for
+hours, until an archive came by with its mark.
+
+The most items in memory, of 100,000 that are stowed (simulated, `crates/sim/tests/sim/waking.rs`):
+
+| Event | Node | 0.2.0 | Now | How |
+| --- | --- | ---: | ---: | --- |
+| A release | A lander that caches them | 100,000 | 0 | It waits for the mark in the pack's tokens |
+| | A keeper | 4,608 | 0 | It judges and deletes packs where they lie |
+| An archive is wiped | The other | 100,000 | 22,016 | A window of 20,000 items |
+| | The wiped one | 100,000 | 67,072 | Above 50,000 items, a node stows after 30 s |
+| An archive is retired | The other, with no peer | 100,000 | 20,480 | The same window |
+
+We had rejected a window because it could fill with packs that wait for a dead node. So the line is a ring: a pack
+that every peer in reach has passed over for a minute is stowed again, which costs no write, and goes to the back.
+Choosing packs by their tokens alone was not built, since whether a peer takes one also depends on its size and
+label. The price is that a stuck repair keeps reading manifests while any peer is in reach.
+
+Starts had the same fault twice. One that found damage loaded every manifest, and any start woke the inputs of
+every open batch, which after the loss of a rover is some of every plan. A real archive with 401,381 stowed
+items, one run each, with the rehearsal's event log turned off:
+
+| Start | 0.2.0 | Now |
+| --- | ---: | ---: |
+| Sound | 91 MB, 7.8 s | 49 MB, 5.1 s |
+| With one page of the database overwritten | 188 MB, 3.5 s | 58 MB, 14.5 s |
+
+The repair is slower because it now writes the index again before the node starts.
+
+## The rest of a lander's memory
+
+We suspected SQLite's caches, but they are 1 MB each. That 260 MB lander had 241 MB of anonymous memory, of which
+glibc counted 92 MB as in use: 25 MB were the feed, and 17 MB the Bloom filter. The rest was free space in eleven
+per-thread heaps, each at its own peak. One call of `malloc_trim` took it to 127 MB, so a node now makes one every
+ten seconds. Another allocator was not tried.
+
+## A keeper that never had the pack
+
+Simulating disks that take seconds to sync, for [another question](slow-receipts.md), broke promises 1 and 2 on
+released packs: 2 to 14 violations in ten sols. A lander fetched a released pack, took the second token, marked the
+pack and deleted it, all in one step, so its disk never held it. Rovers then deleted their copies on that token.
+With steps of 10 ms the chance is so small that no swarm had met it. A keeper now marks only a pack that an earlier
+step has stored.
+
 ## What misses
 
-Waking has no bound. A repair wakes every pack that it concerns, and we left it so, because a bounded window could
-fill with packs that wait for a dead archive and starve the others. A release wakes a sol's packs faster than they
-are deleted, or so we read the step from 108 to 158 MB that a real lander took at its first one.
+- A start reads every stowed manifest, and looks up the inputs of every open batch.
+- A repair of the database holds the place of every pack in memory, and loads the packs whose index it cannot read.
+- A home that is wiped announces its results again, and holds each for the two hours that the feed needs.
