@@ -93,7 +93,7 @@ pub enum Exchange {
         size: usize,
         outcome: Outcome<()>,
     },
-    /// A put of other bytes, straight after a put of that name was acknowledged.
+    /// A put of other bytes, after the node acknowledged a put of that name.
     Rebind {
         item: Item,
         outcome: Outcome<()>,

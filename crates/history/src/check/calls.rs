@@ -54,7 +54,7 @@ pub fn durable(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// A node refuses other bytes under a name that it has just stored.
+/// A node refuses other bytes under a name that it took, even if it has deleted its copy.
 pub fn names(history: &History, verdict: &mut Verdict) {
     for &(node, call) in &history.calls {
         let Exchange::Rebind { item, outcome } = &call.exchange else { continue };

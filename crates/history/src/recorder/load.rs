@@ -9,9 +9,9 @@ use tokio::task::JoinSet;
 
 use super::Load;
 use super::session::Session;
-use super::user::{RETRY_S, TRIES, User, upload};
-use crate::record::{Exchange, Item, Order};
-use crate::work::{Job, Kind, Task, raw_bytes};
+use super::user::{RETRY_S, TRIES, User};
+use crate::record::Order;
+use crate::work::{Job, Kind, Task};
 
 /// Mission seconds between bulk puts, for every four basins.
 const PUT_GAP_S: f64 = 1.5;
@@ -50,12 +50,7 @@ impl User {
         }
         match self.rng.random_range(0..32) {
             0..8 => self.wait_until_saved(node, &name).await,
-            8..12 => {
-                let bytes = raw_bytes(&name, size + 1);
-                let item = Item::of(&name, &bytes);
-                let (sent, outcome) = self.session.call(node, |c| upload(c, &name, bytes)).await;
-                self.session.write_call(node, sent, Exchange::Rebind { item, outcome });
-            }
+            8..12 => self.rebind(node, &name, size + 1).await,
             12..16 => self.get(other, &name).await,
             16 => {
                 self.order(other, Order::Pin, name.clone()).await;

@@ -40,14 +40,19 @@ pub async fn send(session: &Arc<Session>, load: Load) {
 }
 
 impl User {
-    /// Takes frames over some minutes, seals them, and tries to add another.
+    /// Takes frames over some minutes, and tries to replace the first, which a rover has deleted by
+    /// then. Seals them, and tries to add another.
     async fn survey(self, node: usize, end: Ms) {
         let frame = |number: u8| self.part(&format!("frames/{number}"));
-        if self.put(node, &frame(0), BYTES).await {
+        let taken = self.put(node, &frame(0), BYTES).await;
+        if taken {
             self.wait_until_saved(node, &frame(0)).await;
         }
         let left_s = end.saturating_sub(self.session.now()) as f64 / 1e3;
         self.session.sleep(SURVEY_S.min(left_s * self.session.header.time_scale)).await;
+        if taken {
+            self.rebind(node, &frame(0), BYTES + 1).await;
+        }
         self.put(node, &frame(1), BYTES).await;
         for _ in 0..TRIES {
             if self.seal(node, self.part("frames/")).await {

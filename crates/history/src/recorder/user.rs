@@ -76,6 +76,14 @@ impl User {
         stored
     }
 
+    /// Tries to put other bytes under a name that the node has taken.
+    pub async fn rebind(&self, node: usize, name: &str, size: usize) {
+        let bytes = raw_bytes(name, size);
+        let item = Item::of(name, &bytes);
+        let (sent, outcome) = self.session.call(node, |client| upload(client, name, bytes)).await;
+        self.session.write_call(node, sent, Exchange::Rebind { item, outcome });
+    }
+
     pub async fn wait_until_saved(&self, node: usize, name: &str) {
         self.session.call(node, |client| async move { client.flush().await }).await;
         let lookup = Lookup { names: vec![name.into()], stale: false };
@@ -210,6 +218,6 @@ impl User {
     }
 }
 
-pub async fn upload(client: Client, name: &str, bytes: Vec<u8>) -> Result<(), corvid_api::Error> {
+async fn upload(client: Client, name: &str, bytes: Vec<u8>) -> Result<(), corvid_api::Error> {
     client.put(&NewDataset::named(name), false, bytes).await.map(drop)
 }
