@@ -170,7 +170,8 @@ impl Air {
         }
     }
 
-    /// Passes a node its offers until it goes, or a later start of it attaches.
+    /// Passes a node its offers until it goes, or another start of it attaches. That may be an
+    /// earlier one whose request was read late, so this one is hung up on and can attach again.
     async fn attend(&self, node: NodeId, mut socket: TcpStream) {
         let Some(station) = self.stations.get(node.index()).filter(|_| self.is_here(node)) else {
             return tracing::warn!("node number {} does not belong here", node.index() + 1);
@@ -179,9 +180,10 @@ impl Air {
         station.attachment.send_replace(Some(offers));
         loop {
             let offer = tokio::select! {
-                Some(offer) = queue.recv() => offer,
-                _closed = socket.read_u8() => break,
+                offer = queue.recv() => offer,
+                _closed = socket.read_u8() => None,
             };
+            let Some(offer) = offer else { break };
             if radio::write(&mut socket, &offer).await.is_err() {
                 break;
             }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
 use corvid_emulator::{Config, Emulator, UNTHROTTLED, always_up};
+use corvid_link::radio::{self, Offer, Request};
 use corvid_link::{Authority, Links, Roster, Session};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -206,4 +207,18 @@ async fn two_emulators_share_a_link_and_count_each_byte_once() {
     transfer(&mut at_b, &mut at_a, 5_000).await;
     counted(&near.emulator, 70_000).await;
     counted(&far.emulator, 5_000).await;
+}
+
+#[tokio::test]
+async fn a_node_links_again_after_an_ended_start_of_it_attaches_late() {
+    let rig = Rig::new(pair(UNTHROTTLED));
+    let (mut a, mut b) = (rig.node(A).await, rig.node(B).await);
+    let first = meet(&mut a, &mut b).await;
+    let mut late = radio::request(rig.emulator.address(), Request::Attach(A)).await.unwrap();
+    drop(first);
+    // It gets an offer that was meant for the running start, unless that has attached again.
+    soon(radio::read::<Offer>(&mut late)).await.ok();
+    drop((late, b));
+    let mut b = rig.node(B).await;
+    soon(b.next()).await;
 }
