@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery, Seal};
+use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery, Release, Seal};
+use corvid_core::ledger::Shard;
 use corvid_core::record::{DISK_VERSION, Record};
 use corvid_harness::{LocalFleet, Options};
 use corvid_store::Inspection;
@@ -42,8 +43,8 @@ async fn start(dir: &Path, role: &str, time_scale: f64) -> LocalFleet {
     LocalFleet::start(dir, &fleet, options).await.unwrap()
 }
 
-/// Leaves a store with an accepted plan, a fold, an open pack, a seal, stems and rolls and, on a lander,
-/// stowed packs.
+/// Leaves a store with an accepted plan, a fold, an open pack, a seal, stems, rolls, a release and
+/// its sequel, a departed name and, on a lander, stowed packs.
 async fn write(role: &str, kept: &Path) {
     let dir = tempfile::tempdir().unwrap();
     let fleet = start(dir.path(), role, 1_000.0).await;
@@ -51,14 +52,25 @@ async fn write(role: &str, kept: &Path) {
     let client = node.client().await.unwrap();
     client.put(&NewDataset::named("raw/sealed"), false, "raw/sealed").await.unwrap();
     client.flush().await.unwrap();
+    client.put(&NewDataset::named("gone/1"), false, "gone/1").await.unwrap();
+    client.flush().await.unwrap();
+    for prefix in ["unused/", "gone/"] {
+        client.release(&Release { prefixes: vec![prefix.into()], names: vec![] }).await.unwrap();
+    }
     let other = fleet.nodes()[1].client().await.unwrap();
     other.put(&NewDataset::named("raw/other"), false, "raw/other").await.unwrap();
     client.seal(&Seal { prefix: "none/".into(), empty: true, partial: true }).await.unwrap();
     client.submit("plan.toml", PLAN).await.unwrap();
     while client.feed(&FeedQuery { cursor: None, wait_ms: 1000 }).await.unwrap().events.len() < 5 {}
-    let is_fold = |record: &Record| matches!(record, Record::Fold(..));
-    while !Inspection::open(&node.settings().data).unwrap().records().iter().any(is_fold) {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+    let awaited: [fn(&Record) -> bool; 3] = [
+        |record| matches!(record, Record::Shard(_, Shard::Sequel(_))),
+        |record| matches!(record, Record::Departed(..)),
+        |record| matches!(record, Record::Fold(..)),
+    ];
+    for is_it in awaited {
+        while !Inspection::open(&node.settings().data).unwrap().records().iter().any(is_it) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
     // A start copies the log into the database, and has no link to seal a pack for.
     fleet.kill_all();
@@ -93,6 +105,10 @@ async fn opens_whole(version: &str, role: &str) {
     };
     assert_eq!([read("raw/sealed").await, read("raw/open").await], ["raw/sealed", "raw/open"]);
     assert_eq!(read("mesh/5").await.len(), 100);
+    if version >= "1.3" {
+        let refusal = client.put(&NewDataset::named("gone/1"), false, "other").await.unwrap_err();
+        assert!(refusal.to_string().contains("already bound"), "{refusal}");
+    }
 }
 
 #[tokio::test]
