@@ -229,8 +229,10 @@ impl Estate<'_> {
         let turn = if tuning.claims == Claims::Everyone { 0.0 } else { self.turn };
         let heir = tuning.work != Work::Central || view.role(view.me) > Role::Rover;
         let due = |orphan: &Orphan| {
-            heir && orphan.overdue as f64 >= turn * self.span as f64 / 24.0
-                && (self.connected || self.silence(orphan) > LONGEST_CUT)
+            orphan.holder == view.me
+                || heir
+                    && orphan.overdue as f64 >= turn * self.span as f64 / 24.0
+                    && (self.connected || self.silence(orphan) > LONGEST_CUT)
         };
         self.orphans
             .iter()

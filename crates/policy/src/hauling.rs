@@ -42,6 +42,7 @@ enum Reason {
     Popular,
     Drain,
     Relay,
+    Transit,
     Flood,
 }
 
@@ -96,6 +97,8 @@ pub fn carry(
     } else if let Some(reason) = keeping {
         // Raw data first, since it cannot be made again, and then by priority.
         (reason, u16::from_be_bytes([cargo.label.is_results().into(), lowness]).into())
+    } else if breaks_jam(routes, view, peer, cargo) {
+        (Reason::Transit, lowness.into())
     } else if tuning.work == Work::Flood {
         (Reason::Flood, 0)
     } else {
@@ -212,18 +215,38 @@ fn is_better_keeper(
         let delay = routes.delay(view, node, Target::Above(mine)) as f64;
         delay * (1.0 + load.undrained_bytes as f64 / BACKLOG_BYTES)
     };
-    let landed = cargo.cell.keepers().find(|&keeper| view.role(keeper) > mine);
-    let sooner =
-        landed.is_none() && drain_time(peer, load) * MUCH_SOONER < drain_time(view.me, &view.load);
+    let landed = cargo.cell.keepers().any(|keeper| view.role(keeper) > mine);
+    let sooner = !landed && drain_time(peer, load) * MUCH_SOONER < drain_time(view.me, &view.load);
     // Along a chain of nearly full nodes none has much more room than the next, and all would wait.
     let jammed = is_nearly_full(view) && my_room + cargo.bytes <= load.room_bytes;
-    // The lander that has the pack already cannot take this copy too.
-    let exit = landed.map_or(Target::Above(mine), |keeper| Target::AboveBut(mine, keeper));
-    let mut way_out = |node| routes.delay(view, node, exit);
+
     let roomier =
-        my_room < load.room_bytes / MUCH_ROOMIER || jammed && way_out(peer) < way_out(view.me);
+        my_room < load.room_bytes / MUCH_ROOMIER || jammed && is_way_out(routes, view, peer, cargo);
     // In a cut the team's links are idle, and a third copy frees the rover that made the data.
     let first_copy = cargo.cell.top.iter().any(|token| token.node == view.me && token.number == 0);
     let stranded = first_copy && load.room_bytes > my_room / 2 && routes.stranded(view);
     sooner || roomier || stranded
+}
+
+/// Full rovers between two landers can each need the other's room. But a saved pack needs no room
+/// to be kept on its way: it can cross them as cache, and its keepers are freed when it lands.
+fn breaks_jam(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> bool {
+    let is_rover = |node| view.role(node) == Role::Rover;
+    let is_stuck = !cargo.cell.kept_by(view.me) || cargo.waited > STUCK;
+    is_rover(view.me)
+        && is_nearly_full(view)
+        && cargo.sound
+        && !cargo.leaving
+        && is_stuck
+        && cargo.cell.keepers().any(is_rover)
+        && !routes.stranded(view)
+        && is_way_out(routes, view, peer, cargo)
+}
+
+/// Whether the peer is nearer than this node to one of a higher role that lacks the pack.
+fn is_way_out(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> bool {
+    let mine = view.role(view.me);
+    let landed = cargo.cell.keepers().find(|&keeper| view.role(keeper) > mine);
+    let exit = landed.map_or(Target::Above(mine), |keeper| Target::AboveBut(mine, keeper));
+    routes.delay(view, peer, exit) < routes.delay(view, view.me, exit)
 }

@@ -99,7 +99,8 @@ impl Node {
     }
 
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
-        let sound = self.ledger.pack(manifest.id).is_some_and(|cell| self.custody.is_sound(cell));
+        let cell = self.ledger.pack(manifest.id);
+        let sound = cell.is_some_and(|cell| self.custody.is_sound(cell));
         if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest) {
             Tenant::Output
         } else if self.wanted_names(manifest).next().is_some() {
@@ -108,6 +109,8 @@ impl Node {
             Tenant::Cache
         } else if manifest.label.is_results() {
             Tenant::GuestResult
+        } else if !sound && cell.is_some_and(|cell| cell.top.len() == 2) {
+            Tenant::Repair
         } else {
             Tenant::Guest
         }

@@ -47,7 +47,7 @@ pub struct Disk {
     file_system_bytes: Option<u64>,
 }
 
-/// Who asks for room. The last three may evict even what this node still has a use for.
+/// Who asks for room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tenant {
     /// A pack that this node will have to keep for others.
@@ -56,11 +56,24 @@ pub enum Tenant {
     GuestResult,
     /// A copy that this node can delete again at any time.
     Cache,
+    /// A guest that is raw data, and has lost one of its two copies.
+    Repair,
     /// A dataset that this node has asked for.
     Asked,
     /// A result made here or awaited here.
     Output,
     Instrument,
+}
+
+impl Tenant {
+    fn reach(self) -> Reach {
+        match self {
+            Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
+            Self::Repair | Self::Asked => Reach::Needed,
+            Self::Output => Reach::Pinned,
+            Self::Instrument => Reach::Announced,
+        }
+    }
 }
 
 impl Node {
@@ -128,7 +141,7 @@ impl Node {
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity() / RESULTS_SHARE);
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve() / 4,
-            Tenant::Guest | Tenant::GuestResult => self.reserve(),
+            Tenant::Guest | Tenant::GuestResult | Tenant::Repair => self.reserve(),
             Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
             Tenant::Asked | Tenant::Output => self.reserve() / 4,
             Tenant::Cache | Tenant::Instrument => 0,
@@ -153,13 +166,18 @@ impl Node {
         if short(self, bytes) {
             self.drop_idle_partials(0);
         }
-        for (least, reach) in [
-            (Tenant::Asked, Reach::Needed),
-            (Tenant::Output, Reach::Pinned),
-            (Tenant::Instrument, Reach::Announced),
-        ] {
-            if short(self, bytes) && tenant >= least {
-                self.evict_while(reach, |node| short(node, bytes));
+        // What this node has a use for comes back, so it must not go unless that makes the room.
+        let would_do = |node: &Self| {
+            let spares = node.unread_spares(tenant.reach());
+            let within = spares.filter(|stored| node.is_within(tenant.reach(), stored));
+            let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
+            node.taken_bytes() - freed + bytes <= node.capacity()
+        };
+        if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
+            for reach in [Reach::Needed, Reach::Pinned, Reach::Announced] {
+                if short(self, bytes) && reach <= tenant.reach() {
+                    self.evict_while(reach, |node| short(node, bytes));
+                }
             }
         }
         if short(self, bytes) {
@@ -201,14 +219,8 @@ impl Node {
     }
 
     fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
-        let grace = if reach == Reach::Announced { TIME_TO_TELL } else { TIME_TO_READ };
         let policy = self.policy.borrow();
-        let mut spare: Vec<(u64, PackId)> = (self.shelf.packs())
-            .filter(|stored| {
-                stored.spare
-                    && stored.announced.is_none_or(|at| at + grace <= self.now)
-                    && !self.slots.reads(stored.manifest.id)
-            })
+        let mut spare: Vec<(u64, PackId)> = (self.unread_spares(reach))
             .map(|stored| (policy.cache_value(&stored.usage), stored.manifest.id))
             .collect();
         drop(policy);
@@ -220,6 +232,16 @@ impl Node {
                 self.evict(pack);
             }
         }
+    }
+
+    /// The copies that may be deleted, and that nobody is reading or about to read.
+    fn unread_spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
+        let grace = if reach == Reach::Announced { TIME_TO_TELL } else { TIME_TO_READ };
+        self.shelf.packs().filter(move |stored| {
+            stored.spare
+                && stored.announced.is_none_or(|at| at + grace <= self.now)
+                && !self.slots.reads(stored.manifest.id)
+        })
     }
 
     fn is_within(&self, reach: Reach, stored: &Stored) -> bool {

@@ -1,6 +1,7 @@
 //! A node with no room neither keeps tasks from the nodes that have some, nor fetches in circles.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -93,6 +94,26 @@ fn results_that_only_wait_for_votes_come_back_when_they_have_them() -> Outcome {
     assert!(!world.audit().is_final("t/1"));
     world.connect_all(&nodes, FAST);
     assert!(world.wait_for(2 * HOUR, all_final)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_pin_does_not_make_way_for_a_result_that_would_still_not_fit() -> Outcome {
+    let plan = "[[tasks]]\nname = \"t/{i}\"\neach = { i = \"1..2\" }\nkind = \"work\"\n\
+                runtime = \"10m\"\noutput_size = \"120 MB\"\ndeadline = \"1d\"\n";
+    let script = Script::new().nodes("rover", 1, "storage = \"200 MB\"\nslots = 0").landers(3);
+    let mut world = script.submit("rover-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let home = nodes[0];
+    world.connect_all(&nodes, 10 * FAST);
+    world.put_now(nodes[1], "map", MB)?;
+    world.command(home, Command::Pin { node: home, names: vec!["map".into()], keep: true })?;
+    let has_pin = |world: &Simulation| world.node(home).is_some_and(|n| n.locate("map").is_some());
+    assert!(world.wait_for(5 * MINUTE, has_pin)?);
+    // The second result has to wait until the first has been readable for ten minutes.
+    assert!(!world.wait_for(2 * HOUR, |world| !has_pin(world))?);
+    assert!(world.audit().is_final("t/1") && world.audit().is_final("t/2"));
     audited(world);
     Ok(())
 }

@@ -14,3 +14,12 @@ fn random_fleets_keep_the_promises_and_finish_their_work() {
     let failures: Vec<_> = (1..=200).into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+/// A jam of full rovers between two landers, a repair that needs the room of unused inputs, and a
+/// result that rots on a node which is cut off from home.
+#[test]
+fn cases_that_once_stalled_finish() {
+    for seed in [4_056_465, 4_074_372, 4_065_360] {
+        assert_eq!(Case::new(seed).run().err().map(|e| e.to_string()), None, "seed {seed}");
+    }
+}
