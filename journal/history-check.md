@@ -12,7 +12,9 @@ by those who wrote the node. A wrong assumption could sit in both. So the
 | How to compare tokens? | The task and dataset listings, with `revision` and each pack's `tokens` | `GET /v1/tokens` is in the core's own encoding. The API gained those two for this; see below |
 | How to count copies without a snapshot? | A node may have an item from the poll before one that lists it until the poll after | A copy that moves between two polls is then never counted as lost. A breach shorter than a poll is missed |
 | How large a record? | Each poll holds only what changed | Landers list some 5,000 datasets each second |
-| How to load 1,000 nodes? | Basins on a grid, and two busy rovers in each | Spread evenly, each rover would get five puts and never evict. As it is, `raw` had 6,581 cases |
+| How to load 1,000 nodes? | Basins on a grid, and two busy rovers in each | Spread evenly, each rover would get five puts and never evict. As it is, `raw` had 6,581 cases in its first run |
+| How to add load without changing what a seed does? | A second loop with its own random numbers, and items of 200 bytes | A failing seed keeps its calls. The additions do make rovers fill with records sooner |
+| When to retire a node? | After the last reads, as a second history | A retirement moves tokens and copies, so an earlier one could mend what the faults had broken, and hide it |
 
 ## Three checks that were loosened, and made strict again
 
@@ -42,6 +44,17 @@ holds a result for 10 minutes after its event.
   In those looked into, a lander had taken a copy and deleted it between two polls. So any node in reach counts as having had a released item.
 - That rule at first took a node with rot for one that is out of reach, which raised one alarm of `raw`.
 
+Long runs, with rovers full of records, showed five more. The first two were closed with evidence, and the others
+by allowing just what the design does. Each has doctored records on both sides of the new line, but the second, which changed only the clients.
+
+| alarm | cause | now |
+| --- | --- | --- |
+| `saved`, for an item released 2 s after its put | Only polls counted as evidence. The maker had acknowledged the put and listed it in `where`, between two polls | Those answers count. In exchange each node is asked just before a release, so the excuse for released items starts later |
+| `saved`, with polls 6 s apart across a crash | Probably a full rover took the second copy, passed it on and deleted it. It listed the next pack of the same maker, but the record cannot prove it | A rover is asked as soon as it is named as a keeper. Trusting the copy token was set aside, since a false one is what the check is for. No run has had this alarm since |
+| `finishes`: announced, and then gone | An acknowledged put took the room, as the manual allows | Looser: allowed for such a put, with no cache left, if a fetch brings the result back. The first form looked for the put only from the feed's call on, and missed one that came between the event and the call |
+| `flagged`: two results and no flag | They were built on the two sides of a flagged input, so they are no duplicates | Looser: a flag on that input will do |
+| `pinned` | Records must fit too | Looser: allowed on a disk that the node calls 90% used, with no other copy to delete. Stricter: the excuse of a put or result needs all cache gone. The guess that `nodes` counts records was wrong: it gave 17% for a full rover, so the new excuse seldom applies |
+
 ## What it found
 
 - One plan file without `witnesses`, handed to two nodes before either hears of the other, became two
@@ -56,8 +69,14 @@ holds a result for 10 minutes after its event.
 - A released pack's token numbers fell to 0 in listings, which looked like lost knowledge. The API now
   says that the pack is released.
 - A full rover that was cut off dropped a pinned copy for new raw data. That is by design, but the manual
-  promised otherwise. The manual was changed, and `pinned` excuses that case. On a busy rover the excuse is often at hand.
+  promised otherwise. The manual was changed, and `pinned` excuses that case.
 - In a fleet of basins, an input that is put far away does not call its task's token before the lease ends.
+- A [full rover](full-nodes.md) kept tokens that it could not run, fetched and evicted results in circles, and
+  filled with the records of releases.
+- Records and fetched inputs pushed out pinned copies before others. Pins of 2 minutes had not shown it, and pins for good did.
+  A part of this remains, as [the manual](../docs/history-check.md#runs) says.
+- A full rover took other bytes under a name 230 ms after the first, which had drained by then. It took a race
+  in a run of 25 minutes. The load now also tries that 400 mission seconds after a put.
 
 ## Runs of earlier builds
 
@@ -76,17 +95,33 @@ two plans. The 12-machine run is partial. A rover whose clock had been set back 
 epoch never answered after its next start, so no loss counted as repaired, and from 193 s on `saved`
 and `raw` asked for one copy. It was stopped before its last reads, so `survives` was not judged.
 
-With the strict checks, before the runs in the manual:
+With the strict checks, up to version 0.2.0:
 
 | run | violations |
 | --- | --- |
 | 12 nodes, loopback | `agreement` 1: the released pack. The alarms for releases are above |
 | 12 nodes, power cuts on one host | none |
 | 12 nodes, loopback, seed 2, 3 mission hours, so that landers stow packs | `pinned` 1, `raw` 1 and `group` 1, all above. `finishes` 46 on one rover, after another job starved the run: one call to its feed took 42 s. That run was not repeated |
-| The same seed and length, at fb5956c | `finishes` 24, `group` 1 and `saved` 1, as [the manual](../docs/history-check.md#a-longer-run-fails) gives them. So starvation was probably a wrong guess for the row above. One stalled rover was restarted and asked: it had 33 kB of data, 4.5 MB of files, 20 tasks queued, and not their inputs. Three others had 7 MB of files. Not fixed: a node that cannot make room should give its tokens up |
+| The same seed and length, at fb5956c | `finishes` 24, `group` 1 and `saved` 1. So starvation was probably a wrong guess for the row above. One stalled rover was restarted and asked: it had 33 kB of data, 4.5 MB of files, 20 tasks queued, and not their inputs. Three others had 7 MB of files. A node that cannot make room now gives its tokens up |
 | 126 nodes, loopback, 60 s of load | none |
 | 161 nodes on 9 machines, with a partition and a power cut | none |
 | 1,000 nodes on one host, in 51 network namespaces | No verdict. It got about 5 cores, polls took over 20 s, and it was stopped |
+| At fb5956c, seed 1: loopback; 12 machines; 1,000 nodes on 51 | none |
+
+After 0.2.0, each judged by the check of its time. All but the first two have the rarer calls, and 12 nodes on loopback unless stated.
+
+| node | seconds of load, and seed | violations |
+| --- | --- | --- |
+| Gives tokens up | 1,080, 2 | `finishes` 5: announced, and gone for a put |
+| And stops fetching in circles | 1,080, 2 | `flagged` 2: the flagged input |
+| 0.2.0 | 420, 1; 420, 3 | none |
+| With both of those fixes | 600, 4; 600, 5; 12 machines with power cuts | none |
+| The same | 1,080, 2 | `saved` 1: the polls 6 s apart. `pinned` 1 |
+| The same | 1,500, 6 | `names` 1, `pinned` 30, and `finishes` 120: 73 gone for a put, and 47 that never reached a rover full of records |
+| And seals that wait, and clashes flagged everywhere | 420, 7; 420, 8; 12 machines with power cuts; 140 nodes for 300, 9 | none |
+| The same | 1,080, 2 | `pinned` 42 |
+| And pins evicted last | 1,080, 6 | `pinned` 15. One rover fetched its pins three at a time and dropped them, for a minute, while it kept 239 other copies |
+| And drained names refused | 240, 10; 240, 11 | none |
 
 ## A known plan, submitted again
 
