@@ -55,3 +55,10 @@ each start its node had heard of, so that it spares data taken since, and the ru
 A release now names an earlier one and lists only what has changed, if that is at most a third. Naming only whole
 lists keeps a lookup to two maps, where a chain would be smaller still but grow with every release. Listing only the
 starts that hold the name was set aside: the releasing node often has no copy, and does not know of other runs.
+
+## Pins
+
+Records that grew evicted pinned copies along with cache, and so did fetched inputs. Pins now go last. A longer
+check then showed pins going and coming back every few seconds. The guess was that one pin evicted another. Reading the
+code gave a different cause: a result that was turned away had first evicted all it could, pins too, and found only
+then that announced results held the rest. Nothing but cache now goes unless that makes the room.

@@ -16,10 +16,14 @@ of faults, and cannot replay it.
 | 220, 1917, 2734 | A task that took longer than its lease was claimed from under each holder in turn, for 55 to 77 epochs, and never finished. | Fixed: each epoch allows a task twice as long as the last. |
 | 338, 954, 1045, 1345 | A lease was cut at the deadline, which a node knows only by its wall clock. It came out 6 to 425 s too short for its lot. | Fixed: a lease always covers its lot. |
 | 13679 | A full submitting node evicted a result before it was accepted, and never asked for it again. | Fixed: it reports such a pack as still wanted. |
-| 12662 | After a lander was destroyed, a pack had one copy, on an archive whose only neighbour was a full rover. That rover's own packs could not drain either, since the next rover had too little more room to be handed them. The second lander was two rovers further on. | Nothing was lost, but the repair did not happen in 96 hours. The next two rows' fixes address this kind. A chain of nearly full rovers can still hold up a large pack. |
+| 12662 | After a lander was destroyed, a pack had one copy, on an archive whose only neighbour was a full rover. That rover's own packs could not drain either, since the next rover had too little more room to be handed them. The second lander was two rovers further on. | Nothing was lost, but the repair did not happen in 96 hours. The next two rows' fixes address this kind.  So does that of 4056465. |
 | 1005792, 1080681, 1094285 | The only rover between two landers filled with cache, which it could not delete because a keeper was silent. No second copy could cross it. The last two were put down to this from their traces. | Fixed: a rover passes such cache on for repair. |
 | 1060904, 1063610 | A jammed rover pushed a pack towards the lander that had it already, so a chain between a lander and an archive locked up. | Fixed: it heads for any other way out. |
 | 300618 | A full submitting node announced a result as readable, and evicted it in the same commit. | Fixed: an announced pack stays for five seconds. |
+| 4056465 | Full rovers between two landers each needed the other's room to pass a copy token on. | Fixed: a saved pack crosses them as cache, which needs no room to be kept. |
+| 4074372 | The only rover next to a lander was full of inputs that others kept too. It offered room for a repair, and then refused it every ten minutes. | Fixed: raw data that has lost a copy may evict those. |
+| 4065360 | Under `claims=everyone`, a node that was cut off from home never claimed its own result after it rotted. | Fixed. |
+| 4011457, 5095787 | Under `flood`, fetches of copies that were at once evicted kept a hub's room taken, so a repair did not cross it in half a day. Only the first was traced. | Left: the default policy passes both cases. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the
@@ -38,8 +42,10 @@ No case lost data, accepted two results, broke promise 5 or made a claim early.
 | 400,001 to 411,000 | 1a694e3 | 0 |
 | 1,000,001 to 1,100,000 | 0.1.0 | 6: the five seeds above, and one fault of a check |
 | 2,000,001 to 2,010,000 | fb5956c | 0 |
+| 4,000,001 to 4,100,000 | b7b4b17 | 4: the seeds above, which 0.2.0 fails too |
+| 5,000,001 to 5,100,000 | 116ca2b | 1, under `flood` |
 
-The 100,000 took 83 minutes on a share of 32 cores. The 41,000 before them had shown one jam of full
+The first 100,000 took 83 minutes on a share of 32 cores. The 41,000 before them had shown one jam of full
 rovers, which looked like a freak. At five in 100,000 it was the commonest fault left.
 
 ## Where the checks were wrong
