@@ -56,7 +56,7 @@ The rule for an excuse was left as it is.
 
 A node does not seem to ask much more of its disk than it must. At 63 nodes on that disk, a lander's
 writer was traced for 100 real seconds of the busy hours. It made 4,303 syncs, which took 3.2 s. Giving
-back room, the other suspect, took under 0.2 s.
+back room, the other suspect, was 12 calls and 1 ms.
 
 ## What the files are
 
@@ -80,7 +80,7 @@ records 1.65 times. The first guess was that the 63-node draw was just kinder. I
 other draws have 9.1 to 9.6 MB a rover in `sim`, and that one 9.3.
 
 So every message to or from a rover was counted by kind, and every manifest by why it was sent and whose
-it was. Simulated, in kB a rover:
+it was. Simulated, in kB a rover, with the 63 nodes before any change:
 
 | | 63 nodes | 252, before | 252, after | 1,000, after |
 | --- | --: | --: | --: | --: |
