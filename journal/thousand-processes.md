@@ -105,9 +105,9 @@ carrier's scope, with that node's copy tokens and clock, and each such growth ma
 | Nodes within two hops of its maker | Not built. It would change fleets of one basin too |
 | **Rovers that meet its maker, a destination or a witness, and landers that have its plan** | Built. Others get it only if they are on the way |
 
-It may have a price. With a rover that drives into another basin, `on_time` fell from 153,385 to
-153,066, all of it for full links. That is one run each, with other changes between them. With a plan
-that spans all basins it was the same.
+It seems to have a price. With a rover that drives into another basin, `on_time` fell from 153,385 to
+153,066, all of it for full links, and a later build had 152,975. Other changes lie between those runs,
+and the cause was not traced. With a plan that spans all basins it was the same.
 
 Records and memory had another cause. One rover ended with 26,668 datasets in its store, where its
 share of the tasks is 3,300: relayed results stayed until the cache of 30,000 items was full. They now go
@@ -116,3 +116,19 @@ once they have arrived and are 4 hours old. That figure was not tuned. In four d
 
 What still grows with the fleet is the clocks, since every rover hears every lander's, and the
 forecast, which takes 4 MB of each node's memory at 1,000 nodes.
+
+## The second full run
+
+With these changes, all files on tmpfs and nothing but two smaller fleets beside it, the run was clean:
+none of 12,538 windows was late. The scenario, the audit and its rule for excuses were the same. The
+machine had 28 GB to spare at the end. A rover at 1,000 nodes, on real processes:
+
+| | before | after | against 63 nodes, before | after |
+| --- | --: | --: | --: | --: |
+| metadata on its links | 17.5 MB | 12.3 MB | 1.73 | 1.19 |
+| records | 7.6 MB | 3.4 MB | 1.65 | 1.16 |
+| the largest one's memory | 63 MB | 49 MB | 1.35 | 1.22 |
+| processor time | 22.2 s | 24.5 s | 1.01 | 1.03 |
+
+Some of the memory is owed to giving freed heap pages back, which came in between. Processor time rose by
+a tenth at both sizes, and why was not looked into.
