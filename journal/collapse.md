@@ -120,4 +120,6 @@ every plan every ten seconds, which was found by reading.
 - A plan of one row a task takes its marks from its names. If those share no part with it alone, such as
   `sol-3`, later names wake it again, so it tries to doze only every 12 hours. For 200,000 rows the first doze
   took 100 ms and left 241 kB, and waking took 29 ms.
+- The simulator takes longer for each sol as a mission ages: in one run, 1.4 minutes up to sol 13, and 2.3 from there to sol 21. A profile there
+  shows the comparing of shards, and old plans being indexed again, so some names still wake them.
 - A lander's memory has [its own entry](stowing.md).

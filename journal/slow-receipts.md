@@ -10,7 +10,8 @@ host had a load of 30 to 230, and the time scale was 320. The links had carried 
 One team's links carry little more than it makes, so we first guessed that the emulator lost a few percent of their
 rate. But simulating links 5% and 10% slower refused nothing, and still carried 9,850 and 9,699 GB.
 
-The same program and scenario on an idle machine refused nothing either, and carried 9,925 GB. So the host was the
+The same program and scenario on an idle machine refused nothing either, and carried 9,925 GB, though it failed
+on one late agreement. So the host was the
 trigger, and the question was what it slowed. Giving the simulator slow disks reproduced the run. A sender keeps
 40 MB in flight, which is two packs, and sends the next when a receipt comes. A receipt waits for a commit at each
 end, and at 40 Mbit/s the spare pack covers 6.4 s. At time scale 320 that is 20 ms.

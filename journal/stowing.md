@@ -85,13 +85,13 @@ Choosing packs by their tokens alone was not built, since whether a peer takes o
 label. The price is that a stuck repair keeps reading manifests while any peer is in reach.
 
 Starts had the same fault twice. One that found damage loaded every manifest, and any start woke the inputs of
-every open batch, which after the loss of a rover is some of every plan. A real archive with 401,381 stowed
+every open batch, which after the loss of a rover is some of every plan. A real archive with 1,234,162 stowed
 items, one run each, with the rehearsal's event log turned off:
 
 | Start | 0.2.0 | Now |
 | --- | ---: | ---: |
-| Sound | 91 MB, 7.8 s | 49 MB, 5.1 s |
-| With one page of the database overwritten | 188 MB, 3.5 s | 58 MB, 14.5 s |
+| Sound | 112 MB, 11.5 s | 56 MB, 7.5 s |
+| With one page of the database overwritten | 575 MB, 12.9 s | 98 MB, 28.4 s |
 
 The repair is slower because it now writes the index again before the node starts.
 
@@ -100,14 +100,15 @@ The repair is slower because it now writes the index again before the node start
 We suspected SQLite's caches, but they are 1 MB each. That 260 MB lander had 241 MB of anonymous memory, of which
 glibc counted 92 MB as in use: 25 MB were the feed, and 17 MB the Bloom filter. The rest was free space in eleven
 per-thread heaps, each at its own peak. One call of `malloc_trim` took it to 127 MB, so a node now makes one every
-ten seconds. Another allocator was not tried.
+ten seconds. Another allocator was not tried. With both changes, and a release five sols after each sol, a
+full-size lander peaked at 133 MB in ten sols.
 
 ## A keeper that never had the pack
 
 Simulating disks that take seconds to sync, for [another question](slow-receipts.md), broke promises 1 and 2 on
 released packs: 2 to 14 violations in ten sols. A lander fetched a released pack, took the second token, marked the
 pack and deleted it, all in one step, so its disk never held it. Rovers then deleted their copies on that token.
-With steps of 10 ms the chance is so small that no swarm had met it. A keeper now marks only a pack that an earlier
+With steps of 10 ms it is rare: the swarm had not met it, and thirty sols at full size showed those violations once. A keeper now marks only a pack that an earlier
 step has stored.
 
 ## What misses
