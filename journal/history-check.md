@@ -74,7 +74,7 @@ by allowing just what the design does. Each has doctored records on both sides o
 - A [full rover](full-nodes.md) kept tokens that it could not run, fetched and evicted results in circles, and
   filled with the records of releases.
 - Records and fetched inputs pushed out pinned copies before others. Pins of 2 minutes had not shown it, and pins for good did.
-  A part of this remains, as [the manual](../docs/history-check.md#runs) says.
+  It took a second fix: a result evicted pins, and still did not fit.
 - A full rover took other bytes under a name 230 ms after the first, which had drained by then. It took a race
   in a run of 25 minutes. The load now also tries that 400 mission seconds after a put.
 
@@ -122,6 +122,10 @@ After 0.2.0, each judged by the check of its time. All but the first two have th
 | The same | 1,080, 2 | `pinned` 42 |
 | And pins evicted last | 1,080, 6 | `pinned` 15. One rover fetched its pins three at a time and dropped them, for a minute, while it kept 239 other copies |
 | And drained names refused | 240, 10; 240, 11 | none |
+| And smaller releases: 4f01277 | 420, 1; 1,080, 2; 1,080, 12; 12 machines with power cuts | none |
+| The same | 1,500, 6 | `pinned` 2. A rover dropped 11 pinned copies for 2 s, while it kept 428 others |
+
+[The manual](../docs/history-check.md#runs) has the runs after the last fix.
 
 ## A known plan, submitted again
 
