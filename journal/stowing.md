@@ -116,3 +116,16 @@ step has stored.
 - A start reads every stowed manifest, and looks up the inputs of every open batch.
 - A repair of the database holds the place of every pack in memory, and loads the packs whose index it cannot read.
 - A home that is wiped announces its results again, and holds each for the two hours that the feed needs.
+
+## Thirty sols
+
+Two simulated runs at full size have ended, on the same scenario.
+
+| commit | audit | raw items refused, of 3,541,807 | on time, of the ceiling |
+| --- | --- | --: | --: |
+| `67ad353`, with the part of `b2c4b62` that concerns a start | one released pack broke promises 1 and 2, with the signs of [the fault above](#a-keeper-that-never-had-the-pack) | 0 | 98.0% |
+| `b7b4b17` | clean | 774 | 98.0% |
+
+The refusals have not been traced. The report does not say which rover refused, or when. They may come from one of the
+changes in between, such as the wider window or the deletion of relayed results, or from a team that is so short of links
+that any change can tip it over. Each run takes an hour or more.
