@@ -128,4 +128,5 @@ Two simulated runs at full size have ended, on the same scenario.
 
 The refusals have not been traced. The report does not say which rover refused, or when. They may come from one of the
 changes in between, such as the wider window or the deletion of relayed results, or from a team that is so short of links
-that any change can tip it over. Each run takes an hour or more.
+that any change can tip it over. There is one: rovers 36 to 40 make 41 GB a sol, and their contacts with all other nodes
+can carry 44 GB a sol over their worst ten sols, and 39 over their worst five. Each run takes an hour or more.
