@@ -10,6 +10,11 @@ use crate::time::Millis;
 /// Raw data of this priority or more does not wait for company, and travels ahead of inputs.
 const URGENT_PRIORITY: u8 = 8;
 
+/// Results of one class are packed together, and a link that cannot carry all takes the lowest first.
+pub fn size_class(bytes: u64) -> u32 {
+    bytes.max(1).ilog(4)
+}
+
 /// A dataset's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {

@@ -142,7 +142,7 @@ fn is_way_closing(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Ca
 /// that comes back from a cut has the same backlog on every rover, and its links must not all
 /// carry the same packs.
 fn result_order(due: Millis, from: NodeId, to: NodeId, cargo: &Cargo<'_>) -> u64 {
-    let size_class = (cargo.bytes / cargo.items.max(1) as u64).max(1).ilog(4);
+    let size_class = corvid_core::pack::size_class(cargo.bytes / cargo.items.max(1) as u64);
     let shuffle = FxBuildHasher.hash_one((from, to, cargo.pack)) & 0xffff;
     (due / MINUTE).min(u32::MAX.into()) << 24 | u64::from(size_class) << 16 | shuffle
 }

@@ -9,7 +9,7 @@ use super::orders::check_priority;
 use super::room::Tenant;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
-use crate::pack::{Blob, Item, Label, Manifest, Origin};
+use crate::pack::{Blob, Item, Label, Manifest, Origin, size_class};
 use crate::plan::check_name;
 use crate::policy::Usage;
 use crate::record::{Record, RecordKey};
@@ -103,7 +103,7 @@ impl Node {
             None => (Stream::Raw { priority: label.priority }, self.habits.raw_pack_bytes),
             Some(due) => {
                 let is_away = |&node: &NodeId| self.clocks.silence(node, self.now) > BACKLOG_AFTER;
-                let grade = Grade { due, size_class: size.max(1).ilog(4) };
+                let grade = Grade { due, size_class: size_class(size) };
                 let grade = label.to.iter().any(is_away).then_some(grade);
                 (Stream::Results { to: label.to.clone(), grade }, RESULT_PACK_BYTES)
             }
