@@ -50,6 +50,8 @@ pub struct Bench {
     pub runs: BTreeMap<(TaskId, RunId), Outcome>,
     pub accepted: BTreeMap<TaskId, Outcome>,
     pub finals: BTreeSet<TaskId>,
+    /// `drain` leaves jobs running.
+    pub slow_jobs: bool,
     starts: u8,
 }
 
@@ -76,9 +78,9 @@ impl Bench {
             founders: NODES,
             kinds: [(KIND.into(), Kind::default())].into(),
         });
-        let (lanes, runs, accepted, finals) = Default::default();
+        let (hosts, lanes, runs, accepted, finals, slow_jobs) = Default::default();
         let mut bench =
-            Self { fleet, now: 0, hosts: Vec::new(), lanes, runs, accepted, finals, starts: 0 };
+            Self { fleet, now: 0, hosts, lanes, runs, accepted, finals, slow_jobs, starts: 0 };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new())).collect();
         (0..NODES).for_each(|index| bench.poll(index));
         bench
@@ -201,7 +203,8 @@ impl Bench {
         for _ in 0..10_000 {
             let mut busy = false;
             for (from, to) in self.lanes.keys().copied().collect::<Vec<_>>() {
-                busy |= self.deliver(from, to) | self.transfer(from, to) | self.finish(to, false);
+                busy |= self.deliver(from, to) | self.transfer(from, to);
+                busy |= !self.slow_jobs && self.finish(to, false);
             }
             if !busy {
                 return;

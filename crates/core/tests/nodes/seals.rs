@@ -4,7 +4,7 @@ use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
-use corvid_core::time::{HOUR, SOL};
+use corvid_core::time::{HOUR, MINUTE, SOL};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -247,4 +247,22 @@ fn under_random_cuts_losses_and_seals_no_frame_is_left_out_unflagged() {
         let is_short = bench.accepted.get(&map).is_some_and(|run| run.inputs.len() < frames.len());
         assert!(!is_short || bench.hosts[0].node.inspect(0).is_flagged(map), "seed {seed}");
     }
+}
+
+#[test]
+fn a_gather_that_is_running_when_a_name_turns_up_gets_no_vote_and_is_run_again() {
+    let mut bench = lose_a_frame_unnoticed();
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
+    let map = BlockDef { gather: true, ..block("map", 1, &["raw/{1..4}"], false) };
+    bench.slow_jobs = true;
+    let map = TaskId { plan: bench.submit(0, &plan(0..4, vec![map])), index: 0 };
+    assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.hosts[0].node.locate("raw/1").is_some()));
+    bench.wait(5 * MINUTE);
+    bench.drain();
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    assert!(bench.runs.values().any(|run| run.inputs.len() == 1));
+    assert_eq!(bench.accepted[&map].inputs.len(), 2);
 }
