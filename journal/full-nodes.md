@@ -62,3 +62,21 @@ Records that grew evicted pinned copies along with cache, and so did fetched inp
 check then showed pins going and coming back every few seconds. The guess was that one pin evicted another. Reading the
 code gave a different cause: a result that was turned away had first evicted all it could, pins too, and found only
 then that announced results held the rest. Nothing but cache now goes unless that makes the room.
+
+## Raw data that would have fitted
+
+A review found two ways in which a node refused raw data while its disk held copies that it could delete.
+
+A start announces every result again, and an announced result stayed for five seconds. A simulated 200 MB home with
+180 MB of them refused a put of 50 MB. The five seconds only had to keep a notice and its result's deletion out of
+one step, so a put now waits for nothing else. Making the API wait and try again was set aside: the simulator would not
+have tested it.
+
+Cache could take all free room while it arrived, and was not deletable until it had. That refused raw data, and under
+`flood` it made a hub offer no room for a repair. Options, of which only the last was built:
+
+- **Abort the fetch.** It alone would refuse nothing. But no driver can be told to stop a fetch, and the simulator's would
+  go on writing.
+- **Keep a fixed share free of cache.** A pack larger than the rest could then never be relayed.
+- **Let cache arrive in half of the free room, or one pack at a time.** Guests are offered room as if it had arrived, while
+  it fits in half of the reserve. A put can still be refused if it needs the room of what is arriving.

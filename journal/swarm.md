@@ -23,7 +23,7 @@ of faults, and cannot replay it.
 | 4056465 | Full rovers between two landers each needed the other's room to pass a copy token on. | Fixed: a saved pack crosses them as cache, which needs no room to be kept. |
 | 4074372 | The only rover next to a lander was full of inputs that others kept too. It offered room for a repair, and then refused it every ten minutes. | Fixed: raw data that has lost a copy may evict those. |
 | 4065360 | Under `claims=everyone`, a node that was cut off from home never claimed its own result after it rotted. | Fixed. |
-| 4011457, 5095787 | Under `flood`, fetches of copies that were at once evicted kept a hub's room taken, so a repair did not cross it in half a day. Only the first was traced. | Left: the default policy passes both cases. |
+| 4011457, 5095787 | Under `flood`, fetches of copies that were at once evicted kept a hub's room taken, so a repair did not cross it in half a day. Only the first was traced. | Fixed: [arriving cache](full-nodes.md#raw-data-that-would-have-fitted) takes at most half of the free room. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the

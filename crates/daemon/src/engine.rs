@@ -41,6 +41,8 @@ impl Engine {
 
     /// Returns on [`Input::Stop`].
     pub fn run(mut self, inputs: &Receiver<Input>) {
+        // The first step announces every result again, and a put in it could evict none of them.
+        self.step();
         loop {
             let wait = self.handle.0.clock.until(self.wake_at).min(LONGEST_WAIT);
             let began = Instant::now();

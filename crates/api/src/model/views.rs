@@ -402,7 +402,7 @@ pub struct NodeStatus {
     /// Tasks that it last said it has yet to run.
     pub queue: Option<u32>,
     pub storage_bytes: u64,
-    /// What it last said that it uses.
+    /// What it last said that its datasets take. Its records and reserve are not counted.
     pub used_bytes: Option<u64>,
     /// The age of `slots`, `queue` and `used_bytes`. A node tells its neighbours at each
     /// contact, and the rest of the fleet every three hours.

@@ -25,6 +25,8 @@ pub struct Incoming {
     /// The peer that it is being fetched from right now.
     pub from: Option<NodeId>,
     custody: bool,
+    /// It can be deleted as soon as it is here.
+    pub is_cache: bool,
     idle_since: Millis,
 }
 
@@ -56,7 +58,8 @@ impl Node {
         }
         let partial = self.incoming.remove(&pack);
         let bytes = self.full_size(manifest.size());
-        if self.make_room(bytes, self.tenant(&manifest, custody)).is_err() {
+        let tenant = self.tenant(&manifest, custody);
+        if self.make_room(bytes, tenant).is_err() {
             self.incoming.extend(partial.map(|partial| (pack, partial)));
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
                 self.requests.turn_away(name, TooLarge { bytes, offered_by: peer });
@@ -67,15 +70,15 @@ impl Node {
             self.write(Write::Put(Record::Partial(manifest.clone())));
         }
         self.effect(Effect::Fetch(peer, manifest.clone()));
+        let (from, is_cache) = (Some(peer), tenant == Tenant::Cache);
         self.incoming
-            .insert(pack, Incoming { manifest, bytes, from: Some(peer), custody, idle_since: 0 });
+            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, idle_since: 0 });
     }
 
     /// A token makes a copy that this node has, or asked for, impossible to delete. The peer judged
     /// by the room that it last heard of, which other peers may have filled since.
     fn would_crowd_instrument(&self, manifest: &Manifest) -> bool {
-        let is_own_copy =
-            self.shelf.has(manifest.id) || self.tenant(manifest, true) >= Tenant::Asked;
+        let is_own_copy = self.shelf.has(manifest.id) || self.tenant(manifest, true).is_own();
         manifest.label.due.is_none()
             && is_own_copy
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
@@ -125,7 +128,7 @@ impl Node {
         if let Some(peer) = from.and_then(|peer| self.peers.get_mut(&peer)) {
             peer.courier.has(pack);
         }
-        if self.tenant(&manifest, custody) < Tenant::Asked {
+        if !self.tenant(&manifest, custody).is_own() {
             self.note_relayed(&manifest);
         }
         self.shelve(manifest, custody);
@@ -153,8 +156,9 @@ impl Node {
 
     pub(super) fn resume_partial(&mut self, manifest: SharedManifest) {
         let (pack, bytes) = (manifest.id, self.full_size(manifest.size()));
+        let (from, custody, is_cache, idle_since) = Default::default();
         self.incoming
-            .insert(pack, Incoming { manifest, bytes, from: None, custody: false, idle_since: 0 });
+            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, idle_since });
     }
 
     pub(super) fn drop_partial(&mut self, pack: PackId) {

@@ -271,6 +271,7 @@ impl Node {
         self.push_in_time();
         let shards = self.ledger.take_unwritten();
         self.step.writes.extend(shards.map(|(key, shard)| Write::Put(Record::Shard(key, shard))));
+        self.disk.untold.clear();
         std::mem::take(&mut self.step)
     }
 

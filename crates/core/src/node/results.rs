@@ -79,6 +79,7 @@ impl Node {
         let pack = self.shelf.pack_at(place).manifest.id;
         if let Some(stored) = self.shelf.get_mut(pack) {
             stored.announced = Some(self.now);
+            self.disk.untold.insert(pack);
         }
         self.notice(notice);
     }

@@ -1,5 +1,7 @@
 //! Escrowed room: who may fill how much of the disk, and what is deleted to make way.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use super::inspect::Chances;
 use super::shelf::Stored;
@@ -25,7 +27,7 @@ const ROVER_ITEMS: usize = 30_000;
 
 /// Clients have this long to read a result that they were told of.
 const TIME_TO_READ: Millis = 10 * MINUTE;
-/// Raw data cannot wait, so it leaves only this long, in which the notice gets out.
+/// Room for raw data that has yet to come leaves only this long, in which the notice gets out.
 const TIME_TO_TELL: Millis = 5 * SECOND;
 
 /// How far an eviction goes among the copies that may be deleted.
@@ -38,6 +40,8 @@ enum Reach {
     Pinned,
     /// Also results that clients may be about to read.
     Announced,
+    /// Also those that were announced a moment ago, as all are by a start, but not in this step.
+    Told,
 }
 
 #[derive(Debug, Default)]
@@ -45,10 +49,12 @@ pub struct Disk {
     metadata_bytes: u64,
     /// The most that the file system can hold of packs, at full scale, once it has been measured.
     file_system_bytes: Option<u64>,
+    /// The packs with a result that the step in the making announces.
+    pub untold: BTreeSet<PackId>,
 }
 
 /// Who asks for room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tenant {
     /// A pack that this node will have to keep for others.
     Guest,
@@ -66,12 +72,17 @@ pub enum Tenant {
 }
 
 impl Tenant {
+    /// Whether the data is for this node itself.
+    pub fn is_own(self) -> bool {
+        matches!(self, Self::Asked | Self::Output | Self::Instrument)
+    }
+
     fn reach(self) -> Reach {
         match self {
             Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
             Self::Repair | Self::Asked => Reach::Needed,
             Self::Output => Reach::Pinned,
-            Self::Instrument => Reach::Announced,
+            Self::Instrument => Reach::Told,
         }
     }
 }
@@ -83,7 +94,8 @@ impl Node {
 
     pub(super) fn measure(&mut self, metadata_bytes: u64, free_bytes: u64) {
         let file_system_bytes = self.shelf.used_bytes.saturating_add(self.full_size(free_bytes));
-        self.disk = Disk { metadata_bytes, file_system_bytes: Some(file_system_bytes) };
+        self.disk.metadata_bytes = metadata_bytes;
+        self.disk.file_system_bytes = Some(file_system_bytes);
         if self.taken_bytes().saturating_add(self.full_size(free_bytes)) < self.allowance() {
             self.clear_file_system(file_system_bytes);
         }
@@ -134,9 +146,11 @@ impl Node {
 
     /// What a tenant can have if everything that may be deleted is.
     pub(super) fn room_for(&self, tenant: Tenant) -> u64 {
-        let fetching = self.incoming.values().filter(|incoming| incoming.from.is_some());
-        let stuck = self.shelf.used_bytes - self.custody.spare_bytes
-            + fetching.map(|incoming| incoming.bytes).sum::<u64>();
+        let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
+        for incoming in self.incoming.values().filter(|incoming| incoming.from.is_some()) {
+            *if incoming.is_cache { &mut caching } else { &mut stuck } += incoming.bytes;
+        }
+        let free = self.capacity().saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity() / RESULTS_SHARE);
         let kept_free = match tenant {
@@ -144,9 +158,12 @@ impl Node {
             Tenant::Guest | Tenant::GuestResult | Tenant::Repair => self.reserve(),
             Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
             Tenant::Asked | Tenant::Output => self.reserve() / 4,
+            // Cache cannot be deleted while it arrives, and peers may send it without end.
+            Tenant::Cache if caching > 0 => return (free / 2).saturating_sub(caching),
             Tenant::Cache | Tenant::Instrument => 0,
         };
-        self.capacity().saturating_sub(stuck + kept_free)
+        // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
+        free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2))
     }
 
     /// Frees `bytes` for the tenant, or gives the most that could be freed.
@@ -174,7 +191,7 @@ impl Node {
             node.taken_bytes() - freed + bytes <= node.capacity()
         };
         if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
-            for reach in [Reach::Needed, Reach::Pinned, Reach::Announced] {
+            for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told] {
                 if short(self, bytes) && reach <= tenant.reach() {
                     self.evict_while(reach, |node| short(node, bytes));
                 }
@@ -236,10 +253,15 @@ impl Node {
 
     /// The copies that may be deleted, and that nobody is reading or about to read.
     fn unread_spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
-        let grace = if reach == Reach::Announced { TIME_TO_TELL } else { TIME_TO_READ };
+        let grace = match reach {
+            Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
+            Reach::Announced => TIME_TO_TELL,
+            Reach::Told => 0,
+        };
         self.shelf.packs().filter(move |stored| {
             stored.spare
                 && stored.announced.is_none_or(|at| at + grace <= self.now)
+                && !self.disk.untold.contains(&stored.manifest.id)
                 && !self.slots.reads(stored.manifest.id)
         })
     }
@@ -248,7 +270,7 @@ impl Node {
         match reach {
             Reach::Cached => !self.needs(stored),
             Reach::Needed => !self.is_pinned(stored),
-            Reach::Pinned | Reach::Announced => true,
+            Reach::Pinned | Reach::Announced | Reach::Told => true,
         }
     }
 

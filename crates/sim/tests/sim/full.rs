@@ -2,11 +2,11 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
-use crate::{FAST, MB, Outcome, audited};
+use crate::{FAST, MB, Outcome, SLOW, audited};
 
 const TASKS: u32 = 20;
 
@@ -114,6 +114,38 @@ fn a_pin_does_not_make_way_for_a_result_that_would_still_not_fit() -> Outcome {
     // The second result has to wait until the first has been readable for ten minutes.
     assert!(!world.wait_for(2 * HOUR, |world| !has_pin(world))?);
     assert!(world.audit().is_final("t/1") && world.audit().is_final("t/2"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn results_that_a_start_announces_again_make_way_for_raw_data_at_once() -> Outcome {
+    let (mut world, nodes) = small_home("", 9, false);
+    world.connect_all(&nodes[..4], FAST);
+    world.run_for(12 * HOUR)?;
+    world.inject(nodes[0], FaultKind::Crash { lasting: MINUTE });
+    world.run_for(MINUTE + SECOND)?;
+    world.put_now(nodes[0], "raw/1", 50 * MB)?;
+    world.run_for(MINUTE)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn cache_that_is_still_arriving_leaves_room_for_raw_data() -> Outcome {
+    let flood = Options { policy: "flood".into(), ..Options::default() };
+    let mut world = Script::new().rovers(1, "70 MB").landers(2).start_with(flood);
+    let nodes @ [rover, first, second] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(first, second, FAST);
+    for i in 0..20 {
+        world.put_now(first, &format!("map/{i}"), 10 * MB)?;
+        world.run_for(5 * MINUTE)?;
+    }
+    world.cut(first, second);
+    world.connect_all(&nodes, SLOW);
+    world.run_for(MINUTE)?;
+    assert!(world.disk(rover).used_bytes() > MB);
+    world.put_now(rover, "raw/1", 30 * MB)?;
     audited(world);
     Ok(())
 }

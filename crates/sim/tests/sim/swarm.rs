@@ -15,11 +15,11 @@ fn random_fleets_keep_the_promises_and_finish_their_work() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// A jam of full rovers between two landers, a repair that needs the room of unused inputs, and a
-/// result that rots on a node which is cut off from home.
+/// A jam of full rovers between two landers, a repair that needs the room of unused inputs, a
+/// result that rots on a node which is cut off from home, and two repairs across a flooded hub.
 #[test]
 fn cases_that_once_stalled_finish() {
-    for seed in [4_056_465, 4_074_372, 4_065_360] {
+    for seed in [4_056_465, 4_074_372, 4_065_360, 4_011_457, 5_095_787] {
         assert_eq!(Case::new(seed).run().err().map(|e| e.to_string()), None, "seed {seed}");
     }
 }
