@@ -80,3 +80,14 @@ Cache could take all free room while it arrived, and was not deletable until it 
 - **Keep a fixed share free of cache.** A pack larger than the rest could then never be relayed.
 - **Let cache arrive in half of the free room, or one pack at a time.** Guests are offered room as if it had arrived, while
   it fits in half of the reserve. A put can still be refused if it needs the room of what is arriving.
+
+## Cache that crosses a jam
+
+The same review found two faults in sending a jam's packs on as cache. Both figures are simulated.
+
+A lander was sent such cache exactly when it had no room for guests, and a lander must keep what a rover keeps. One of 400 MB
+ended with 390 MB that it could not delete, against 170 MB, and refused its own data. The cache now goes to rovers only.
+
+Where the way out was poor, the last rover evicted one waiting pack for the next, and was sent each again at every chore.
+Three 1 GB rovers moved 1.4 GB an hour that way. A sender now waits two hours. Refusing to evict such cache was set aside: two
+rovers that are full of packs bound opposite ways would jam again.

@@ -179,6 +179,8 @@ pub struct Cargo<'a> {
     pub sound: bool,
     /// It is on its way to another peer.
     pub leaving: bool,
+    /// The peer took it as cache within the last two hours of this session.
+    pub lately_cached: bool,
     /// This node has steady links to most of the fleet, and every node that awaits the pack is
     /// linked, has no backlog and has not declined it.
     pub direct: bool,

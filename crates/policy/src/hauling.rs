@@ -234,6 +234,10 @@ fn breaks_jam(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<
     let is_rover = |node| view.role(node) == Role::Rover;
     let is_stuck = !cargo.cell.kept_by(view.me) || cargo.waited > STUCK;
     is_rover(view.me)
+        // A lander would have to keep it, and one with room for that has been asked to.
+        && is_rover(peer)
+        // If the peer has lost it again, then to others that wait for the same way out.
+        && !cargo.lately_cached
         && is_nearly_full(view)
         && cargo.sound
         && !cargo.leaving

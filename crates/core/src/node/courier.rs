@@ -11,7 +11,7 @@ use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::pack::{Item, Lineage, Manifest};
 use crate::policy::{Cargo, Carry, View};
-use crate::time::{Millis, SECOND};
+use crate::time::{HOUR, Millis, SECOND};
 use crate::wire::{Message, Outcome};
 
 /// A peer fetches in order, so an urgent pack can wait behind this many bytes. Fewer would leave
@@ -26,6 +26,8 @@ const WINDOW_TIME: Millis = 3 * SECOND;
 const SLOW_WINDOWS: usize = 4;
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
+/// How long it is remembered that the peer took a pack as cache.
+const CACHED_MEMORY: Millis = 2 * HOUR;
 
 /// One session's outgoing transfers.
 #[derive(Debug, Default)]
@@ -40,6 +42,8 @@ pub struct Courier {
     /// Packs to consider before the next dispatch.
     pending: Vec<PackId>,
     declined: Vec<PackId>,
+    /// When the peer took each pack that it has lately taken as cache.
+    cached: FxHashMap<PackId, Millis>,
     /// The smallest pack that the peer has lately had no room for.
     no_room_for: Option<u64>,
     /// Every pack that may have to travel has been considered.
@@ -100,7 +104,8 @@ impl Courier {
     }
 
     /// Starts over, because the peer may have lost or evicted what it had.
-    pub fn forget(&mut self) {
+    pub fn forget(&mut self, now: Millis) {
+        self.cached.retain(|_, at| now - *at < CACHED_MEMORY);
         // A pack that it has got since costs only a manifest, and asking again costs a round trip.
         self.stock
             .retain(|_, stock| *stock == Stock::Asked || self.is_far && *stock == Stock::Lacks);
@@ -200,6 +205,7 @@ impl Node {
             cell,
             sound: self.custody.is_sound(cell),
             leaving: self.peers.values().any(|peer| peer.courier.in_flight.contains_key(&pack)),
+            lately_cached: peer.courier.cached.contains_key(&pack),
             direct: self.goes_direct(pack, cell, &stored.manifest.label.to),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by: self.requests.wanters(pack),
@@ -312,6 +318,9 @@ impl Node {
         };
         courier.stock.insert(pack, Stock::Receipted);
         courier.receipts.add(bytes, self.now);
+        if !cell.kept_by(from) {
+            courier.cached.insert(pack, self.now);
+        }
         self.ledger.add_to_pack(pack, cell);
         self.keep_promises(from);
     }

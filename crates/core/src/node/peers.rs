@@ -79,7 +79,7 @@ impl Node {
             gone.courier.in_flight().for_each(|pack| self.reconsider(pack));
             if self.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
-                self.peers.values_mut().for_each(|peer| peer.courier.forget());
+                self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
             }
             self.review_connection();
         }

@@ -149,3 +149,46 @@ fn cache_that_is_still_arriving_leaves_room_for_raw_data() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn jammed_rovers_do_not_fill_a_lander_s_reserve() -> Outcome {
+    let lander = "storage = \"400 MB\"\nslots = 1\nproduces = \"100 MB\"";
+    let mut world = Script::new().rovers(2, "400 MB").nodes("lander", 1, lander).start();
+    let nodes = world.ids(["rover-1", "rover-2", "lander-1"]);
+    world.connect_all(&nodes, FAST);
+    let mut taken = 0;
+    while world.put_now(nodes[taken % 2], &format!("raw/{taken}"), 10 * MB).is_ok() {
+        world.run_for(10 * MINUTE)?;
+        taken += 1;
+    }
+    world.run_for(6 * HOUR)?;
+    world.put_now(nodes[2], "map", 200 * MB)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_jam_with_a_poor_way_out_is_not_sent_round_and_round() -> Outcome {
+    let rover = "storage = \"1 GB\"\nslots = 1\nproduces = \"100 MB\"";
+    let mut world = Script::new().nodes("rover", 3, rover).landers(2).start();
+    let chain = world.ids(["rover-1", "rover-2", "rover-3", "lander-1", "lander-2"]);
+    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    world.run_for(4 * HOUR)?;
+    world.cut(chain[2], chain[3]);
+    for i in 0..115 {
+        world.put_now(chain[i % 3], &format!("raw/{i}"), 10 * MB)?;
+        world.run_for(MINUTE / 2)?;
+    }
+    let before = world.payload_bytes();
+    for _ in 0..12 {
+        world.connect(chain[2], chain[3], SLOW);
+        world.run_for(MINUTE / 2)?;
+        world.cut(chain[2], chain[3]);
+        world.run_for(HOUR)?;
+    }
+    // Sending the jam again at every chore moves 16 GB.
+    let moved = world.payload_bytes() - before;
+    assert!(moved < 4_000 * MB, "{moved}");
+    audited(world);
+    Ok(())
+}
