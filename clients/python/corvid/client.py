@@ -107,6 +107,7 @@ class Client:
             provisional=headers["corvid-provisional"] == "true",
             tree=headers["corvid-tree"] == "true",
             withdrawn=headers["corvid-withdrawn"] == "true",
+            flagged=headers.get("corvid-flagged") == "true",
         )
 
     def datasets(

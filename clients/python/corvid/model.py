@@ -158,6 +158,7 @@ class Content:
     provisional: bool
     tree: bool
     withdrawn: bool
+    flagged: bool
 
 
 class Sealed(TypedDict):

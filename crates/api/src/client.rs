@@ -266,6 +266,8 @@ fn content(response: &Response) -> Option<Content> {
         state: serde_json::from_value(header(headers::STATE)?.into()).ok()?,
         provisional: header(headers::PROVISIONAL)?.parse().ok()?,
         withdrawn: header(headers::WITHDRAWN)?.parse().ok()?,
+        // A node of 0.2.0 does not say.
+        flagged: header(headers::FLAGGED) == Some("true"),
     })
 }
 

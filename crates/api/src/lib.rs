@@ -40,6 +40,7 @@ pub mod headers {
     pub const STATE: &str = "corvid-state";
     /// `true` for a result that is not yet accepted.
     pub const PROVISIONAL: &str = "corvid-provisional";
+    pub const FLAGGED: &str = "corvid-flagged";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";
 }

@@ -120,6 +120,9 @@ pub struct Content {
     /// A result that is not yet accepted, and so may still be refused.
     pub provisional: bool,
     pub withdrawn: bool,
+    /// Other bytes are known for the name, or it was gathered without an input that exists.
+    #[serde(default)]
+    pub flagged: bool,
 }
 
 /// What became of one name of a batch read.

@@ -102,6 +102,9 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
     if content.withdrawn {
         output.note(format!("{name} is withdrawn."));
     }
+    if content.flagged {
+        output.note(format!("{name} is flagged: see `corvid flags`."));
+    }
     Ok(Exit::Done)
 }
 
@@ -115,6 +118,8 @@ struct Report {
     /// Results that did not reach this node in time.
     elsewhere: u64,
     withdrawn: u64,
+    /// Results that were written, and are flagged.
+    flagged: u64,
     failures: Vec<String>,
 }
 
@@ -188,6 +193,7 @@ fn show(output: Output, report: &Report, folder: &Path) -> Outcome {
         text.line(format!("{accepted} in {}", folder.display()));
         let others = [
             (report.provisional, "provisional, written as NAME.provisional"),
+            (report.flagged, "written, but flagged; see `corvid flags`"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),
             (report.withdrawn, "left out as withdrawn; --withdrawn writes them"),
@@ -267,6 +273,7 @@ impl Writer<'_> {
         let mut draft = Draft::new(&path)?;
         fill(&mut draft).await?;
         draft.publish(content, self.args.force)?;
+        self.report.flagged += u64::from(content.flagged);
         match content.provisional {
             true => self.report.provisional += 1,
             false => self.report.accepted += 1,

@@ -30,6 +30,26 @@ fn a_wiped_rover_says_not_yet_and_then_seals_the_frames_that_it_lost() {
 }
 
 #[test]
+fn a_reader_is_told_that_an_accepted_result_was_gathered_from_a_short_list() {
+    let basin = Basin::of(5);
+    let others = ["r1", "r2", "r3", "r4"];
+    others.iter().for_each(|node| basin.fleet.cut(node, "r5"));
+    basin.until("r5", "nodes --json", |ran| ran.json()["as_of"]["links"] == 0);
+    basin.put("r5", "raw/2", "two\n");
+    basin.put("r1", "raw/1", "one\n");
+    basin.until("r1", "seal raw/", |ran| ran.code != 3).exits(0);
+    let map = ("map", "sort", "inputs = ['raw/{1..2}']\ngather = true\nnear = 'r1'");
+    basin.submit("r1", "sol", &[map]).exits(0);
+    basin.run("r1", "wait sol --timeout 60s").exits(0);
+    assert!(!basin.run("r1", "get map").exits(0).mentions("flagged"));
+
+    others.iter().for_each(|node| basin.fleet.heal(node, "r5"));
+    basin.until("r1", "flags", |ran| ran.mentions("map"));
+    assert_eq!(basin.run("r1", "get map").exits(0).says("flagged").out, "one\n");
+    basin.run("r1", "get --plan sol -o out").exits(0).says("1 written, but flagged");
+}
+
+#[test]
 fn a_seal_finishes_a_plan_for_more_frames_than_were_taken() {
     let basin = Basin::of(4);
     let blocks = [

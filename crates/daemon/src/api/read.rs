@@ -47,6 +47,7 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
         (headers::PROVISIONAL, content.provisional.to_string()),
         (headers::TREE, content.tree.to_string()),
         (headers::WITHDRAWN, content.withdrawn.to_string()),
+        (headers::FLAGGED, content.flagged.to_string()),
     ];
     Ok((described, Body::from_stream(stream::iter(first.map(Ok)).chain(chunks))).into_response())
 }
@@ -123,6 +124,7 @@ fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         state: view::state(dataset.standing),
         provisional: dataset.provisional(),
         withdrawn: withdrawal.is_some(),
+        flagged: dataset.flagged,
     };
     Ok((content, dataset.extent))
 }
