@@ -1,5 +1,6 @@
 //! Takes the evidence as it comes, and passes each piece to those who need it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use crate::evidence::{Answer, Evidence};
 use crate::findings::{Findings, Promise};
 use crate::progress::Progress;
 use crate::releases::Releases;
+use crate::report::Refusals;
 use crate::tasks::{Raw, Task, Tasks};
 
 pub struct Auditor {
@@ -45,7 +47,7 @@ pub struct Auditor {
     pub(crate) answers: AnswerCheck,
 
     pub(crate) raw_packs: FxHashMap<NameKey, SmallVec<[PackId; 1]>>,
-    pub(crate) refused: u64,
+    pub(crate) refusals: BTreeMap<NodeId, Refusals>,
     /// Who lost a disk, and when.
     pub(crate) disk_losses: Vec<(NodeId, Millis)>,
     /// A node can mint before the harness has its answer to the submission.
@@ -72,7 +74,7 @@ impl Auditor {
             agreement: AgreementCheck::default(),
             answers: AnswerCheck::new(&tasks, answer, slack),
             raw_packs: FxHashMap::default(),
-            refused: 0,
+            refusals: BTreeMap::new(),
             disk_losses: Vec::new(),
             early_mints: Vec::new(),
             tasks,
@@ -88,7 +90,7 @@ impl Auditor {
             Evidence::Produced { name, hash } => {
                 self.tasks.raw.entry(NameKey::of(&name)).or_insert(Raw { hash, node, at });
             }
-            Evidence::Refused => self.refused += 1,
+            Evidence::Refused => self.refusals.entry(node).or_default().add(at),
             Evidence::Submitted { submission, plan } => {
                 self.tasks.submitted(at, node, submission, plan);
                 for (at, node, notice) in std::mem::take(&mut self.early_mints) {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::AddAssign;
 
 use corvid_core::fleet::Role;
-use corvid_core::time::Millis;
+use corvid_core::time::{Millis, SECOND};
 use serde::Serialize;
 
 use crate::ceiling::LeastWaits;
@@ -87,6 +87,23 @@ pub struct RawData {
     pub saved: u64,
     pub released: u64,
     pub saved_after_s: Percentiles,
+    pub refused_by: BTreeMap<String, Refusals>,
+}
+
+/// The raw items that one node refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Refusals {
+    pub items: u64,
+    pub first_s: u64,
+    pub last_s: u64,
+}
+
+impl Refusals {
+    pub(crate) fn add(&mut self, at: Millis) {
+        let last_s = at / SECOND;
+        let first_s = if self.items == 0 { last_s } else { self.first_s };
+        *self = Self { items: self.items + 1, first_s, last_s };
+    }
 }
 
 /// Counts of run tokens.

@@ -155,9 +155,12 @@ impl Auditor {
             let doubled_at = copies.filter_map(|copies| copies.doubled_at).min();
             saved_after.extend(doubled_at.map(|at| at.saturating_sub(raw.at)));
         }
+        let refused = self.refusals.values().map(|refusals| refusals.items).sum();
+        let named = |(&node, &refusals)| (self.fleet.node(node).name.clone(), refusals);
         RawData {
-            items: self.tasks.raw.len() as u64 + self.refused,
-            refused: self.refused,
+            items: self.tasks.raw.len() as u64 + refused,
+            refused,
+            refused_by: self.refusals.iter().map(named).collect(),
             saved,
             released,
             saved_after_s: Percentiles::of(saved_after),
