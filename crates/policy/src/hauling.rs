@@ -28,6 +28,8 @@ const MUCH_SOONER: f64 = 1.3;
 const MUCH_ROOMIER: u64 = 8;
 /// A node with less than one part in this many of its disk to offer is nearly full.
 const NEARLY_FULL: u64 = 16;
+/// A node has a backlog once over one part in this many of its disk is waiting to drain.
+const BACKLOGGED: u64 = 8;
 /// A rank holds the reason above this many bits of order within it.
 const ORDER_BITS: u32 = 56;
 
@@ -95,8 +97,7 @@ pub fn carry(
     {
         (Reason::Popular, cargo.bytes)
     } else if let Some(reason) = keeping {
-        // Raw data first, since it cannot be made again, and then by priority.
-        (reason, u16::from_be_bytes([cargo.label.is_results().into(), lowness]).into())
+        (reason, keeping_order(routes, view, lowness, cargo))
     } else if breaks_jam(routes, view, peer, cargo) {
         (Reason::Transit, lowness.into())
     } else if tuning.work == Work::Flood {
@@ -145,6 +146,20 @@ fn result_order(due: Millis, from: NodeId, to: NodeId, cargo: &Cargo<'_>) -> u64
     let size_class = corvid_core::pack::size_class(cargo.bytes / cargo.items.max(1) as u64);
     let shuffle = FxBuildHasher.hash_one((from, to, cargo.pack)) & 0xffff;
     (due / MINUTE).min(u32::MAX.into()) << 24 | u64::from(size_class) << 16 | shuffle
+}
+
+/// Raw data first, since it cannot be made again, and then by priority. A backlog then goes by how
+/// far its other keepers are from a higher role, so that short links are not spent on what a better
+/// placed keeper will deliver anyway. Without one, packs stay in the order that tasks read them in.
+fn keeping_order(routes: &mut Routes, view: &View<'_>, lowness: u8, cargo: &Cargo<'_>) -> u64 {
+    let order = u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32;
+    if view.load.undrained_bytes <= view.fleet.node(view.me).storage_bytes / BACKLOGGED {
+        return order;
+    }
+    let above = Target::Above(view.role(view.me));
+    let others = cargo.cell.keepers().filter(|&keeper| keeper != view.me);
+    let delay = others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min);
+    order | ((FAR - delay) / MINUTE)
 }
 
 /// Why the peer should take a copy token, if it should.

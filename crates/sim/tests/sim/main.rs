@@ -4,6 +4,7 @@ mod basins;
 mod cases;
 mod collapse;
 mod decrees;
+mod draining;
 mod full;
 mod physics;
 #[cfg(debug_assertions)]
