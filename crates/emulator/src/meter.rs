@@ -95,6 +95,17 @@ impl Meter {
         Self { lane, data_scale, header, encrypted_records, content, rest, within_record }
     }
 
+    /// While the payload lane is being set up, how many of its next bytes are surely part of that.
+    pub fn setup_bytes_ahead(&self) -> Option<usize> {
+        if self.lane != Lane::Payload {
+            None
+        } else if self.rest > 0 {
+            (self.encrypted_records <= SETUP_RECORDS).then_some(self.rest)
+        } else {
+            (self.encrypted_records < SETUP_RECORDS).then_some(HEADER_BYTES - self.header.len())
+        }
+    }
+
     /// What the link is charged for the lane's next bytes.
     pub fn charge(&mut self, bytes: &[u8]) -> Traffic {
         let content = if self.lane == Lane::Payload { self.content_in(bytes) } else { 0 };

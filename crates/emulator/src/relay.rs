@@ -96,17 +96,22 @@ impl Flow<'_> {
         loop {
             let rate = pipes.iter().map(|pipe| pipe.rate()).fold(f64::INFINITY, f64::min);
             let quantum = (rate / 8.0 * turn.as_secs_f64()) as u64 / scale;
-            let most = (quantum as usize).clamp(CHUNK_BYTES.0, CHUNK_BYTES.1);
+            // The session waits for the payload lane's handshake, so that travels as messages do.
+            // In a dataset's scaled chunks it would wait for dozens of turns on a busy radio.
+            let (lane, most) = match meter.setup_bytes_ahead() {
+                Some(ahead) => (Lane::Messages, ahead),
+                None => (self.lane, (quantum as usize).clamp(CHUNK_BYTES.0, CHUNK_BYTES.1)),
+            };
             let (bytes, waited) = read(&from, most).await?;
             let now = Instant::now();
             ready = if waited { now } else { ready.max(now - CATCH_UP) };
 
             let (conditions, charged) = (self.carrier.conditions(), meter.charge(&bytes));
             let with_repeats = charged.total_bytes() as f64 / (1.0 - conditions.loss);
-            let booked = pipes.iter().map(|pipe| pipe.book(self.lane, with_repeats, ready));
+            let booked = pipes.iter().map(|pipe| pipe.book(lane, with_repeats, ready));
             ready = booked.max().unwrap_or(ready);
             wait_for(ready).await;
-            if self.lane == Lane::Payload && self.starts_here() {
+            if lane == Lane::Payload && self.starts_here() {
                 ready = self.yield_to_messages(ready).await;
             }
 

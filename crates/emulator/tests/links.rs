@@ -135,6 +135,25 @@ async fn a_message_passes_payload() {
 }
 
 #[tokio::test]
+async fn a_handshake_passes_the_payload_that_fills_a_radio() {
+    let (c, d) = (NodeId(2), NodeId(3));
+    let star = always_up(4, 2_000_000).into_iter().filter(|contact| contact.a == A).collect();
+    // The radio is so slow that the least chunk of a dataset takes it for 1.3 s.
+    let radios = vec![Some(1_000_000), None, None, None];
+    let rig = Rig::new(Config { data_scale: 10_000, ..Config::with_radios(radios, star) });
+    let (mut a, mut b) = (rig.node(A).await, rig.node(B).await);
+    let (mut a_to_b, _at_b) = meet(&mut a, &mut b).await;
+    let mut c = rig.node(c).await;
+    let (mut a_to_c, _at_c) = meet(&mut a, &mut c).await;
+    for busy in [&mut a_to_b, &mut a_to_c] {
+        busy.payload.write_all(&[0; 10_000]).await.unwrap();
+        busy.payload.flush().await.unwrap();
+    }
+    let mut d = rig.node(d).await;
+    meet(&mut a, &mut d).await;
+}
+
+#[tokio::test]
 async fn a_cut_is_silent_and_loses_what_follows() {
     let rig = Rig::new(Config { time_scale: 3.0, ..pair(UNTHROTTLED) });
     let (mut a, mut b) = (rig.node(A).await, rig.node(B).await);
