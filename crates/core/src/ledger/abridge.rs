@@ -92,19 +92,21 @@ impl Ledger {
     }
 
     /// Abridges the closed tasks of a batch, but for these sorted, disjoint ranges. Nothing is
-    /// learned by that, so no peer is told.
-    pub fn abridge(&mut self, batch: BatchId, kept: &[Range<u32>]) {
+    /// learned by that, so no peer is told. Returns those tasks as they were, if there are any.
+    pub fn abridge(&mut self, batch: BatchId, kept: &[Range<u32>]) -> Option<(ShardKey, Shard)> {
         let key = ShardKey::Tasks(batch);
-        let Some(runs) = self.batch(batch).filter(|_| self.may_abridge(key)) else { return };
+        let runs = self.batch(batch).filter(|_| self.may_abridge(key))?;
         let starts = [batch.tasks().start].into_iter().chain(kept.iter().map(|tasks| tasks.end));
         let ends = kept.iter().map(|tasks| tasks.start).chain([batch.tasks().end]);
-        let mut brief = Runs::default();
+        let (mut whole, mut brief) = (Runs::default(), Runs::default());
         for (tasks, cell) in starts.zip(ends).flat_map(|(start, end)| runs.within(start..end)) {
             if cell.closed && !cell.abridged {
+                whole.push(tasks.clone(), cell.clone());
                 brief.push(tasks, Shared::new(cell.abridge()));
             }
         }
         self.rewrite(key, brief);
+        (!whole.is_empty()).then(|| (key, Shard::Tasks(Arc::new(whole))))
     }
 
     fn rewrite(&mut self, key: ShardKey, cells: Runs<TaskCell>) {

@@ -4,13 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
+use super::peers::sender;
 use super::shelf::Place;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, StartId, TaskId};
 use crate::ledger::runs::ranges_of;
-use crate::ledger::{BatchId, Shard};
+use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::sync::{Parcel, SyncMessage};
-use crate::time::{HOUR, Millis, SOL};
+use crate::time::{HOUR, MINUTE, Millis, SOL};
 use crate::wire::Message;
 
 /// The time between sweeps. A batch must stay unchanged from one to the next, so that a rover
@@ -18,11 +19,15 @@ use crate::wire::Message;
 const SWEEP: Millis = 12 * HOUR;
 /// Plans, relayed results and clocks are left alone until they are this old.
 const OLD: Millis = 2 * SOL;
+/// A contact that began before a sweep has this long at most to bring all that was known then.
+const PARTING: Millis = MINUTE;
 
 #[derive(Debug, Default)]
 pub struct Collapse {
     /// The local time and the ledger's version at the last sweep.
     swept: (Millis, u64),
+    /// What that sweep abridged, as it was before. It is only kept to be passed on.
+    parting: Vec<(ShardKey, Shard)>,
     /// Something was recalled that the peers in reach have not been asked for.
     unasked: bool,
 }
@@ -32,6 +37,7 @@ impl Node {
         let now = self.mission_time();
         let (last, version) = self.collapse.swept;
         let sweeps = self.now >= last + SWEEP;
+        self.forget_parting_in_time();
         for known in self.plans.values_mut().filter(|known| sweeps || !known.plan.is_slow_to_wake())
         {
             let is_idle = known.open_batches.is_empty() || known.live_blocks(now).next().is_none();
@@ -57,12 +63,25 @@ impl Node {
                 let held = held.remove(&batch).unwrap_or_default();
                 // A batch can have come abridged, after the result did.
                 held.iter().for_each(|&index| self.recall(TaskId { plan: batch.plan, index }));
-                self.ledger.abridge(batch, &ranges_of(held));
+                self.collapse.parting.extend(self.ledger.abridge(batch, &ranges_of(held)));
             }
         }
         self.step.writes.extend(self.ledger.fold(version));
         let leased = self.lease_clocks();
         self.clocks.forget_old(OLD, self.now, |start| leased.contains(&start));
+    }
+
+    /// A sweep can fall between the start of a contact and its first exchange. It cannot wait for
+    /// that, since a node knows nothing of a contact until the handshake is over.
+    pub(super) fn pass_on_parting(&mut self, peer: NodeId) {
+        self.forget_parting_in_time();
+        self.sync.tell(peer, &self.collapse.parting, &mut sender(&mut self.step.effects));
+    }
+
+    fn forget_parting_in_time(&mut self) {
+        if self.now >= self.collapse.swept.0 + PARTING {
+            self.collapse.parting = Vec::new();
+        }
     }
 
     /// While a home is cut off, this node may be the one to bring it the acceptances.

@@ -122,6 +122,7 @@ impl Node {
                 if level && !std::mem::replace(&mut peer.level, true) {
                     peer.courier.sweep_again();
                     self.settle();
+                    self.pass_on_parting(from);
                     self.ask_to_recall(from);
                     self.send_load(from);
                 }
@@ -222,6 +223,6 @@ impl Node {
     }
 }
 
-fn sender(effects: &mut Vec<Effect>) -> impl FnMut(NodeId, SyncMessage) {
+pub(super) fn sender(effects: &mut Vec<Effect>) -> impl FnMut(NodeId, SyncMessage) {
     |to, message| effects.push(Effect::Send(to, Message::Sync(message)))
 }

@@ -36,7 +36,7 @@ pub use self::parcel::Parcel;
 use self::region::Region;
 pub use self::scope::is_scoped;
 use self::scope::{Gain, Scope};
-use self::session::Session;
+use self::session::{Session, send_facts};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
@@ -209,6 +209,18 @@ impl Sync {
                 self.cursors.insert(peer, cursor);
             }
         }
+    }
+
+    /// Sends a peer facts that are not in the ledger, as far as it takes them.
+    pub fn tell(
+        &self,
+        peer: NodeId,
+        facts: &[(ShardKey, Shard)],
+        send: &mut impl FnMut(NodeId, SyncMessage),
+    ) {
+        let Some(session) = self.sessions.get(&peer) else { return };
+        let taken = facts.iter().filter(|(key, shard)| session.takes(*key, shard));
+        send_facts(taken.cloned().collect(), None, &mut |message| send(peer, message));
     }
 
     /// Queues a change for the next push.

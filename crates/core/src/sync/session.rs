@@ -200,7 +200,7 @@ fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
 }
 
 /// Sends shards, but only word of parts if they are large. `level` goes with the last message.
-fn send_facts(
+pub fn send_facts(
     mut shards: Vec<(ShardKey, Shard)>,
     level: Option<u64>,
     send: &mut impl FnMut(SyncMessage),

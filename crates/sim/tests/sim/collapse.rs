@@ -8,7 +8,7 @@ use corvid_core::ledger::Shard;
 use corvid_core::ledger::task::TaskCell;
 use corvid_core::node::inspect::{Inspector, Stage, Standing};
 use corvid_core::record::Record;
-use corvid_core::time::{HOUR, MINUTE, SOL};
+use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -223,5 +223,41 @@ fn a_wiped_archive_and_a_wiped_home_are_repaired_after_the_collapse() -> Outcome
     }
     world.declare_repaired();
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_contact_that_begins_just_before_a_rover_abridges_still_brings_the_detail() -> Outcome {
+    // Rover 3 knows the tasks, and is cut off before any is accepted.
+    let parted = || -> Result<Simulation, Box<dyn std::error::Error>> {
+        let mut world = mission("")?;
+        let [maker, absent, lander] = world.ids(["rover-1", "rover-3", "lander-3"]);
+        for rover in [maker, absent] {
+            world.command(rover, Command::Throttle { slots: 0, lasting: HOUR })?;
+        }
+        link(&mut world);
+        world.connect(absent, lander, SLOW);
+        world.run_for(10 * SECOND)?;
+        world.cut(absent, lander);
+        world.run_for(SOL)?;
+        Ok(world)
+    };
+    let mut world = parted()?;
+    let [onlooker, absent] = world.ids(["rover-2", "rover-3"]);
+    assert!(world.wait_for(3 * SOL, |world| cell(world, onlooker, "mesh/1/0").abridged)?);
+    let abridged_at = world.now();
+
+    // From within the handshake, of which the rover knows nothing, to after the exchange.
+    for lead in (5..200).step_by(15) {
+        let mut world = parted()?;
+        world.run_until(abridged_at - lead)?;
+        let known = cell(&world, onlooker, "mesh/1/0").accepted.clone();
+        assert!(!known.is_empty() && !cell(&world, absent, "mesh/1/0").closed);
+        world.connect(onlooker, absent, SLOW);
+        world.run_for(2 * MINUTE)?;
+        assert!(cell(&world, onlooker, "mesh/1/0").abridged);
+        let report = world.stop();
+        assert!(report.is_clean(), "{lead} ms before: {report}");
+    }
     Ok(())
 }
