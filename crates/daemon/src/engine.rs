@@ -63,6 +63,7 @@ impl Engine {
                 next = (woke.elapsed() < LONGEST_INTAKE).then(|| inputs.try_recv().ok()).flatten();
             }
             self.step();
+            self.handle.note_turn(woke.elapsed());
         }
     }
 

@@ -49,6 +49,10 @@ pub enum Event {
     Stall {
         ns: u64,
     },
+    /// For this long until now, the engine was at one turn, and took no new input.
+    Busy {
+        ns: u64,
+    },
 }
 
 impl From<&Notice> for Event {

@@ -238,6 +238,13 @@ impl Handle {
             self.log_events([event_log::Event::Stall { ns: waited.as_nanos() as u64 }]);
         }
     }
+
+    /// A long turn of the engine explains a late agreement, but is the node's own doing.
+    pub(crate) fn note_turn(&self, took: Duration) {
+        if took >= SHORTEST_STALL {
+            self.log_events([event_log::Event::Busy { ns: took.as_nanos() as u64 }]);
+        }
+    }
 }
 
 fn held<T: Send + 'static>(reply: oneshot::Sender<T>, value: T) -> Answer {

@@ -80,13 +80,15 @@ pub struct Conduct {
 pub struct LateWindow {
     pub nodes: [String; 2],
     pub from_s: f64,
-    /// How far into them the later of the two last saw their session begin, if either did.
+    /// When the later of the two last saw their session begin, if either did within two minutes.
     pub linked_after_s: Option<f64>,
     /// The most that one thread of the two nodes or the emulator waited for a processor.
     pub starved_s: f64,
     /// How much of them logged stalls cover: slow commits and late timers.
     pub stalled_s: f64,
     pub longest_stall_s: f64,
+    /// How much of them either node's engine spent in long turns. That excuses nothing.
+    pub busy_s: f64,
     pub excused: bool,
 }
 

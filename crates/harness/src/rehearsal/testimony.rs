@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use corvid_audit::chronicle::Chronicle;
-use corvid_audit::evidence::{self, Answer, Evidence, Totals};
+use corvid_audit::evidence::{self, AGREEMENT_TIME, Answer, Evidence, Totals};
 use corvid_audit::report::Percentiles;
 use corvid_audit::{Auditor, Report};
 use corvid_core::ids::{NodeId, PackId};
@@ -119,7 +119,9 @@ fn explain(
     let stalls = [emulator_stalls, &own.stalls, &other.stalls];
     let longest = longest_stall(during, &stalls);
     let sessions = own.sessions.iter().chain(&other.sessions);
-    let linked = sessions.filter(|(peer, at)| pair.contains(peer) && during.contains(at));
+    // A session that began too late must not look like one that was up all along.
+    let near = during.start..during.end + AGREEMENT_TIME;
+    let linked = sessions.filter(|(peer, at)| pair.contains(peer) && near.contains(at));
     let seconds = |span: Millis| span as f64 / 1e3;
     LateWindow {
         nodes: pair.map(|node| stage.node(node).name().to_owned()),
@@ -128,6 +130,7 @@ fn explain(
         starved_s: seconds(*starved),
         stalled_s: seconds(stalled(during, &stalls)),
         longest_stall_s: seconds(longest),
+        busy_s: seconds(stalled(during, &[&own.long_turns, &other.long_turns])),
         excused: excuses(stage.scenario.time_scale, longest.max(*starved)),
     }
 }
@@ -136,6 +139,7 @@ fn explain(
 #[derive(Default)]
 struct Timeline {
     stalls: Vec<Range<Millis>>,
+    long_turns: Vec<Range<Millis>>,
     /// With whom, and when each began.
     sessions: Vec<(NodeId, Millis)>,
 }
@@ -169,6 +173,7 @@ impl Witness<'_> {
 
     fn read(&mut self, Entry { host_ns, local, event }: Entry) {
         let clock = self.stage.clock;
+        let last = |ns| clock.at_host_ns(host_ns - ns)..clock.at_host_ns(host_ns);
         match event {
             // Its list of packs is unverified, and the disk was read when the last process died.
             Event::Started { start, .. } => {
@@ -186,10 +191,8 @@ impl Witness<'_> {
             Event::Notice(Notice::Final { .. } | Notice::Delivered { .. }) => {}
             Event::Saved { pack, .. } => self.saw(host_ns, Evidence::SaidSaved(pack)),
             Event::Notice(notice) => self.saw(host_ns, Evidence::Told(notice)),
-            Event::Stall { ns } => {
-                let stall = clock.at_host_ns(host_ns - ns)..clock.at_host_ns(host_ns);
-                self.timeline.stalls.push(stall);
-            }
+            Event::Stall { ns } => self.timeline.stalls.push(last(ns)),
+            Event::Busy { ns } => self.timeline.long_turns.push(last(ns)),
             Event::LinkUp(peer) => self.timeline.sessions.push((peer, clock.at_host_ns(host_ns))),
             Event::LinkDown(_) => {}
         }
