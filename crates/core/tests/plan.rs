@@ -496,6 +496,7 @@ fn another_sols_names_do_not_wake_a_plan() {
         assert_eq!(dozing.is_slow_to_wake(), is_table);
         dozing.doze(&fleet);
         dozing.consumers("raw/4/sol-30/left", |_, _| panic!("it has no such input"));
+        assert!(dozing.producer("maps/dem").is_none());
         assert!(dozing.producer("mesh/sol-4/4").is_none() && dozing.awake().is_none());
         assert!(dozing.producer("mesh/sol-3/4") == Some(4) && dozing.awake().is_some());
         dozing.doze(&fleet);

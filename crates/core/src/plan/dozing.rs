@@ -5,6 +5,7 @@
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
@@ -34,6 +35,9 @@ struct Packed {
     fleet: Arc<Fleet>,
     /// Every name that the plan makes or reads has one of these between its slashes.
     marks: Vec<String>,
+    /// Those that the names which it makes need. Every sol's plan reads the same maps, and asking
+    /// who makes a map must not wake them all.
+    output_marks: Vec<String>,
 }
 
 impl Dozing {
@@ -44,9 +48,9 @@ impl Dozing {
     pub fn doze(&mut self, fleet: &Arc<Fleet>) {
         let Some(plan) = self.awake.get() else { return };
         let pack = || {
-            let (marks, bytes) = (marks(plan)?, plan.to_bytes());
+            let ((marks, output_marks), bytes) = (marks(plan)?, plan.to_bytes());
             Plan::from_bytes(&bytes, fleet).ok()?;
-            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), marks })
+            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), marks, output_marks })
         };
         if self.packed.get_or_init(pack).is_some() {
             self.awake.take();
@@ -67,19 +71,18 @@ impl Dozing {
     }
 
     pub fn producer(&self, name: &str) -> Option<u32> {
-        self.may_name(name).then(|| Plan::producer(self, name))?
+        self.may_name(name, |packed| &packed.output_marks).then(|| Plan::producer(self, name))?
     }
 
     pub fn consumers(&self, name: &str, found: impl FnMut(Range<u32>, u32)) {
-        if self.may_name(name) {
+        if self.may_name(name, |packed| &packed.marks) {
             Plan::consumers(self, name, found);
         }
     }
 
-    fn may_name(&self, name: &str) -> bool {
-        self.packed.get().and_then(Option::as_ref).is_none_or(|Packed { marks, .. }| {
-            name.split('/').any(|part| marks.iter().any(|mark| mark == part))
-        })
+    fn may_name(&self, name: &str, marks: impl Fn(&Packed) -> &[String]) -> bool {
+        let packed = self.packed.get().and_then(Option::as_ref);
+        packed.is_none_or(|packed| marks(packed).iter().any(|mark| has(name, mark)))
     }
 }
 
@@ -101,17 +104,29 @@ fn outline(template: &Template) -> String {
     [template.head.as_str()].into_iter().chain(tails).collect::<Vec<_>>().join(HOLE)
 }
 
-fn marks(plan: &Plan) -> Option<Vec<String>> {
-    if let Some(table) = &plan.table {
-        let names = |task| table.inputs(task).chain([table.name(task)]);
-        return cover((0..plan.task_count()).flat_map(names).collect());
-    }
-    let templates = plan
-        .templates
-        .iter()
-        .flat_map(|block| block.inputs.iter().map(|(_, input)| input).chain([&block.name]));
-    let outlines: Vec<_> = templates.map(outline).collect();
-    cover(outlines.iter().map(String::as_str).collect())
+/// Every name meets every old plan here, and splitting bytes is quicker than splitting text.
+fn has(name: &str, mark: &str) -> bool {
+    name.as_bytes().split(|&byte| byte == b'/').any(|part| part == mark.as_bytes())
+}
+
+/// The marks of all the plan's names, and of its outputs.
+fn marks(plan: &Plan) -> Option<(Vec<String>, Vec<String>)> {
+    let outlines: [Vec<_>; 2];
+    let [inputs, outputs]: [Vec<&str>; 2] = if let Some(table) = &plan.table {
+        let tasks = 0..plan.task_count();
+        let inputs = tasks.clone().flat_map(|task| table.inputs(task));
+        [inputs.collect(), tasks.map(|task| table.name(task)).collect()]
+    } else {
+        let blocks = plan.templates.iter();
+        let inputs = blocks.clone().flat_map(|block| &block.inputs).map(|(_, input)| input);
+        outlines = [inputs.map(outline).collect(), blocks.map(|b| outline(&b.name)).collect()];
+        outlines.each_ref().map(|outlines| outlines.iter().map(String::as_str).collect())
+    };
+    let marks = cover([&inputs[..], &outputs].concat())?;
+    let first_mark = |name: &&str| marks.iter().find(|mark| has(name, mark));
+    let needed: BTreeSet<_> = outputs.iter().filter_map(first_mark).collect();
+    let output_marks = needed.into_iter().cloned().collect();
+    Some((marks, output_marks))
 }
 
 /// Takes the commonest fixed parts between slashes, such as `sol-3`, until every name has one.
@@ -122,7 +137,7 @@ fn cover(mut unmarked: Vec<&str>) -> Option<Vec<String>> {
         let parts = unmarked.iter().flat_map(|name| name.split('/'));
         parts.filter(|part| !part.contains(HOLE)).for_each(|p| *counts.entry(p).or_default() += 1);
         let (mark, _) = counts.into_iter().min_by_key(|&(part, count)| (Reverse(count), part))?;
-        unmarked.retain(|name| name.split('/').all(|part| part != mark));
+        unmarked.retain(|name| !has(name, mark));
         marks.push(mark.to_owned());
     }
     unmarked.is_empty().then_some(marks)
