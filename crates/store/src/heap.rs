@@ -21,7 +21,7 @@ use crate::directory;
 use crate::error::{At, Error, Result};
 
 /// A region up to this size goes in the shared file.
-const SMALL_BYTES: u64 = 1 << 20;
+pub const SMALL_BYTES: u64 = 1 << 20;
 /// Bounds what one live item can pin on a file system that cannot punch holes.
 const SHARED_FILE_BYTES: u64 = 64 << 20;
 pub const BLOCK_BYTES: u64 = 4096;
@@ -254,6 +254,14 @@ impl Region {
     pub fn flush(&self) -> Result<()> {
         assert_eq!(self.end, ENDLESS, "only a commit may learn that a shared file failed to sync");
         self.file.file.sync_data().at(&self.file.path)
+    }
+
+    /// Makes a region of their own of the first `len` bytes, which are written.
+    pub fn split_off_front(&mut self, len: u64) -> Self {
+        let (start, end) = (self.start, self.start + len);
+        assert!(end <= self.written, "only what is written can be split off");
+        self.start = end;
+        Self { heap: self.heap.clone(), file: self.file.clone(), start, written: end, end }
     }
 
     /// Takes over what was written since the last claim.

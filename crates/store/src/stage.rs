@@ -6,7 +6,7 @@ use corvid_core::ids::Hash;
 use corvid_core::pack::Blob;
 
 use crate::error::Result;
-use crate::heap::{Heap, Region};
+use crate::heap::{Heap, Region, SMALL_BYTES};
 use crate::read::CHUNK_BYTES;
 
 /// Bytes that are written but in no pack. Dropping them frees their room.
@@ -17,11 +17,40 @@ pub struct StagedBytes {
 
 impl StagedBytes {
     pub(crate) fn new(heap: &Arc<Heap>, bytes: &[u8], tree: bool) -> Result<Self> {
-        let size = bytes.len() as u64;
-        let mut region = heap.allocate(Some(size))?;
-        region.write(bytes)?;
-        Ok(Self { region, blob: Blob { hash: Hash::of(bytes), size, tree } })
+        Ok(Self::in_region(write(heap, bytes)?, bytes, tree))
     }
+
+    /// Small items share a write. They then lie side by side, so their pack is read back in one too.
+    pub(crate) fn many(heap: &Arc<Heap>, mut items: &[&[u8]]) -> Vec<Result<Self>> {
+        let mut staged = Vec::with_capacity(items.len());
+        while !items.is_empty() {
+            let mut total = 0;
+            let fitting = items.iter().take_while(|bytes| {
+                total += bytes.len() as u64;
+                total <= SMALL_BYTES
+            });
+            let group;
+            (group, items) = items.split_at(fitting.count().max(1));
+            match (group.len() > 1).then(|| write(heap, &group.concat())) {
+                Some(Ok(mut all)) => staged.extend(group.iter().map(|bytes| {
+                    Ok(Self::in_region(all.split_off_front(bytes.len() as u64), bytes, false))
+                })),
+                // A disk that is nearly full may still take some of them.
+                _ => staged.extend(group.iter().map(|bytes| Self::new(heap, bytes, false))),
+            }
+        }
+        staged
+    }
+
+    fn in_region(region: Region, bytes: &[u8], tree: bool) -> Self {
+        Self { region, blob: Blob { hash: Hash::of(bytes), size: bytes.len() as u64, tree } }
+    }
+}
+
+fn write(heap: &Arc<Heap>, bytes: &[u8]) -> Result<Region> {
+    let mut region = heap.allocate(Some(bytes.len() as u64))?;
+    region.write(bytes)?;
+    Ok(region)
 }
 
 /// Takes an item of unknown size in flat memory.

@@ -234,6 +234,11 @@ impl Store {
         StagedBytes::new(&self.0.heap, bytes, tree)
     }
 
+    /// As [`Self::stage`] of each, none of them a tree, but quicker.
+    pub fn stage_many(&self, items: &[&[u8]]) -> Vec<Result<StagedBytes>> {
+        StagedBytes::many(&self.0.heap, items)
+    }
+
     pub fn stager(&self) -> Stager {
         Stager::new(self.0.heap.clone())
     }

@@ -103,10 +103,15 @@ pub async fn put_batch(State(api): State<Api>, body: Body) -> Result<Json<Vec<Pu
     let body = extract::collect(body, limits::BATCH_BYTES).await?;
     let store = api.handle.store().clone();
     let staging = on_disk(body.len() as u64, move || {
+        let (news, bodies): (Vec<_>, Vec<_>) = frames::split(body)?.into_iter().unzip();
+        let checks: Vec<_> = news.iter().map(check).collect();
+        let valid = bodies.iter().zip(&checks).filter(|(_, checked)| checked.is_ok());
+        let valid: Vec<_> = valid.map(|(bytes, _)| &bytes[..]).collect();
+        let mut staged = store.stage_many(&valid).into_iter();
         let (mut puts, mut outcomes) = (Vec::new(), Vec::new());
-        for (new, bytes) in frames::split::<NewDataset>(body)? {
-            outcomes.push(check(&new).and_then(|()| {
-                let (put, stored) = prepare(new, store.stage(&bytes, false)?);
+        for (new, checked) in news.into_iter().zip(checks) {
+            outcomes.push(checked.and_then(|()| {
+                let (put, stored) = prepare(new, staged.next().expect("one for each valid item")?);
                 puts.push(put);
                 Ok(stored)
             }));

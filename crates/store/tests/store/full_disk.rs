@@ -39,6 +39,20 @@ fn a_full_store_starts_refuses_bytes_deletes_and_recovers() {
 }
 
 #[test]
+fn a_store_with_room_for_part_of_a_batch_takes_that_part() {
+    if !in_own_namespace() {
+        return;
+    }
+    let mount = tempfile::tempdir().unwrap();
+    let (_tmpfs, dir) = (Tmpfs::mount(mount.path()), mount.path().join("data"));
+    let disk = Disk::open(&dir);
+    let free = disk.committer.usage().unwrap().free_bytes as usize;
+    std::fs::write(mount.path().join("other"), vec![1; free - 250 * KB]).unwrap();
+    let staged = disk.store.stage_many(&[&[1; 100 * KB][..]; 3]);
+    assert!(matches!(staged[..], [Ok(_), Ok(_), Err(Error::Full(_))]));
+}
+
+#[test]
 fn one_failed_commit_fails_all_later_ones_and_changes_nothing() {
     if !in_own_namespace() {
         return;

@@ -2,9 +2,9 @@ use std::io::Read;
 use std::sync::mpsc;
 
 use corvid_core::io::Write;
-use corvid_core::pack::Extent;
+use corvid_core::pack::{Extent, Item};
 use corvid_core::record::Record;
-use corvid_store::Error;
+use corvid_store::{Error, StagedBytes};
 use tempfile::tempdir;
 
 use crate::support::*;
@@ -172,4 +172,27 @@ fn a_store_that_is_not_this_nodes_to_use_is_refused() {
     assert!(matches!(open("rover-2"), Err(Error::Owner { .. })));
     std::fs::write(dir.path().join("FORMAT"), "corvid store 9.1\nrover-1\n").unwrap();
     assert!(matches!(open("rover-1"), Err(Error::Version { .. })));
+}
+
+#[test]
+fn items_that_are_staged_together_are_kept_or_freed_one_by_one() {
+    let dir = tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    let sample = Sample::new(0, &[KB, 0, 600 * KB, 600 * KB, 2 * MB, 7]);
+    let extents: Vec<_> = sample.manifest.extents().collect();
+    let unwanted = [1; 200 * KB];
+    let wanted =
+        extents.iter().map(|&(at, item)| &sample.bytes[at as usize..][..item.blob.size as usize]);
+    let items: Vec<_> = wanted.flat_map(|bytes| [bytes, &unwanted]).collect();
+    let staged = disk.store.stage_many(&items).into_iter().step_by(2).map(Result::unwrap);
+    let append = |(staged, &(offset, item)): (StagedBytes, &(u64, &Item))| {
+        assert_eq!(staged.blob, item.blob);
+        Write::Append { pack: id(0), offset, blob: item.blob, bytes: disk.store.hold(staged) }
+    };
+    let mut writes: Vec<_> = staged.zip(&extents).map(append).collect();
+    writes.push(Write::Put(Record::Pack(sample.manifest.clone())));
+    disk.commit(writes);
+    assert!(heap_bytes(dir.path()) < sample.bytes.len() + unwanted.len());
+    drop(disk);
+    assert!(Disk::open(dir.path()).read(id(0)).unwrap() == sample.bytes);
 }
