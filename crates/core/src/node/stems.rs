@@ -108,6 +108,9 @@ impl Node {
 
     /// Whether another node has a stem of this name that is as long as any of its maker's.
     pub(super) fn may_be_shared(&self, name: &str, maker: NodeId) -> bool {
+        if !self.stems.compares {
+            return false;
+        }
         let longest = stems_of(name).map(|stem| self.stems.of(stem)).find(|m| !m.is_empty());
         longest.is_some_and(|makers| makers != [maker])
     }
