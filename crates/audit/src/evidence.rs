@@ -11,6 +11,7 @@ use corvid_core::pack::SharedManifest;
 use corvid_core::sync::is_scoped;
 use corvid_core::time::{Millis, SECOND};
 
+use crate::comparisons::is_behind;
 use crate::costs::Cost;
 
 /// Promise 5 covers contacts that last this long.
@@ -102,13 +103,16 @@ impl Contact {
     pub fn gap(&self, fleet: &Fleet) -> Option<(usize, String)> {
         (0..2).find_map(|own| {
             let (after, theirs) = (&self.after[own], &self.before[1 - own]);
-            let gap = match is_scoped(fleet) {
-                true => after.lacks(&theirs.among(&self.before[own])),
-                false => after.lacks(theirs),
-            };
+            let is_scoped = is_scoped(fleet);
+            let lacked = theirs.shards.iter().find(|(key, theirs)| {
+                (!is_scoped || self.before[own].get(*key).is_some())
+                    && after.get(*key).is_some_and(|mine| is_behind(mine, theirs))
+            });
+            let gap = lacked
+                .and_then(|shard| after.lacks(&TokenSnapshot { shards: vec![shard.clone()] }));
             // A shard that it no longer has would otherwise pass as one that it never knew.
             let mut known = self.before[own].shards.iter().map(|(key, _)| key);
-            let lost = known.find(|key| after.shards.binary_search_by(|s| s.0.cmp(key)).is_err());
+            let lost = known.find(|&&key| after.get(key).is_none());
             Some((own, gap.or_else(|| Some(format!("{:?}, which it had known", lost?)))?))
         })
     }

@@ -9,6 +9,7 @@ pub mod ceiling;
 mod checks;
 pub mod chronicle;
 mod clock;
+pub mod comparisons;
 mod copies;
 pub mod costs;
 pub mod evidence;

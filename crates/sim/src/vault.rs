@@ -8,6 +8,7 @@ use corvid_core::ids::{NameKey, PackId};
 use corvid_core::pack::SharedManifest;
 use corvid_core::vault::{Entry, Inventory, Vault};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// Short, so that small tests read more than one page.
 const PAGE: usize = 16;
@@ -18,7 +19,8 @@ pub struct Index(Mutex<Tables>);
 #[derive(Debug, Default)]
 struct Tables {
     manifests: FxHashMap<PackId, SharedManifest>,
-    by_key: BTreeSet<(NameKey, PackId)>,
+    /// Each in the order of the packs' ids.
+    by_key: FxHashMap<NameKey, SmallVec<[PackId; 1]>>,
     by_name: BTreeSet<Entry>,
 }
 
@@ -31,7 +33,10 @@ impl Index {
         let mut tables = self.tables();
         tables.manifests.insert(pack.id, pack.clone());
         for item in &pack.items {
-            tables.by_key.insert((NameKey::of(&item.name), pack.id));
+            let packs = tables.by_key.entry(NameKey::of(&item.name)).or_default();
+            if let Err(at) = packs.binary_search(&pack.id) {
+                packs.insert(at, pack.id);
+            }
             tables.by_name.insert((item.name.clone(), pack.id));
         }
     }
@@ -40,7 +45,11 @@ impl Index {
         let mut tables = self.tables();
         let Some(manifest) = tables.manifests.remove(&pack) else { return };
         for item in &manifest.items {
-            tables.by_key.remove(&(NameKey::of(&item.name), pack));
+            let key = NameKey::of(&item.name);
+            if let Some(mut packs) = tables.by_key.remove(&key) {
+                packs.retain(|other| *other != pack);
+                tables.by_key.extend((!packs.is_empty()).then_some((key, packs)));
+            }
             tables.by_name.remove(&(item.name.clone(), pack));
         }
     }
@@ -62,10 +71,7 @@ impl Vault for Index {
     }
 
     fn find(&self, name: NameKey) -> Vec<PackId> {
-        let tables = self.tables();
-        let found =
-            tables.by_key.range((name, PackId::default())..).take_while(|(key, _)| *key == name);
-        found.map(|&(_, pack)| pack).collect()
+        self.tables().by_key.get(&name).map_or_else(Vec::new, |packs| packs.to_vec())
     }
 
     fn entries(&self, (name, pack): (&str, Option<PackId>)) -> Vec<Entry> {

@@ -57,7 +57,7 @@ impl Shard {
     }
 
     /// [`Self::news_in`], for which it is no news that another node abridged a cell.
-    pub(super) fn facts_new_in(&self, other: &Self) -> Option<Self> {
+    pub fn facts_new_in(&self, other: &Self) -> Option<Self> {
         let news = self.news_in(other)?;
         match news.is_abridged().then(|| other.unabridged()).flatten() {
             Some(facts) => self.news_in(&facts),

@@ -326,11 +326,6 @@ impl Ledger {
         }
     }
 
-    /// Whether it knows the shard, and less of it than `theirs`.
-    pub fn is_behind(&self, key: ShardKey, theirs: &Shard) -> bool {
-        self.shard(key).is_some_and(|mine| mine.facts_new_in(theirs).is_some())
-    }
-
     /// Of just these shards, which are sorted.
     pub fn tokens_of(&self, keys: &[ShardKey]) -> TokenSnapshot {
         let shard = |&key: &ShardKey| Some((key, self.shard(key)?.into_owned()));
@@ -356,19 +351,15 @@ pub struct TokenSnapshot {
 }
 
 impl TokenSnapshot {
-    /// Just the shards that `other` has too.
-    pub fn among(&self, other: &Self) -> Self {
-        let is_shared = |key| other.shards.binary_search_by_key(key, |(key, _)| *key).is_ok();
-        Self { shards: self.shards.iter().filter(|(key, _)| is_shared(key)).cloned().collect() }
+    pub fn get(&self, key: ShardKey) -> Option<&Shard> {
+        Some(&self.shards[self.shards.binary_search_by_key(&key, |(key, _)| *key).ok()?].1)
     }
 
     /// Describes something in `earlier` that this snapshot lacks, among the tokens both know.
     pub fn lacks(&self, earlier: &Self) -> Option<String> {
         earlier.shards.iter().find_map(|(key, theirs)| {
-            let at = self.shards.binary_search_by_key(key, |(key, _)| *key).ok()?;
             let mut first = None;
-            self.shards[at]
-                .1
+            self.get(*key)?
                 .facts_new_in(theirs)?
                 .for_each_range(|range| _ = first.get_or_insert(range));
             Some(format!("{key:?} is behind at {:?}", first?))

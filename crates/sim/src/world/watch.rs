@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use corvid_audit::comparisons::is_behind;
 use corvid_audit::evidence::{AGREEMENT_BPS, AGREEMENT_DELAY, AGREEMENT_TIME, Contact, Evidence};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::TokenSnapshot;
@@ -106,7 +107,10 @@ impl World {
             let ledger = self.node(link.0[own]).expect("a watched node runs").ledger();
             let theirs = &before[1 - own].shards;
             let mut places = (behind_at[own]..theirs.len()).chain(0..behind_at[own]);
-            let first = places.find(|&place| ledger.is_behind(theirs[place].0, &theirs[place].1));
+            let first = places.find(|&place| {
+                let (key, theirs) = &theirs[place];
+                ledger.shard(*key).is_some_and(|mine| is_behind(&mine, theirs))
+            });
             behind_at[own] = first.unwrap_or(0);
             first.is_none()
         });
