@@ -99,6 +99,14 @@ of its other input left it waiting for ever. Skips and revivals are now counted.
 raises the count past 1, because a start applies seals before rolls. An accepted result cannot be taken back, so one that
 gathered too little is flagged.
 
+At first it was still served by its bare name, like any accepted result with a flag, so a script got it and exit code 0. It is
+now refused without its hash. What is built on it is not: the ledger says only that the task is flagged, which is also true of
+one that was run again in full, so only a node with its manifest could tell. A withdrawal reaches all of that.
+
+A short result can also split the votes. In a script, two of four witnesses voted for one in a cut, the flag then made the other
+two vote for a full one, and neither was accepted. With one such vote, or if the runner knew of the name before it finished, the
+full one was. Votes are never reopened, so this is left to `redo`.
+
 ## One raw name on two nodes
 
 Copy tokens name packs, so no node sees the names of a distant basin. Options, none measured:

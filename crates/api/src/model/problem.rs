@@ -23,7 +23,7 @@ pub enum Code {
     NotHere,
     /// The name is bound to other bytes.
     NameTaken,
-    /// The name stands for several things, and none is final.
+    /// The name stands for several things, and none is final. Or it rests on a seal's short list.
     Ambiguous,
     /// The result, or one that it was built on, is withdrawn.
     Withdrawn,

@@ -22,6 +22,8 @@ pub enum Unreadable {
     Uncompared,
     /// There are several candidates, and not exactly one is accepted.
     Ambiguous,
+    /// It was gathered without an input that a seal left out, and that exists.
+    Short,
 }
 
 pub(super) fn maker(item: &Item) -> Option<TaskId> {

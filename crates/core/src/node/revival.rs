@@ -14,6 +14,7 @@ use crate::ledger::rolls::Roll;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Skip, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
+use crate::pack::Lineage;
 
 #[derive(Debug, Default)]
 pub struct Late {
@@ -82,7 +83,7 @@ impl Node {
             let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
             while let Some(name) = names.pop() {
                 for (task, position) in self.readers_of(&name) {
-                    let exists = !self.is_void(task.plan, &name);
+                    let exists = !self.is_void(task.plan, &name, &mut Lists::default());
                     let reversed = self.review_skip(task, exists);
                     if exists && self.restore_input(task, position) {
                         misled.insert(task.plan);
@@ -121,7 +122,8 @@ impl Node {
             return false;
         };
         let plan = &self.plans[&task.plan].plan;
-        let is_void = |name: &String| self.is_void(task.plan, name);
+        let mut lists = Lists::default();
+        let is_void = |name: &String| self.is_void(task.plan, name, &mut lists);
         let can_run = match plan.block(task.index).gather {
             true => has_input || !plan.inputs(task.index).iter().all(is_void),
             false => has_input && !plan.inputs(task.index).iter().any(is_void),
@@ -145,10 +147,20 @@ impl Node {
                 || !known.open_batches.contains(&BatchId::of(task).number))
     }
 
-    fn is_void(&self, plan: PlanId, name: &str) -> bool {
+    /// Whether the run did without an input that is no longer void.
+    pub(super) fn is_short(&self, run: &Lineage) -> bool {
+        let Some(known) = self.plan_of(run.task) else { return false };
+        let mut lists = Lists::default();
+        let mut inputs = known.plan.inputs(run.task.index).into_iter().zip(&run.inputs);
+        inputs.any(|(name, hash)| {
+            *hash == Hash::VOID && !self.is_void(run.task.plan, &name, &mut lists)
+        })
+    }
+
+    fn is_void(&self, plan: PlanId, name: &str, lists: &mut Lists) -> bool {
         match self.producer_of(name) {
             Some(_) => !self.may_yet_be_made(plan, name),
-            None => self.sealed_out(name).is_some(),
+            None => self.is_sealed_out(name, lists),
         }
     }
 

@@ -132,7 +132,7 @@ impl Node {
         self.is_sealed_out(name, &mut Lists::default()).then_some(&seal.prefix)
     }
 
-    fn is_sealed_out(&self, name: &str, lists: &mut Lists) -> bool {
+    pub(super) fn is_sealed_out(&self, name: &str, lists: &mut Lists) -> bool {
         !self.seals.late.contains(name) && lists.leave_out(self, name)
     }
 

@@ -105,6 +105,8 @@ fn tasks_that_a_short_seal_skipped_run_when_their_input_turns_up() {
     }
     let list = bench.hosts[ROVER].node.inspect(0).choose(LIST, None).map(drop);
     assert_eq!(list, Err(Unreadable::Ambiguous));
+    let map = bench.hosts[0].node.inspect(0).choose("map/1", None).map(drop);
+    assert_eq!(map, Err(Unreadable::Short));
 }
 
 #[test]
@@ -265,4 +267,6 @@ fn a_gather_that_is_running_when_a_name_turns_up_gets_no_vote_and_is_run_again()
     assert!(bench.run_until(|bench| bench.finals.contains(&map)));
     assert!(bench.runs.values().any(|run| run.inputs.len() == 1));
     assert_eq!(bench.accepted[&map].inputs.len(), 2);
+    // It lacks only frames that were never taken.
+    assert!(bench.hosts[0].node.inspect(0).choose("map/1", None).unwrap().flagged);
 }

@@ -30,7 +30,7 @@ fn a_wiped_rover_says_not_yet_and_then_seals_the_frames_that_it_lost() {
 }
 
 #[test]
-fn a_reader_is_told_that_an_accepted_result_was_gathered_from_a_short_list() {
+fn an_accepted_result_that_was_gathered_from_a_short_list_is_read_by_hash_only() {
     let basin = Basin::of(5);
     let others = ["r1", "r2", "r3", "r4"];
     others.iter().for_each(|node| basin.fleet.cut(node, "r5"));
@@ -45,8 +45,15 @@ fn a_reader_is_told_that_an_accepted_result_was_gathered_from_a_short_list() {
 
     others.iter().for_each(|node| basin.fleet.heal(node, "r5"));
     basin.until("r1", "flags", |ran| ran.mentions("map"));
-    assert_eq!(basin.run("r1", "get map").exits(0).says("flagged").out, "one\n");
-    basin.run("r1", "get --plan sol -o out").exits(0).says("1 written, but flagged");
+    for words in ["get map", "get --plan sol -o out"] {
+        basin.run("r1", words).exits(1).says("gathered without an input");
+    }
+    basin.run("r1", "why map").says("gathered without an input");
+    assert!(!basin.run("r1", "lineage map").exits(0).says("raw/1").mentions("raw/2"));
+    let flags = basin.run("r1", "flags --json").json();
+    let map = flags["answer"].as_array().unwrap().iter().find(|flag| flag["name"] == "map");
+    let get = format!("get map --hash {}", map.unwrap()["sides"][0]["hash"].as_str().unwrap());
+    assert_eq!(basin.run("r1", &get).exits(0).says("flagged").out, "one\n");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use corvid_api::{Code, Input, Lineage, LineageQuery, View};
 use corvid_core::ids::{Hash, RunId, TaskId};
-use corvid_core::node::inspect::{Dataset, Inspector, Standing};
+use corvid_core::node::inspect::{Dataset, Inspector, Standing, Unreadable};
 
 use super::extract::Query;
 use super::refusal::{Result, invalid, refuse};
@@ -15,7 +15,10 @@ use super::{Api, read};
 pub async fn lineage(State(api): State<Api>, Query(query): Query<LineageQuery>) -> Answer<Lineage> {
     api.view(query.stale, move |node| {
         let name = &query.name;
-        match read::choose(node, name, None) {
+        // The lineage of a short result is how a planner learns what it lacks.
+        let is_short = node.choose(name, None).is_err_and(|cause| cause == Unreadable::Short);
+        let hash = is_short.then(|| node.datasets(name)[0].item.blob.hash.to_string());
+        match read::choose(node, name, hash.as_deref()) {
             Ok(dataset) => from_manifest(node, &dataset),
             Err(absent) if query.elsewhere && node.datasets(name).is_empty() => {
                 let found = node.producer(name).and_then(|task| Some((task, node.best_run(task)?)));

@@ -147,6 +147,10 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
             Code::NotHere,
             format!("{name} is made by several plans, whose results are not all on this node"),
         ),
+        (Unreadable::Short, _) => refuse(
+            Code::Ambiguous,
+            format!("{name} is flagged: {}, so redo it, or read it by hash", view::GATHERED_SHORT),
+        ),
         (Unreadable::Ambiguous, _) => refuse(
             Code::Ambiguous,
             format!("{name} is flagged: {}, so choose by hash", view::cause_of_flag(name)),

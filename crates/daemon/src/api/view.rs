@@ -90,6 +90,8 @@ pub fn cause_of_flag(name: &str) -> &'static str {
     }
 }
 
+pub const GATHERED_SHORT: &str = "it was gathered without an input that a seal left out";
+
 fn stranger(id: NodeId) -> String {
     format!("node #{}", id.0)
 }

@@ -67,6 +67,9 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
             (Stage::Accepted, Err(Unreadable::Ambiguous)) => {
                 "is flagged, because two plans have accepted different bytes for it".to_owned()
             }
+            (Stage::Accepted, Err(Unreadable::Short)) => {
+                format!("is flagged, because {}", view::GATHERED_SHORT)
+            }
             (Stage::Accepted, Err(_)) => {
                 format!("is accepted, but {}", about_absent(node, &task.name).unwrap_or_default())
             }

@@ -110,10 +110,14 @@ impl<'a> Inspector<'a> {
                 return Err(Unreadable::Ambiguous);
             }
         }
+        let is_short = |dataset: &Dataset| {
+            dataset.flagged && dataset.item.lineage().is_some_and(|run| self.node.is_short(run))
+        };
         match candidates.pop() {
             None => Err(Unreadable::Absent),
-            Some(only) if candidates.is_empty() => Ok(only),
-            Some(_) => Err(Unreadable::Ambiguous),
+            Some(_) if !candidates.is_empty() => Err(Unreadable::Ambiguous),
+            Some(only) if hash.is_none() && is_short(&only) => Err(Unreadable::Short),
+            Some(only) => Ok(only),
         }
     }
 
