@@ -39,6 +39,10 @@ pub trait Vault: Debug + Send + Sync {
 pub type Entry = (Box<str>, PackId);
 
 impl dyn Vault {
+    pub fn has_under(&self, prefix: &str) -> bool {
+        self.entries((prefix, None)).first().is_some_and(|(name, _)| name.starts_with(prefix))
+    }
+
     /// The entries under a prefix, in order, from the name `first` on.
     pub fn under<'a>(&'a self, prefix: &'a str, first: &str) -> impl Iterator<Item = Entry> + 'a {
         let next = move |page: &Vec<Entry>| {

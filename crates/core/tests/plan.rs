@@ -505,3 +505,29 @@ fn another_sols_names_do_not_wake_a_plan() {
         assert_eq!(users, dozing.task_count());
     }
 }
+
+#[test]
+fn a_few_prefixes_rule_out_a_sols_names_but_never_one_that_is_there() {
+    let each = [("r", "1..12"), ("i", "0..599")];
+    let inputs = ["raw/{r}/sol-1/{i}", "maps/{0..1}", "twice/{r}/{r}/{i}"];
+    let blocks = vec![block("mesh/sol-1/{r}/{i}", &each, &inputs), block("sum", &[], &[])];
+    let plan = Plan::new(plan(blocks), &fleet()).unwrap();
+    let asked = std::cell::Cell::new(0);
+    let among = |name: &str| {
+        let has_under = |prefix: &str| {
+            asked.set(asked.get() + 1);
+            name.starts_with(prefix)
+        };
+        let tasks = plan.tasks_among(has_under).into_iter().flatten().count();
+        (tasks, plan.inputs_among(0, has_under))
+    };
+    // What has few names is looked up anyway.
+    assert_eq!(among("raw/3/sol-0/7"), (1, vec![1, 2]));
+    assert!(asked.get() < 20);
+    for task in (0..7_200).step_by(97) {
+        assert_eq!(among(&plan.name(task)), (7_201, vec![1, 2]));
+        for (input, position) in plan.inputs(task).iter().zip(0..) {
+            assert!(among(input).1.contains(&position), "{input}");
+        }
+    }
+}

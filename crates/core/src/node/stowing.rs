@@ -254,13 +254,19 @@ impl Node {
         // Whichever is fewer: the plan's names to look up, or the stowed names to match.
         let mut packs = PackSet::default();
         if inputs.sum::<u64>() <= stowed.inventory.items {
-            let mut last = Vec::new();
-            for task in blocks.into_iter().flat_map(|(tasks, _)| tasks) {
-                // An input that neighbours share is looked up once.
-                let names = known.plan.inputs(task);
-                let new = names.iter().enumerate().filter(|&(k, name)| last.get(k) != Some(name));
-                packs.extend(new.flat_map(|(_, name)| stowed.packs_with(NameKey::of(name))));
-                last = names;
+            for pieces in blocks.chunk_by(|(_, a), (_, b)| a.tasks == b.tasks) {
+                let first = pieces[0].0.start;
+                for position in known.plan.inputs_among(first, |it| stowed.vault.has_under(it)) {
+                    // An input that neighbours share is looked up once.
+                    let mut last = String::new();
+                    for task in pieces.iter().flat_map(|(tasks, _)| tasks.clone()) {
+                        let name = known.plan.input(task, position);
+                        if name != last {
+                            packs.extend(stowed.packs_with(NameKey::of(&name)));
+                        }
+                        last = name;
+                    }
+                }
             }
         } else {
             for (name, pack) in stowed.vault.under("", "") {
@@ -302,7 +308,10 @@ impl Node {
         // The results of a plan that is read from disk were judged before they were stowed.
         if self.has_recovered() && !self.shelf.stowed.inventory.packs.is_empty() {
             let plan = self.plans[&id].plan.clone();
-            (0..plan.task_count()).for_each(|k| self.shelf.wake_name(NameKey::of(&plan.name(k))));
+            let tasks = plan.tasks_among(|prefix| self.shelf.stowed.vault.has_under(prefix));
+            for task in tasks.into_iter().flatten() {
+                self.shelf.wake_name(NameKey::of(&plan.name(task)));
+            }
         }
     }
 

@@ -374,6 +374,24 @@ impl Plan {
         }
     }
 
+    /// The tasks whose names may be in a set. `has_under` tells whether any of the set starts with a
+    /// prefix, which rules out a new sol's blocks without a look at each name.
+    pub fn tasks_among(&self, has_under: impl Fn(&str) -> bool) -> Vec<Range<u32>> {
+        let may_be =
+            |&k: &usize| self.table.is_some() || self.templates[k].name.may_be_among(&has_under);
+        (0..self.blocks.len()).filter(may_be).map(|k| self.blocks[k].tasks.clone()).collect()
+    }
+
+    /// The same for the positions of the inputs of this task's block.
+    pub fn inputs_among(&self, task: u32, has_under: impl Fn(&str) -> bool) -> Vec<u32> {
+        if self.table.is_some() {
+            return (0..self.block(task).input_count).collect();
+        }
+        let inputs = self.locate(task).0.inputs.iter();
+        let inputs = inputs.filter(|(_, input)| input.may_be_among(&has_under));
+        inputs.flat_map(|(first, input)| *first..first + input.variants()).collect()
+    }
+
     /// The name of some task that starts with this.
     pub fn output_under(&self, prefix: &str) -> Option<String> {
         if let Some(table) = &self.table {

@@ -248,6 +248,12 @@ impl Template {
         self.starting_with(prefix, &mut |name| ControlFlow::Break(name.to_owned())).break_value()
     }
 
+    /// False only if none of its strings is in a set. `has_under` tells whether any of the set starts
+    /// with a prefix, and is asked only about prefixes that stand for [`WORTH_ASKING`] strings.
+    pub(super) fn may_be_among(&self, has_under: &impl Fn(&str) -> bool) -> bool {
+        may_continue(&self.holes, &mut self.head.clone(), has_under)
+    }
+
     /// Whether it is certain that no two combinations or variants give the same string.
     pub(super) fn is_one_to_one(&self) -> bool {
         let ends_clearly = |hole: &Hole| hole.tail.bytes().any(|byte| !hole.axis.uses(byte));
@@ -361,6 +367,26 @@ fn match_holes(
         };
         match_holes(later, rest, combination, variant, found);
     });
+}
+
+/// A search of an index by prefix costs about as much as looking up this many names.
+const WORTH_ASKING: u64 = 512;
+
+fn may_continue(holes: &[Hole], text: &mut String, has_under: &impl Fn(&str) -> bool) -> bool {
+    let free = holes.iter().filter(|hole| hole.source != Source::Repeat);
+    if free.fold(1u64, |count, hole| count.saturating_mul(hole.axis.count().into())) < WORTH_ASKING
+    {
+        return true;
+    }
+    let (hole, length) = (&holes[0], text.len());
+    let goes_on = |position, text: &mut String| {
+        text.truncate(length);
+        hole.axis.write(position, text);
+        text.push_str(&hole.tail);
+        may_continue(&holes[1..], text, has_under)
+    };
+    has_under(text)
+        && (hole.source == Source::Repeat || (0..hole.axis.count()).any(|k| goes_on(k, text)))
 }
 
 /// Extends `text` with every value of each hole in turn, for as long as it agrees with `prefix`.
