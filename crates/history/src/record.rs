@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::work::Job;
 use crate::{Error, read_lines};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// Real milliseconds since 1970, on the recorder's clock.
 pub type Ms = u64;
@@ -201,6 +201,9 @@ pub struct Reading {
     /// By the hash of the bytes that came.
     pub received: Item,
     pub state: State,
+    pub provisional: bool,
+    pub withdrawn: bool,
+    pub flagged: bool,
 }
 
 /// All of a node's listings, as changes since its last poll that was answered.

@@ -8,6 +8,7 @@ mod calls;
 mod clashes;
 mod copies;
 mod history;
+mod labels;
 mod leases;
 mod orders;
 mod pins;
@@ -33,7 +34,7 @@ const SHOWN: usize = 5;
 
 type Checker = fn(&History, &mut Verdict);
 
-const PROMISES: [(&str, Checker); 25] = [
+const PROMISES: [(&str, Checker); 28] = [
     ("saved", copies::saved),
     ("survives", copies::survives),
     ("raw", copies::raw),
@@ -42,6 +43,7 @@ const PROMISES: [(&str, Checker); 25] = [
     ("flagged", results::flagged),
     ("verify", results::verify),
     ("answers", results::answers),
+    ("labels", labels::labels),
     ("group", progress::group),
     ("lease", leases::lease),
     ("agreement", agreement::agreement),
@@ -54,9 +56,11 @@ const PROMISES: [(&str, Checker); 25] = [
     ("redo", orders::redo),
     ("withdrawn", orders::withdrawn),
     ("pinned", pins::pinned),
+    ("room", room::room),
     ("sealed", seals::sealed),
     ("catch-up", calls::catch_up),
     ("finishes", progress::finishes),
+    ("readable", progress::readable),
     ("failed", progress::failed),
     ("stays-up", calls::stays_up),
 ];

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_api::{Code, TaskState};
 
+use super::history::row;
 use super::results::has_saved;
 use super::room::crowded_by_a_put;
 use super::{History, Verdict};
@@ -13,6 +14,8 @@ use crate::work::{Kind, Task};
 /// Mission seconds in which a group must save what it is given. The manual allows a pack two
 /// minutes before it leaves, once for the input and once for the result, and agreement one.
 pub const PATIENCE_S: f64 = 300.0;
+/// Mission seconds for which a result stays on a node that announced it.
+const READABLE_S: f64 = 600.0;
 
 /// While others are out of reach, a group saves its puts, and runs and saves the tasks for them.
 pub fn group(history: &History, verdict: &mut Verdict) {
@@ -203,5 +206,35 @@ fn announcements_hold(history: &History, verdict: &mut Verdict) {
     }
     for ((name, node), (feed, read)) in awaited {
         verdict.case(!history.is_alive(node), || evidence(name, feed, read) + ", and ever since");
+    }
+}
+
+/// A node lists a result for 10 minutes after it announced it, unless new raw data takes its room.
+pub fn readable(history: &History, verdict: &mut Verdict) {
+    let mut arose = vec![0; history.ids().len()];
+    for &(node, call) in &history.calls {
+        let item = match &call.exchange {
+            Exchange::Feed { since } => {
+                arose[node] = *since;
+                continue;
+            }
+            Exchange::Final(item) => item,
+            _ => continue,
+        };
+        let (mut had, ends) = (arose[node], arose[node] + history.header.real(READABLE_S));
+        let restarts = |f: &Fault| f.kind == FaultKind::Crash && f.hits(&call.node);
+        let due = |&(_, at): &(usize, Ms)| at < ends && !history.any_fault(call.sent, at, restarts);
+        let mut evidence = None;
+        for (poll, at) in history.polls_since(node, call).take_while(due) {
+            if row(&history.copies, item, node, poll).is_none() {
+                evidence = (!crowded_by_a_put(history, node, had, at)).then(|| {
+                    let [said, at] = [call.got, at].map(|at| history.time(at));
+                    format!("{} announced {item} at {said}, and had dropped it by {at}", call.node)
+                });
+                break;
+            }
+            had = history.polls[node][poll].0.sent;
+        }
+        verdict.refute(evidence);
     }
 }

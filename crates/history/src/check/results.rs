@@ -65,13 +65,19 @@ pub fn flagged(history: &History, verdict: &mut Verdict) {
                 )
             });
         }
-        if task.kind == Kind::Join
-            && task.inputs.iter().all(|input| history.puts.contains_key(&**input))
-        {
+        if cannot_differ(history, name) {
             let flagged = history.flags.contains_key(&task.name);
             verdict.case(!flagged, || format!("{name} was flagged, though its runs cannot differ"));
         }
     }
+}
+
+/// Whether it is a task that only joins raw data.
+pub fn cannot_differ(history: &History, name: &str) -> bool {
+    history.tasks.get(name).is_some_and(|(task, _)| {
+        task.kind == Kind::Join
+            && task.inputs.iter().all(|input| history.puts.contains_key(&**input))
+    })
 }
 
 /// A `verify` task whose runs never match is never accepted.

@@ -1,10 +1,40 @@
-//! Whether a node was short of room, which the manual lets it drop some copies for.
+//! Whether a node was short of room, for which the manual lets it drop some copies or refuse data.
 
 use std::collections::BTreeSet;
 
-use super::History;
+use corvid_api::Code;
+
 use super::history::row;
+use super::{History, Verdict};
 use crate::record::*;
+
+/// A node refuses raw data as `full` only when it has no spare copy, or its file system is full.
+pub fn room(history: &History, verdict: &mut Verdict) {
+    for &(node, call) in &history.calls {
+        let Exchange::Put { item, outcome: Outcome::Refused(Code::Full), .. } = &call.exchange
+        else {
+            continue;
+        };
+        let polls = history.poll_by(node, call.sent).zip(history.poll_after(node, call.got));
+        let Some(polls) = polls.map(<[usize; 2]>::from) else { continue };
+        let [from, to] = polls.map(|poll| history.polls[node][poll].0);
+        let full = |f: &Fault| f.kind == FaultKind::FullDisk && f.hits(&call.node);
+        if history.any_fault(from.sent, to.got, full) || history.lost_data(node, from.sent, to.got)
+        {
+            continue;
+        }
+        let flaw = match history.header.nodes[node].rover {
+            true => {
+                spare(history, node, polls, |_| true).map(|kept| format!("a spare copy of {kept}"))
+            }
+            false => Some("room for everything".into()),
+        };
+        verdict.refute(flaw.map(|had| {
+            let at = history.time(call.got);
+            format!("{} refused {item} as full at {at}, though it had {had}", call.node)
+        }));
+    }
+}
 
 /// A lander has room for everything, unless its file system is full.
 pub fn can_fill(history: &History, node: usize, from: Ms, to: Ms) -> bool {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use corvid_api::{Binding, Client, Code, Dataset, GetQuery, Lookup};
+use corvid_api::{Binding, Client, Code, Content, Dataset, GetQuery, Lookup};
 use corvid_harness::LocalFleet;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -186,9 +186,10 @@ impl Session {
         let query = GetQuery { hash, withdrawn: !plain, ..GetQuery::named(name) };
         let get = |client: Client| async move {
             let download = client.get(&query).await?;
-            let (claimed, state) =
-                (Item::new(name, &download.content.hash), download.content.state);
-            Ok(Reading { claimed, state, received: Item::of(name, &download.bytes().await?) })
+            let Content { state, provisional, withdrawn, flagged, .. } = download.content;
+            let claimed = Item::new(name, &download.content.hash);
+            let received = Item::of(name, &download.bytes().await?);
+            Ok(Reading { claimed, received, state, provisional, withdrawn, flagged })
         };
         let (sent, outcome) = self.call(node, get).await;
         let settled = matches!(outcome, Outcome::Done(_) | Outcome::Refused(Code::Withdrawn));

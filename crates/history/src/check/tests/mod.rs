@@ -25,10 +25,8 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("saved", "a second copy is missing just before a release", |s| s.release_soon(false)),
     ("survives", "one copy in the end", |s| s.lose(&[1], 99, raw())),
     ("survives", "first called saved by a last read, and read from one node", |s| {
-        let item = Item::of("last", b"");
-        let reading = Reading { claimed: item.clone(), received: item, state: State::Saved };
-        let outcome = Outcome::Done(reading);
-        s.call(0, END, Exchange::Read { name: "last".into(), plain: false, outcome });
+        let reading = Reading { state: State::Saved, ..reading(&Item::of("last", b"")) };
+        s.call(0, END, read_by_hash(reading));
     }),
     ("raw", "released, and deleted by a rover that is alone", |s| {
         let item = Item::of("lost", b"");
@@ -57,9 +55,30 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.edit(&[1], 30, |view| view.flags.extend([("join".into(), ())]))
     }),
     ("verify", "noise accepted", |s| s.call(0, 30, Exchange::Final(Item::of("noise", b"any")))),
-    ("answers", "bytes with another hash", |s| s.read(0, raw(), Item::of("raw", b"rot"))),
+    ("answers", "bytes with another hash", |s| {
+        s.call(
+            0,
+            END,
+            read_by_hash(Reading { received: Item::of("raw", b"rot"), ..reading(&raw()) }),
+        )
+    }),
     ("answers", "a wrong result", |s| s.copy(&[0], 30, Item::of("join", b"wrong"), State::Local)),
     ("answers", "built on a refused input", |s| s.copy(&[0, 1], 30, on_roll(1), State::Accepted)),
+    ("labels", "a flagged result is read as any other", |s| {
+        s.call(0, 30, plain_read(roll(0), None))
+    }),
+    ("labels", "so is a side of a clash", |s| {
+        s.call(0, 50, read_by_hash(reading(&bytes("twin", 0))))
+    }),
+    ("labels", "a false alarm", |s| {
+        s.call(0, 30, read_by_hash(Reading { flagged: true, ..reading(&joined()) }))
+    }),
+    ("labels", "silent on a withdrawal", |s| {
+        s.call(0, 90, read_by_hash(Reading { flagged: true, ..reading(&roll(0)) }))
+    }),
+    ("labels", "not accepted, nor provisional", |s| {
+        s.call(0, 30, read_by_hash(Reading { provisional: false, ..reading(&joined()) }))
+    }),
     ("group", "a put waits for the heal", |s| {
         s.lose(&[0, 1], 0, raw());
         s.copy(&[2], 16, raw(), State::Local);
@@ -159,6 +178,15 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.add_cache();
     }),
     ("pinned", "never fetched", |s| s.call(0, 40, order(Order::PinOn(3), "twin"))),
+    ("room", "a lander is full", |s| s.call(0, 40, refused_put("new"))),
+    ("room", "refused, while cache is kept", |s| {
+        s.add_cache();
+        s.call(2, 40, refused_put("new"));
+    }),
+    ("room", "refused, for a result just announced", |s| {
+        s.drop_a_result(90);
+        s.call(2, 31, refused_put("new"));
+    }),
     ("sealed", "a short list", |s| s.call(2, 17, list("raw", &[]))),
     ("sealed", "a short list, after a wipe", |s| {
         s.lose_a_frame();
@@ -211,6 +239,11 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.entries.retain(|entry| {
             !matches!(entry, Entry::Call(Call { exchange: Exchange::Final(_), .. }))
         });
+    }),
+    ("readable", "gone after 9 minutes", |s| s.drop_a_result(84)),
+    ("readable", "gone for a put, while cache is kept", |s| {
+        s.drop_a_result_for_a_put();
+        s.add_cache();
     }),
     ("stays-up", "a restart", |s| s.edit(&[1], 50, |view| view.start = "again")),
     ("stays-up", "an exit", |s| {
@@ -279,7 +312,13 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 6] = [
+    let allowed: [(&str, Doctor); 9] = [
+        ("a result goes after 10 minutes", |s| s.drop_a_result(90)),
+        ("or sooner, for a put", Story::drop_a_result_for_a_put),
+        ("a lander on a full file system refuses data", |s| {
+            s.fault(FaultKind::FullDisk, 0, 79, 81);
+            s.call(0, 80, refused_put("new"));
+        }),
         ("a pinned copy gives way to records", |s| s.drop_the_pin(1.0)),
         ("only the input is flagged, if it made two results differ", |s| {
             s.copy(&[0, 1], 30, on_roll(1), State::Saved)

@@ -64,9 +64,32 @@ pub fn order(order: Order, name: &str) -> Exchange {
     Exchange::Order { order, name: name.into(), outcome: Outcome::Done(()) }
 }
 
+/// Results are read as provisional.
+pub fn reading(item: &Item) -> Reading {
+    Reading {
+        claimed: item.clone(),
+        received: item.clone(),
+        state: State::Local,
+        provisional: ["join", "roll", "on-roll"].contains(&item.name()),
+        withdrawn: false,
+        flagged: false,
+    }
+}
+
+pub fn read_by_hash(reading: Reading) -> Exchange {
+    Exchange::Read {
+        name: reading.claimed.0.clone(),
+        plain: false,
+        outcome: Outcome::Done(reading),
+    }
+}
+
+pub fn refused_put(name: &str) -> Exchange {
+    Exchange::Put { item: bytes(name, 1), size: 1, outcome: Outcome::Refused(Code::Full) }
+}
+
 pub fn plain_read(item: Item, refusal: Option<Code>) -> Exchange {
-    let reading = Reading { claimed: item.clone(), received: item.clone(), state: State::Local };
-    let outcome = refusal.map_or(Outcome::Done(reading), Outcome::Refused);
+    let outcome = refusal.map_or(Outcome::Done(reading(&item)), Outcome::Refused);
     Exchange::Read { name: item.0, plain: true, outcome }
 }
 
@@ -173,6 +196,8 @@ impl Story {
         story.edit(&[0, 1], 85, |view| view.tokens.get_mut("roll").unwrap().withdrawn = true);
         story.call(1, 87, plain_read(on_roll(0), Some(Code::Withdrawn)));
 
+        story.call(2, 5, refused_put("too-much"));
+
         // rover-2 starts again while it is alone.
         story.fault(FaultKind::Crash, 3, 60, 61);
         story.edit(&[3], 61, |view| (view.start, view.catching_up) = ("second", true));
@@ -262,6 +287,21 @@ impl Story {
         self.announce_in_vain(node);
         self.call(node, second as u64, put("new", 1));
         self.copy(&[0, 1, node], second, bytes("new", 1), State::Saved);
+    }
+
+    /// rover-1 announces `join` at 30 s, as news since 29 s, and drops it at the given second.
+    pub fn drop_a_result(&mut self, second: usize) {
+        self.copy(&[2], 30, joined(), State::Accepted);
+        self.call(2, 30, Exchange::Feed { since: 29_000 });
+        self.call(2, 30, Exchange::Final(joined()));
+        self.lose(&[2], second, joined());
+    }
+
+    /// The same at 50 s, when it takes new raw data.
+    pub fn drop_a_result_for_a_put(&mut self) {
+        self.drop_a_result(50);
+        self.call(2, 50, put("new", 1));
+        self.copy(&[0, 1, 2], 50, bytes("new", 1), State::Saved);
     }
 
     /// rover-1 has a copy that the landers keep, and nobody asked for.
@@ -358,12 +398,6 @@ impl Story {
         self.edit(nodes, from, |view| drop(view.copies.remove(&item)));
     }
 
-    pub fn read(&mut self, node: usize, claimed: Item, received: Item) {
-        let name = claimed.name().into();
-        let outcome = Outcome::Done(Reading { claimed, received, state: State::Local });
-        self.call(node, END, Exchange::Read { name, plain: false, outcome });
-    }
-
     fn entries(mut self) -> Vec<Entry> {
         let mut old = <[View; 4]>::default();
         for (second, views) in (0..).zip(std::mem::take(&mut self.views)) {
@@ -396,7 +430,11 @@ impl Story {
             old = views;
         }
         for (node, view) in old.iter().enumerate() {
-            view.copies.keys().for_each(|item| self.read(node, item.clone(), item.clone()));
+            for item in view.copies.keys() {
+                let flagged = view.flags.contains_key(item.name());
+                let withdrawn = view.tokens.get(item.name()).is_some_and(|token| token.withdrawn);
+                self.call(node, END, read_by_hash(Reading { flagged, withdrawn, ..reading(item) }));
+            }
         }
         self.entries.sort_by_key(|entry| if let Entry::Call(call) = entry { call.got } else { 0 });
         self.entries
