@@ -14,7 +14,8 @@ use super::{Api, view};
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
-    let mut page = api.handle.query(|node, now| of_node(&node.inspect(now))).await?;
+    // The query for the plans comes later and waits for the disk, so one commit serves both.
+    let mut page = api.handle.peek(|node, now| of_node(&node.inspect(now))).await?;
     add_plans(&mut page, &api.all_plans(true).await?.answer);
     for (name, kind, help, value) in api.handle.counters().all() {
         let name = if kind == "counter" { &format!("{name}_total") } else { name };
