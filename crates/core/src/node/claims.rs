@@ -156,9 +156,13 @@ impl Node {
             let here = copies.filter_map(|place| Some(self.shelf.item(place).lineage()?.run));
             cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.me)
         };
+        // It may be the only node with slots that has the inputs, so it claims from a lost holder
+        // even what it has had its turn at, and hands that on with them.
+        let may_claim =
+            !tried || self.debtor(cell).is_some_and(|node| self.custody.is_silent(node));
         let having = |inputs: Inputs| {
             let fit =
-                |&index: &u32| known.inputs(index, block) == inputs && (!tried || lost(index));
+                |&index: &u32| known.inputs(index, block) == inputs && (may_claim || lost(index));
             ranges_of(tasks.clone().filter(fit)).into_iter().map(move |tasks| (tasks, inputs))
         };
         // Only this node can know that its result is lost, so it claims even without the inputs.
