@@ -89,6 +89,15 @@ by side, at `time_scale` 500, in a debug build, at a load average of 105 to 120.
 The handshake and the waits for a processor remain, and were not measured apart. Giving freed room back
 also holds up commits, and was the one wait for the disk that went unlogged. It is logged now.
 
+**One late window in 18,000 points to the emulator.** Two runs of ten sols on idle machines each had one late agreement, with no
+stall and little waiting for a processor. The host was blamed first, and then the nodes. The report had nothing on either window, so it
+now says when a session began after the window's end, and how long the nodes' own turns took. A session starts only when both
+of its lanes have shaken hands. The emulator cut the payload lane into chunks sized for scaled datasets, which is 25 bytes at 2 Mbit/s and a
+`data_scale` of 10,000, and the handshake's chunks each queued behind the radio's other flows. A scenario of six nodes with a busy
+radio made 26 of 40 windows late. The handshake now passes the payload. Both old windows opened such a contact, but they cannot be replayed. The same search found two things in the node: a
+sweep that abridged tasks as a contact began, and a lander that spent over 220 ms in one turn on a new plan, which is 44
+mission seconds at `time_scale` 200.
+
 **A log can miss a fact.** Twelve of the swarm's cases, with up to 91 faults each, were played on
 real processes at `time_scale` 2,500. One reported two differing results that nobody had flagged.
 The node's own disk had the flag, and its log did not. It had been killed several times, and a kill
