@@ -24,7 +24,7 @@ of faults, and cannot replay it.
 | 4074372 | The only rover next to a lander was full of inputs that others kept too. It offered room for a repair, and then refused it every ten minutes. | Fixed: raw data that has lost a copy may evict those. |
 | 4065360 | Under `claims=everyone`, a node that was cut off from home never claimed its own result after it rotted. | Fixed. |
 | 4011457, 5095787 | Under `flood`, fetches of copies that were at once evicted kept a hub's room taken, so a repair did not cross it in half a day. Only the first was traced. | Fixed: [arriving cache](full-nodes.md#raw-data-that-would-have-fitted) takes at most half of the free room. |
-| 6018087 | The holder of a `verify` task's second run was destroyed. Only the first runner and an archive with no slots had the input, so nobody claimed. | Fixed: a node claims from a lost holder even what it has run, and hands it on. |
+| 6018087 | The holder of a `verify` task's second run was destroyed. Only the first runner and an archive with no slots had the input, so nobody claimed. | Fixed: a node claims from a lost holder even what it has run, and hands it on. It must have met a node to hand it to: in a simulated script, a home with none kept the task from a rover two hops away, and it was final at 50.2 h instead of 9.2 h. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the

@@ -156,10 +156,7 @@ impl Node {
             let here = copies.filter_map(|place| Some(self.shelf.item(place).lineage()?.run));
             cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.me)
         };
-        // It may be the only node with slots that has the inputs, so it claims from a lost holder
-        // even what it has had its turn at, and hands that on with them.
-        let may_claim =
-            !tried || self.debtor(cell).is_some_and(|node| self.custody.is_silent(node));
+        let may_claim = !tried || self.could_rescue(cell);
         let having = |inputs: Inputs| {
             let fit =
                 |&index: &u32| known.inputs(index, block) == inputs && (may_claim || lost(index));
@@ -168,5 +165,21 @@ impl Node {
         // Only this node can know that its result is lost, so it claims even without the inputs.
         let bare = (tried && self.debtor(cell) == Some(self.me)).then(|| having(Inputs::NoLead));
         having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
+    }
+
+    /// Whether to claim from a lost holder what this node has had its turn at. It may be the only
+    /// node with slots that has the inputs, and can hand the task on with them. But with no
+    /// neighbour to take it, the claim would only keep it from a distant node that could run it.
+    fn could_rescue(&self, cell: &TaskCell) -> bool {
+        let Some(lost) = self.debtor(cell).filter(|&node| self.custody.is_silent(node)) else {
+            return false;
+        };
+        let absence = self.clocks.silence(lost, self.now);
+        self.contacts.meetings.iter().any(|(&node, meetings)| {
+            meetings.parted.is_none_or(|at| self.now - at < absence)
+                && self.fleet.node(node).slots > 0
+                && !self.custody.is_silent(node)
+                && !cell.tried_on(node)
+        })
     }
 }

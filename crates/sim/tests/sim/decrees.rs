@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::fleet::{Contact, Forecast};
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Refusal, Reply, Sealing};
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::node::inspect::{Inspector, Stage};
@@ -393,6 +393,41 @@ fn a_retired_rover_is_replaced_as_soon_as_its_leases_allow() -> Outcome {
     assert!((5 * HOUR..5 * HOUR + 10 * MINUTE).contains(&retired[0]));
     assert!(retired[0] + HOUR < unaided[0]);
     assert!(retired[1] < 2 * HOUR + 5 * MINUTE && unaided[1] > 10 * HOUR);
+    Ok(())
+}
+
+#[test]
+fn a_second_run_is_claimed_by_the_first_runner_only_if_it_can_hand_it_on() -> Outcome {
+    for can_hand_on in [true, false] {
+        let plan = tasks("mesh", "inputs = ['raw/0']\nverify = true");
+        let plan = plan.replace("10h", "40h").replace("10s", "30m");
+        let fleet = Script::new().rovers(2, "64 GB").landers(1);
+        let fleet = fleet.nodes("archive", 1, "storage = '8 TB'\nslots = 0");
+        let mut world = fleet.submit("lander-1", &plan).start();
+        let [lost, heir, home, archive] =
+            world.ids(["rover-1", "rover-2", "lander-1", "archive-1"]);
+        world.put_now(home, "raw/0", MB)?;
+        world.connect(home, archive, FAST);
+        world.connect(heir, archive, FAST);
+        world.run_for(HOUR)?;
+        world.connect(home, lost, FAST);
+        world.run_for(10 * MINUTE)?;
+        let task = TaskId { plan: world.plan_id(0).ok_or("no plan")?, index: 0 };
+        let cell = world.node(home).and_then(|node| node.ledger().task(task));
+        assert_eq!(cell.and_then(|cell| cell.holder()), Some(lost));
+
+        world.inject(lost, FaultKind::Destroy);
+        world.command(home, Command::Retire(lost))?;
+        // Either way, the heir's turn to claim comes after home's.
+        match can_hand_on {
+            true => world.connect(home, heir, FAST),
+            false => world.put_now(heir, "raw/0", MB)?,
+        }
+        let is_final = world.wait_for(10 * HOUR, |world| world.audit().is_final("mesh"))?;
+        assert!(is_final, "can hand on: {can_hand_on}");
+        eprintln!("can hand on: {can_hand_on}, final after {} min", world.now() / MINUTE);
+        audited(world);
+    }
     Ok(())
 }
 
