@@ -44,6 +44,17 @@ requires that no node lacks a fact of any other.
 At first this did little: 2,085 runs of tasks at sol 30. Rovers cached results that they had only relayed, and
 each kept its cell whole. Deleting those after two sols gave 1,194.
 
+### A sweep as a contact begins
+
+Abridging left a hole in promise 5. A sweep could fall between the start of a contact and its first exchange. The rover had
+known which run was accepted when the contact began, and so owed that to the peer, but no longer had it. It was found in the search
+for the cause of [a late window](real-process-audit.md).
+
+Putting the sweep off until the exchange is over cannot work: a node knows nothing of a contact until the handshake ends. So
+a rover keeps the cells that it abridged for a minute, outside the ledger, and sends them to each peer that comes level in that
+time (`9960978`). They travel as ordinary facts, so the wire format is unchanged. A simulated test begins the contact at 13 moments, from
+5 to 185 ms before the sweep.
+
 ## Result
 
 The median rover, simulated. The columns come from builds that also differ in policy and random streams.
@@ -121,5 +132,5 @@ every plan every ten seconds, which was found by reading.
   `sol-3`, later names wake it again, so it tries to doze only every 12 hours. For 200,000 rows the first doze
   took 100 ms and left 241 kB, and waking took 29 ms.
 - The simulator takes longer for each sol as a mission ages: in one run, 1.4 minutes up to sol 13, and 2.3 from there to sol 21. A profile there
-  shows the comparing of shards, and old plans being indexed again, so some names still wake them.
+  shows the comparing of shards, and old plans being indexed again, so some names still woke them. [Both were cut](simulator-speed.md#what-grew-with-the-missions-age) later.
 - A lander's memory has [its own entry](stowing.md).

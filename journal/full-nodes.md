@@ -83,11 +83,11 @@ Cache could take all free room while it arrived, and was not deletable until it 
 
 ## Cache that crosses a jam
 
-The same review found two faults in sending a jam's packs on as cache. Both figures are simulated.
+The same review found two faults in sending a jam's packs on as cache. All figures are simulated.
 
 A lander was sent such cache exactly when it had no room for guests, and a lander must keep what a rover keeps. One of 400 MB
 ended with 390 MB that it could not delete, against 170 MB, and refused its own data. The cache now goes to rovers only.
 
 Where the way out was poor, the last rover evicted one waiting pack for the next, and was sent each again at every chore.
-Three 1 GB rovers moved 1.4 GB an hour that way. A sender now waits two hours. Refusing to evict such cache was set aside: two
-rovers that are full of packs bound opposite ways would jam again.
+Three 1 GB rovers moved 1.4 GB an hour that way. A sender now waits two hours, and the cache sent across that jam fell from
+16.0 to 3.5 GB. Refusing to evict such cache was set aside: two rovers that are full of packs bound opposite ways would jam again.

@@ -39,6 +39,8 @@ is the *stall*. These are medians of five, in milliseconds, at commit 71a96c3 an
   old knowledge.
 - **Neighbours tell their queue and disk with their load.** The profile, which reaches the whole
   fleet, stays at three hours: each renewal is gossiped to every node.
+- **One commit for a page of metrics** (`2027dde`). The page takes two queries, and on a busy node each cost a commit.
+  The first no longer waits for the disk. That reveals nothing unsynced, because the second comes later and does wait.
 
 ## What did not help
 

@@ -95,6 +95,23 @@ of its fleet now earns a beat back in 5 ms for each peer, and 20 ms at least. Th
 took at most 350 ms each, and the end of a trickle of puts 99 ms. Neither was timed to its end before.
 The price is more and smaller packs from an instrument that trickles on such a node.
 
+## A batch was written an item at a time
+
+Each item of a batch was its own write to the shared file. Concurrent batches contended for that file and interleaved in
+it, so a pack was also read back an item at a time. Items now share a write of up to 1 MiB (`4704caa`), which made batched
+small puts about 30% faster. Each is still kept or freed alone. If the shared write fails, its items are tried one by one,
+since a nearly full disk may take some.
+
+## A new plan held up a lander
+
+A lander that took up a sol's plan looked up each of its names among its stowed items. That was one turn of 220 ms or
+more, in which it took no input. It showed in the search for the cause of [a late window](real-process-audit.md).
+
+A new sol's names share a few prefixes under which nothing is stowed, so the node now asks the index about those first
+(`0a6ebaa`). A search by prefix is taken to cost as much as 512 lookups, so a prefix that stands for fewer names is not asked
+about. In the test, fewer than 20 searches rule out a block of 7,200 tasks. No time was recorded for the turn
+afterwards. A plan of one row a task has no templates, and its names are still looked up one by one.
+
 ## What did not help
 
 | change | result |

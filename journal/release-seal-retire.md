@@ -99,8 +99,11 @@ of its other input left it waiting for ever. Skips and revivals are now counted.
 raises the count past 1, because a start applies seals before rolls. An accepted result cannot be taken back, so one that
 gathered too little is flagged.
 
-At first it was still served by its bare name, like any accepted result with a flag, so a script got it and exit code 0. It is
-now refused without its hash. What is built on it is not: the ledger says only that the task is flagged, which is also true of
+At first it was still served by its bare name, like any accepted result with a flag. The first remedy was to tell the reader, in a
+header and a note from `get` (`420f011`), but a script still got the bytes and exit code 0. It is now refused without its
+hash (`cce75f9`). `lineage` still answers, since that is how a planner learns what the result lacks.
+
+What is built on it is not refused: the ledger says only that the task is flagged, which is also true of
 one that was run again in full, so only a node with its manifest could tell. A withdrawal reaches all of that.
 
 A short result can also split the votes. In a script, two of four witnesses voted for one in a cut, the flag then made the other

@@ -77,3 +77,20 @@ to 83 MB.
 While landers took every basin's tokens, at 1,000 nodes packing shards rose from 3% of the profile
 to 9%, opening plans to over 3%, and searching the forecast to 2.5%. They now have
 [a scope too](anti-entropy.md#scoping-landers).
+
+## What grew with the mission's age
+
+Each simulated sol [took longer than the last](collapse.md#what-misses). Three costs grew with the mission.
+
+- **Old plans woke.** Every sol's plan reads the same maps, and a dozing plan had one set of marks for its inputs and
+  outputs. So asking who makes a map, as starting a task does, woke all earlier plans, and the next chores packed them
+  again. That question now goes by the marks of the outputs alone (`b8fc9a9`), which cut a long simulation's processor
+  time by 24%. Real nodes run the same code.
+- **The audit compared the same shards at every contact.** A lander's batch of an old plan never equals a rover's
+  abridged one, so telling that neither is behind takes a join for each run. Neither changes again, so the audit now
+  remembers the digests of pairs that it found level (`25e83ad`). Most pairs are of live shards and never recur, so it
+  forgets all at 100,000.
+- **The simulated vault found names in a sorted set.** It now uses a hash map (`25e83ad`).
+
+A node that keeps no stems also searched for them, and now skips that (`66da0dd`). No figure was recorded for these last
+two commits.

@@ -19,7 +19,7 @@ of faults, and cannot replay it.
 | 12662 | After a lander was destroyed, a pack had one copy, on an archive whose only neighbour was a full rover. That rover's own packs could not drain either, since the next rover had too little more room to be handed them. The second lander was two rovers further on. | Nothing was lost, but the repair did not happen in 96 hours. The next two rows' fixes address this kind.  So does that of 4056465. |
 | 1005792, 1080681, 1094285 | The only rover between two landers filled with cache, which it could not delete because a keeper was silent. No second copy could cross it. The last two were put down to this from their traces. | Fixed: a rover passes such cache on for repair. |
 | 1060904, 1063610 | A jammed rover pushed a pack towards the lander that had it already, so a chain between a lander and an archive locked up. | Fixed: it heads for any other way out. |
-| 300618 | A full submitting node announced a result as readable, and evicted it in the same commit. | Fixed: an announced pack stays for five seconds. |
+| 300618 | A full submitting node announced a result as readable, and evicted it in the same commit. | Fixed: a pack is never evicted in the step that announces it. At first it stayed for five seconds, which [refused puts](full-nodes.md#raw-data-that-would-have-fitted). |
 | 4056465 | Full rovers between two landers each needed the other's room to pass a copy token on. | Fixed: a saved pack crosses them as cache, which needs no room to be kept. |
 | 4074372 | The only rover next to a lander was full of inputs that others kept too. It offered room for a repair, and then refused it every ten minutes. | Fixed: raw data that has lost a copy may evict those. |
 | 4065360 | Under `claims=everyone`, a node that was cut off from home never claimed its own result after it rotted. | Fixed. |
