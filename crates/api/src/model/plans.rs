@@ -106,8 +106,8 @@ pub struct FeedEvent {
     pub index: u32,
     pub name: String,
     pub hash: String,
-    /// Other bytes were found for the name, so read it by this hash. A `final` event comes again
-    /// when such bytes reach this node.
+    /// Other bytes were found for the name, or it was gathered from a short list, so read it by
+    /// this hash. A `final` event comes again when other bytes reach this node.
     pub flagged: bool,
 }
 

@@ -191,7 +191,7 @@ pub struct PlanStatus {
     pub submitted_s: f64,
     pub tasks: u32,
     pub counts: Counts,
-    /// Tasks with two results that differ, in any state.
+    /// Tasks with two results that differ, or one gathered from a short list, in any state.
     pub flagged: u32,
     /// Tasks that were withdrawn themselves, leaving out what was built on them.
     pub withdrawn: u32,
@@ -248,7 +248,7 @@ pub enum Origin {
     Log,
 }
 
-/// Bytes on the answering node that a name is bound to. A flagged name has more than one.
+/// Bytes on the answering node that a name is bound to. A flagged name can have several.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Dataset {
     pub name: String,
