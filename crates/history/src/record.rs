@@ -93,6 +93,11 @@ pub enum Exchange {
         size: usize,
         outcome: Outcome<()>,
     },
+    /// What filled the node just after it refused a put of that name as `full`.
+    Disk {
+        name: String,
+        usage: Usage,
+    },
     /// A put of other bytes, after the node acknowledged a put of that name.
     Rebind {
         item: Item,
@@ -204,6 +209,16 @@ pub struct Reading {
     pub provisional: bool,
     pub withdrawn: bool,
     pub flagged: bool,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub storage: u64,
+    /// The database and the reserve.
+    pub records: u64,
+    /// The datasets that two other nodes do not keep. Pins and inputs that they do are left out.
+    pub duty: u64,
 }
 
 /// All of a node's listings, as changes since its last poll that was answered.

@@ -169,6 +169,7 @@ impl<'a> History<'a> {
                 times.entry(name).or_insert(call.sent);
             }
             Exchange::Read { .. }
+            | Exchange::Disk { .. }
             | Exchange::Rebind { .. }
             | Exchange::Sealed { .. }
             | Exchange::Feed { .. } => {}

@@ -8,10 +8,14 @@ use super::history::row;
 use super::{History, Verdict};
 use crate::record::*;
 
-/// A node refuses raw data as `full` only when it has no spare copy, or its file system is full.
+/// A put may not take the last part in so many of `storage`.
+const MARGIN_PARTS: u64 = 200;
+
+/// A node refuses raw data as `full` only when it has no spare copy, the data would not fit without
+/// them either, or its file system is full.
 pub fn room(history: &History, verdict: &mut Verdict) {
     for &(node, call) in &history.calls {
-        let Exchange::Put { item, outcome: Outcome::Refused(Code::Full), .. } = &call.exchange
+        let Exchange::Put { item, size, outcome: Outcome::Refused(Code::Full) } = &call.exchange
         else {
             continue;
         };
@@ -24,6 +28,7 @@ pub fn room(history: &History, verdict: &mut Verdict) {
             continue;
         }
         let flaw = match history.header.nodes[node].rover {
+            true if cannot_fit(history, node, item, *size) => None,
             true => {
                 spare(history, node, polls, |_| true).map(|kept| format!("a spare copy of {kept}"))
             }
@@ -34,6 +39,18 @@ pub fn room(history: &History, verdict: &mut Verdict) {
             format!("{} refused {item} as full at {at}, though it had {had}", call.node)
         }));
     }
+}
+
+/// Whether the record shows that a refused put was too large even if the node had deleted every copy
+/// that two others keep.
+fn cannot_fit(history: &History, node: usize, item: &Item, size: usize) -> bool {
+    history.calls.iter().any(|(at, call)| match &call.exchange {
+        Exchange::Disk { name, usage } if *at == node && name == item.name() => {
+            let room = usage.storage - usage.storage / MARGIN_PARTS;
+            size as u64 > room.saturating_sub(usage.records).saturating_sub(usage.duty)
+        }
+        _ => false,
+    })
 }
 
 /// A lander has room for everything, unless its file system is full.

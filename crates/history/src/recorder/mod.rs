@@ -24,7 +24,7 @@ use crate::check::{self, History};
 use crate::layout::Layout;
 use crate::record::{Entry, Member};
 use crate::{Error, read_lines};
-use session::{Nodes, Session};
+use session::{Nodes, Remote, Session};
 pub(crate) use watch::LEASE_WAVER_MS;
 
 /// Mission seconds for a healed fleet to finish its work: two leases of half an hour, and a bit.
@@ -79,7 +79,8 @@ pub async fn drive(list: &Path, load: Load, record: &Path) -> Result<(), Error> 
         };
         let credential =
             fs::read_to_string(folder.join(file)).map_err(|e| format!("{file}: {e}"))?;
-        Ok((name.to_owned(), Client::new(address, &credential).map_err(|e| e.to_string())?))
+        let client = Client::new(address, &credential).map_err(|e| e.to_string())?;
+        Ok((name.to_owned(), Remote { client, address: address.into(), credential }))
     })?;
     let clients = BTreeMap::from_iter(clients);
     let layout = Layout::new(clients.len().max(*Layout::NODES.start() as usize));
@@ -96,8 +97,8 @@ pub async fn drive(list: &Path, load: Load, record: &Path) -> Result<(), Error> 
 }
 
 /// A wrong line in the list would otherwise show only after the whole run.
-async fn greet((client, member): (&Client, Member)) -> Result<(), Error> {
-    let cause = match client.health().await {
+async fn greet((remote, member): (&Remote, Member)) -> Result<(), Error> {
+    let cause = match remote.client.health().await {
         Ok(health) if health.node == member.name => return Ok(()),
         Ok(health) => format!("{} answers at its address", health.node),
         Err(error) => error.to_string(),

@@ -1,7 +1,7 @@
 //! The way to each node, the clock, and the file that calls are written to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,8 @@ use corvid_api::{Binding, Client, Code, Content, Dataset, GetQuery, Lookup};
 use corvid_harness::LocalFleet;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::watch;
 use crate::Error;
@@ -23,7 +25,14 @@ const PATIENCE_S: f64 = 100.0;
 
 pub enum Nodes {
     Local(Arc<LocalFleet>),
-    Remote(Vec<Client>),
+    Remote(Vec<Remote>),
+}
+
+#[derive(Clone)]
+pub struct Remote {
+    pub client: Client,
+    pub address: String,
+    pub credential: String,
 }
 
 pub struct Session {
@@ -132,7 +141,7 @@ impl Session {
 
     async fn client(&self, node: usize) -> Option<Client> {
         match &self.nodes {
-            Nodes::Remote(clients) => Some(clients[node].clone()),
+            Nodes::Remote(remotes) => Some(remotes[node].client.clone()),
             Nodes::Local(fleet) => {
                 let process = fleet.node(self.name(node));
                 if let Some(status) = process.exited() {
@@ -146,6 +155,26 @@ impl Session {
                 process.client().await.ok()
             }
         }
+    }
+
+    /// One of the node's metrics, for which [`Client`] has no call.
+    pub async fn gauge(&self, node: usize, name: &str) -> Option<u64> {
+        let (address, credential) = match &self.nodes {
+            Nodes::Remote(remotes) => {
+                (remotes[node].address.clone(), remotes[node].credential.clone())
+            }
+            Nodes::Local(fleet) => {
+                let read = |file| fs::read_to_string(fleet.node(self.name(node)).dir().join(file));
+                (read("api-address").ok()?, read("credential").ok()?)
+            }
+        };
+        let request =
+            format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", credential.trim());
+        let (mut stream, mut text) =
+            (TcpStream::connect(address.trim()).await.ok()?, String::new());
+        stream.write_all(request.as_bytes()).await.ok()?;
+        stream.read_to_string(&mut text).await.ok()?;
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }
 
     /// Asks the node to bring a dataset from others. A later read tells whether it did.

@@ -4,14 +4,15 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use corvid_api::{
-    Action, Client, GetQuery, Lookup, NewDataset, Pin, Redo, Release, Retire, Seal, Selection,
-    State, TasksQuery,
+    Action, Client, Code, GetQuery, Lookup, NewDataset, Pin, Redo, Release, Retire, Seal,
+    Selection, State, TasksQuery,
 };
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::session::Session;
+use super::watch;
 use crate::record::{Exchange, Item, Order, Outcome};
 use crate::work::{Job, Kind, Task, raw_bytes};
 
@@ -72,6 +73,9 @@ impl User {
         let item = Item::of(name, &bytes);
         let (sent, outcome) = self.session.call(node, |client| upload(client, name, bytes)).await;
         let stored = outcome.done().is_some();
+        if outcome == Outcome::Refused(Code::Full) {
+            tokio::spawn(watch::measure_disk(self.session.clone(), node, name.to_owned()));
+        }
         self.session.write_call(node, sent, Exchange::Put { item, size, outcome });
         stored
     }

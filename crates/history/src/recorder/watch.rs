@@ -123,6 +123,26 @@ async fn list(
     Ok((client.health().await?.start == new.start).then_some(new))
 }
 
+/// Records what fills a node that has just refused a put of that name.
+pub async fn measure_disk(session: Arc<Session>, node: usize, name: String) {
+    let call = session.call(node, |client| usage(&session, node, client)).await;
+    if let (sent, Outcome::Done(Some(usage))) = call {
+        session.write_call(node, sent, Exchange::Disk { name, usage });
+    }
+}
+
+async fn usage(session: &Session, node: usize, client: Client) -> Result<Option<Usage>, Error> {
+    let records = session.gauge(node, "corvid_metadata_bytes");
+    let (records, datasets) = tokio::join!(records, datasets(client.clone()));
+    let (name, nodes) =
+        (session.name(node), client.nodes(&ViewQuery { stale: true }).await?.answer);
+    let storage = nodes.iter().find(|row| row.node == name).map(|row| row.storage_bytes);
+    let is_duty =
+        |row: &&Dataset| row.keepers.iter().filter(|keeper| keeper.node != name).count() < 2;
+    let duty = datasets?.iter().filter(is_duty).map(|row| row.size).sum();
+    Ok(storage.zip(records).map(|(storage, records)| Usage { storage, records, duty }))
+}
+
 /// Leaves out the logs of failed runs.
 pub async fn datasets(client: Client) -> Result<Vec<Dataset>, Error> {
     let page = |after| {

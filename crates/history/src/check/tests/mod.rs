@@ -183,6 +183,8 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.add_cache();
         s.call(2, 40, refused_put("new"));
     }),
+    ("room", "refused, though it would just fit without cache", |s| s.refuse_a_byte(2, 1)),
+    ("room", "refused, and only another node is full", |s| s.refuse_a_byte(3, 0)),
     ("room", "refused, for a result just announced", |s| {
         s.drop_a_result(90);
         s.call(2, 31, refused_put("new"));
@@ -312,7 +314,8 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 9] = [
+    let allowed: [(&str, Doctor); 10] = [
+        ("cache stays if a put would not fit without it", |s| s.refuse_a_byte(2, 0)),
         ("a result goes after 10 minutes", |s| s.drop_a_result(90)),
         ("or sooner, for a put", Story::drop_a_result_for_a_put),
         ("a lander on a full file system refuses data", |s| {

@@ -310,6 +310,14 @@ impl Story {
         self.copy(&[0, 1, 2], 10, bytes("cache", 1), State::Saved);
     }
 
+    /// rover-1 keeps cache and refuses a byte. `node` then has room for so many, once its cache is gone.
+    pub fn refuse_a_byte(&mut self, node: usize, room: u64) {
+        self.add_cache();
+        self.call(2, 40, refused_put("new"));
+        let usage = Usage { storage: 2_000, records: 990, duty: 1_000 - room };
+        self.call(node, 40, Exchange::Disk { name: "new".into(), usage });
+    }
+
     /// rover-1 puts `brief` at 80 s, evicts it before its next poll, and releases it at 82 s.
     /// lander-1 lists it meanwhile. lander-2 is paused, and then says whether it has it.
     pub fn release_soon(&mut self, second_copy: bool) {
