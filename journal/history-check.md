@@ -125,10 +125,75 @@ After 0.2.0, each judged by the check of its time. All but the first two have th
 | And smaller releases: 4f01277 | 420, 1; 1,080, 2; 1,080, 12; 12 machines with power cuts | none |
 | The same | 1,500, 6 | `pinned` 2. A rover dropped 11 pinned copies for 2 s, while it kept 428 others |
 
-[The manual](../docs/history-check.md#runs) has the runs after the last fix.
+After the last of those fixes, at 116ca2b. Seeds 2 and 6 are those that had failed. After the power cuts, `corvid fsck`
+verified all 11 stores that were left.
+
+| run | machines | faults | calls | violations |
+| --- | --- | --- | --: | --- |
+| `run` | 1 of 8 cores | 19 kills, 15 pauses, 15 cuts, 9 clock jumps, 7 losses of a disk, 1 node destroyed | 55,907 | none |
+| `run --seconds 1080 --seed 2` | the same | 69 kills, 34 pauses, 48 cuts, 25 clock jumps, 22 losses, 1 node destroyed | 272,212 | none |
+| `run --seconds 1080 --seed 6` | the same | 64 kills, 55 pauses, 51 cuts, 27 clock jumps, 23 losses, 1 node destroyed | 245,093 | none |
+| `run --seconds 1500 --seed 6` | the same | 85 kills, 46 pauses, 66 cuts, 33 clock jumps, 30 losses, 1 node destroyed | 365,005 | none |
+| `drive --seconds 460`, 12 nodes | 12 of one core | 11 power cuts that drop unsynced writes (4 of all machines), 3 partitions, 2 full disks, 2 clock steps of 6 hours, 1 pause, 1 wipe, 1 machine destroyed | 58,002 | none |
+
+| cases | `run` | 1,500 s | 12 machines |
+| --- | --: | --: | --: |
+| `saved` | 7,730 | 24,624 | 8,192 |
+| `survives` | 5,672 | 18,246 | 6,014 |
+| `raw` | 3,057 | 17,549 | 3,530 |
+| `accepted` | 1,628 | 5,192 | 1,721 |
+| `final` | 18,898 | 61,692 | 19,691 |
+| `flagged` | 1,294 | 4,118 | 1,411 |
+| `verify` | 139 | 432 | 152 |
+| `answers` | 32,718 | 181,604 | 33,165 |
+| `group` | 1,023 | 1,059 | 947 |
+| `lease` | 422 | 4,497 | 316 |
+| `agreement` | 1,752,390 | 22,745,915 | 1,437,649 |
+| `durable` | 1,463 | 4,510 | 1,529 |
+| `names` | 427 | 1,336 | 477 |
+| `clash` | 675 | 2,653 | 624 |
+| `cancel` | 36 | 170 | 84 |
+| `retry` | 80 | 271 | 77 |
+| `amended` | 87 | 285 | 92 |
+| `redo` | 43 | 136 | 46 |
+| `withdrawn` | 1,345 | 14,628 | 1,261 |
+| `pinned` | 116 | 764 | 147 |
+| `sealed` | 1,470 | 4,363 | 1,642 |
+| `catch-up` | 0 | 1,663 | 1,744 |
+| `finishes` | 9,518 | 46,534 | 9,639 |
+| `failed` | 88 | 293 | 99 |
+| `stays-up` | 84 | 381 | 68 |
+| `retired` | 5,713 | 18,387 | 6,064 |
+
+[The manual](../docs/history-check.md#runs) has the latest runs.
 
 ## A known plan, submitted again
 
 Commit c0880c0 failed `finishes` (13 of 2,284 and 5 of 2,394). A node that had heard of a plan before
 it was submitted there did not become one of its homes, so its feed stayed empty; one that had not
 heard did. Submitting now always makes the node a home, and the unchanged check passed on b78ab51.
+
+## Refused, with a spare copy
+
+`room` was written from a sentence of the manual: a node refuses new data only when it has no spare copy. Two of its first three
+full runs, at 6ddf5b5, failed it. Each time a rover that was cut off alone had filled with raw data. It deleted small results
+whenever that let a put in, and kept them when it did not.
+
+| run | refused puts | larger than all that could be deleted | the others |
+| --- | --: | --: | --- |
+| 12 machines | 120 | 96 | 24, against 2,906 bytes of results and pins. All came after a plan was submitted there |
+| 1,080 s, seed 2 | 59 | 57 | 2 of 200 bytes, against 342. Two plans had just been submitted there |
+
+Trials with three landers and one cut-off rover, through the API, showed the rule:
+
+- With 193,992 bytes free and 30,000 spare, a put of 250,000 is refused, and the spare copies stay.
+- Small puts take every result, input and pin before one is refused.
+- Data and `corvid_metadata_bytes` stop at 99.5% of `storage`, with 6 MB and with 12 MB.
+- A plan can add 12 kB of records at once, after which a put of 200 bytes is refused.
+
+So the node was right, and the sentence and the check were wrong. The check now allows such a refusal, which is looser. It does so
+only on evidence: the client measures the disk after each refusal, and the put must be too large even without pins and inputs. A doctored put that
+would fit to the byte still fails. Comparing the put with the spare copies alone was set aside. It would have passed both records, but also a
+refusal of what free room and spare copies could hold together. Neither failed run was repeated.
+
+The scripts for the 12 machines were rehearsed twice on one host, with 20 s of load, a kill, a full disk and a wipe. Neither had a violation.
