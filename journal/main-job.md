@@ -51,6 +51,37 @@ The tag `first-e2e` is commit 635fc45. On the reference scenario, seed 1:
 The real run was on a host at load 40 to 120. It exited 1, because 68 of 4,107 agreement windows
 were late; no other promise was broken. Current figures are in [docs/results.md](../docs/results.md).
 
+### The same on 63 processes
+
+One sol's plan of seed 83 of the reference survey (200,010 tasks, ceiling 195,722), on 63 processes with
+`corvid run --time-scale 270`, which takes 500 s. The seed was not used for tuning. The two commits ran
+in turn on a 32-core AMD EPYC virtual machine that ran nothing else, but shared its host. Runs are in order.
+
+| | `first-e2e` (635fc45) | b7b4b17 |
+| --- | --- | --- |
+| on time | 194,973; 195,128; 195,085 | 195,117; 195,092; 195,082 |
+| deliveries on time, of 12,000 | 11,712; 11,940; 11,943 | 11,950; 11,950; 11,949 |
+| duplicates | 2.73%; 0.97%; 0.94% | 0.46%; 0.43%; 0.43% |
+| processor time of the whole machine, s | 2,824; 2,888; 2,733 | 2,039; 2,019; 2,329 |
+| largest rover, MB | 47; 46; 46 | 36; 36; 36 |
+| largest lander, MB | 180; 184; 167 | 87; 89; 91 |
+| payload, GB | 2,105; 2,126; 2,121 | 2,303; 2,306; 2,306 |
+| metadata, MB | 541; 516; 514 | 379; 382; 380 |
+| audit | **3 violations of agreement**; clean; clean | clean; clean; clean |
+| late windows excused by a stall, of about 1,650 | 118; 0; 0 | 0; 0; 1 |
+| processors' wait for the host, s | 1,196; 37; 25 | 29; 16; 12 |
+
+Both commits have 99.7% of the ceiling on time, so the later one gains nothing there. By the medians it
+takes 28% less processor time and 26% less metadata, and duplicates under half as much work. Its rovers
+take 22% less memory, and its landers half. It moves 9% more payload.
+
+Processor time is the host's count for the virtual machine, so it includes the emulator, the tasks and
+the audit. The guest's own count for the command and its children is lower, and shows a smaller gain:
+1,966, 1,666 and 1,576 s against 1,285, 1,280 and 1,492 s.
+
+The run that failed its audit waited over thirty times as long for the host as any other. At this time
+scale the 60 s allowed for agreement pass in 222 ms, so that run says little about its commit.
+
 ## Wrong guesses
 
 - **That seed 1 said much.** A draw from `corvid gen` gave 91.8% with the same code. Two teams were
