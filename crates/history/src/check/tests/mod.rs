@@ -185,6 +185,10 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("room", "refused, though it would just fit without cache", |s| s.refuse_a_byte(2, 1)),
     ("room", "refused, and only another node is full", |s| s.refuse_a_byte(3, 0)),
+    ("room", "refused, and only another put did not fit", |s| {
+        s.refuse_a_byte(2, 0);
+        s.call(2, 50, refused_put("newer"));
+    }),
     ("room", "refused, for a result just announced", |s| {
         s.drop_a_result(90);
         s.call(2, 31, refused_put("new"));
