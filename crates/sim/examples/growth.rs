@@ -117,5 +117,8 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         println!("{sol} {} {mean} {}", rejoins.count, rejoins.most_bytes);
     }
     println!("\n{report}");
+    for (node, refusals) in &report.raw.refused_by {
+        println!("{node} refused raw data from {} s to {} s", refusals.first_s, refusals.last_s);
+    }
     Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

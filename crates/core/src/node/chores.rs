@@ -31,6 +31,7 @@ impl Node {
         }
         self.review_connection();
         self.set_tempo();
+        self.clear_before_silence();
         self.review_silence();
         self.claim_orphans();
         self.drop_idle_partials(PARTIAL_PATIENCE);

@@ -16,6 +16,10 @@ use crate::time::{MINUTE, Millis, SECOND};
 
 /// An instrument works in bursts, so a cut of 30 hours can span two days' data.
 const DAYS_KEPT_FREE: u64 = 2;
+/// A cut that outlasts the fleet's `silence` finds room for this many more days' data.
+const DAYS_PAST_SILENCE: u64 = 4;
+/// That room is made in the last of this many parts of the `silence`.
+const NOTICE_SHARE: u64 = 8;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
 const RESULTS_SHARE: u64 = 20;
 /// One part in this many is left for the metadata store, which grows between measurements.
@@ -221,6 +225,29 @@ impl Node {
         }
     }
 
+    /// Cache counts as room for the instrument, but may not be deleted once a keeper is silent, and
+    /// in a long cut all are. So while it still may, enough of it goes to leave real room.
+    pub(super) fn clear_before_silence(&mut self) {
+        let wanted = self.spec().produces_bytes.saturating_mul(DAYS_PAST_SILENCE);
+        let nearly = self.fleet.silence - self.fleet.silence / NOTICE_SHARE;
+        let is_fading = |&node: &_| {
+            !self.custody.is_silent(node) && self.clocks.silence(node, self.now) > nearly
+        };
+        let fading: BTreeSet<_> = self.fleet.ids().filter(is_fading).collect();
+        if wanted == 0 || fading.is_empty() {
+            return;
+        }
+        let lapses = |node: &Self, stored: &Stored| {
+            let cell = node.ledger.pack(stored.manifest.id);
+            stored.spare && cell.is_some_and(|cell| cell.keepers().any(|k| fading.contains(&k)))
+        };
+        let lapsing = self.shelf.packs().filter(|stored| lapses(self, stored));
+        let lapsing: u64 = lapsing.map(|stored| stored.usage.bytes).sum();
+        let lasting = self.room_for(Tenant::Instrument).saturating_sub(lapsing);
+        let most = self.shelf.used_bytes.saturating_sub(wanted.saturating_sub(lasting));
+        self.evict_among(Reach::Cached, lapses, |node| node.shelf.used_bytes > most);
+    }
+
     /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
     pub(super) fn evict_unused(&mut self, age: Millis, chosen: impl Fn(&Manifest) -> bool) {
         let unused = self.shelf.packs().filter(|stored| {
@@ -236,8 +263,18 @@ impl Node {
     }
 
     fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
+        self.evict_among(reach, |_, _| true, pressed);
+    }
+
+    fn evict_among(
+        &mut self,
+        reach: Reach,
+        chosen: impl Fn(&Self, &Stored) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) {
         let policy = self.policy.borrow();
         let mut spare: Vec<(u64, PackId)> = (self.unread_spares(reach))
+            .filter(|stored| chosen(self, stored))
             .map(|stored| (policy.cache_value(&stored.usage), stored.manifest.id))
             .collect();
         drop(policy);

@@ -1,5 +1,7 @@
 //! What becomes of raw data when the links out are short.
 
+use std::error::Error;
+
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_sim::{Script, Simulation};
@@ -55,5 +57,45 @@ fn the_report_says_which_node_refused_raw_data_and_when() -> Outcome {
     let refusals = raw.refused_by.iter().map(|(node, r)| (&**node, r.items, r.first_s, r.last_s));
     assert_eq!(refusals.collect::<Vec<_>>(), [("rover-1", 3, 3600, 10_800)]);
     assert_eq!((raw.items, raw.refused), (4, 3));
+    Ok(())
+}
+
+/// A rover whose disk is 90% cache, at the start of a cut.
+fn cut_off_with_cache(produces: &str) -> Result<(Simulation, NodeId), Box<dyn Error>> {
+    let spec = format!("storage = '1 GB'\nslots = 0\nproduces = '{produces}'");
+    let mut world = Script::new().nodes("rover", 1, &spec).landers(2).start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(rover, near, FAST);
+    world.connect(near, far, FAST);
+    for index in 0..18 {
+        world.put_now(rover, &format!("raw/old/{index}"), 50 * MB)?;
+        world.run_for(10 * MINUTE)?;
+    }
+    world.cut_all(&all);
+    Ok((world, rover))
+}
+
+fn cached(world: &Simulation, rover: NodeId) -> usize {
+    (0..18).filter(|index| has(world, rover, &format!("raw/old/{index}"))).count()
+}
+
+#[test]
+fn a_cut_that_outlasts_the_silence_leaves_room_for_the_instrument() -> Outcome {
+    let (mut world, rover) = cut_off_with_cache("100 MB")?;
+    for quarter_day in 0..22 {
+        world.put_now(rover, &format!("raw/new/{quarter_day}"), 25 * MB)?;
+        world.run_for(6 * HOUR)?;
+    }
+    assert!(cached(&world, rover) >= 7, "more cache went than the room called for");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn cache_outlasts_its_keepers_silence_where_there_is_room() -> Outcome {
+    let (mut world, rover) = cut_off_with_cache("10 MB")?;
+    world.run_for(60 * HOUR)?;
+    assert_eq!(cached(&world, rover), 18);
+    audited(world);
     Ok(())
 }
