@@ -194,6 +194,99 @@ Trials with three landers and one cut-off rover, through the API, showed the rul
 So the node was right, and the sentence and the check were wrong. The check now allows such a refusal, which is looser. It does so
 only on evidence: the client measures the disk after each refusal, and the put must be too large even without pins and inputs. A doctored put that
 would fit to the byte still fails. Comparing the put with the spare copies alone was set aside. It would have passed both records, but also a
-refusal of what free room and spare copies could hold together. Neither failed run was repeated.
+refusal of what free room and spare copies could hold together. Both workloads were [run again](#both-workloads-again) once that check had been reviewed.
 
 The scripts for the 12 machines were rehearsed twice on one host, with 20 s of load, a kill, a full disk and a wipe. Neither had a violation.
+
+The two failed runs. Their records still fail, since they have no sizes.
+
+| run | node's commit | machines | faults | calls | violations |
+| --- | --- | --- | --- | --: | --- |
+| `run --seconds 1080 --seed 2` | 6ddf5b5 | 6 cores of a busy one | 63 kills, 47 pauses, 48 cuts, 35 clock jumps, 23 losses, 1 node destroyed | 212,660 | **`room` 59** |
+| `drive --seconds 600`, 12 nodes | 6ddf5b5 | 12 of one core, and 3 cores for the clients | 11 power cuts that drop unsynced writes (4 of all machines), 3 partitions, 2 full disks, 2 clock steps of 6 hours, 1 pause, 1 wipe, 1 machine destroyed | 81,737 | **`room` 120** |
+
+| cases at 6ddf5b5 | seed 2 | 12 machines |
+| --- | --: | --: |
+| `saved` | 18,783 | 11,001 |
+| `survives` | 13,815 | 8,068 |
+| `raw` | 11,543 | 4,785 |
+| `accepted` | 3,935 | 2,312 |
+| `final` | 46,655 | 26,784 |
+| `flagged` | 3,103 | 1,861 |
+| `verify` | 328 | 199 |
+| `answers` | 107,967 | 45,303 |
+| `labels` | 136,385 | 51,216 |
+| `group` | 927 | 1,241 |
+| `lease` | 4,153 | 89 |
+| `agreement` | 13,971,428 | 2,501,696 |
+| `durable` | 3,385 | 2,048 |
+| `names` | 1,043 | 619 |
+| `clash` | 2,112 | 958 |
+| `cancel` | 128 | 121 |
+| `retry` | 205 | 116 |
+| `amended` | 214 | 125 |
+| `redo` | 102 | 62 |
+| `withdrawn` | 7,442 | 2,270 |
+| `pinned` | 519 | 204 |
+| `room` | 59 | 120 |
+| `sealed` | 3,343 | 2,193 |
+| `catch-up` | 1,568 | 2,374 |
+| `finishes` | 30,157 | 16,018 |
+| `readable` | 57,597 | 12,283 |
+| `failed` | 219 | 126 |
+| `stays-up` | 257 | 67 |
+| `retired` | 13,974 | 8,126 |
+
+### Review of the new `room`
+
+cafcd84 was reviewed against the node's code, which the check was written without.
+
+**The old check was wrong.** It followed the manual of its day, but the node has evicted nothing in vain since 116ca2b, on purpose.
+`make_room` in `crates/core/src/node/room.rs` refuses a put only if it would not fit after every spare copy had gone, pins and inputs included.
+The exceptions are in the manual: a copy that a running task reads, a result in the step that announces it, and cache that is still
+arriving. A copy whose keeper has been silent for 48 hours is not spare. The 99.5% is `GROWTH_SHARE` in that file, which leaves a 200th of `storage`
+for the database to grow in. The manual lacked it, and now states it.
+
+**The new check still catches a node that should have evicted.**
+
+| trial | result |
+| --- | --- |
+| A node changed to refuse any put that needs an eviction, in `run --nodes 6 --seconds 60` | `room` failed all 59 refusals |
+| Five changes to the excuse: `>=` for `>`, any node's sizes, any put's sizes, and half or twice the margin | The doctored records catch each. The one for another put's sizes was added in this review |
+| Seed 41's record, with each of its 93 refused puts shrunk to fit to the byte | `room` failed only 7: those beside a spare copy |
+
+**It is not as strict as it could be.**
+
+- The last trial shows a gap that the old check had too. The sizes only ever excuse, so a rover that refuses a put despite free room, or keeps only
+  pins and inputs, passes. To close it, the record must also show what is arriving, being read, or stored twice.
+- The excuse trusts the node's figure for its records, which were 1.9 to 3.2 MB of 6 MB. It would hide a node that overstates or bloats them.
+- The sizes are measured after the refusal, so data that comes in between can excuse it.
+
+Of these, only the trust in the node's figure bears on the three runs with sizes. By those sizes, none of their 306 refused puts could have fitted, with or without a spare copy beside it.
+Each was measured within 0.1 s. Two had another put in between, and would not have fitted without it either.
+
+## Both workloads again
+
+Each was run once at 803f80a, with the same load, and the same seed or schedule of faults. [The manual](../docs/history-check.md#runs) has the figures.
+The clients of the 12 machines had 2 cores instead of 3. Seed 2 shared its cores with builds and the trials above, which ran at the lowest priority.
+
+The 12 machines had no violation. The old `room` objects to 6 of their 123 refusals. Seed 2 passed `room`, but so does its record under the old
+one, so it did not meet the earlier case again. It failed `saved` once:
+
+```text
+rover-7 called h220267-6200/checked-roll (298e14187fb5011c) saved at 1206.9 s, but at 1206.9 s only {} had it
+```
+
+| seconds | what happened | source |
+| --: | --- | --- |
+| 1078.4 | The task is submitted, and goes to a rover that was destroyed at 915 s | record |
+| 1168.9 | Its lease ends | record |
+| 1194.1 | Polls end. The check does not wait for this task, whose two runs need not match | record |
+| 1200.0 | lander-1 claims it | nodes' event logs |
+| 1200.05 to 1200.15 | Three landers and three rovers store the result. None drops it before the retirement | nodes' event logs |
+| 1206.86 to 1207.20 | Those six give its bytes in the last reads, rover-7 first | record |
+| 1208.8 to 1211.0 | All six list it, in polls that only `retired` judges | record |
+
+So the node was right and the check is wrong. It takes a read as a claim that an item is saved, but not as a sign that the node has it, and no
+poll of the main history followed. The check was not changed and the run was not repeated, so the record still fails. Polling once more after the
+last reads should mend it, and has not been tried.
