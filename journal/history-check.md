@@ -244,7 +244,7 @@ cafcd84 was reviewed against the node's code, which the check was written withou
 **The old check was wrong.** It followed the manual of its day, but the node has evicted nothing in vain since 116ca2b, on purpose.
 `make_room` in `crates/core/src/node/room.rs` refuses a put only if it would not fit after every spare copy had gone, pins and inputs included.
 The exceptions are in the manual: a copy that a running task reads, a result in the step that announces it, and cache that is still
-arriving. A copy whose keeper has been silent for 48 hours is not spare. The 99.5% is `GROWTH_SHARE` in that file, which leaves a 200th of `storage`
+arriving. A copy is not spare once a keeper has been unheard of for the fleet's `silence`. The 99.5% is `GROWTH_SHARE` in that file, which leaves a 200th of `storage`
 for the database to grow in. The manual lacked it, and now states it.
 
 **The new check still catches a node that should have evicted.**
@@ -264,6 +264,10 @@ for the database to grow in. The manual lacked it, and now states it.
 
 Of these, only the trust in the node's figure bears on the three runs with sizes. By those sizes, none of their 306 refused puts could have fitted, with or without a spare copy beside it.
 Each was measured within 0.1 s. Two had another put in between, and would not have fitted without it either.
+
+**It is still too strict in one case.** Neither `room` knows of `silence`, which is 90 real seconds in these runs, while the last cut lasts 210.
+From then on the cut-off rover may delete nothing, yet the check counts its copies as spare. So a right node can still fail. That may also be what
+happened to the 26 small puts above: all came over 90 s into the cut, the first on the machines by half a second. The records cannot tell that from a growth of records.
 
 ## Both workloads again
 
