@@ -50,8 +50,8 @@ The reference survey's shortfall rose by 0.8%, which is 0.01% of the tasks:
 
 Raw data cannot be made again, so the room is worth more.
 
-## What is not known
+## The wrong team
 
-The cut never refused anything, even at `b7b4b17`, where its least room was 8.8 GB. So it shows the team nearest to its limit, and
-not that this team made the 774 refusals. [Two faults](full-nodes.md#raw-data-that-would-have-fitted) that refused raw data which would have fitted
-were mended in the same period, and may have been the cause. [The full runs](stowing.md#thirty-sols) are the test of all three changes.
+The cut never refused anything, even at `b7b4b17`, where its least room was 8.8 GB. That should have ended the theory. With this
+order the full run refused 930 items, and their cause was [another rover's long cut](full-nodes.md#a-cut-that-outlasts-the-silence). The order stays for the
+room that it gives a team that is short of links.

@@ -81,6 +81,26 @@ Cache could take all free room while it arrived, and was not deletable until it 
 - **Let cache arrive in half of the free room, or one pack at a time.** Guests are offered room as if it had arrived, while
   it fits in half of the reserve. A put can still be refused if it needs the room of what is arriving.
 
+## A cut that outlasts the silence
+
+Thirty simulated sols refused 774 raw items at one commit and 930 at a later one. [The first guess](backlog.md) was a team that is
+short of links, and work on that did not remove them. A run that was stopped at sol 26 had refused none, which put the refusals in
+the last four sols. The contact plan then gave the answer with no simulation: rover 47 is alone for 53.8 hours from sol 26.2, and its instrument
+makes 930 items between the 48th hour and the end of that cut. A cut of the scenario to 15 rovers and six sols refused 777, all on that rover.
+
+Room for two days is kept free of guests, but cache may fill it, since cache can be deleted at any time. That stops being true when a
+keeper has been silent for 48 hours, and to a rover that is alone every keeper has. A review had noticed as much, and it was left because the
+reference's cuts last 30 hours at most. Two of them can meet. Options, of which only the last was built:
+
+- **Do not count time alone as others' silence.** A team that is cut off together would still be stuck, and a node could delete on an
+  acknowledgment of any age.
+- **Let raw data evict on a silent keeper's acknowledgment.** It refuses least, but weakens promise 2 just where a keeper may really be lost.
+- **Keep the two days' room empty.** It costs every rover a quarter of its disk at all times, and lasts only two more days.
+- **Delete such cache in the last six hours in which that is allowed,** until there is room for four more days. No rule of deletion changes.
+  Deleting all of it would last longer, but when a keeper is really lost, such copies are what the repair uses.
+
+The cut of the scenario then refused none.
+
 ## Cache that crosses a jam
 
 The same review found two faults in sending a jam's packs on as cache. All figures are simulated.
