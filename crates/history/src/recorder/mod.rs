@@ -26,6 +26,7 @@ use crate::record::{Entry, Member};
 use crate::{Error, read_lines};
 use session::{Nodes, Remote, Session};
 pub(crate) use watch::LEASE_WAVER_MS;
+use watch::Poller;
 
 /// Mission seconds for a healed fleet to finish its work: two leases of half an hour, and a bit.
 const SETTLE_S: f64 = 4_200.0;
@@ -111,9 +112,9 @@ async fn record_with(
     load: Load,
     faults: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Error> {
-    let mut watchers = JoinSet::new();
+    let (pollers, mut watchers) = (Poller::for_each_node(session), JoinSet::new());
     for node in session.ids() {
-        watchers.spawn(watch::poll(session.clone(), node));
+        watchers.spawn(pollers[node].clone().keep_polling());
         watchers.spawn(watch::follow_feed(session.clone(), node));
     }
     tokio::join!(faults, load::send(session, load), rarities::send(session, load)).0?;
@@ -122,7 +123,7 @@ async fn record_with(
     session.sleep(150.0).await;
     session.write(Entry::Settled(session.now()));
     watchers.shutdown().await;
-    session.read_every_copy().await;
+    session.read_every_copy(&pollers).await;
     if load.is_long() {
         retirement::record(session).await?;
     }
@@ -132,7 +133,10 @@ async fn record_with(
 impl Session {
     /// A read can be the first to call an item saved, after its other copy was passed over. So this
     /// goes on until a whole pass finds nothing new.
-    async fn read_every_copy(&self) {
+    ///
+    /// Copies are counted from listings, and a result can be made after the regular polls have
+    /// ended. So a poll of every node follows each pass that found something.
+    async fn read_every_copy(&self, pollers: &[Poller]) {
         let mut done = vec![BTreeSet::new(); self.ids().len()];
         let count = |done: &[BTreeSet<_>]| done.iter().map(BTreeSet::len).sum::<usize>();
         for _ in 0..MOST_PASSES {
@@ -141,6 +145,7 @@ impl Session {
             if count(&done) == before {
                 break;
             }
+            JoinSet::from_iter(pollers.iter().cloned().map(Poller::poll)).join_all().await;
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use super::session::Session;
 use super::user::User;
-use super::watch;
+use super::watch::Poller;
 use crate::record::{Entry, Fault, FaultKind, NEVER, Order};
 use crate::work::{Job, Kind};
 use crate::{Error, check};
@@ -23,7 +23,8 @@ const MINUTE_S: f64 = 60.0;
 
 pub async fn record(session: &Arc<Session>) -> Result<(), Error> {
     session.begin_epilogue();
-    let _polls: JoinSet<_> = session.ids().map(|node| watch::poll(session.clone(), node)).collect();
+    let _polls: JoinSet<_> =
+        Poller::for_each_node(session).into_iter().map(Poller::keep_polling).collect();
     let user = User::new(session, &mut StdRng::seed_from_u64(0), "end");
     let landers = session.layout.landers(user.basin);
     let (home, operator, retired) = (landers.start, landers.start + 1, landers.start + 2);

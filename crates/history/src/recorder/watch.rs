@@ -7,6 +7,7 @@ use corvid_api::{
     Client, Dataset, DatasetsQuery, Error, FeedKind, FeedQuery, FlagsQuery, Page, TaskState,
     TasksQuery, View, ViewQuery, limits,
 };
+use tokio::sync::Mutex;
 
 use super::session::Session;
 use crate::record::*;
@@ -26,10 +27,30 @@ struct Listings {
     flags: BTreeMap<String, ()>,
 }
 
-pub async fn poll(session: Arc<Session>, node: usize) {
-    let mut old = Listings::default();
-    loop {
-        let call = session.call(node, |client| list(&session, node, client, &old)).await;
+/// Polls one node. Its clones share the last answer, against which the next is recorded.
+#[derive(Clone)]
+pub struct Poller {
+    session: Arc<Session>,
+    node: usize,
+    old: Arc<Mutex<Listings>>,
+}
+
+impl Poller {
+    pub fn for_each_node(session: &Arc<Session>) -> Vec<Self> {
+        let poller = |node| Self { session: session.clone(), node, old: Arc::default() };
+        session.ids().map(poller).collect()
+    }
+
+    pub async fn keep_polling(self) {
+        loop {
+            self.clone().poll().await;
+            self.session.sleep(POLL_S).await;
+        }
+    }
+
+    pub async fn poll(self) {
+        let (session, node, mut old) = (&self.session, self.node, self.old.lock().await);
+        let call = session.call(node, |client| list(session, node, client, &old)).await;
         if let (sent, Outcome::Done(Some(new))) = call {
             let poll = Poll {
                 start: new.start.clone(),
@@ -41,9 +62,8 @@ pub async fn poll(session: Arc<Session>, node: usize) {
                 flags: Changes::between(&old.flags, &new.flags),
             };
             session.write_call(node, sent, Exchange::Poll(poll.into()));
-            old = new;
+            *old = new;
         }
-        session.sleep(POLL_S).await;
     }
 }
 

@@ -23,6 +23,8 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.lose(&[0, 1], 80, raw());
     }),
     ("saved", "a second copy is missing just before a release", |s| s.release_soon(false)),
+    ("saved", "made during the last reads, and then listed by one", |s| s.save_at_the_end(&[0])),
+    ("saved", "made during the last reads, and never listed", |s| s.save_at_the_end(&[])),
     ("survives", "one copy in the end", |s| s.lose(&[1], 99, raw())),
     ("survives", "first called saved by a last read, and read from one node", |s| {
         let reading = Reading { state: State::Saved, ..reading(&Item::of("last", b"")) };
@@ -318,7 +320,8 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 10] = [
+    let allowed: [(&str, Doctor); 11] = [
+        ("made during the last reads, and then listed by two", |s| s.save_at_the_end(&[0, 1])),
         ("cache stays if a put would not fit without it", |s| s.refuse_a_byte(2, 0)),
         ("a result goes after 10 minutes", |s| s.drop_a_result(90)),
         ("or sooner, for a put", Story::drop_a_result_for_a_put),

@@ -332,6 +332,28 @@ impl Story {
         self.call(2, 82, order(Order::Release, "brief"));
     }
 
+    /// A second run of `roll` gives a new result after the regular polls. Both landers call it saved
+    /// in the last reads, and these nodes list it in the poll that follows.
+    pub fn save_at_the_end(&mut self, listers: &[usize]) {
+        let (item, state) = (roll(2), State::Saved);
+        for node in [0, 1] {
+            let reading = Reading { state, flagged: true, withdrawn: true, ..reading(&item) };
+            self.call(node, END, read_by_hash(reading));
+        }
+        let keepers = [0, 1].map(|node| NODES[node].into()).into();
+        let copy = Copy { state, keepers, packs: [item.1.clone()].into() };
+        for node in 0..NODES.len() {
+            let listed = listers.contains(&node).then(|| (item.clone(), copy.clone()));
+            let poll = Poll {
+                start: self.views[END as usize - 1][node].start.into(),
+                caught_up: true,
+                copies: Changes(Vec::from_iter(listed), Vec::new()),
+                ..Poll::default()
+            };
+            self.call(node, END + 1, Exchange::Poll(poll.into()));
+        }
+    }
+
     pub fn call(&mut self, node: usize, second: u64, exchange: Exchange) {
         let at = second * 1_000;
         self.entries.push(Entry::Call(Call {
