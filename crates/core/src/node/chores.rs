@@ -31,8 +31,8 @@ impl Node {
         }
         self.review_connection();
         self.set_tempo();
-        self.clear_before_silence();
         self.review_silence();
+        self.clear_before_silence();
         self.claim_orphans();
         self.drop_idle_partials(PARTIAL_PATIENCE);
         self.let_go();

@@ -242,13 +242,15 @@ impl Node {
         }
     }
 
+    /// After a start or a pause, the last review can be any time behind this.
+    pub(super) fn is_silent_now(&self, node: NodeId) -> bool {
+        self.clocks.silence(node, self.now) > self.fleet.silence
+            || node != self.me && self.is_retired(node)
+    }
+
     /// Notes who has fallen silent or been heard again, and reviews every pack if anyone has.
     pub(super) fn review_silence(&mut self) {
-        let is_silent = |&node: &NodeId| {
-            self.clocks.silence(node, self.now) > self.fleet.silence
-                || node != self.me && self.is_retired(node)
-        };
-        let silent: BTreeSet<NodeId> = self.fleet.ids().filter(is_silent).collect();
+        let silent: BTreeSet<_> = self.fleet.ids().filter(|&n| self.is_silent_now(n)).collect();
         if silent != self.custody.silent {
             self.custody.silent = silent;
             self.review_every_pack();

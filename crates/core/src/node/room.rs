@@ -244,8 +244,17 @@ impl Node {
         let lapsing = self.shelf.packs().filter(|stored| lapses(self, stored));
         let lapsing: u64 = lapsing.map(|stored| stored.usage.bytes).sum();
         let lasting = self.room_for(Tenant::Instrument).saturating_sub(lapsing);
-        let most = self.shelf.used_bytes.saturating_sub(wanted.saturating_sub(lasting));
-        self.evict_among(Reach::Cached, lapses, |node| node.shelf.used_bytes > most);
+        if lasting >= wanted {
+            return;
+        }
+        // A shared input would be sent again at once, and what has just come was asked for.
+        let is_idle = |node: &Self, stored: &Stored| {
+            lapses(node, stored)
+                && !node.custody.popular.contains(&stored.manifest.id)
+                && stored.usage.arrived + TIME_TO_READ <= node.now
+        };
+        let most = self.shelf.used_bytes.saturating_sub(wanted - lasting);
+        self.evict_among(Reach::Cached, is_idle, |node| node.shelf.used_bytes > most);
     }
 
     /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
@@ -346,9 +355,8 @@ impl Node {
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.ledger.pack(pack).cloned() else { return };
-        let Some(keepers) = cell.releases(self.me, |node| self.custody.is_silent(node)) else {
-            return;
-        };
+        let is_silent = |node| self.custody.is_silent(node) || self.is_silent_now(node);
+        let Some(keepers) = cell.releases(self.me, is_silent) else { return };
         if cell.arrival(self.me) == Some(Arrived::Here) {
             let state =
                 if self.has_yet_to_announce(pack) { Arrived::Lost } else { Arrived::Evicted };

@@ -3,7 +3,9 @@
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -96,6 +98,79 @@ fn cache_outlasts_its_keepers_silence_where_there_is_room() -> Outcome {
     let (mut world, rover) = cut_off_with_cache("10 MB")?;
     world.run_for(60 * HOUR)?;
     assert_eq!(cached(&world, rover), 18);
+    audited(world);
+    Ok(())
+}
+
+/// Alone for 100 hours, with new data in the room that was made. No cache may go any more.
+fn alone_past_the_silence() -> Result<(Simulation, NodeId), Box<dyn Error>> {
+    let (mut world, rover) = cut_off_with_cache("100 MB")?;
+    world.run_for(60 * HOUR)?;
+    for index in 0..6 {
+        world.put_now(rover, &format!("raw/new/{index}"), 50 * MB)?;
+    }
+    world.run_for(40 * HOUR)?;
+    Ok((world, rover))
+}
+
+#[test]
+fn a_restart_deletes_no_cache_whose_keepers_are_silent() -> Outcome {
+    let (mut world, rover) = alone_past_the_silence()?;
+    let before = cached(&world, rover);
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(HOUR)?;
+    assert_eq!(cached(&world, rover), before);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_pause_past_the_silence_deletes_no_cache() -> Outcome {
+    let (mut world, rover) = cut_off_with_cache("100 MB")?;
+    world.inject(rover, FaultKind::Pause { lasting: 100 * HOUR });
+    world.run_for(101 * HOUR)?;
+    assert_eq!(cached(&world, rover), 18);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_shared_input_is_not_fetched_in_circles_while_a_keeper_fades() -> Outcome {
+    let tasks = "[[tasks]]\nname = 'out/{i}'\nkind = 'work'\neach = { i = '1..200' }\n";
+    let sizes = "runtime = '1m'\noutput_size = '1 kB'\ndeadline = '9d'";
+    let tasks = format!("{tasks}inputs = ['never/{{i}}', 'map']\n{sizes}\n");
+    let spec = "storage = '1 GB'\nslots = 0\nproduces = '300 MB'";
+    let script = Script::new().nodes("rover", 1, spec).landers(2).submit("lander-1", &tasks);
+    let mut world = script.start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.put_now(near, "map", 10 * MB)?;
+    world.run_for(HOUR)?;
+    assert!(has(&world, rover, "map"));
+    world.cut(far, near);
+    world.cut(far, rover);
+    let before = world.payload_bytes();
+    world.run_for(60 * HOUR)?;
+    let sent = (world.payload_bytes() - before) / (10 * MB);
+    assert!(sent <= 1, "the map was sent {sent} more times");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_fetched_copy_stays_to_be_read_while_a_keeper_fades() -> Outcome {
+    let spec = "storage = '1 GB'\nslots = 0\nproduces = '300 MB'";
+    let mut world = Script::new().nodes("rover", 1, spec).landers(2).start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&all, FAST);
+    world.put_now(near, "map", 10 * MB)?;
+    world.run_for(HOUR)?;
+    world.cut(far, near);
+    world.cut(far, rover);
+    world.run_for(43 * HOUR + 5 * MINUTE)?;
+    world.command(rover, Command::Fetch(vec!["map".into()]))?;
+    assert!(world.wait_for(HOUR, |world| has(world, rover, "map"))?);
+    assert!(!world.wait_for(10 * MINUTE, |world| !has(world, rover, "map"))?);
     audited(world);
     Ok(())
 }
