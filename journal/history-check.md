@@ -271,7 +271,7 @@ happened to the 26 small puts above: all came over 90 s into the cut, the first 
 
 ## Both workloads again
 
-Each was run once at 803f80a, with the same load, and the same seed or schedule of faults. [The manual](../docs/history-check.md#runs) has the figures.
+Each was run once at 803f80a, with the same load, and the same seed or schedule of faults. The figures are at the end of this section.
 The clients of the 12 machines had 2 cores instead of 3. Seed 2 shared its cores with builds and the trials above, which ran at the lowest priority.
 
 The 12 machines had no violation. The old `room` objects to 6 of their 123 refusals. Seed 2 passed `room`, but so does its record under the old
@@ -292,5 +292,86 @@ rover-7 called h220267-6200/checked-roll (298e14187fb5011c) saved at 1206.9 s, b
 | 1208.8 to 1211.0 | All six list it, in polls that only `retired` judges | record |
 
 So the node was right and the check is wrong. It takes a read as a claim that an item is saved, but not as a sign that the node has it, and no
-poll of the main history followed. The check was not changed and the run was not repeated, so the record still fails. Polling once more after the
-last reads should mend it, and has not been tried.
+poll of the main history followed. The check was not changed and the run was not repeated, so the record still fails. [The recorder was mended later](#a-poll-after-the-last-reads).
+
+These two runs, and the two before them that passed:
+
+| run | node's commit | machines | faults | calls | violations |
+| --- | --- | --- | --- | --: | --- |
+| `run` | 6ddf5b5 | 6 cores of a busy one | 15 kills, 13 pauses, 13 cuts, 7 clock jumps, 6 losses of a disk, 1 node destroyed | 59,294 | none |
+| `run --seconds 1080 --seed 41` | 96850fd | 6 cores of a busy one | 52 kills, 43 pauses, 43 cuts, 21 clock jumps, 21 losses, 1 node destroyed | 223,706 | none |
+| `run --seconds 1080 --seed 2` | 803f80a | the same | 58 kills, 43 pauses, 48 cuts, 33 clock jumps, 21 losses, 1 node destroyed | 192,175 | **`saved` 1**, a fault of the check |
+| `drive --seconds 600`, 12 nodes | 803f80a | 12 of one core, and 2 cores for the clients | 11 power cuts that drop unsynced writes (4 of all machines), 3 partitions, 2 full disks, 2 clock steps of 6 hours, 1 pause, 1 wipe, 1 machine destroyed | 80,393 | none |
+
+| cases | `run` | seed 41 | seed 2 | 12 machines |
+| --- | --: | --: | --: | --: |
+| `saved` | 7,751 | 18,268 | 17,924 | 10,976 |
+| `survives` | 5,683 | 13,521 | 13,194 | 8,073 |
+| `raw` | 3,302 | 10,770 | 9,819 | 4,809 |
+| `accepted` | 1,640 | 3,842 | 3,803 | 2,319 |
+| `final` | 18,982 | 45,455 | 44,991 | 26,869 |
+| `flagged` | 1,312 | 3,022 | 2,942 | 1,853 |
+| `verify` | 139 | 324 | 311 | 198 |
+| `answers` | 34,144 | 119,906 | 101,929 | 45,312 |
+| `labels` | 38,081 | 150,944 | 125,246 | 51,193 |
+| `group` | 1,095 | 1,089 | 1,044 | 1,233 |
+| `lease` | 364 | 2,013 | 2,180 | 107 |
+| `agreement` | 1,583,018 | 11,729,454 | 11,716,996 | 2,509,961 |
+| `durable` | 1,471 | 3,333 | 3,258 | 2,046 |
+| `names` | 419 | 982 | 989 | 617 |
+| `clash` | 683 | 1,781 | 1,960 | 942 |
+| `cancel` | 37 | 114 | 102 | 120 |
+| `retry` | 84 | 201 | 205 | 115 |
+| `amended` | 89 | 213 | 217 | 125 |
+| `redo` | 44 | 101 | 107 | 62 |
+| `withdrawn` | 1,344 | 7,704 | 6,857 | 2,268 |
+| `pinned` | 133 | 378 | 327 | 209 |
+| `room` | 111 | 93 | 90 | 123 |
+| `sealed` | 1,503 | 3,279 | 3,121 | 2,187 |
+| `catch-up` | 0 | 1,340 | 602 | 1,915 |
+| `finishes` | 9,423 | 23,591 | 25,608 | 16,749 |
+| `readable` | 6,545 | 59,660 | 49,937 | 12,203 |
+| `failed` | 91 | 224 | 216 | 126 |
+| `stays-up` | 76 | 259 | 244 | 67 |
+| `retired` | 5,733 | 13,635 | 13,312 | 8,130 |
+
+The last three have 306 refusals for room, and by the measured sizes none could have fitted. The earlier `room` objects to 7, 0 and 6 of them.
+
+## A poll after the last reads
+
+Since 8e2bb1e every node is polled after each pass of the last reads that finds something, and the reads end with a pass that finds nothing.
+No checker changed. A result that is made during the reads must be listed by two nodes and given by two, and doctored records with one
+listing or none fail. Counting a read as a copy was set aside, since it would have loosened `saved` for the whole run.
+
+The history now ends later: by 6 s, 22 s and 35 s in the three runs below. What must hold "in the end" has that much longer to come true.
+The doctored records test the checker's side. The recorder's order was seen in those runs' records, and has no test of its own.
+
+`run`, seed 2 and the 12 machines were then each run once at 8e2bb1e, whose node is that of a8215fa, with the same load and the same seed or
+schedule. [The manual](../docs/history-check.md#runs) has the figures. The first two passed. Seed 2 made no result after its regular polls this time,
+so it did not meet the earlier case again.
+
+## Refused, once the keepers are silent
+
+The 12 machines failed `room` 26 times, in the case that [the review](#review-of-the-new-room) had foreseen. The first:
+
+```text
+rover-8 refused h222224-r141/late (e984b240c0988c76) as full at 429.3 s, though it had a spare copy of h222224-1000/noise (0691b575dc1fb137)
+```
+
+| seconds | what the record shows of rover-8 |
+| --: | --- |
+| 338.8 | It is cut off, alone |
+| to 414.0 | It evicts copies to take puts, until 20 are left that two others keep |
+| 423.2 to 426.2 | It takes three puts of 200 bytes into free room |
+| 428.8 | It has been alone for `silence`: 15 mission minutes, or 90 s |
+| 429.3 | It would have 6,883 bytes without the 20 copies. They take 6,812, by the sizes of their puts and tasks, so 71 are free |
+| 429.3 to 545.5 | It refuses 26 puts of 200 to 4,786 bytes, and deletes nothing |
+| 553.8 | The cut ends |
+
+No put between 414 and 429 s needed an eviction, so the record does not show just when evictions stopped. A trial through the API does. In each of two
+fleets, a full rover with 90,000 spare bytes lost its three landers. One was given 1,500 bytes after 87 s, and evicted to take them. The other was given them
+after 93 s, and refused: "only 896 can be freed". A trial before those showed nothing, as its first put, after 30 s, took all the spare copies.
+
+So the node did what the manual says, and the check is wrong. The room that a node makes before a silence did not apply, since this fleet sets no `produces`.
+The check was not changed and the run was not repeated, so the record fails. To mend it, `room` must not count a copy as spare once a fault may have hidden
+one of its keepers for `silence`, and a doctored refusal just before that must still fail.
