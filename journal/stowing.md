@@ -130,3 +130,19 @@ The refusals have not been traced. The report does not say which rover refused, 
 changes in between, such as the wider window or the deletion of relayed results, or from a team that is so short of links
 that any change can tip it over. There is one: rovers 36 to 40 make 41 GB a sol, and their contacts with all other nodes
 can carry 44 GB a sol over their worst ten sols, and 39 over their worst five. Each run takes an hour or more.
+
+## Ten sols on real processes
+
+These runs came before the clean one in [the manual](../docs/long-missions.md#ten-sols-on-real-processes). Each had 8 cores to itself.
+
+| Rovers | Commit | Time scale | Files on | Audit | Late agreements: unexcused, excused, of | On time, of the ceiling | Raw items refused | Most memory: rover, lander, archive |
+| ---: | --- | ---: | --- | --- | ---: | ---: | ---: | ---: |
+| 20 | `b7b4b17` | 240 | tmpfs | clean, exit 0 | 0, 0, 12,020 | 98.2% | 0 of 381,448 | 48, 107, 69 MB |
+| 30 | `46b9cfe` | 178 | tmpfs | **failed** | 1, 0, 17,938 | 98.3% | 0 of 581,559 | 49, 111, 77 MB |
+| 60 | `f99fd75` | 132 | tmpfs | **failed** | 1, 0, 17,960 | 98.3% | 0 of 1,181,807 | 56, 133, 87 MB |
+| 60 | `f99fd75` | 132 | disk | **failed** | 4, 3, 17,936 | 98.3% | 0 of 1,181,807 | 56, 138, 89 MB |
+
+No run broke another promise. On the disk, logged stalls cover each late window, but in four no single stall reached the
+60 s that excuses one. The two late windows on tmpfs were not explained at the time. Each opened a contact of 2 Mbit/s between two rovers, one of which
+lacked news of fewer than 20 tasks. Neither had a logged stall, or more than 8 s of waiting for a processor.
+They [point to the emulator](real-process-audit.md#what-went-wrong).
