@@ -16,6 +16,9 @@ const BASINS_A_ROW: usize = 4;
 const BUSY_ROVERS: usize = 2;
 const LINK_BPS: u64 = 1_000_000_000;
 const LINK_LASTS_S: u64 = 30 * 86_400;
+/// The fleet's `silence`, in mission time. A record does not give it, so a change needs a new
+/// [`VERSION`](crate::record::VERSION).
+pub const SILENCE_MINUTES: u64 = 15;
 
 /// Nodes are numbered as in the fleet file: the landers, then the rovers, each basin by basin.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +112,7 @@ impl Layout {
         format!(
             r#"name = "history"
 max_drift_ppm = 200
-silence = "15m"
+silence = "{SILENCE_MINUTES}m"
 
 [[node]]
 name = "lander-{{1..{landers}}}"

@@ -51,7 +51,7 @@ fn may_give_way(history: &History, node: usize, poll: usize) -> bool {
     can_fill(history, node, since, call.got)
         && ((own && cache(history, node, polls).is_none())
             || (answer.used >= Some(NEARLY_FULL)
-                && spare(history, node, polls, |_| true).is_none()))
+                && spare(history, node, polls, |_, _| true).is_none()))
 }
 
 /// In the end a node has all that is still pinned on it, released or not, unless it ran out of room.

@@ -6,13 +6,14 @@ use corvid_api::Code;
 
 use super::history::row;
 use super::{History, Verdict};
+use crate::layout::SILENCE_MINUTES;
 use crate::record::*;
 
 /// A put may not take the last part in so many of `storage`.
 const MARGIN_PARTS: u64 = 200;
 
 /// A node refuses raw data as `full` only when it has no spare copy, the data would not fit without
-/// them either, or its file system is full.
+/// them either, or its file system is full. A copy with a silent keeper is not spare.
 pub fn room(history: &History, verdict: &mut Verdict) {
     for &(node, call) in &history.calls {
         let Exchange::Put { item, size, outcome: Outcome::Refused(Code::Full) } = &call.exchange
@@ -30,7 +31,9 @@ pub fn room(history: &History, verdict: &mut Verdict) {
         let flaw = match history.header.nodes[node].rover {
             true if cannot_fit(history, node, item, *size) => None,
             true => {
-                spare(history, node, polls, |_| true).map(|kept| format!("a spare copy of {kept}"))
+                let heard = |copy: &Copy| !copy.keepers.iter().any(|k| is_silent(history, call, k));
+                spare(history, node, polls, |_, copy| heard(copy))
+                    .map(|kept| format!("a spare copy of {kept}"))
             }
             false => Some("room for everything".into()),
         };
@@ -39,6 +42,14 @@ pub fn room(history: &History, verdict: &mut Verdict) {
             format!("{} refused {item} as full at {at}, though it had {had}", call.node)
         }));
     }
+}
+
+/// Whether one fault surely kept the keeper out of the called node's reach, for the fleet's whole
+/// `silence` before the call and until its answer.
+fn is_silent(history: &History, call: &Call, keeper: &str) -> bool {
+    let since = call.sent.saturating_sub(SILENCE_MINUTES * history.minute());
+    let hides = |fault: &Fault| fault.separates(&call.node, keeper) && fault.spans(since, call.got);
+    history.any_fault(since, call.got, hides)
 }
 
 /// Whether the record shows that a refused put was too large even if the node had deleted every copy
@@ -77,7 +88,7 @@ pub fn cache<'a>(history: &History<'a>, node: usize, polls: [usize; 2]) -> Optio
         _ => None,
     });
     let reads: BTreeSet<_> = reads.collect();
-    spare(history, node, polls, |name| history.puts.contains_key(name) && !reads.contains(name))
+    spare(history, node, polls, |name, _| history.puts.contains_key(name) && !reads.contains(name))
 }
 
 /// A copy that the node had in both polls, and could have deleted: two others keep its pack, and
@@ -86,7 +97,7 @@ pub fn spare<'a>(
     history: &History<'a>,
     node: usize,
     polls: [usize; 2],
-    test: impl Fn(&str) -> bool,
+    test: impl Fn(&str, &Copy) -> bool,
 ) -> Option<&'a Item> {
     let inputs = history.tasks.values().flat_map(|(task, _)| &task.inputs);
     let pins =
@@ -97,9 +108,9 @@ pub fn spare<'a>(
     let (mut spare, mut held) = (Vec::new(), BTreeSet::new());
     for &item in history.copies.keys() {
         let rows = polls.map(|poll| row(&history.copies, item, node, poll));
-        let idle = test(item.name()) && !wanted.contains(&item.0);
+        let can_go = |copy| others_keep(copy) && test(item.name(), copy);
         match rows {
-            [Some(old), Some(new)] if idle && others_keep(old) && others_keep(new) => {
+            [Some(old), Some(new)] if !wanted.contains(&item.0) && can_go(old) && can_go(new) => {
                 spare.extend(old.packs.intersection(&new.packs).map(|pack| (item, pack)));
             }
             _ => held.extend(rows.into_iter().flatten().flat_map(|copy| &copy.packs)),

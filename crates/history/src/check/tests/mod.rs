@@ -351,6 +351,43 @@ fn what_the_manual_allows_is_no_violation() {
 }
 
 #[test]
+fn a_copy_is_spare_until_a_keeper_was_surely_out_of_reach_for_the_whole_silence() {
+    use FaultKind::*;
+    // The landers keep rover-1's cache, and it refuses a put at 97 s. The silence is 90 s, and
+    // each end of a fault is in doubt for 100 ms.
+    let violations = |kind, node: usize, from, to, more: Doctor| {
+        let mut story = Story::sound();
+        story.add_cache();
+        story.call(2, 97, refused_put("new"));
+        let nodes = [NODES[node].into()].into();
+        story.entries.push(Entry::Fault(Fault { kind, nodes, from, to, doubt_ms: 100 }));
+        more(&mut story);
+        let verdicts = check(&story.record()).unwrap().verdicts;
+        verdicts.iter().find(|verdict| verdict.promise == "room").unwrap().violations.len()
+    };
+    for (what, kind, node, from, to, expected) in [
+        ("alone for just over the silence", Cut, 2, 6_899, NEVER, 0),
+        ("alone for no longer than the silence", Cut, 2, 6_900, NEVER, 1),
+        ("the cut ends just after the refusal", Cut, 2, 1_000, 97_101, 0),
+        ("the cut may have ended", Cut, 2, 1_000, 97_100, 1),
+        ("one keeper is cut off", Cut, 1, 6_899, NEVER, 0),
+        ("one keeper was destroyed", Destroy, 1, 6_899, NEVER, 0),
+        ("one keeper was destroyed too lately", Destroy, 1, 6_900, NEVER, 1),
+        ("the absent node is no keeper", Cut, 3, 1_000, NEVER, 1),
+        ("a keeper's fault does not hide it", FullDisk, 1, 1_000, NEVER, 1),
+    ] {
+        assert_eq!(violations(kind, node, from, to, |_| {}), expected, "{what}");
+    }
+    let other_cache: Doctor = |s| {
+        s.call(0, 80, put("other", 1));
+        s.kept_by(&[0, 2, 3], 80, bytes("other", 1), State::Saved, [0, 3]);
+    };
+    assert_eq!(violations(Cut, 1, 1_000, NEVER, other_cache), 1, "another copy is still spare");
+    let second_cut: Doctor = |s| s.fault(Cut, 2, 51, END);
+    assert_eq!(violations(Cut, 2, 1_000, 50_000, second_cut), 1, "a contact between two cuts");
+}
+
+#[test]
 fn an_unfinished_record_is_refused() {
     let mut record = Story::sound().record();
     record.retain(|entry| !matches!(entry, Entry::Settled(_)));
