@@ -145,7 +145,7 @@ impl Session {
             if count(&done) == before {
                 break;
             }
-            JoinSet::from_iter(pollers.iter().cloned().map(Poller::poll)).join_all().await;
+            Poller::poll_all(pollers).await;
         }
     }
 

@@ -23,8 +23,8 @@ const MINUTE_S: f64 = 60.0;
 
 pub async fn record(session: &Arc<Session>) -> Result<(), Error> {
     session.begin_epilogue();
-    let _polls: JoinSet<_> =
-        Poller::for_each_node(session).into_iter().map(Poller::keep_polling).collect();
+    let pollers = Poller::for_each_node(session);
+    let mut polls: JoinSet<_> = pollers.iter().cloned().map(Poller::keep_polling).collect();
     let user = User::new(session, &mut StdRng::seed_from_u64(0), "end");
     let landers = session.layout.landers(user.basin);
     let (home, operator, retired) = (landers.start, landers.start + 1, landers.start + 2);
@@ -53,5 +53,9 @@ pub async fn record(session: &Arc<Session>) -> Result<(), Error> {
     user.submit(home, &job("after")).await;
     user.put(home, &user.part("late"), 16).await;
     session.sleep(MINUTE_S).await;
-    session.wait_until(PATIENCE_S, check::is_retired).await
+    session.wait_until(PATIENCE_S, check::is_retired).await?;
+    // A poll can list a task as accepted, and its node's datasets from before the result was made.
+    polls.shutdown().await;
+    Poller::poll_all(&pollers).await;
+    Ok(())
 }

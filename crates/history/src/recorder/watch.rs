@@ -8,6 +8,7 @@ use corvid_api::{
     TasksQuery, View, ViewQuery, limits,
 };
 use tokio::sync::Mutex;
+use tokio::task::JoinSet;
 
 use super::session::Session;
 use crate::record::*;
@@ -39,6 +40,10 @@ impl Poller {
     pub fn for_each_node(session: &Arc<Session>) -> Vec<Self> {
         let poller = |node| Self { session: session.clone(), node, old: Arc::default() };
         session.ids().map(poller).collect()
+    }
+
+    pub async fn poll_all(pollers: &[Self]) {
+        JoinSet::from_iter(pollers.iter().cloned().map(Self::poll)).join_all().await;
     }
 
     pub async fn keep_polling(self) {
