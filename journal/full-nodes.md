@@ -99,7 +99,10 @@ reference's cuts last 30 hours at most. Two of them can meet. Options, of which 
 - **Delete such cache in the last six hours in which that is allowed,** until there is room for four more days. No rule of deletion changes.
   Deleting all of it would last longer, but when a keeper is really lost, such copies are what the repair uses.
 
-The cut of the scenario then refused none.
+The cut of the scenario then refused none. A review of that first version found that it deleted on silent keepers' word after a start or
+a pause, since the set of silent nodes was as old as the last chores. A put could always have done the same in that moment, so the one
+place that deletes now reads the clocks itself. It also evicted and fetched one shared input 37 times, and took a copy 272 s after a client
+had fetched it. Both kinds are now spared.
 
 ## Cache that crosses a jam
 
