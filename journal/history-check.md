@@ -347,7 +347,7 @@ The history now ends later: by 6 s, 22 s and 35 s in the three runs below. What 
 The doctored records test the checker's side. The recorder's order was seen in those runs' records, and has no test of its own.
 
 `run`, seed 2 and the 12 machines were then each run once at 8e2bb1e, whose node is that of a8215fa, with the same load and the same seed or
-schedule. [The manual](../docs/history-check.md#runs) has the figures. The first two passed. Seed 2 made no result after its regular polls this time,
+schedule. The figures are [below](#the-runs-at-8e2bb1e). The first two passed. Seed 2 made no result after its regular polls this time,
 so it did not meet the earlier case again.
 
 ## Refused, once the keepers are silent
@@ -375,3 +375,101 @@ after 93 s, and refused: "only 896 can be freed". A trial before those showed no
 So the node did what the manual says, and the check is wrong. The room that a node makes before a silence did not apply, since this fleet sets no `produces`.
 The check was not changed and the run was not repeated, so the record fails. To mend it, `room` must not count a copy as spare once a fault may have hidden
 one of its keepers for `silence`, and a doctored refusal just before that must still fail.
+
+### The runs at 8e2bb1e
+
+| run | node's commit | machines | faults | calls | violations |
+| --- | --- | --- | --- | --: | --- |
+| `run` | 8e2bb1e | 6 cores of a busy one | 21 kills, 13 pauses, 14 cuts, 9 clock jumps, 7 losses of a disk, 1 node destroyed | 57,865 | none |
+| `run --seconds 1080 --seed 2` | 8e2bb1e | the same | 60 kills, 32 pauses, 46 cuts, 34 clock jumps, 21 losses, 1 node destroyed | 239,165 | none |
+| `drive --seconds 600`, 12 nodes | 8e2bb1e | 12 of one core, and 2 cores for the clients | 11 power cuts that drop unsynced writes (4 of all machines), 3 partitions, 2 full disks, 2 clock steps of 6 hours, 1 pause, 1 wipe, 1 machine destroyed | 80,326 | **`room` 26**, where the check asks for more than the manual |
+
+They have 225 other refusals for room, and by the measured sizes none could have fitted. `corvid fsck` verified the 11 stores that were left on the machines.
+
+| cases | `run` | seed 2 | 12 machines |
+| --- | --: | --: | --: |
+| `saved` | 7,676 | 18,664 | 10,906 |
+| `survives` | 5,646 | 13,767 | 8,024 |
+| `raw` | 3,989 | 10,383 | 4,732 |
+| `accepted` | 1,609 | 3,949 | 2,295 |
+| `final` | 18,670 | 46,873 | 26,591 |
+| `flagged` | 1,290 | 3,094 | 1,845 |
+| `verify` | 138 | 327 | 198 |
+| `answers` | 32,687 | 131,294 | 45,185 |
+| `labels` | 36,664 | 164,823 | 51,043 |
+| `group` | 1,035 | 915 | 1,229 |
+| `lease` | 331 | 4,806 | 89 |
+| `agreement` | 1,750,332 | 11,763,194 | 2,488,838 |
+| `durable` | 1,443 | 3,352 | 2,039 |
+| `names` | 431 | 1,013 | 618 |
+| `clash` | 645 | 1,910 | 978 |
+| `cancel` | 39 | 115 | 118 |
+| `retry` | 81 | 213 | 114 |
+| `amended` | 85 | 223 | 123 |
+| `redo` | 42 | 108 | 61 |
+| `withdrawn` | 1,477 | 8,152 | 2,271 |
+| `pinned` | 131 | 404 | 210 |
+| `room` | 75 | 57 | 119 |
+| `sealed` | 1,512 | 3,255 | 2,182 |
+| `catch-up` | 0 | 0 | 2,330 |
+| `finishes` | 8,601 | 27,858 | 16,661 |
+| `readable` | 7,202 | 63,005 | 12,148 |
+| `failed` | 89 | 227 | 125 |
+| `stays-up` | 89 | 287 | 67 |
+| `retired` | 5,710 | 13,877 | 8,081 |
+
+### The mend
+
+Since 083347e a copy is not spare for `room` if one fault surely hid a keeper from the rover for the whole `silence`, up to the refusal.
+That is narrower than "may have hidden" above: a fault's `doubt_ms` counts against the node, so nothing is excused on a guess. Doctored records
+lie 1 ms to each side of both ends. Others show that nothing is excused by the absence of a node that is no keeper, by a keeper's full disk, by two cuts
+with a contact between, or while another copy is still spare. The other checks that use spare copies are unchanged.
+
+The record of the 12 machines at 8e2bb1e now has 1 violation instead of 26, so **it still fails**. That is the first refusal, at 429.3 s. The cut
+was made from 338.8 to 338.9 s, but is recorded with 1.2 s of doubt, so the silence is sure only from 429.9 s. Neither the rule nor the doubt was changed to clear it.
+
+## Three runs at 3eb7881
+
+Each was made once, with the same load and the same seed or schedule as at 8e2bb1e, except that one clock step on the machines came 1 s later. They were recorded by 3eb7881, and the mend was
+committed before any had ended. [The manual](../docs/history-check.md#runs) has the figures.
+
+| record | `verify` at 3eb7881 | at 083347e |
+| --- | --- | --- |
+| `run` | `stays-up` 2 | `stays-up` 2 |
+| seed 2 | `room` 10, `retired` 1 | `retired` 1 |
+| 12 machines | `room` 15 | none |
+| 12 machines, at 8e2bb1e | `room` 26 | `room` 1 |
+
+The refusals that the old `room` fails on seed 2 were rover-7's, from 1012.3 s on. It had been alone since 895.2 s. Those on the machines were rover-8's, from 483.3 s on. It had been alone since 338.8 s.
+
+The check was not changed for the violations that are left, and no run was repeated.
+
+### Killed by the check, and reported as an exit
+
+| node | last answer | the check begins to kill it | recorded as ended, by SIGKILL |
+| --- | --: | --: | --: |
+| rover-4 | 2.041 s | 3.011 s, with two others | 3.020 s |
+| rover-5 | 73.302 s | 73.669 s, with all others | 73.730 s |
+
+Neither node's log has an error there, and the kernel killed nothing for lack of memory. The recorder asks `LocalNode::exited` before each call, from tasks that
+run beside the one that kills. So `exited` probably reports a process that `kill` has signalled and not yet forgotten. That is an inference: the harness's code was not read,
+and a record does not say who sent a signal. The other seven records of `run` at hand have no such exit. The mend belongs in the harness, since
+excusing every exit during a kill would hide a node that had died just before.
+
+### A result made during the last polls of the retirement
+
+| seconds | what happened | source |
+| --: | --- | --- |
+| 1287.8 | The retired lander's lease on `end/before` ends | record |
+| 1289.50 | lander-1's last poll begins. It lists datasets first, and tasks later | record |
+| 1289.89, 1289.90 | lander-1 and lander-2 write to the files that hold the result's name, for the last time | the files' times |
+| 1291.96 | That poll ends, with the task accepted and no result | record |
+| 1292.15 to 1294.47 | lander-2's last poll lists the result, kept by lander-1 and lander-2 | record |
+| 1294.7 | Polls end, with no later answer of lander-1 | record |
+
+Copies of both landers' folders were then started, each alone. Each lists the result as accepted and kept by both, and `fsck` finds no fault in it. So the
+node was right and the recorder is wrong. It found `retired` satisfied while no poll had the result, and lander-2's came in before the polls stopped. To mend it, the
+retirement must end as the main history does, with a poll of every node that brings nothing new.
+
+That `fsck` found 67 other damaged datasets on lander-1, which the check had rotted at 588 s, and none on lander-2. Forty are tasks' logs, which the check never reads. The other 27 are
+results of `verify` tasks that lander-1 had listed by 590 s and gave correctly in the last reads, so the damage is presumably in the second run's copy. The scrub takes 6 hours, and 2 had passed.
