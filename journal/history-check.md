@@ -442,7 +442,7 @@ committed before any had ended. [The manual](../docs/history-check.md#runs) has 
 
 The refusals that the old `room` fails on seed 2 were rover-7's, from 1012.3 s on. It had been alone since 895.2 s. Those on the machines were rover-8's, from 483.3 s on. It had been alone since 338.8 s.
 
-The check was not changed for the violations that are left, and no run was repeated.
+No checker was changed for the violations that are left. A further run of seed 2, with the recorder of 157fbee, was begun after this one had failed.
 
 ### Killed by the check, and reported as an exit
 
@@ -468,8 +468,8 @@ excusing every exit during a kill would hide a node that had died just before.
 | 1294.7 | Polls end, with no later answer of lander-1 | record |
 
 Copies of both landers' folders were then started, each alone. Each lists the result as accepted and kept by both, and `fsck` finds no fault in it. So the
-node was right and the recorder is wrong. It found `retired` satisfied while no poll had the result, and lander-2's came in before the polls stopped. To mend it, the
-retirement must end as the main history does, with a poll of every node that brings nothing new.
+node was right and the recorder is wrong. It found `retired` satisfied while no poll had the result, and lander-2's came in before the polls stopped. Since 157fbee the
+retirement ends with one more poll of every node. That changes only the recorder, so this record still fails.
 
 That `fsck` found 67 other damaged datasets on lander-1, which the check had rotted at 588 s, and none on lander-2. Forty are tasks' logs, which the check never reads. The other 27 are
 results of `verify` tasks that lander-1 had listed by 590 s and gave correctly in the last reads, so the damage is presumably in the second run's copy. The scrub takes 6 hours, and 2 had passed.
