@@ -49,6 +49,8 @@ struct State {
 struct Life {
     process: Process,
     paused: bool,
+    /// It has been sent SIGKILL from here, so its end is not its own doing.
+    doomed: bool,
     /// Set once it has answered.
     client: Option<Client>,
 }
@@ -104,7 +106,7 @@ impl LocalNode {
         command.arg("node").arg(&self.dir).env("CORVID_WORLD", &self.world);
         command.stdin(Stdio::null()).stdout(output.try_clone().at(&log)?).stderr(output);
         let process = Process::spawn(command).at(&self.program)?;
-        state.life = Some(Life { process, paused: false, client: None });
+        state.life = Some(Life { process, paused: false, doomed: false, client: None });
         Ok(())
     }
 
@@ -143,7 +145,8 @@ impl LocalNode {
     /// How the process ended, if it did so by itself since the last call. The node is then down.
     pub fn exited(&self) -> Option<ExitStatus> {
         let mut state = self.state.lock();
-        let status = state.life.as_mut()?.process.exit_status().ok()??;
+        let status =
+            state.life.as_mut().filter(|life| !life.doomed)?.process.exit_status().ok()??;
         state.life = None;
         Some(status)
     }
@@ -158,7 +161,10 @@ impl LocalNode {
 
     pub(crate) fn doom(&self) {
         self.peak_rss_bytes();
-        self.state.lock().life.iter_mut().for_each(|life| life.process.doom());
+        if let Some(life) = &mut self.state.lock().life {
+            life.doomed = true;
+            life.process.doom();
+        }
     }
 
     /// Freezes the process. Tasks that it started run on, and their results wait for it.
