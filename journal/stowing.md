@@ -119,17 +119,21 @@ step has stored.
 
 ## Thirty sols
 
-Two simulated runs at full size have ended, on the same scenario.
+These simulated runs at full size have ended, on the same scenario.
 
 | commit | audit | raw items refused, of 3,541,807 | on time, of the ceiling |
 | --- | --- | --: | --: |
 | `67ad353`, with the part of `b2c4b62` that concerns a start | one released pack broke promises 1 and 2, with the signs of [the fault above](#a-keeper-that-never-had-the-pack) | 0 | 98.0% |
 | `b7b4b17` | clean | 774 | 98.0% |
+| `6ddf5b5` | clean | 930 | 98.0% |
+| `a8215fa` | clean | 0 | 98.1% |
 
-The refusals have not been traced. The report does not say which rover refused, or when. They may come from one of the
-changes in between, such as the wider window or the deletion of relayed results, or from a team that is so short of links
-that any change can tip it over. There is one: rovers 36 to 40 make 41 GB a sol, and their contacts with all other nodes
-can carry 44 GB a sol over their worst ten sols, and 39 over their worst five. Each run takes an hour or more.
+The refusals were put down to [a team that is short of links](backlog.md), and came from [one rover's cut of 54 hours](full-nodes.md#a-cut-that-outlasts-the-silence).
+Why `67ad353` refused none was not traced. Each run takes an hour or more, and the report did not at first say which rover refused, or when.
+
+A second draw, `--seed 7`, refused 1,562 at `6ddf5b5`, and does have a team that is short of links. Its first 17 sols with rovers 11 to 25 refuse 788 items
+before the fix for long cuts and 853 after it. With one copy and no results, the team's backlog would peak at 105 GB of its 320 GB, so better use of its links might
+yet avoid them. The full run of that draw was not repeated.
 
 ## Ten sols on real processes
 

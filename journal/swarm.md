@@ -45,6 +45,10 @@ No case lost data, accepted two results, broke promise 5 or made a claim early.
 | 2,000,001 to 2,010,000 | fb5956c | 0 |
 | 4,000,001 to 4,100,000 | b7b4b17 | 4: the seeds above, which 0.2.0 fails too |
 | 5,000,001 to 5,100,000 | 116ca2b | 1, under `flood` |
+| 6,004,000 to 6,019,999 | just before 6ddf5b5 | 1: seed 6018087 |
+| 8,000,000 to 8,011,999 | 86ee30f | 0 |
+| 9,000,000 to 9,011,999 | a8215fa | 0 |
+| 9,100,000 to 9,113,999 | 3eb7881 | 0 |
 
 The first 100,000 took 83 minutes on a share of 32 cores. The 41,000 before them had shown one jam of full
 rovers, which looked like a freak. At five in 100,000 it was the commonest fault left.
