@@ -431,7 +431,7 @@ was made from 338.8 to 338.9 s, but is recorded with 1.2 s of doubt, so the sile
 ## Three runs at 3eb7881
 
 Each was made once, with the same load and the same seed or schedule as at 8e2bb1e, except that one clock step on the machines came 1 s later. They were recorded by 3eb7881, and the mend was
-committed before any had ended. [The manual](../docs/history-check.md#runs) has the figures.
+committed before any had ended. The local runs made 53,215 and 216,599 calls.
 
 | record | `verify` at 3eb7881 | at 083347e |
 | --- | --- | --- |
@@ -473,3 +473,9 @@ retirement ends with one more poll of every node. That changes only the recorder
 
 That `fsck` found 67 other damaged datasets on lander-1, which the check had rotted at 588 s, and none on lander-2. Forty are tasks' logs, which the check never reads. The other 27 are
 results of `verify` tasks that lander-1 had listed by 590 s and gave correctly in the last reads, so the damage is presumably in the second run's copy. The scrub takes 6 hours, and 2 had passed.
+
+### With the check mended
+
+The harness did have that gap: `kill` let go of its lock between the signal and forgetting the process. c0276b6 marks the process under the same lock.
+Each of the three mends was read by a reviewer who had not written it. The two local workloads were then run once more, with the same seeds and
+the same node, and [neither had a violation](../docs/history-check.md#runs). Neither race has a test of its own, and a clean run does not show that it was met.
