@@ -1,0 +1,41 @@
+//! What a node tells its peers of itself.
+
+use serde::{Deserialize, Serialize};
+
+use super::Lane;
+use crate::time::Millis;
+
+/// How busy and how full a node is. Sizes are at full scale.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub slots: u32,
+    pub running: u32,
+    /// Earliest due first.
+    pub lanes: Vec<Lane>,
+    /// What it has a copy token for and has yet to pass to a higher role.
+    pub undrained_bytes: u64,
+    /// What it can still keep for others.
+    pub room_bytes: u64,
+    /// The same, if what it keeps are results.
+    pub result_room_bytes: u64,
+}
+
+impl Load {
+    /// Caps a peer's figures far above any true ones, so that no sum of them overflows.
+    pub(crate) fn bounded(mut self) -> Self {
+        const MOST_LANES: usize = 1 << 14;
+        const MOST_WORK: Millis = 1 << 44;
+        const MOST_BYTES: u64 = 1 << 60;
+        self.lanes.truncate(MOST_LANES);
+        for lane in &mut self.lanes {
+            for time in [&mut lane.ready, &mut lane.waiting, &mut lane.urgency.due] {
+                *time = MOST_WORK.min(*time);
+            }
+        }
+        for bytes in [&mut self.undrained_bytes, &mut self.room_bytes, &mut self.result_room_bytes]
+        {
+            *bytes = MOST_BYTES.min(*bytes);
+        }
+        self
+    }
+}

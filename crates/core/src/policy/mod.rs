@@ -1,0 +1,105 @@
+//! The choices that the rules leave open.
+//!
+//! A policy decides what is wise, never what is allowed. The node checks every choice against the
+//! rules, so no policy can break a promise.
+
+mod cargo;
+mod load;
+mod work;
+
+use std::sync::Arc;
+
+pub use self::cargo::*;
+pub use self::load::*;
+pub use self::work::*;
+use crate::fleet::{Fleet, Forecast, Role};
+use crate::ids::{NodeId, PlanId};
+use crate::ledger::Ledger;
+use crate::ledger::cards::Profile;
+use crate::ledger::clocks::Clocks;
+use crate::time::Millis;
+
+pub trait Policy: Send {
+    fn habits(&self) -> Habits;
+
+    /// Who gets a newly minted lot, and for how long.
+    fn place(&mut self, view: &View<'_>, lot: &Lot) -> (NodeId, Millis);
+
+    /// Which of this node's lanes the next task comes from. At least one has ready work.
+    fn pick(&mut self, view: &View<'_>) -> Option<Urgency>;
+
+    /// How much ready work of each lane to hand to a peer, from the back of the lane.
+    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(Urgency, Millis)>;
+
+    /// Whether to send a pack to a peer that may lack it.
+    fn carry(
+        &mut self,
+        view: &View<'_>,
+        peer: NodeId,
+        load: &Load,
+        cargo: &Cargo<'_>,
+    ) -> Option<Carry>;
+
+    /// Which lots with ended leases to claim.
+    fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim>;
+
+    /// Packs that may be deleted go in the order of this value, lowest first.
+    fn cache_value(&self, usage: &Usage) -> u64;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Habits {
+    /// A token whose lead input turned up elsewhere is handed there, if that node has this role or
+    /// a higher one.
+    pub tokens_follow_data_to: Role,
+    /// Every pack is offered to every peer, and a node runs whatever it has the inputs for.
+    pub flood: bool,
+    /// A pack of raw data is sealed at this size. A larger item has a pack to itself.
+    pub raw_pack_bytes: u64,
+}
+
+/// What a node knows when it chooses.
+pub struct View<'a> {
+    pub me: NodeId,
+    /// In mission time.
+    pub now: Millis,
+    pub fleet: &'a Fleet,
+    pub forecast: &'a Arc<Forecast>,
+    pub load: Load,
+    pub(crate) ledger: &'a Ledger,
+    pub(crate) clocks: &'a Clocks,
+    pub(crate) local_now: Millis,
+}
+
+impl View<'_> {
+    /// The age of the latest news of a node, by any carrier.
+    pub fn silence(&self, node: NodeId) -> Millis {
+        self.clocks.silence(node, self.local_now)
+    }
+
+    /// The same, or `None` for a node that was never heard of.
+    pub fn last_heard(&self, node: NodeId) -> Option<Millis> {
+        self.clocks.last_heard(node, self.local_now).map(|(_, age)| age)
+    }
+
+    /// How long ago the node was retired, if it was.
+    pub fn retired_for(&self, node: NodeId) -> Option<Millis> {
+        self.ledger.retired_at(node).map(|at| self.now.saturating_sub(at))
+    }
+
+    pub fn witnesses(&self, plan: PlanId) -> &[NodeId] {
+        self.ledger.header(plan).map_or(&[], |header| &header.witnesses)
+    }
+
+    pub fn uptime(&self) -> Millis {
+        self.local_now
+    }
+
+    pub fn profile(&self, node: NodeId) -> Option<&Profile> {
+        self.ledger.profile(node).map(|latest| &latest.value)
+    }
+
+    pub fn role(&self, node: NodeId) -> Role {
+        self.fleet.role(node)
+    }
+}
