@@ -11,6 +11,7 @@ mod network;
 mod options;
 mod script;
 mod simulation;
+mod step_hash;
 mod stretches;
 pub mod swarm;
 mod vault;

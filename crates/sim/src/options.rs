@@ -26,6 +26,9 @@ pub struct Options {
     /// Plays nodes that are out of touch with each other side by side, on rayon's threads. It
     /// changes no result.
     pub parallel: bool,
+    /// Keeps a hash of every step, for [`Simulation::step_hash`](crate::Simulation::step_hash). It
+    /// changes no result, and is off because it encodes every record that a node writes.
+    pub hash_steps: bool,
 }
 
 impl Default for Options {
@@ -40,6 +43,7 @@ impl Default for Options {
             failing: BTreeMap::new(),
             trace: Vec::new(),
             parallel: false,
+            hash_steps: false,
         }
     }
 }

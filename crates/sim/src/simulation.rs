@@ -18,6 +18,7 @@ use crate::bytes::answer;
 use crate::disk::Disk;
 use crate::network::LinkId;
 use crate::options::Options;
+use crate::step_hash::StepHash;
 use crate::stretches;
 use crate::world::{Log, Setting, World};
 
@@ -243,6 +244,12 @@ impl Simulation {
 
     pub fn audit(&self) -> &Auditor {
         &self.observer.auditor
+    }
+
+    /// A hash of every step of every node so far, if [`Options::hash_steps`] is on.
+    pub fn step_hash(&self) -> Option<u64> {
+        let hashes = self.scenario().fleet.ids().filter_map(|id| self.world.hosts[id].step_hash);
+        self.world.setting.options.hash_steps.then(|| StepHash::of_fleet(hashes))
     }
 
     pub fn messages_delivered(&self) -> u64 {

@@ -40,6 +40,9 @@ pub struct Args {
     /// Print every event and effect of these nodes on standard error
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     trace: Vec<String>,
+    /// Print a hash of every step of every node on standard error, to show that two programs act alike
+    #[arg(long)]
+    step_hash: bool,
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -49,8 +52,8 @@ pub fn run(args: Args) -> Outcome {
     let duration = scenario.duration;
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build_global()?;
     let parallel = args.jobs != Some(1);
-    let options =
-        Options { policy: args.policy, trace: args.trace, parallel, ..Options::default() };
+    let Args { policy, trace, step_hash: hash_steps, .. } = args;
+    let options = Options { policy, trace, parallel, hash_steps, ..Options::default() };
     let mut simulation = Simulation::new(scenario, options).or_bad_input()?;
     // A path that cannot be written should not cost the user a whole run.
     let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
@@ -61,8 +64,10 @@ pub fn run(args: Args) -> Outcome {
     let bar = ProgressBar::new(duration.div_ceil(HOUR)).with_style(style);
     simulation.run_showing(duration, |now| bar.set_position(now / HOUR))?;
     let page = page.map(|file| (file, simulation.audit().chronicle(simulation.scenario(), 1)));
+    let step_hash = simulation.step_hash();
     let report = simulation.finish()?;
     bar.finish_and_clear();
+    step_hash.inspect(|hash| eprintln!("step hash: {hash:016x}"));
 
     let json = serde_json::to_string_pretty(&report)?;
     if let Some(file) = file {

@@ -22,6 +22,7 @@ use super::{Happening, Setting};
 use crate::agenda::{Agenda, Micros};
 use crate::disk::Disk;
 use crate::network::{LinkId, Radio};
+use crate::step_hash::StepHash;
 
 pub struct Host {
     pub id: NodeId,
@@ -29,6 +30,7 @@ pub struct Host {
     pub(super) rng: SmallRng,
     numbers_used: u64,
     pub tally: Tally,
+    pub step_hash: Option<StepHash>,
 
     pub process: Option<Process>,
     pub disk: Disk,
@@ -81,6 +83,7 @@ impl Host {
             rng,
             numbers_used: 0,
             tally: Tally::default(),
+            step_hash: options.hash_steps.then(StepHash::default),
             process: None,
             disk: Disk::default(),
             old_disks: BTreeMap::new(),

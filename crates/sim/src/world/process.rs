@@ -227,6 +227,10 @@ impl World {
         let process = self.process(id);
         let local = process.clock.read(now);
         let step = process.node.poll(local);
+        if let Some(hash) = &mut self.hosts[id].step_hash {
+            hash.add(self.time, &step);
+        }
+        let process = self.process(id);
         process.poll_is_due = false;
         process.wake_at = step.wake_at;
 
