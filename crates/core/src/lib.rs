@@ -4,6 +4,7 @@
 //! local time, and carries out the [`io::Step`]s that it returns. Nothing here reads a clock, a
 //! socket, a file or a random source, and everything iterates in a repeatable order.
 
+pub mod absence;
 pub mod fleet;
 pub mod ids;
 pub mod io;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::absence::Patterns;
 use crate::ids::{NodeId, PackId, PlanId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
@@ -47,6 +48,8 @@ pub enum Record {
     Order(PlanId, Vec<Range<u32>>, Order, Millis),
     /// The node's place in the fleet file, which its driver holds against the file at each start.
     Number(NodeId),
+    /// How long the other nodes are usually away.
+    Patterns(Patterns),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub enum RecordKey {
     Loss,
     Order,
     Number,
+    Patterns,
 }
 
 impl Record {
@@ -77,6 +81,7 @@ impl Record {
             }
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Number(_) => RecordKey::Number,
+            Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,
             Self::Loss(_) => RecordKey::Loss,
             Self::Fold(key, _) => RecordKey::Fold(*key),

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::shelf::Stored;
+use crate::absence::News;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Notice, Write};
@@ -16,7 +17,7 @@ use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
-use crate::record::RecordKey;
+use crate::record::{Record, RecordKey};
 
 #[derive(Debug)]
 pub struct Custody {
@@ -248,8 +249,26 @@ impl Node {
             || node != self.me && self.is_retired(node)
     }
 
-    /// Notes who has fallen silent or been heard again, and reviews every pack if anyone has.
+    /// Reviews who is absent, if that is due.
     pub(super) fn review_silence(&mut self) {
+        if self.absences.is_review_due(&self.fleet, self.now) {
+            self.review_absences();
+        }
+    }
+
+    /// Notes who has gone missing or been heard again, and reviews every pack if anyone has.
+    pub(super) fn review_absences(&mut self) {
+        let age = |node| {
+            (node == self.me || !self.is_retired(node)).then(|| self.clocks.silence(node, self.now))
+        };
+        let ages: Vec<_> = self.fleet.ids().map(age).collect();
+        let neighbours = |node| {
+            let profile = self.ledger.profile(node).into_iter();
+            profile.flat_map(|latest| &latest.value.neighbours).map(|met| met.0).collect()
+        };
+        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
+        self.absences.review(self.me, self.now, &news);
+        self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
         let silent: BTreeSet<_> = self.fleet.ids().filter(|&n| self.is_silent_now(n)).collect();
         if silent != self.custody.silent {
             self.custody.silent = silent;

@@ -54,6 +54,7 @@ use std::sync::Arc;
 
 pub use self::execute::logged_task;
 pub use self::submit::Submission;
+use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
 use crate::io::{Boot, Command, Effect, Event, Notice, Refusal, Reply, Step, Write};
@@ -82,6 +83,7 @@ pub struct Node {
 
     ledger: Ledger,
     clocks: Clocks,
+    absences: Absences,
     sync: Sync,
     pace: pace::Pace,
     peers: BTreeMap<NodeId, peers::Peer>,
@@ -126,6 +128,7 @@ impl Node {
                 Role::Lander | Role::Archive => Ledger::default(),
             },
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
+            absences: Absences::default(),
             sync: Sync::new(boot.start, is_scoped(&boot.fleet)),
             pace: pace::Pace::default(),
             peers: BTreeMap::new(),
@@ -174,6 +177,7 @@ impl Node {
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
                 Record::Number(_) => {}
+                Record::Patterns(patterns) => self.absences = Absences::resume(patterns),
                 Record::Loss(_) => had_loss = true,
                 // Its key sorts after those of all shards and folds.
                 Record::Order(plan, tasks, order, at) => {
@@ -360,6 +364,7 @@ impl Node {
             load: self.load(),
             ledger: &self.ledger,
             clocks: &self.clocks,
+            absences: &self.absences,
             local_now: self.now,
         }
     }

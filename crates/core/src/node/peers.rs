@@ -107,8 +107,8 @@ impl Node {
                     let reading = peer.readings.entry(beacon.start).or_default();
                     *reading = beacon.reading_s.max(*reading);
                 }
-                if self.custody.is_silent(from) {
-                    self.review_silence();
+                if self.custody.is_silent(from) || self.absences.is_overdue(from) {
+                    self.review_absences();
                 }
             }
             Message::Sync(message) => {

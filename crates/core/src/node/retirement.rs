@@ -35,7 +35,7 @@ impl Node {
             self.notice(Notice::Retired(node));
         }
         self.custody.expect_roles(&self.fleet, &retired);
-        self.review_silence();
+        self.review_absences();
         self.review_every_pack();
     }
 }

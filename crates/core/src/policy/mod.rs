@@ -12,6 +12,7 @@ use std::sync::Arc;
 pub use self::cargo::*;
 pub use self::load::*;
 pub use self::work::*;
+use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::Ledger;
@@ -66,6 +67,8 @@ pub struct View<'a> {
     pub fleet: &'a Fleet,
     pub forecast: &'a Arc<Forecast>,
     pub load: Load,
+    /// Who is overdue, and whether it is this node that is cut off.
+    pub absences: &'a Absences,
     pub(crate) ledger: &'a Ledger,
     pub(crate) clocks: &'a Clocks,
     pub(crate) local_now: Millis,

@@ -1,0 +1,278 @@
+//! Which nodes are overdue by their usual pattern, as opposed to out of reach of a cut-off observer.
+//!
+//! The age of the news of a node says little: in a cut, all news grows old. So a node counts as
+//! *missed* only for the time in which most of its *circle*, the nodes that it usually meets, have
+//! been heard from without bringing news of it. It is *overdue* once it has been missed for clearly
+//! longer than it ever was before. That is a guess, so no promise may rest on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Fleet, Role};
+use crate::ids::NodeId;
+use crate::time::{MINUTE, Millis};
+
+/// The fleet's `silence` sets the scale. By default, this gives a review every ten minutes.
+const REVIEWS_A_SILENCE: u64 = 288;
+/// Every node is allowed one part in this many of the `silence`: an hour by default.
+const MARGIN_SHARE: u64 = 48;
+/// News takes minutes for each hop even over steady links, so the margin is never less than this.
+const LEAST_MARGIN: Millis = 30 * MINUTE;
+/// An old absence fades from the pattern over this many times the `silence`.
+const MEMORY_SILENCES: u64 = 4;
+/// A smaller circle has no majority without its absent member, so the whole fleet stands in for it.
+const LEAST_CIRCLE: usize = 3;
+
+/// What a node has heard of the fleet. Each slice is indexed by [`NodeId`].
+pub struct News<'a> {
+    pub fleet: &'a Fleet,
+    /// The age of the latest news of each node, or `None` for one that is retired.
+    pub ages: &'a [Option<Millis>],
+    /// The nodes that a node says it meets.
+    pub neighbours: &'a dyn Fn(NodeId) -> Vec<NodeId>,
+}
+
+/// What is usual, which outlasts a restart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Patterns {
+    /// How long this node has watched the fleet, over all its starts.
+    watched: Millis,
+    /// For each node, the longest that it was missed for before it came back.
+    longest: Vec<Millis>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Absence {
+    missed_for: Millis,
+    allowed: Millis,
+}
+
+/// One node's opinion of who is absent, as of its last review.
+#[derive(Debug, Default)]
+pub struct Absences {
+    patterns: Patterns,
+    nodes: Vec<Absence>,
+    cut_off_for: Millis,
+    /// On the local clock.
+    reviewed: Option<Millis>,
+}
+
+impl Absences {
+    pub fn resume(patterns: Patterns) -> Self {
+        Self { patterns, ..Self::default() }
+    }
+
+    pub fn patterns(&self) -> &Patterns {
+        &self.patterns
+    }
+
+    /// Whether the node has been missed for longer than its pattern allows, or is retired.
+    pub fn is_overdue(&self, node: NodeId) -> bool {
+        self.nodes.get(node.index()).is_some_and(|it| it.missed_for > it.allowed)
+    }
+
+    /// How long the node's circle is known to have been without news of it. This stands still while
+    /// it is the observer that is cut off. For a retired node it is [`Millis::MAX`].
+    pub fn missed_for(&self, node: NodeId) -> Millis {
+        self.nodes.get(node.index()).map_or(0, |it| it.missed_for)
+    }
+
+    /// How long the observer has been without news from most of its own circle.
+    pub fn cut_off_for(&self) -> Millis {
+        self.cut_off_for
+    }
+
+    pub fn is_review_due(&self, fleet: &Fleet, now: Millis) -> bool {
+        self.reviewed.is_none_or(|last| now - last >= fleet.silence / REVIEWS_A_SILENCE)
+    }
+
+    pub fn review(&mut self, me: NodeId, now: Millis, news: &News<'_>) {
+        let fleet = news.fleet;
+        self.age_patterns(fleet, now);
+        self.nodes.resize(fleet.nodes.len(), Absence::default());
+        let whole_fleet = news.heard_within(fleet.ids());
+        let circle_age = |node| news.circle(node).map_or(whole_fleet, |it| news.heard_within(it));
+        for (node, age) in fleet.ids().zip(news.ages) {
+            let missed_for = age.map_or(Millis::MAX, |age| age.saturating_sub(circle_age(node)));
+            let before = std::mem::replace(&mut self.nodes[node.index()].missed_for, missed_for);
+            if missed_for < before / 2 {
+                let longest = &mut self.patterns.longest[node.index()];
+                *longest = before.min(fleet.silence).max(*longest);
+            }
+        }
+        self.cut_off_for = circle_age(me);
+        self.set_allowances(news);
+    }
+
+    fn age_patterns(&mut self, fleet: &Fleet, now: Millis) {
+        let passed = now - self.reviewed.replace(now).unwrap_or(now);
+        let memory = MEMORY_SILENCES as f64 * fleet.silence as f64;
+        let kept = memory / (memory + passed as f64);
+        let Patterns { watched, longest } = &mut self.patterns;
+        *watched = watched.saturating_add(passed);
+        longest.resize(fleet.nodes.len(), 0);
+        longest.iter_mut().for_each(|longest| *longest = (*longest as f64 * kept) as Millis);
+    }
+
+    fn set_allowances(&mut self, News { fleet, ages, .. }: &News<'_>) {
+        let Patterns { watched, longest } = &self.patterns;
+        // The terrain that has cut one rover off can cut off any other.
+        let rovers = fleet.ids().filter(|&node| fleet.role(node) == Role::Rover);
+        let of_any_rover = rovers.map(|node| longest[node.index()]).max().unwrap_or(0);
+        let margin = (fleet.silence / MARGIN_SHARE).max(LEAST_MARGIN);
+        for ((node, absence), age) in fleet.ids().zip(&mut self.nodes).zip(*ages) {
+            // Until a node has been watched for as long as its role may well be away, assume that
+            // it is: by default three hours for a lander, and thirty for the others.
+            let (usual, assumed) = match fleet.role(node) {
+                Role::Rover => (of_any_rover, fleet.silence / 8 * 5),
+                Role::Lander => (longest[node.index()], fleet.silence / 16),
+                Role::Archive => (longest[node.index()], fleet.silence / 8 * 5),
+            };
+            let assumed = assumed.saturating_sub(watched.saturating_sub(age.unwrap_or(0)));
+            absence.allowed = (usual + usual / 2 + margin).max(assumed).min(fleet.silence);
+        }
+    }
+}
+
+impl News<'_> {
+    fn age(&self, node: NodeId) -> Option<Millis> {
+        self.ages.get(node.index()).copied().flatten()
+    }
+
+    /// The node and its neighbours, if they are enough to have a majority without it.
+    fn circle(&self, node: NodeId) -> Option<Vec<NodeId>> {
+        let mut circle = (self.neighbours)(node);
+        circle.retain(|&other| other != node && self.age(other).is_some());
+        circle.push(node);
+        (circle.len() >= LEAST_CIRCLE).then_some(circle)
+    }
+
+    /// The least age within which there is news from most of these nodes, or from most of the
+    /// landers and archives among them. The second holds while the rovers are all away.
+    fn heard_within(&self, nodes: impl IntoIterator<Item = NodeId>) -> Millis {
+        let aged = nodes.into_iter().filter_map(|node| Some((self.age(node)?, node)));
+        let mut all: Vec<_> = aged.collect();
+        all.sort_unstable();
+        let of_most = |nodes: &[(Millis, NodeId)]| nodes.get(nodes.len() / 2).map(|&(age, _)| age);
+        let of_all = of_most(&all).unwrap_or(0);
+        all.retain(|&(_, node)| self.fleet.role(node) != Role::Rover);
+        of_most(&all).filter(|_| all.len() >= LEAST_CIRCLE).map_or(of_all, |age| age.min(of_all))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::NodeSpec;
+    use crate::time::HOUR;
+
+    const ROVERS: [u16; 6] = [0, 1, 2, 3, 4, 5];
+    const LANDERS: [u16; 3] = [6, 7, 8];
+
+    /// Six rovers and three landers that all meet, as one of them sees it.
+    struct Watcher {
+        fleet: Fleet,
+        me: NodeId,
+        now: Millis,
+        ages: Vec<Option<Millis>>,
+        absences: Absences,
+    }
+
+    impl Watcher {
+        fn new(me: u16) -> Self {
+            let node = |role| NodeSpec {
+                name: String::new(),
+                role,
+                storage_bytes: 0,
+                slots: 1,
+                speed: 1.0,
+                radio_bps: None,
+                produces_bytes: 0,
+            };
+            let roles = [[Role::Rover; 3], [Role::Rover; 3], [Role::Lander; 3]];
+            let fleet = Fleet {
+                name: String::new(),
+                max_drift_ppm: 0,
+                silence: 48 * HOUR,
+                nodes: roles.into_iter().flatten().map(node).collect(),
+                founders: 9,
+                kinds: [].into(),
+            };
+            let (ages, absences) = (vec![Some(0); 9], Absences::default());
+            Self { fleet, me: NodeId(me), now: 0, ages, absences }
+        }
+
+        /// Lets hours pass with news of all but the `unheard`, and gives those that are overdue then.
+        fn pass(&mut self, hours: u64, unheard: &[u16]) -> Vec<u16> {
+            for _ in 0..6 * hours {
+                self.now += 10 * MINUTE;
+                for (node, age) in (0..).zip(&mut self.ages) {
+                    *age =
+                        age.map(|age| if unheard.contains(&node) { age + 10 * MINUTE } else { 0 });
+                }
+                let neighbours = |_| self.fleet.ids().collect();
+                let news = News { fleet: &self.fleet, ages: &self.ages, neighbours: &neighbours };
+                self.absences.review(self.me, self.now, &news);
+            }
+            (0..9).filter(|&node| self.absences.is_overdue(NodeId(node))).collect()
+        }
+    }
+
+    #[test]
+    fn a_lander_that_was_always_there_is_overdue_within_two_hours() {
+        let mut watcher = Watcher::new(0);
+        watcher.pass(6, &[]);
+        assert_eq!(watcher.pass(1, &[6]), []);
+        assert_eq!(watcher.pass(1, &[6]), [6]);
+        assert_eq!(watcher.pass(1, &[]), []);
+    }
+
+    #[test]
+    fn a_team_that_is_cut_off_misses_nobody() {
+        let mut watcher = Watcher::new(0);
+        watcher.pass(40, &[]);
+        assert_eq!(watcher.pass(100, &[4, 5, 6, 7, 8]), []);
+        assert_eq!(watcher.absences.missed_for(NodeId(6)), 0);
+        assert_eq!(watcher.absences.cut_off_for(), 100 * HOUR);
+    }
+
+    #[test]
+    fn two_landers_miss_the_third_while_all_rovers_are_away() {
+        let mut watcher = Watcher::new(LANDERS[0]);
+        watcher.pass(6, &[]);
+        assert_eq!(watcher.pass(2, &[&ROVERS[..], &[8]].concat()), [8]);
+    }
+
+    #[test]
+    fn a_cut_as_long_as_any_rover_has_had_is_usual_also_after_a_restart() {
+        let mut watcher = Watcher::new(6);
+        assert_eq!(watcher.pass(29, &[0]), []);
+        watcher.pass(10, &[]);
+        watcher.absences = Absences::resume(watcher.absences.patterns().clone());
+        assert_eq!(watcher.pass(30, &[1]), []);
+        assert_eq!(watcher.pass(10, &[1]), [1]);
+    }
+
+    #[test]
+    fn a_rover_of_a_fleet_that_has_no_cuts_is_soon_overdue() {
+        let mut watcher = Watcher::new(6);
+        watcher.pass(31, &[]);
+        assert_eq!(watcher.pass(2, &[3]), [3]);
+    }
+
+    #[test]
+    fn one_long_outage_fades_from_the_pattern() {
+        let mut watcher = Watcher::new(7);
+        watcher.pass(14, &[6]);
+        watcher.pass(1, &[]);
+        assert_eq!(watcher.pass(14, &[6]), []);
+        watcher.pass(24 * 30, &[]);
+        assert_eq!(watcher.pass(2, &[6]), [6]);
+    }
+
+    #[test]
+    fn a_retired_node_is_overdue_at_once() {
+        let mut watcher = Watcher::new(6);
+        watcher.ages[2] = None;
+        assert_eq!(watcher.pass(1, &[]), [2]);
+    }
+}
