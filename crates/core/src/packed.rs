@@ -9,15 +9,21 @@ use serde::de::DeserializeOwned;
 const ENCODING_VERSION: u8 = 1;
 
 pub fn pack(value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("packed values are plain data");
+    compress(&postcard::to_stdvec(value).expect("packed values are plain data"))
+}
+
+pub fn compress(plain: &[u8]) -> Vec<u8> {
     let mut bytes = vec![ENCODING_VERSION];
-    zstd::stream::copy_encode(plain.as_slice(), &mut bytes, 3)
-        .expect("compressing into memory cannot fail");
+    zstd::stream::copy_encode(plain, &mut bytes, 3).expect("compressing into memory cannot fail");
     bytes
 }
 
 /// Reads what [`pack`] wrote, unpacking at most `most_bytes`. The error says what is wrong.
 pub fn unpack<T: DeserializeOwned>(bytes: &[u8], most_bytes: usize) -> Result<T, String> {
+    decode(&decompress(bytes, most_bytes)?)
+}
+
+pub fn decompress(bytes: &[u8], most_bytes: usize) -> Result<Vec<u8>, String> {
     let Some((&ENCODING_VERSION, packed)) = bytes.split_first() else {
         return Err("unknown encoding".into());
     };
@@ -28,7 +34,12 @@ pub fn unpack<T: DeserializeOwned>(bytes: &[u8], most_bytes: usize) -> Result<T,
     if plain.len() > most_bytes {
         return Err(format!("it unpacks to more than {most_bytes} bytes"));
     }
-    match postcard::take_from_bytes(&plain) {
+    Ok(plain)
+}
+
+/// Reads a value that takes up all of the bytes.
+pub fn decode<T: DeserializeOwned>(plain: &[u8]) -> Result<T, String> {
+    match postcard::take_from_bytes(plain) {
         Ok((value, [])) => Ok(value),
         Ok(_) => Err("bytes follow its end".into()),
         Err(error) => Err(error.to_string()),

@@ -33,7 +33,7 @@ fn fleet() -> Fleet {
 }
 
 fn plan(blocks: Vec<BlockDef>) -> PlanDef {
-    PlanDef { name: "test".into(), witnesses: Vec::new(), blocks }
+    PlanDef { name: "test".into(), blocks, ..PlanDef::default() }
 }
 
 fn block(name: &str, each: &[(&str, &str)], inputs: &[&str]) -> BlockDef {

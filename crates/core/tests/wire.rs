@@ -46,7 +46,12 @@ fn plan() -> PlanDef {
         ..BlockDef::default()
     };
     let blocks = vec![block("mesh", "raw"), block("map", "mesh")];
-    PlanDef { name: "plan".into(), witnesses: (0..4).map(NodeId).collect(), blocks }
+    PlanDef {
+        name: "plan".into(),
+        witnesses: (0..4).map(NodeId).collect(),
+        blocks,
+        ..PlanDef::default()
+    }
 }
 
 fn blob(name: &str) -> Blob {

@@ -32,7 +32,11 @@ impl Submission {
 
 impl Node {
     pub(super) fn submit(&mut self, def: PlanDef) -> Result<Reply, Refusal> {
-        let plan = Draft::from_iter(def.blocks).into_compact(def.name, def.witnesses, &self.fleet);
+        let plan = Draft::from_iter(def.blocks).with_keys(def.keys).into_compact(
+            def.name,
+            def.witnesses,
+            &self.fleet,
+        );
         let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
         self.submit_checked(self.now, Submission::new(plan, &[]))
     }

@@ -88,6 +88,7 @@ fn compile(def: &BlockDef, first: u32) -> Result<(Block, Templates), PlanError> 
         urgent_priority: def.priority,
         verify: def.verify,
         gather: def.gather,
+        keys: def.keys.clone(),
         input_count,
         lead: inputs.iter().find(|(_, input)| input.varies()).map_or(0, |&(position, _)| position),
     };

@@ -2,17 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_PLAN_BYTES, PlanError};
+use super::PlanError;
+use super::keys::{BlockKeys, PlanKeys, Tail};
 use crate::ids::{Hash, NodeId};
 use crate::packed;
 use crate::time::Millis;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Its encoded fields, and those of its blocks, are fixed. A new one goes in [`keys`](super::keys).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlanDef {
     pub name: String,
     /// Empty leaves the choice to the submitting node.
     pub witnesses: Vec<NodeId>,
     pub blocks: Vec<BlockDef>,
+    pub keys: PlanKeys,
 }
 
 /// One `[[tasks]]` block. `name`, `inputs`, `args`, `near` and `deliver` are templates.
@@ -37,6 +40,9 @@ pub struct BlockDef {
     pub verify: bool,
     /// It runs without the inputs that are known never to exist, instead of being skipped.
     pub gather: bool,
+    /// Encoded in the plan's tail.
+    #[serde(skip)]
+    pub keys: BlockKeys,
 }
 
 /// What a variable runs through.
@@ -68,23 +74,25 @@ impl Values {
 }
 
 impl PlanDef {
-    /// Covers the name, the named witnesses and the blocks.
+    /// Covers the name, the named witnesses, the blocks and the keys.
     pub fn content_hash(&self) -> Hash {
         Hash::of(&self.encode())
     }
 
     /// The compressed form that is stored and sent.
     pub fn to_bytes(&self) -> Vec<u8> {
-        packed::pack(self)
+        packed::compress(&self.encode())
     }
 
-    /// Reads what [`to_bytes`](Self::to_bytes) wrote, unpacking at most [`MAX_PLAN_BYTES`].
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, unpacking at most [`MAX_PLAN_BYTES`](super::MAX_PLAN_BYTES).
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PlanError> {
-        packed::unpack(bytes, MAX_PLAN_BYTES)
-            .map_err(|cause| PlanError::of_plan(format!("damaged plan: {cause}")))
+        let ((name, witnesses, mut blocks), tail) = Tail::unpack::<(_, _, Vec<BlockDef>)>(bytes)?;
+        blocks.iter_mut().enumerate().for_each(|(k, block)| block.keys = tail.block(k));
+        Ok(Self { name, witnesses, blocks, keys: tail.plan })
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("every field of a plan has an encoding")
+        let tail = Tail::of(&self.keys, self.blocks.iter().map(|block| &block.keys));
+        tail.after(&(&self.name, &self.witnesses, &self.blocks))
     }
 }

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use super::check::{Written, check_size};
 use super::compile::Compiler;
 use super::graph::Needs;
+use super::keys::{self, PlanKeys, Tail};
 use super::rows::Rows;
 use super::table::Table;
 use super::{BlockDef, Plan, PlanDef, PlanError};
@@ -26,12 +27,20 @@ pub struct Draft {
     /// The blocks end to end, as a [`PlanDef`] encodes them.
     encoded: Vec<u8>,
     ends: Vec<usize>,
+    tail: Tail,
 }
 
 impl Draft {
     pub fn push(&mut self, block: &BlockDef) {
         postcard::to_io(block, &mut self.encoded).expect("every field of a plan has an encoding");
+        self.tail.push(self.ends.len(), &block.keys);
         self.ends.push(self.encoded.len());
+    }
+
+    /// Sets the keys of the whole plan.
+    pub fn with_keys(mut self, keys: PlanKeys) -> Self {
+        self.tail.plan = keys;
+        self
     }
 
     pub fn block_count(&self) -> usize {
@@ -45,7 +54,9 @@ impl Draft {
             encoded.extend_from_slice(self.encoding(position));
             encoded.len()
         };
-        Self { ends: positions.iter().map(copy).collect(), encoded }
+        let mut tail = Tail::of(&self.tail.plan, [].into_iter());
+        positions.iter().enumerate().for_each(|(k, &old)| tail.push(k, &self.tail.block(old)));
+        Self { ends: positions.iter().map(copy).collect(), encoded, tail }
     }
 
     /// Makes all the checks of [`Plan::check`], and keeps the blocks as they were written.
@@ -56,8 +67,9 @@ impl Draft {
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
         let blocks = (0..self.block_count()).map(|position| self.block(position)).collect();
+        let keys = self.tail.plan.clone();
         drop(self);
-        let plan = Plan::new(PlanDef { name, witnesses, blocks }, fleet)?;
+        let plan = Plan::new(PlanDef { name, witnesses, blocks, keys }, fleet)?;
         plan.check(fleet).map(|()| plan)
     }
 
@@ -70,8 +82,10 @@ impl Draft {
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
         if self.block_count() >= FEWEST_BLOCKS
-            && let Some(table) =
-                self.table(Plan::empty(name.clone(), witnesses.clone(), fleet), fleet)?
+            && let Some(table) = self.table(
+                Plan::empty(name.clone(), witnesses.clone(), self.tail.plan.clone(), fleet),
+                fleet,
+            )?
         {
             return Ok(table);
         }
@@ -81,12 +95,13 @@ impl Draft {
     /// Fills an empty plan. `None` if the table would be too large.
     fn table(&self, mut plan: Plan, fleet: &Fleet) -> Result<Option<Plan>, PlanError> {
         let PlanDef { name, witnesses, .. } = &plan.def;
-        let head = postcard::to_stdvec(&(name, witnesses, self.block_count()))
-            .expect("every field of a plan has an encoding");
+        let head = keys::encode(&(name, witnesses, self.block_count()));
+        let tail = self.tail.encode();
         plan.check_header(fleet)?;
-        check_size(head.len() + self.encoded.len())?;
-        let content_hash =
-            Hash::from(blake3::Hasher::new().update(&head).update(&self.encoded).finalize());
+        check_size(head.len() + self.encoded.len() + tail.len())?;
+        let content_hash = Hash::from(
+            blake3::Hasher::new().update(&head).update(&self.encoded).update(&tail).finalize(),
+        );
 
         let (mut rows, mut compiler) = (Rows::new(&plan.def, content_hash), Compiler::default());
         let mut firsts = Vec::with_capacity(self.block_count());
@@ -120,7 +135,8 @@ impl Draft {
         let ranks = needs.least_downstream(own().map(|block| Reverse(block.priority)));
         let urgencies = deadlines.into_iter().zip(ranks).map(|(deadline, rank)| (deadline, rank.0));
         table = plan.table.take().expect("it was just set");
-        let fits = table.set_urgencies(&mut plan.blocks, written.firsts.into_iter().zip(urgencies));
+        table.set_urgencies(&mut plan.blocks, written.firsts.into_iter().zip(urgencies));
+        let fits = table.rows.fit_with(&plan.blocks, &plan.table_tail());
         Ok(fits.then_some(Plan { table: Some(table), ..plan }))
     }
 
@@ -130,7 +146,8 @@ impl Draft {
     }
 
     fn block(&self, position: usize) -> BlockDef {
-        postcard::from_bytes(self.encoding(position)).expect("a draft reads what it wrote")
+        let fixed = postcard::from_bytes(self.encoding(position));
+        BlockDef { keys: self.tail.block(position), ..fixed.expect("a draft reads what it wrote") }
     }
 }
 

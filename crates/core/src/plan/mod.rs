@@ -12,6 +12,7 @@ mod dozing;
 mod draft;
 mod graph;
 mod index;
+mod keys;
 mod names;
 mod overlap;
 mod redo;
@@ -31,6 +32,8 @@ pub use self::dozing::Dozing;
 pub use self::draft::Draft;
 use self::graph::Needs;
 use self::index::Index;
+use self::keys::Tail;
+pub use self::keys::{BlockKey, BlockKeys, PlanKey, PlanKeys};
 pub use self::names::{NameError, check_name, check_prefix};
 use self::rows::Rows;
 use self::table::Table;
@@ -67,7 +70,7 @@ const MAX_COMPARISONS: u32 = 20_000_000;
 /// Leads the bytes of a table. Those of a definition start with a small version number.
 const TABLE_TAG: u8 = b'T';
 
-/// What all tasks of a block share.
+/// What all tasks of a block share. A table stores it, so a new field goes in [`keys`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Block {
     pub tasks: Range<u32>,
@@ -88,6 +91,9 @@ pub struct Block {
     /// The position of the input that a task's token should follow: the first that differs from
     /// task to task, or 0.
     pub lead: u32,
+    /// Encoded in the plan's tail.
+    #[serde(skip)]
+    pub keys: BlockKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -102,6 +108,10 @@ pub struct PlanError {
 impl PlanError {
     fn of_plan(cause: String) -> Self {
         Self { block: None, key: None, cause }
+    }
+
+    fn damaged(cause: &str) -> Self {
+        Self::of_plan(format!("damaged plan: {cause}"))
     }
 
     fn of_key(key: &'static str, cause: impl ToString) -> Self {
@@ -190,32 +200,35 @@ impl Plan {
         Ok(plan)
     }
 
-    fn empty(name: String, witnesses: Vec<NodeId>, fleet: &Fleet) -> Self {
-        Self::new(PlanDef { name, witnesses, blocks: Vec::new() }, fleet)
+    fn empty(name: String, witnesses: Vec<NodeId>, keys: PlanKeys, fleet: &Fleet) -> Self {
+        Self::new(PlanDef { name, witnesses, blocks: Vec::new(), keys }, fleet)
             .expect("only blocks can keep a plan from being indexed")
     }
 
-    fn of_rows(rows: Rows, blocks: Vec<Block>, fleet: &Fleet) -> Option<Self> {
-        let empty = Self::empty(rows.name.clone(), rows.witnesses.clone(), fleet);
+    fn of_rows(rows: Rows, mut blocks: Vec<Block>, tail: Tail, fleet: &Fleet) -> Option<Self> {
+        blocks.iter_mut().enumerate().for_each(|(k, block)| block.keys = tail.block(k));
+        let empty = Self::empty(rows.name.clone(), rows.witnesses.clone(), tail.plan, fleet);
         Some(Self { table: Some(Table::new(rows, &blocks)?), blocks, ..empty })
     }
 
     /// The compressed form that is stored and sent.
     pub fn to_bytes(&self) -> Vec<u8> {
-        match &self.table {
-            Some(table) => [vec![TABLE_TAG], packed::pack(&(&table.rows, &self.blocks))].concat(),
-            None => self.def.to_bytes(),
-        }
+        let Some(table) = &self.table else { return self.def.to_bytes() };
+        let plain = self.table_tail().after(&(&table.rows, &self.blocks));
+        [vec![TABLE_TAG], packed::compress(&plain)].concat()
+    }
+
+    fn table_tail(&self) -> Tail {
+        Tail::of(&self.def.keys, self.blocks.iter().map(|block| &block.keys))
     }
 
     pub fn from_bytes(bytes: &[u8], fleet: &Fleet) -> Result<Self, PlanError> {
         let Some((&TABLE_TAG, bytes)) = bytes.split_first() else {
             return Self::new(PlanDef::from_bytes(bytes)?, fleet);
         };
-        let plan = packed::unpack(bytes, MAX_PLAN_BYTES).and_then(|(rows, blocks)| {
-            Self::of_rows(rows, blocks, fleet).ok_or("its blocks do not fit its rows".into())
-        });
-        plan.map_err(|cause| PlanError::of_plan(format!("damaged plan: {cause}")))
+        let ((rows, blocks), tail) = Tail::unpack(bytes)?;
+        Self::of_rows(rows, blocks, tail, fleet)
+            .ok_or_else(|| PlanError::damaged("its blocks do not fit its rows"))
     }
 
     /// That of the definition as it was submitted.

@@ -44,6 +44,7 @@ impl Plan {
                 deliver: self.deliver(task).into_iter().map(node_name).collect(),
                 verify: old.verify,
                 gather: old.gather,
+                keys: old.keys.clone(),
             }
         };
         let draft: Draft = tasks.iter().map(block).collect();

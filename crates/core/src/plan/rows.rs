@@ -4,6 +4,7 @@ use std::iter;
 
 use serde::{Deserialize, Serialize};
 
+use super::keys::Tail;
 use super::{Block, MAX_PLAN_BYTES, NodesByName, PlanDef, Templates, same_version};
 use crate::ids::{Hash, NodeId};
 use crate::time::Millis;
@@ -119,8 +120,8 @@ impl Rows {
     }
 
     /// Whether another node will take these rows and blocks.
-    pub fn fit_with(&self, blocks: &[Block]) -> bool {
-        let size = postcard::experimental::serialized_size(&(self, blocks));
+    pub fn fit_with(&self, blocks: &[Block], tail: &Tail) -> bool {
+        let size = postcard::experimental::serialized_size(&(self, blocks, tail));
         blocks.len() <= MOST_BLOCKS && size.is_ok_and(|size| size <= MAX_PLAN_BYTES)
     }
 }
@@ -134,5 +135,6 @@ impl Block {
         self.kind == other.kind
             && same_version(&self.kind_version, &other.kind_version)
             && traits(self) == traits(other)
+            && self.keys == other.keys
     }
 }

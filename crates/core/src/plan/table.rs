@@ -75,16 +75,15 @@ impl Table {
         Some(table)
     }
 
-    /// Applies [`Rows::cut_by_urgency`], and says whether the table is still within its limits.
+    /// Applies [`Rows::cut_by_urgency`].
     pub fn set_urgencies(
         &mut self,
         blocks: &mut Vec<Block>,
         changes: impl Iterator<Item = (u32, Urgency)>,
-    ) -> bool {
+    ) {
         *blocks = self.rows.cut_by_urgency(std::mem::take(blocks), changes);
         self.layouts = lay_out(&self.rows, blocks, self.starts.len() - 1)
             .expect("cutting blocks moves no string");
-        self.rows.fit_with(blocks)
     }
 
     /// The first task whose name another has too.

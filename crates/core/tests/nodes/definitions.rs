@@ -20,7 +20,7 @@ fn rows() -> PlanDef {
 
 /// As a table, and as it was written.
 fn encodings(bench: &Bench) -> [Vec<u8>; 2] {
-    let PlanDef { name, witnesses, blocks } = rows();
+    let PlanDef { name, witnesses, blocks, .. } = rows();
     let table = Draft::from_iter(blocks).into_compact(name, witnesses, &bench.fleet).unwrap();
     [table.to_bytes(), rows().to_bytes()]
 }

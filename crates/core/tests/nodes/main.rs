@@ -38,7 +38,12 @@ fn block(name: &str, count: u64, inputs: &[&str], verify: bool) -> BlockDef {
 }
 
 fn plan(witnesses: std::ops::Range<u16>, blocks: Vec<BlockDef>) -> PlanDef {
-    PlanDef { name: "plan".into(), witnesses: witnesses.map(NodeId).collect(), blocks }
+    PlanDef {
+        name: "plan".into(),
+        witnesses: witnesses.map(NodeId).collect(),
+        blocks,
+        ..PlanDef::default()
+    }
 }
 
 /// Chains three deep, a task that joins two chains, and tasks that need a second opinion.

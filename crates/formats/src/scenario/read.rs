@@ -252,7 +252,7 @@ fn submissions(
         });
     }
 
-    let all = PlanDef { name: String::new(), witnesses: Vec::new(), blocks: all_blocks };
+    let all = PlanDef { blocks: all_blocks, ..PlanDef::default() };
     match Plan::new(all, fleet).and_then(|all| all.check_graph().map(|()| all)) {
         Ok(all) => Ok((submissions, all)),
         Err(error) => {

@@ -1,0 +1,95 @@
+//! The keys of a plan that its first encoding has no place for.
+//!
+//! A plan's id is the hash of its encoding, and that encoding is positional, so a new field would
+//! change every id and break every stored plan. The fields of [`PlanDef`] and [`BlockDef`] are
+//! therefore fixed. Any further key is a variant here, and is written in a tail after them. A plan
+//! that sets none has no tail, and keeps its bytes and its id.
+//!
+//! To add a key, append a variant. Leave it out of a plan where it has its default value, and never
+//! reorder or change the others.
+//!
+//! [`PlanDef`]: super::PlanDef
+//! [`BlockDef`]: super::BlockDef
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_PLAN_BYTES, PlanError};
+use crate::ids::NodeId;
+use crate::packed;
+
+/// A key of the whole plan.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PlanKey {}
+
+/// A key of one `[[tasks]]` block.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BlockKey {
+    /// How many of a node's slots each task takes.
+    Cores(u32),
+    /// The bytes of memory that each task may use.
+    Memory(u64),
+    /// The only nodes that may run the tasks, sorted.
+    Nodes(Vec<NodeId>),
+}
+
+/// Being sorted, these are encoded alike in whatever order they were given.
+pub type PlanKeys = BTreeSet<PlanKey>;
+pub type BlockKeys = BTreeSet<BlockKey>;
+
+/// What follows the fixed fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tail {
+    pub plan: PlanKeys,
+    /// The positions of the blocks that have any keys, rising, each with its keys.
+    blocks: Vec<(usize, BlockKeys)>,
+}
+
+impl Tail {
+    pub fn of<'k>(plan: &PlanKeys, blocks: impl Iterator<Item = &'k BlockKeys>) -> Self {
+        let mut tail = Self { plan: plan.clone(), blocks: Vec::new() };
+        blocks.enumerate().for_each(|(position, keys)| tail.push(position, keys));
+        tail
+    }
+
+    /// Adds the keys of a block that comes after all those so far.
+    pub fn push(&mut self, position: usize, keys: &BlockKeys) {
+        if !keys.is_empty() {
+            self.blocks.push((position, keys.clone()));
+        }
+    }
+
+    pub fn block(&self, position: usize) -> BlockKeys {
+        let found = self.blocks.binary_search_by_key(&position, |&(position, _)| position);
+        found.map(|k| self.blocks[k].1.clone()).unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        if *self == Self::default() { Vec::new() } else { encode(self) }
+    }
+
+    /// The fixed fields, and then this.
+    pub fn after(&self, fixed: &impl Serialize) -> Vec<u8> {
+        let mut bytes = encode(fixed);
+        bytes.extend(self.encode());
+        bytes
+    }
+
+    /// Reads the compressed form of what [`after`](Self::after) wrote.
+    pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, Self), PlanError> {
+        let read = || {
+            let plain = packed::decompress(bytes, MAX_PLAN_BYTES)?;
+            match postcard::take_from_bytes(&plain).map_err(|error| error.to_string())? {
+                (fixed, []) => Ok((fixed, Self::default())),
+                (fixed, tail) => Ok((fixed, packed::decode(tail)?)),
+            }
+        };
+        read().map_err(|cause: String| PlanError::damaged(&cause))
+    }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every field of a plan has an encoding")
+}
