@@ -30,7 +30,9 @@ fn table() -> Source {
 }
 
 fn id(plan: &Plan) -> String {
-    let witnesses = plan.def().witnesses.iter().flat_map(|witness| witness.0.to_le_bytes());
+    let mut witnesses = plan.def().witnesses.clone();
+    witnesses.sort_unstable();
+    let witnesses = witnesses.iter().flat_map(|witness| witness.0.to_le_bytes());
     let hashed: Vec<u8> = plan.content_hash().0.into_iter().chain(witnesses).collect();
     Hash::of(&hashed).to_string()[..16].to_owned()
 }
