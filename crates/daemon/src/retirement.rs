@@ -13,8 +13,11 @@ pub fn declare(handle: &Handle, roster: &Roster) {
     let named = fleet.ids().filter(|&node| roster.revoked.contains(&fleet.node(node).name));
     let lost: Vec<_> = named.collect();
     handle.send(Input::Change(Box::new(move |node, now| {
-        // The only refusal is of this node's own name, which the others will act on.
-        lost.into_iter().for_each(|lost| drop(node.command(now, Command::Retire(lost))));
+        for lost in lost {
+            if let Err(refusal) = node.command(now, Command::Retire(lost)) {
+                tracing::warn!(%refusal, "cannot retire a node whose key is revoked");
+            }
+        }
         Box::new(|| ())
     })));
 }

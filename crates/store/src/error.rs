@@ -15,6 +15,11 @@ pub enum Error {
     Io { path: PathBuf, cause: io::Error },
     #[error("{}: {cause}", path.display())]
     Database { path: PathBuf, cause: rusqlite::Error },
+    #[error(
+        "{}: SQLite left {name} at {found}, and the store needs {wanted}; use a local file system",
+        path.display()
+    )]
+    Setting { path: PathBuf, name: &'static str, found: String, wanted: String },
     #[error("{} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error("{} is not a Corvid store", .0.display())]

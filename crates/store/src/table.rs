@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use corvid_core::ids::PackId;
 use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::PackSet;
+use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, Row, params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,12 +18,11 @@ use crate::error::{At, Damage, Error, Result};
 use crate::layout::Layout;
 use crate::vault;
 
-/// With `synchronous = FULL`, a commit returns once the log is synced. The small cache keeps a
-/// node's memory low.
+/// A commit returns once the log is synced: 2 stands for `FULL`. The small cache keeps a node's
+/// memory low.
+const PRAGMAS: [(&str, &str); 3] =
+    [("synchronous", "2"), ("journal_mode", "wal"), ("cache_size", "-1024")];
 const SETUP: &str = "
-    PRAGMA synchronous = FULL;
-    PRAGMA journal_mode = WAL;
-    PRAGMA cache_size = -1024;
     CREATE TABLE IF NOT EXISTS entry (
         id INTEGER PRIMARY KEY,
         key BLOB NOT NULL UNIQUE,
@@ -137,6 +137,7 @@ impl Table {
     pub fn open(path: &Path) -> Result<Self> {
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
         let connection = connect(path, flags)?;
+        PRAGMAS.iter().try_for_each(|(name, value)| set(&connection, path, name, value))?;
         connection.execute_batch(SETUP).at(path)?;
         connection.execute_batch(vault::SETUP).at(path)?;
         Ok(Self { path: path.into(), connection })
@@ -144,9 +145,9 @@ impl Table {
 
     /// Starts the log over once it has this size, and cuts it back after a commit that doubled it.
     pub fn limit_log(&self, bytes: u64) -> Result<()> {
-        let pages = format!("PRAGMA wal_autocheckpoint = {};", bytes / PAGE_BYTES);
-        let limit = format!("PRAGMA journal_size_limit = {};", 2 * bytes);
-        self.connection.execute_batch(&(pages + &limit)).at(&self.path)
+        let (pages, limit) = ((bytes / PAGE_BYTES).to_string(), (2 * bytes).to_string());
+        set(&self.connection, &self.path, "wal_autocheckpoint", &pages)?;
+        set(&self.connection, &self.path, "journal_size_limit", &limit)
     }
 
     pub fn connection(&self) -> &Connection {
@@ -180,6 +181,21 @@ pub fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     Connection::open_with_flags(absolute, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX).at(path)
 }
 
+/// Sets a pragma and reads it back. SQLite reports no error for a value that it does not take, as
+/// for a write-ahead log on a file system that has no shared memory.
+fn set(connection: &Connection, path: &Path, name: &'static str, wanted: &str) -> Result<()> {
+    connection.execute_batch(&format!("PRAGMA {name} = {wanted}")).at(path)?;
+    let found = match connection.pragma_query_value(None, name, |row| row.get(0)).at(path)? {
+        Value::Integer(number) => number.to_string(),
+        Value::Text(text) => text,
+        other => format!("{other:?}"),
+    };
+    if found == wanted {
+        return Ok(());
+    }
+    Err(Error::Setting { path: path.into(), name, found, wanted: wanted.into() })
+}
+
 fn write(connection: &mut Connection, changes: &Changes) -> rusqlite::Result<()> {
     let transaction = connection.transaction()?;
     {
@@ -199,4 +215,17 @@ fn write(connection: &mut Connection, changes: &Changes) -> rusqlite::Result<()>
     }
     vault::write(&transaction, &changes.stowed)?;
     transaction.commit()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_mode_that_sqlite_does_not_take_is_refused() {
+        let without_log = Connection::open_in_memory().unwrap();
+        let error = set(&without_log, Path::new("records.db"), "journal_mode", "wal").unwrap_err();
+        assert!(error.to_string().contains("journal_mode at memory"), "{error}");
+        assert!(!error.may_pass());
+    }
 }
