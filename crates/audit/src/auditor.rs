@@ -127,6 +127,9 @@ impl Auditor {
             Evidence::WrongResults { lasting } => self.answers.wrong_results(at, node, lasting),
             Evidence::Contact(contact) => self.agreement.contact(&contact, &mut self.findings),
             Evidence::Agreed => self.agreement.contacts += 1,
+            Evidence::Unanswered { peer, cause } => {
+                self.agreement.unanswered(peer, &cause, &mut self.findings);
+            }
             Evidence::Rejoined { peer, took, metadata_bytes } => {
                 self.agreement.rejoined(at, [node, peer], took, metadata_bytes, &self.fleet);
             }

@@ -62,6 +62,8 @@ pub enum Evidence {
     Contact(Box<Contact>),
     /// Such a contact, in which [`Contact::gap`] found nothing.
     Agreed,
+    /// Such a contact, at whose start or end a node that no fault had touched gave no tokens.
+    Unanswered { peer: NodeId, cause: String },
     /// The node and a peer agreed, this long after their contact began.
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
 }

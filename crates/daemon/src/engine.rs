@@ -45,14 +45,12 @@ impl Engine {
         self.step();
         loop {
             let wait = self.handle.0.clock.until(self.wake_at).min(LONGEST_WAIT);
-            let began = Instant::now();
             let mut next = match inputs.recv_timeout(wait) {
                 Ok(input) => Some(input),
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let woke = Instant::now();
-            self.handle.note_stall((woke - began).saturating_sub(wait));
             if next.is_none() && self.handle.now() < self.wake_at {
                 continue;
             }

@@ -45,8 +45,8 @@ pub enum Event {
     Notice(Notice),
     LinkUp(NodeId),
     LinkDown(NodeId),
-    /// For this long until now, the host kept the node waiting for the disk or a processor.
-    Stall {
+    /// For this long until now, a commit was under way.
+    SlowCommit {
         ns: u64,
     },
     /// For this long until now, the engine was at one turn, and took no new input.

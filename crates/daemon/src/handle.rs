@@ -25,7 +25,7 @@ use crate::settings::Settings;
 /// which is less than a trip to another thread.
 pub(crate) const INLINE_BYTES: u64 = 64 << 10;
 
-const SHORTEST_STALL: Duration = Duration::from_millis(25);
+const WORTH_LOGGING: Duration = Duration::from_millis(25);
 
 /// One start of a node. Cheap to clone.
 #[derive(Clone)]
@@ -232,16 +232,16 @@ impl Handle {
         }
     }
 
-    /// Logs a wait for the host, if it was long enough to matter.
-    pub(crate) fn note_stall(&self, waited: Duration) {
-        if waited >= SHORTEST_STALL {
-            self.log_events([event_log::Event::Stall { ns: waited.as_nanos() as u64 }]);
+    /// A slow commit explains a late agreement, but may be the node's own doing.
+    pub(crate) fn note_commit(&self, took: Duration) {
+        if took >= WORTH_LOGGING {
+            self.log_events([event_log::Event::SlowCommit { ns: took.as_nanos() as u64 }]);
         }
     }
 
     /// A long turn of the engine explains a late agreement, but is the node's own doing.
     pub(crate) fn note_turn(&self, took: Duration) {
-        if took >= SHORTEST_STALL {
+        if took >= WORTH_LOGGING {
             self.log_events([event_log::Event::Busy { ns: took.as_nanos() as u64 }]);
         }
     }

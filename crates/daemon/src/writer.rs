@@ -92,7 +92,7 @@ impl Writer {
             let took = began.elapsed();
             self.handle.counters().commits.add(1);
             self.handle.counters().commit_microseconds.add(took.as_micros() as u64);
-            self.handle.note_stall(took);
+            self.handle.note_commit(took);
         }
         self.release(steps);
         Ok(())
@@ -123,11 +123,9 @@ impl Writer {
     }
 
     fn keep_house(&mut self) -> corvid_store::Result<()> {
-        let began = Instant::now();
         if let Err(error) = self.committer.collect() {
             tracing::warn!(%error, "cannot give freed room back");
         }
-        self.handle.note_stall(began.elapsed());
         let Usage { metadata_bytes, free_bytes } = self.committer.usage()?;
         let data = self.handle.settings().data.display();
         match (std::mem::replace(&mut self.full, free_bytes == 0), self.full) {

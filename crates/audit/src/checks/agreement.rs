@@ -33,6 +33,14 @@ impl AgreementCheck {
         }
     }
 
+    /// A node that is bogged down may not answer at all, and that must not pass for agreement.
+    pub fn unanswered(&mut self, peer: NodeId, cause: &str, findings: &mut Findings) {
+        self.contacts += 1;
+        findings.broke(Promise::Agreement, |fleet| {
+            format!("and {} could not be compared: {cause}", fleet.node(peer).name)
+        });
+    }
+
     pub fn rejoined(
         &mut self,
         at: Millis,

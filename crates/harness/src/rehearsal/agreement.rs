@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use corvid_api::{Bytes, Client};
 use corvid_audit::evidence::{self, AGREEMENT_BPS, AGREEMENT_DELAY, AGREEMENT_TIME, Evidence};
 use corvid_core::ids::NodeId;
 use corvid_core::time::{MINUTE, Millis};
+use corvid_daemon::clock::host_ns;
 use corvid_formats::Scenario;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
 use super::stage::Stage;
@@ -21,6 +24,8 @@ const STRICT_TIME_SCALE: f64 = 10.0;
 const SAMPLES_A_REAL_SECOND: f64 = 5.0;
 /// A long contact is checked again this often.
 const WINDOW_PERIOD: Millis = 30 * MINUTE;
+/// A node that takes longer to give its tokens, in real time, has not answered.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A check that may start at `from`, and must be over by `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +42,7 @@ pub struct Windows {
     chosen: Vec<Window>,
 }
 
-/// A window after which a node lacked something. Stalls are known only from the logs, so it is
-/// judged at the end.
+/// A window after which a node lacked something. A stall may outlast it, so it is judged at the end.
 pub struct Disagreement {
     pub node: NodeId,
     pub during: Range<Millis>,
@@ -48,6 +52,10 @@ pub struct Disagreement {
 }
 
 impl Windows {
+    pub fn chosen(&self) -> usize {
+        self.chosen.len()
+    }
+
     pub fn of(scenario: &Scenario) -> Self {
         let mut windows = Vec::new();
         for (pair, spans) in linked_spans(scenario) {
@@ -108,10 +116,15 @@ pub async fn watch(stage: Arc<Stage>, windows: Windows) -> Result<()> {
 }
 
 async fn check(stage: Arc<Stage>, window: Window) -> Result<()> {
-    let Some(Sample { during, starved, before, after }) = sample(&stage, window).await else {
-        return Ok(());
-    };
     let [node, peer] = window.pair;
+    let Sample { during, starved, before, after } = match sample(&stage, window).await {
+        Ok(sample) => sample,
+        Err(Unsampled::Skipped) => return Ok(()),
+        Err(Unsampled::Unanswered(cause)) => {
+            stage.saw(host_ns(), node, Evidence::Unanswered { peer, cause });
+            return Ok(());
+        }
+    };
     let decode = |[own, other]: [Bytes; 2]| {
         let one = |node, bytes: Bytes| match postcard::from_bytes(&bytes) {
             Ok(snapshot) => Ok(Arc::new(snapshot)),
@@ -138,35 +151,61 @@ struct Sample {
     after: [Bytes; 2],
 }
 
-/// The 60 s start when both first answers are in, so the nodes knew all of those by then. `None`
-/// if the contact is then too short, or either node is interrupted.
-async fn sample(stage: &Stage, window: Window) -> Option<Sample> {
+type Sampled<T> = std::result::Result<T, Unsampled>;
+
+enum Unsampled {
+    /// A fault interrupted the window, or the contact had less than 60 s left.
+    Skipped,
+    Unanswered(String),
+}
+
+/// The 60 s start when both first answers are in, so the nodes knew all of those by then.
+async fn sample(stage: &Stage, window: Window) -> Sampled<Sample> {
     let [a, b] = window.pair;
-    let ((a, a_presence), (b, b_presence)) = tokio::select! {
-        both = async { tokio::join!(stage.running(a), stage.running(b)) } => both,
-        () = stage.clock.reach(window.until) => return None,
+    let pair = tokio::select! {
+        both = async { tokio::join!(stage.running(a), stage.running(b)) } => Pair(both.into()),
+        () = stage.clock.reach(window.until) => return Err(Unsampled::Skipped),
     };
-    let before = tokens(&a, &b).await?;
+    let before = pair.tokens().await?;
     let from = stage.clock.now();
-    let during = Some(from..from + AGREEMENT_TIME).filter(|span| span.end <= window.until)?;
+    let during = from..from + AGREEMENT_TIME;
+    if during.end > window.until {
+        return Err(Unsampled::Skipped);
+    }
 
     let [a_pid, b_pid] = window.pair.map(|node| stage.node(node).pid());
-    let path = [(a_pid?, ""), (std::process::id(), "emulator"), (b_pid?, "")];
-    let starvation = || path.map(|(pid, threads)| Starvation::of(pid, threads));
+    let path = [(a_pid, ""), (Some(std::process::id()), "emulator"), (b_pid, "")];
+    let of = |(pid, threads): (Option<_>, _)| pid.map(|pid| Starvation::of(pid, threads));
+    let starvation = || path.map(|process| of(process).unwrap_or_default());
     let earlier = starvation();
     stage.clock.reach(during.end).await;
-    let (after, later) = tokio::join!(tokens(&a, &b), async { starvation() });
-    if a_presence.has_changed().ok()? || b_presence.has_changed().ok()? {
-        return None;
-    }
+    let (after, later) = tokio::join!(pair.tokens(), async { starvation() });
+    let after = after?;
     stage.notes.lock().snapshot_lags.push(stage.clock.now().saturating_sub(during.end));
     let starved_ns = later.iter().zip(&earlier).map(|(later, earlier)| later.ns_since(earlier));
     // The three may wait at the same time, and a sum would count that thrice.
-    Some(Sample { during, starved: stage.clock.span(starved_ns.max()?), before, after: after? })
+    let starved = stage.clock.span(starved_ns.max().unwrap_or(0));
+    Ok(Sample { during, starved, before, after })
 }
 
-async fn tokens(a: &Client, b: &Client) -> Option<[Bytes; 2]> {
-    tokio::try_join!(a.tokens(), b.tokens()).ok().map(Into::into)
+/// Both ends of a contact, each with the news of its faults.
+struct Pair([(Client, watch::Receiver<Option<Client>>); 2]);
+
+impl Pair {
+    async fn tokens(&self) -> Sampled<[Bytes; 2]> {
+        let [(a, _), (b, _)] = &self.0;
+        let both = async { tokio::try_join!(a.tokens(), b.tokens()) };
+        let answers = tokio::time::timeout(PATIENCE, both).await;
+        // A fault is announced before it strikes.
+        if self.0.iter().any(|(_, presence)| presence.has_changed().unwrap_or(true)) {
+            return Err(Unsampled::Skipped);
+        }
+        match answers {
+            Ok(Ok(tokens)) => Ok(tokens.into()),
+            Ok(Err(error)) => Err(Unsampled::Unanswered(error.to_string())),
+            Err(_) => Err(Unsampled::Unanswered(format!("no answer within {PATIENCE:?}"))),
+        }
+    }
 }
 
 /// How much of the window the stalls cover.
@@ -227,6 +266,18 @@ mod tests {
         assert_eq!(windows(&contacts, "time_scale = 10").chosen.len(), 30);
         let fast = windows(&contacts, "time_scale = 1800");
         assert_eq!((fast.all, fast.stride, fast.chosen.len()), (30, 3, 10));
+    }
+
+    #[tokio::test]
+    async fn a_call_that_fails_is_counted_unless_a_fault_explains_it() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(listener.local_addr().unwrap(), "credential").unwrap();
+        std::thread::spawn(move || listener.incoming().take(4).for_each(drop));
+        let presence = watch::Sender::new(Some(client.clone()));
+        let pair = Pair([(); 2].map(|()| (client.clone(), presence.subscribe())));
+        assert!(matches!(pair.tokens().await, Err(Unsampled::Unanswered(_))));
+        presence.send_replace(None);
+        assert!(matches!(pair.tokens().await, Err(Unsampled::Skipped)));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! afterwards the audit gets that together with the logs and the disks, in true time.
 
 mod agreement;
+mod disk_probe;
 mod faults;
 mod instrument;
 mod planner;
@@ -64,6 +65,7 @@ pub struct Conduct {
     pub real_s: f64,
     pub agreement_windows: usize,
     pub agreement_stride: usize,
+    pub skipped_windows: usize,
     pub snapshot_lag_p99_s: f64,
     pub stalled_s: f64,
     pub start_lag_s: f64,
@@ -84,11 +86,13 @@ pub struct LateWindow {
     pub linked_after_s: Option<f64>,
     /// The most that one thread of the two nodes or the emulator waited for a processor.
     pub starved_s: f64,
-    /// How much of them logged stalls cover: slow commits and late timers.
+    /// How much of them the host's stalls cover: the emulator's late timers and the harness's slow syncs.
     pub stalled_s: f64,
     pub longest_stall_s: f64,
     /// How much of them either node's engine spent in long turns. That excuses nothing.
     pub busy_s: f64,
+    /// How much of them either node spent in slow commits. Nor does that.
+    pub committing_s: f64,
     pub excused: bool,
 }
 
@@ -129,7 +133,9 @@ pub async fn rehearse(
         players.spawn(planner::play(stage.clone(), requests));
     }
     let (agreement_windows, agreement_stride) = (windows.all, windows.stride);
+    let chosen_windows = windows.chosen();
     players.spawn(agreement::watch(stage.clone(), windows));
+    players.spawn(disk_probe::watch(stage.clone()));
 
     let mut ticks = tokio::time::interval(PROGRESS_PERIOD);
     loop {
@@ -153,7 +159,9 @@ pub async fn rehearse(
     let totals = totals(&stage.fleet);
     let (report, chronicle, conduct) = block_in_place(|| testimony::audit(&stage, totals))?;
     let real_s = began.elapsed().as_secs_f64();
-    let rehearsal = Conduct { real_s, agreement_windows, agreement_stride, ..conduct };
+    let skipped_windows = chosen_windows - report.contacts_checked as usize;
+    let rehearsal =
+        Conduct { real_s, agreement_windows, agreement_stride, skipped_windows, ..conduct };
     Ok(Outcome { report, rehearsal, chronicle })
 }
 

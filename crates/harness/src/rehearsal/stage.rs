@@ -42,6 +42,8 @@ pub struct Sighting {
 pub struct Notes {
     pub sightings: Vec<Sighting>,
     pub disagreements: Vec<Disagreement>,
+    /// The harness's own syncs that were slow.
+    pub disk_stalls: Vec<Range<Millis>>,
     /// When each node's process died, on the host's clock.
     pub deaths: Vec<(NodeId, u64)>,
     /// Rot in packs that were still being filled.

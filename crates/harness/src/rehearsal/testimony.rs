@@ -67,7 +67,7 @@ pub fn audit(stage: &Stage, totals: Totals) -> Result<(Report, Chronicle, Conduc
     let emulator_stalls = stage.fleet.emulator().stalls();
     let mut late_windows = Vec::new();
     for late in notes.disagreements {
-        let window = explain(stage, &late, &timelines, &emulator_stalls);
+        let window = explain(stage, &late, &timelines, &[&emulator_stalls, &notes.disk_stalls]);
         let Disagreement { node, during, mut contact, .. } = late;
         contact.stalled = window.excused;
         late_windows.push(window);
@@ -107,17 +107,17 @@ fn right_answers(scenario: &Scenario) -> Answer {
     })
 }
 
-/// Says where a late window's time went, as far as that was measured.
+/// Says where a late window's time went, as far as that was measured. Nothing that a node says of
+/// itself is an excuse: only the `stalls` of the host, and the kernel's count of waits.
 fn explain(
     stage: &Stage,
     Disagreement { node, during, starved, contact }: &Disagreement,
     timelines: &[Timeline],
-    emulator_stalls: &[Range<Millis>],
+    stalls: &[&[Range<Millis>]],
 ) -> LateWindow {
     let pair = [*node, contact.peer];
     let [own, other] = pair.map(|node| &timelines[node.index()]);
-    let stalls = [emulator_stalls, &own.stalls, &other.stalls];
-    let longest = longest_stall(during, &stalls);
+    let longest = longest_stall(during, stalls);
     let sessions = own.sessions.iter().chain(&other.sessions);
     // A session that began too late must not look like one that was up all along.
     let near = during.start..during.end + AGREEMENT_TIME;
@@ -128,17 +128,18 @@ fn explain(
         from_s: seconds(during.start),
         linked_after_s: linked.map(|(_, at)| at - during.start).max().map(seconds),
         starved_s: seconds(*starved),
-        stalled_s: seconds(stalled(during, &stalls)),
+        stalled_s: seconds(stalled(during, stalls)),
         longest_stall_s: seconds(longest),
         busy_s: seconds(stalled(during, &[&own.long_turns, &other.long_turns])),
+        committing_s: seconds(stalled(during, &[&own.slow_commits, &other.slow_commits])),
         excused: excuses(stage.scenario.time_scale, longest.max(*starved)),
     }
 }
 
-/// What a node's log says of the host and the links.
+/// What a node's log says of its own delays and its links.
 #[derive(Default)]
 struct Timeline {
-    stalls: Vec<Range<Millis>>,
+    slow_commits: Vec<Range<Millis>>,
     long_turns: Vec<Range<Millis>>,
     /// With whom, and when each began.
     sessions: Vec<(NodeId, Millis)>,
@@ -191,7 +192,7 @@ impl Witness<'_> {
             Event::Notice(Notice::Final { .. } | Notice::Delivered { .. }) => {}
             Event::Saved { pack, .. } => self.saw(host_ns, Evidence::SaidSaved(pack)),
             Event::Notice(notice) => self.saw(host_ns, Evidence::Told(notice)),
-            Event::Stall { ns } => self.timeline.stalls.push(last(ns)),
+            Event::SlowCommit { ns } => self.timeline.slow_commits.push(last(ns)),
             Event::Busy { ns } => self.timeline.long_turns.push(last(ns)),
             Event::LinkUp(peer) => self.timeline.sessions.push((peer, clock.at_host_ns(host_ns))),
             Event::LinkDown(_) => {}
