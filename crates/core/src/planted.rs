@@ -19,6 +19,8 @@ pub enum Bug {
     VoteTwice,
     /// A contact's opening exchange leaves out the batches of tasks.
     SkipBatch,
+    /// A release covers the packs below its horizon that its node had not heard of.
+    ReleaseUnheard,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -28,12 +30,13 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
         Self::VoteTwice,
         Self::SkipBatch,
+        Self::ReleaseUnheard,
     ];
 
     /// Gives the bug to every node that runs on this thread.

@@ -63,7 +63,7 @@ async fn write(role: &str, kept: &Path) {
     client.submit("plan.toml", PLAN).await.unwrap();
     while client.feed(&FeedQuery { cursor: None, wait_ms: 1000 }).await.unwrap().events.len() < 5 {}
     let awaited: [fn(&Record) -> bool; 3] = [
-        |record| matches!(record, Record::Shard(_, Shard::Sequel(_))),
+        |record| matches!(record, Record::Shard(_, Shard::ExactRelease(it)) if it.base.is_some()),
         |record| matches!(record, Record::Departed(..)),
         |record| matches!(record, Record::Fold(..)),
     ];

@@ -29,21 +29,23 @@ impl Lattice for Retired {
 }
 
 pub type Horizon = BTreeMap<StartId, u32>;
-/// The digest of a [`Release`] or a [`Sequel`].
+/// The digest of a release's shard.
 pub type ReleaseId = [u8; 8];
 
-/// Datasets that the fleet need no longer keep. Its key is its digest, so it never changes.
+/// Datasets that the fleet need no longer keep.
+///
+/// Disk formats up to 1.3 stored this alone, or as a [`Sequel`]. Such a release covers no pack,
+/// because its horizon can span one that was still being filled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
     pub prefixes: Vec<String>,
     pub names: Vec<NameKey>,
-    /// For each start, how many of its packs the releasing node had heard of. What a cut-off
-    /// rover has taken since is not released, though its name may match.
+    /// For each start, the number after the last of its packs that the releasing node had heard of.
     pub horizon: Horizon,
 }
 
 impl Release {
-    pub fn covers(&self, pack: PackId) -> bool {
+    pub fn spans(&self, pack: PackId) -> bool {
         self.horizon.get(&pack.start).is_some_and(|&packs| pack.seq < packs)
     }
 
@@ -60,8 +62,30 @@ impl Release {
     }
 }
 
-/// A release whose horizon has only what it adds to that of an earlier one. A whole horizon names
-/// every start in the fleet, and every node keeps every release.
+/// A release of exactly the packs that its node had heard of. A pack is heard of only once it is
+/// sealed, so nothing that is put later can be in one. Its key is its digest, so it never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExactRelease {
+    /// The earlier release to whose horizon this one's adds, if any. A whole horizon names every
+    /// start in the fleet, and every node keeps every release.
+    pub base: Option<ReleaseId>,
+    pub release: Release,
+    /// The packs below the horizon that the node had not heard of, as the first and the last of
+    /// each run. A node fills several packs at once, so these may have been open.
+    pub unheard: Vec<[PackId; 2]>,
+}
+
+impl ExactRelease {
+    pub fn had_heard_of(&self, pack: PackId) -> bool {
+        !self.unheard.iter().any(|&[first, last]| (first..=last).contains(&pack))
+    }
+
+    pub fn most_bytes(&self) -> usize {
+        self.release.most_bytes() + size_of_val(&*self.unheard)
+    }
+}
+
+/// Disk format 1.3 only: a release whose horizon added to that of an earlier one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sequel {
     pub base: ReleaseId,
@@ -121,7 +145,7 @@ macro_rules! greater_wins {
     )*};
 }
 
-greater_wins!(Release, Roll, Seal, Sequel);
+greater_wins!(ExactRelease, Release, Roll, Seal, Sequel);
 
 /// One published forecast. The greatest that a node has whole is the one that it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cards::{Header, Latest, Part, Pins, Profile, Wants};
 use super::copies::PackCell;
-use super::decrees::{Edition, FileId, Release, ReleaseId, Retired, Seal, Sequel};
+use super::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
 use super::panel::{Panel, PanelId};
 use super::rolls::{Audience, Forgotten, Roll, Stems};
@@ -113,6 +113,7 @@ pub enum Shard {
     Stems(Shared<Stems>),
     Roll(Shared<Roll>),
     Sequel(Shared<Sequel>),
+    ExactRelease(Shared<ExactRelease>),
 }
 
 impl Shard {
@@ -129,7 +130,7 @@ impl Shard {
             | (ShardKey::Pins(_), Self::Pins(_))
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
-            | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_))
+            | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
@@ -154,6 +155,7 @@ impl Shard {
             Self::Retired(value) => value.digest(),
             Self::Release(value) => value.digest(),
             Self::Sequel(value) => value.digest(),
+            Self::ExactRelease(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
@@ -179,6 +181,7 @@ impl Shard {
             (Self::Retired(a), Self::Retired(b)) => a.joined(b).map(Self::Retired),
             (Self::Release(a), Self::Release(b)) => a.joined(b).map(Self::Release),
             (Self::Sequel(a), Self::Sequel(b)) => a.joined(b).map(Self::Sequel),
+            (Self::ExactRelease(a), Self::ExactRelease(b)) => a.joined(b).map(Self::ExactRelease),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
             (Self::Stems(a), Self::Stems(b)) => a.joined(b).map(Self::Stems),

@@ -76,8 +76,10 @@ impl Node {
         check_priority(priority)?;
         let key = NameKey::of(name);
         match self.best_copy(key).map(|place| self.shelf.item(place).blob) {
-            Some(known) if known == blob => return Ok(false),
-            Some(_) => return Err(Refusal::NameTaken(name.into())),
+            Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
+            Some(_) if !self.has_only_released_copies(name) => return Ok(false),
+            Some(_) if self.producer_of(name).is_some() => return Ok(false),
+            Some(_) => {}
             None if self.producer_of(name).is_some()
                 || self.rolls.contradict(key, blob.hash)
                 || self.seals.departed.had(name, blob.hash) == Some(EarlierBytes::Other) =>

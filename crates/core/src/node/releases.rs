@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
 use super::execute::LOGS;
-use super::released::Released;
+use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
 use crate::io::Refusal;
+use crate::ledger::ShardKey;
 use crate::ledger::copies::PackCell;
-use crate::ledger::decrees::{Horizon, Release, ReleaseId};
-use crate::ledger::{Shard, ShardKey};
+use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::pack::{Item, Manifest, Origin};
 use crate::plan::{Plan, check_name, check_prefix};
 use crate::time::{Millis, SECOND};
@@ -108,15 +108,16 @@ impl Node {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
         self.seal_all();
-        let horizon = self.horizon();
+        let known = of_known_packs(&self.ledger);
         let named = names.chunks(SHARD_NAMES).map(|names| Release {
             names: names.iter().map(|name| NameKey::of(name)).collect(),
             ..Release::default()
         });
         let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
         for release in named.chain(prefixed) {
-            let shard =
-                self.releases.known.shard_for(Release { horizon: horizon.clone(), ..release });
+            let release = Release { horizon: known.release.horizon.clone(), ..release };
+            let exact = ExactRelease { base: None, release, unheard: known.unheard.clone() };
+            let shard = self.releases.known.shard_for(exact);
             self.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
             self.settle();
         }
@@ -125,19 +126,14 @@ impl Node {
         Ok(())
     }
 
-    /// For each start with a pack that is still kept, how many of its packs this node knows of.
-    fn horizon(&self) -> Horizon {
-        let mut horizon = BTreeMap::new();
-        let unfolded = self.ledger.shards().map(|(key, shard)| (key, shard.clone()));
-        for (key, shard) in unfolded.chain(self.ledger.folded_since(0)) {
-            if let (ShardKey::Packs(series), Shard::Packs(runs)) = (key, shard)
-                && runs.iter().any(|(_, cell)| !cell.released)
-            {
-                let packs: &mut u32 = horizon.entry(series.start).or_default();
-                *packs = runs.span().end.max(*packs);
-            }
-        }
-        horizon
+    /// Whether every copy of the name that is here is due to be deleted. The same bytes must then be
+    /// stored anew if they are put again.
+    pub(super) fn has_only_released_copies(&self, name: &str) -> bool {
+        self.shelf.usable(NameKey::of(name)).all(|place| {
+            let pack = self.shelf.pack_at(place).manifest.id;
+            self.releases.known.covers(name, pack)
+                || self.ledger.pack(pack).is_some_and(|cell| cell.released)
+        })
     }
 
     pub(super) fn release_heard(&mut self, id: ReleaseId) {

@@ -62,6 +62,7 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::Stems(stems) => stems.0.iter().map(|stem| stem.len() + 1).sum(),
         Shard::Seal(seal) => OTHER_SHARD_BYTES + seal.packed_bytes(),
         Shard::Release(release) => OTHER_SHARD_BYTES + release.most_bytes(),
+        Shard::ExactRelease(release) => OTHER_SHARD_BYTES + release.most_bytes(),
         Shard::Sequel(sequel) => OTHER_SHARD_BYTES + sequel.release.most_bytes(),
         _ => OTHER_SHARD_BYTES,
     }

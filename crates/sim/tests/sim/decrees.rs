@@ -95,7 +95,7 @@ fn a_later_release_records_only_what_is_new_and_covers_no_more() -> Outcome {
 
     let shards = world.node(away).ok_or("down")?.ledger().shards();
     let sequels = shards.filter_map(|(_, shard)| match shard {
-        Shard::Sequel(sequel) => Some(sequel.release.horizon.len()),
+        Shard::ExactRelease(it) if it.base.is_some() => Some(it.release.horizon.len()),
         _ => None,
     });
     assert_eq!(sequels.collect::<Vec<_>>(), [1]);

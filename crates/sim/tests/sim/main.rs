@@ -10,6 +10,7 @@ mod physics;
 #[cfg(debug_assertions)]
 mod planted;
 mod relays;
+mod releasing;
 mod scheduling;
 mod stowing;
 mod swarm;
