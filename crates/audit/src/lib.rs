@@ -14,6 +14,7 @@ mod copies;
 pub mod costs;
 pub mod evidence;
 mod findings;
+pub mod journeys;
 mod lateness;
 mod progress;
 mod queries;

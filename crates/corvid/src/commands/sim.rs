@@ -25,6 +25,9 @@ pub struct Args {
     /// Write the report and the console's views here, as one web page
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Write where and when each task ran, and why it was late, as CSV
+    #[arg(long, value_name = "FILE")]
+    journeys: Option<PathBuf>,
     /// How nodes choose what to run, move and claim
     #[arg(long, value_name = "NAME", default_value = corvid_policy::DEFAULT)]
     policy: String,
@@ -59,12 +62,23 @@ pub fn run(args: Args) -> Outcome {
     let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
     let file = args.report.as_ref().map(create).transpose().or_bad_input()?;
     let page = args.html.as_ref().map(create).transpose().or_bad_input()?;
+    let journeys = args.journeys.as_ref().map(create).transpose().or_bad_input()?;
 
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} mission hours, {eta} left")?;
     let bar = ProgressBar::new(duration.div_ceil(HOUR)).with_style(style);
     simulation.run_showing(duration, |now| bar.set_position(now / HOUR))?;
     let page = page.map(|file| (file, simulation.audit().chronicle(simulation.scenario(), 1)));
     let step_hash = simulation.step_hash();
+    if let Some(file) = journeys {
+        let (mut table, mut written) = (csv::Writer::from_writer(file), Ok(()));
+        simulation.audit().journeys(|row| {
+            if written.is_ok() {
+                written = table.serialize(row);
+            }
+        });
+        written?;
+        table.flush()?;
+    }
     let report = simulation.finish()?;
     bar.finish_and_clear();
     step_hash.inspect(|hash| eprintln!("step hash: {hash:016x}"));
