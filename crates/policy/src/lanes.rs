@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Lane, Load, Urgency, View};
+use corvid_core::policy::{Lane, LaneId, Load, Urgency, View};
 use corvid_core::time::{HOUR, Millis};
 
 use crate::routes::Routes;
@@ -19,7 +19,7 @@ pub fn rate(view: &View<'_>, node: NodeId, load: &Load) -> f64 {
 /// The lanes that must be done for `urgency` to be on time, itself included. For a lane that is
 /// already late, those are all of them.
 pub fn ahead(load: &Load, urgency: Urgency, now: Millis) -> impl Iterator<Item = &Lane> {
-    load.lanes.iter().filter(move |lane| precedes(lane.urgency, urgency, now))
+    load.lanes.iter().filter(move |lane| precedes(lane.id.urgency, urgency, now))
 }
 
 /// Whether work of the `first` urgency is done before work of the `second` is finished.
@@ -29,8 +29,14 @@ pub fn precedes(first: Urgency, second: Urgency, now: Millis) -> bool {
 }
 
 /// Earliest deadline first, unless that would endanger a higher priority. Late work comes last.
-pub fn pick(routes: &mut Routes, view: &View<'_>) -> Option<Urgency> {
-    let ready = || view.load.lanes.iter().filter(|lane| lane.ready > 0).map(|lane| lane.urgency);
+pub fn pick(routes: &mut Routes, view: &View<'_>) -> Option<LaneId> {
+    let urgency = most_urgent(routes, view)?;
+    let mut ready = view.load.lanes.iter().filter(|lane| lane.ready > 0).map(|lane| lane.id);
+    ready.find(|lane| lane.urgency == urgency)
+}
+
+fn most_urgent(routes: &mut Routes, view: &View<'_>) -> Option<Urgency> {
+    let ready = || view.load.lanes.iter().filter(|lane| lane.ready > 0).map(|lane| lane.id.urgency);
     let timely = || ready().filter(|urgency| view.now < urgency.due);
     let Some(mut choice) = timely().min_by_key(|u| (u.due, Reverse(u.priority))) else {
         return ready().min_by_key(|u| (Reverse(u.priority), u.due));

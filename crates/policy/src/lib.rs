@@ -16,7 +16,7 @@ mod tuning;
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{
-    Cargo, Carry, Claim, Habits, Load, Lot, Orphan, Policy, Urgency, Usage, View,
+    Cargo, Carry, Claim, Habits, LaneId, Load, Lot, Orphan, Policy, Usage, View,
 };
 use corvid_core::time::Millis;
 
@@ -55,11 +55,11 @@ impl Policy for Scheduler {
         placing::place(&self.tuning, &mut self.routes, &mut self.dealer, view, lot)
     }
 
-    fn pick(&mut self, view: &View<'_>) -> Option<Urgency> {
+    fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {
         lanes::pick(&mut self.routes, view)
     }
 
-    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(Urgency, Millis)> {
+    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)> {
         sharing::share(&self.tuning, &mut self.routes, view, peer, load)
     }
 

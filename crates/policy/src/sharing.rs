@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Lane, Load, Urgency, View};
+use corvid_core::policy::{Lane, LaneId, Load, Urgency, View};
 use corvid_core::time::{HOUR, Millis};
 
 use crate::lanes::{ahead, precedes, rate};
@@ -37,7 +37,7 @@ struct Side {
     waiting: f64,
 }
 
-type Grants = Vec<(Urgency, Millis)>;
+type Grants = Vec<(LaneId, Millis)>;
 
 /// The two nodes of a contact, and what has been granted so far.
 struct Balance<'a> {
@@ -61,19 +61,19 @@ pub fn share(
         return Vec::new();
     }
     let mut lanes: Vec<_> = view.load.lanes.iter().filter(|lane| lane.ready > 0).collect();
-    lanes.sort_by_key(|Lane { urgency, .. }| {
+    lanes.sort_by_key(|Lane { id: LaneId { urgency, .. }, .. }| {
         (urgency.due <= view.now, urgency.due, Reverse(urgency.priority))
     });
     let mut balance = Balance { tuning, routes, view, peer, load, grants: Grants::new() };
     for lane in &lanes {
-        let (mine, theirs) = balance.sides(lane.urgency);
-        balance.grants.push((lane.urgency, (level(mine, theirs) as Millis).min(lane.ready)));
+        let (mine, theirs) = balance.sides(lane.id.urgency);
+        balance.grants.push((lane.id, (level(mine, theirs) as Millis).min(lane.ready)));
     }
 
     // A peer that would otherwise idle gets the work that this node would come to last.
     let mut wanted = balance.wanted_against_idling();
     for (index, lane) in lanes.iter().enumerate().rev() {
-        let (_, theirs) = balance.sides(lane.urgency);
+        let (_, theirs) = balance.sides(lane.id.urgency);
         let fits = theirs.capacity - theirs.ready - theirs.waiting;
         let (_, granted) = &mut balance.grants[index];
         let work = (wanted.min(fits) as Millis).min(lane.ready - *granted);
@@ -86,7 +86,7 @@ pub fn share(
 
 impl Balance<'_> {
     fn granted(&self, counts: impl Fn(Urgency) -> bool) -> f64 {
-        let grants = self.grants.iter().filter(|&&(urgency, _)| counts(urgency));
+        let grants = self.grants.iter().filter(|(lane, _)| counts(lane.urgency));
         grants.map(|&(_, work)| work as f64).sum()
     }
 

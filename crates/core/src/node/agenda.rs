@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeMap;
 
 use crate::ids::{PlanId, TaskId};
-use crate::policy::{Lane, Urgency};
+use crate::policy::{Lane, LaneId, Urgency};
 use crate::time::Millis;
 
 #[derive(Debug, Default)]
@@ -14,7 +14,7 @@ pub struct Agenda {
     /// By range, because a backlog is mostly whole lots that wait for their inputs.
     duties: RangeMap<TaskId, Duty>,
     count: usize,
-    lanes: BTreeMap<Urgency, Queue>,
+    lanes: BTreeMap<LaneId, Queue>,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
 }
@@ -26,6 +26,12 @@ pub struct Duty {
     /// At least 1, so that a lane of instant tasks does not look empty.
     pub work: Millis,
     pub state: State,
+}
+
+impl Duty {
+    pub fn lane(&self) -> LaneId {
+        LaneId::new(self.urgency, self.work)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +51,9 @@ struct Queue {
     ready: BTreeSet<TaskId>,
     ready_work: Millis,
     waiting_work: Millis,
+    waiting_tasks: u64,
+    fed: Millis,
+    fed_since: Millis,
 }
 
 impl Agenda {
@@ -66,10 +75,14 @@ impl Agenda {
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = Lane> {
-        let lane = |(&urgency, queue): (_, &Queue)| Lane {
-            urgency,
+        let lane = |(&id, queue): (_, &Queue)| Lane {
+            id,
+            runtime: (queue.ready_work + queue.waiting_work)
+                / (queue.ready.len() as u64 + queue.waiting_tasks),
             ready: queue.ready_work,
             waiting: queue.waiting_work,
+            fed: queue.fed,
+            fed_since: queue.fed_since,
         };
         self.lanes.iter().map(lane)
     }
@@ -78,11 +91,12 @@ impl Agenda {
         self.lanes.values().any(|queue| !queue.ready.is_empty())
     }
 
-    pub fn ready(&self, urgency: Urgency) -> Option<&BTreeSet<TaskId>> {
-        self.lanes.get(&urgency).map(|queue| &queue.ready)
+    pub fn ready(&self, lane: LaneId) -> Option<&BTreeSet<TaskId>> {
+        self.lanes.get(&lane).map(|queue| &queue.ready)
     }
 
-    pub fn set(&mut self, task: TaskId, duty: Option<Duty>) {
+    /// `now` is in mission time.
+    pub fn set(&mut self, task: TaskId, duty: Option<Duty>, now: Millis) {
         let before = self.get(task);
         if before == duty {
             return;
@@ -95,6 +109,15 @@ impl Agenda {
         self.count = self.count + usize::from(duty.is_some()) - usize::from(before.is_some());
         before.into_iter().for_each(|duty| self.file(task, duty, false));
         duty.into_iter().for_each(|duty| self.file(task, duty, true));
+        if let (Some(Duty { state: State::Waiting, .. }), Some(duty)) = (before, duty)
+            && duty.state != State::Waiting
+            && let Some(queue) = self.lanes.get_mut(&duty.lane())
+        {
+            if queue.fed == 0 {
+                queue.fed_since = now;
+            }
+            queue.fed += duty.work;
+        }
     }
 
     /// Enters a duty in its lane and list, or takes it out again if it is no longer `present`.
@@ -102,24 +125,25 @@ impl Agenda {
         let list = |set: &mut BTreeSet<TaskId>| {
             _ = if present { set.insert(task) } else { set.remove(&task) }
         };
-        let count =
-            |sum: &mut Millis| *sum = if present { *sum + duty.work } else { *sum - duty.work };
-        let queue = self.lanes.entry(duty.urgency).or_default();
+        let count = |sum: &mut u64, by| *sum = if present { *sum + by } else { *sum - by };
+        let queue = self.lanes.entry(duty.lane()).or_default();
         match duty.state {
-            State::Waiting => count(&mut queue.waiting_work),
-            State::Short => {
-                count(&mut queue.waiting_work);
-                list(&mut self.short);
+            State::Waiting | State::Short => {
+                count(&mut queue.waiting_work, duty.work);
+                count(&mut queue.waiting_tasks, 1);
+                if duty.state == State::Short {
+                    list(&mut self.short);
+                }
             }
             State::Ready => {
-                count(&mut queue.ready_work);
+                count(&mut queue.ready_work, duty.work);
                 list(&mut queue.ready);
             }
             State::Misfit => list(&mut self.misfits),
             State::Running => {}
         }
         if queue.ready_work + queue.waiting_work == 0 {
-            self.lanes.remove(&duty.urgency);
+            self.lanes.remove(&duty.lane());
         }
     }
 }

@@ -75,7 +75,7 @@ impl Node {
             if duty.is_none() {
                 self.stop_job(task);
             }
-            self.agenda.set(task, duty);
+            self.agenda.set(task, duty, self.mission_time());
         }
         strays.into_iter().for_each(|(tasks, site)| self.hand_off(plan, tasks, site));
     }

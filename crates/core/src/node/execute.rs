@@ -9,7 +9,7 @@ use crate::io::{Effect, Job, Staged, Write};
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
-use crate::policy::Urgency;
+use crate::policy::{LaneId, Urgency};
 use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SECOND};
 
@@ -103,17 +103,17 @@ impl Node {
             && self.agenda.has_ready()
             && self.is_due(self.slots.resting_until)
         {
-            let Some(urgency) = self.policy.borrow_mut().pick(&self.view()) else { return };
-            let Some(task) = self.next_in_lane(urgency) else { return };
-            if self.start_job(task, urgency).is_none() {
+            let Some(lane) = self.policy.borrow_mut().pick(&self.view()) else { return };
+            let Some(task) = self.next_in_lane(lane) else { return };
+            if self.start_job(task, lane.urgency).is_none() {
                 self.rest();
             }
             self.contacts.status_wanted |= !self.agenda.has_ready();
         }
     }
 
-    fn next_in_lane(&self, urgency: Urgency) -> Option<TaskId> {
-        let ready = self.agenda.ready(urgency)?;
+    fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
+        let ready = self.agenda.ready(lane)?;
         let (first, last) = (*ready.first()?, *ready.last()?);
         if !self.habits.flood || first.plan != last.plan {
             return Some(first);

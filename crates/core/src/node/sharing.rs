@@ -59,16 +59,16 @@ impl Promises {
     /// Notes duties that are handed over together, and gives their work.
     fn record(&mut self, duties: impl Iterator<Item = Duty>) -> Millis {
         let before = self.total;
-        for Duty { urgency, work, .. } in duties {
+        for duty @ Duty { urgency, work, .. } in duties {
             self.total += work;
             let total = self.total;
             match self.handed.last_mut() {
-                Some(last) if last.total > before && last.lane.urgency == urgency => {
+                Some(last) if last.total > before && last.lane.id == duty.lane() => {
                     last.lane.ready += work;
                     last.total = total;
                 }
                 _ => {
-                    let lane = Lane { urgency, ready: work, waiting: 0 };
+                    let lane = Lane::of_ready(urgency, work, work);
                     self.handed.push(Handoff { lane, total });
                 }
             }
@@ -80,7 +80,7 @@ impl Promises {
     fn corrected(&mut self, mut load: Load, taken: Millis) -> Load {
         self.handed.retain(|handoff| handoff.total > taken);
         load.lanes.extend(self.handed.iter().map(|handoff| handoff.lane));
-        load.lanes.sort_by_key(|lane| lane.urgency);
+        load.lanes.sort_by_key(|lane| lane.id);
         load
     }
 }
@@ -101,8 +101,8 @@ impl Node {
         }
         if load.slots > 0 && self.agenda.has_ready() {
             let grants = self.policy.borrow_mut().share(&self.view(), to, &load);
-            for (urgency, work) in grants {
-                let queue = self.agenda.ready(urgency).into_iter().flatten();
+            for (lane, work) in grants {
+                let queue = self.agenda.ready(lane).into_iter().flatten();
                 self.promise(&mut promises, to, queue.rev().take(ROUND_TASKS).copied(), work);
             }
         }

@@ -28,7 +28,8 @@ impl Load {
         const MOST_BYTES: u64 = 1 << 60;
         self.lanes.truncate(MOST_LANES);
         for lane in &mut self.lanes {
-            for time in [&mut lane.ready, &mut lane.waiting, &mut lane.urgency.due] {
+            let Lane { id, runtime, ready, waiting, fed, fed_since } = lane;
+            for time in [&mut id.urgency.due, runtime, ready, waiting, fed, fed_since] {
                 *time = MOST_WORK.min(*time);
             }
         }

@@ -27,10 +27,10 @@ pub trait Policy: Send {
     fn place(&mut self, view: &View<'_>, lot: &Lot) -> (NodeId, Millis);
 
     /// Which of this node's lanes the next task comes from. At least one has ready work.
-    fn pick(&mut self, view: &View<'_>) -> Option<Urgency>;
+    fn pick(&mut self, view: &View<'_>) -> Option<LaneId>;
 
     /// How much ready work of each lane to hand to a peer, from the back of the lane.
-    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(Urgency, Millis)>;
+    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)>;
 
     /// Whether to send a pack to a peer that may lack it.
     fn carry(

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{NodeId, PlanId};
 use crate::time::Millis;
 
-/// What tasks in one lane have in common.
+/// When and where a result is wanted, and how much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Urgency {
     /// In mission time.
@@ -15,13 +15,39 @@ pub struct Urgency {
     pub home: NodeId,
 }
 
-/// The tokens of one urgency that a node holds. Work is estimated slot time at speed 1.
+/// Tasks of one urgency whose runtimes are alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaneId {
+    pub urgency: Urgency,
+    /// The binary logarithm of a task's runtime, rounded down.
+    pub length: u8,
+}
+
+impl LaneId {
+    pub fn new(urgency: Urgency, runtime: Millis) -> Self {
+        Self { urgency, length: runtime.max(1).ilog2() as u8 }
+    }
+}
+
+/// The tokens of one [`LaneId`] that a node holds. Work is estimated slot time at speed 1.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lane {
-    pub urgency: Urgency,
+    pub id: LaneId,
+    /// The mean of its tasks.
+    pub runtime: Millis,
     pub ready: Millis,
     /// Work whose inputs are not all here.
     pub waiting: Millis,
+    /// The work whose lead inputs have appeared while it waited here.
+    pub fed: Millis,
+    /// When the first of those appeared, in mission time.
+    pub fed_since: Millis,
+}
+
+impl Lane {
+    pub fn of_ready(urgency: Urgency, runtime: Millis, ready: Millis) -> Self {
+        Self { id: LaneId::new(urgency, runtime), runtime, ready, waiting: 0, fed: 0, fed_since: 0 }
+    }
 }
 
 /// Tasks that are about to be minted under one lease.
