@@ -223,7 +223,7 @@ impl Auditor {
             }
             Notice::Keeps { pack, number } => self.copies.took_token(node, pack, number),
             // The disks show what became of the pack.
-            Notice::Evicted { .. } | Notice::Retired(_) => {}
+            Notice::Evicted { .. } | Notice::Retired(_) | Notice::TookOver(_) => {}
         }
     }
 

@@ -146,6 +146,8 @@ pub enum Command {
     Spread(FileKind, Vec<u8>),
     /// Gives up on a lost node for good.
     Retire(NodeId),
+    /// Makes this node the plan's leading home.
+    TakeOver(PlanId),
 }
 
 /// Declares that the raw data which this node has had under a prefix is all there will be.
@@ -279,7 +281,7 @@ pub struct Job {
 /// Something that this node now tells its clients.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The accepted result is readable here, on a node that submitted the task or is one of its
+    /// The accepted result is readable here, on one of the task's homes or
     /// `deliver` nodes. It is repeated after a restart.
     Final { task: TaskId, hash: Hash },
     /// A result, perhaps not yet accepted, is readable here on one of its `deliver` nodes.
@@ -305,6 +307,8 @@ pub enum Notice {
     Retired(NodeId),
     /// This node holds the copy token of that number. It is repeated after a restart.
     Keeps { pack: PackId, number: u32 },
+    /// This node took over as the plan's home.
+    TookOver(PlanId),
 }
 
 /// The end of a right to run, as a reading of its writer's clock.

@@ -67,6 +67,14 @@ impl Item {
         matches!(self.origin, Origin::Raw { .. })
     }
 
+    /// The task whose result or log this is.
+    pub fn task(&self) -> Option<TaskId> {
+        match self.origin {
+            Origin::Raw { .. } => None,
+            Origin::Result(Lineage { task, .. }) | Origin::Log { task, .. } => Some(task),
+        }
+    }
+
     pub fn lineage(&self) -> Option<&Lineage> {
         match &self.origin {
             Origin::Result(lineage) => Some(lineage),

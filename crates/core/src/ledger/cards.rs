@@ -21,7 +21,7 @@ pub struct Header {
     pub old_parts: u32,
     /// In mission time. Deadlines count from it.
     pub submitted: Millis,
-    /// Where it was submitted, and so where its results go.
+    /// Where its results go: the nodes where it was submitted, and those that took it over.
     pub homes: SmallVec<[NodeId; 2]>,
 }
 

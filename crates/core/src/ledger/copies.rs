@@ -44,7 +44,8 @@ pub struct Arrival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Arrived {
     Here,
-    /// It had the pack, lost it to a fault or for lack of room, and wants it again.
+    /// It had the pack, lost it to a fault or for lack of room, and wants it again. A node that
+    /// stows the pack also says this for a destination that never had it.
     Lost,
     /// It had the pack, and gave up the room.
     Evicted,

@@ -15,6 +15,7 @@ pub mod panel;
 pub mod rolls;
 pub mod runs;
 pub mod shard;
+pub mod takeovers;
 pub mod task;
 pub mod voting;
 

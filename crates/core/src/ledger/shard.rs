@@ -12,6 +12,7 @@ use super::definitions::Definition;
 use super::panel::{Panel, PanelId};
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared};
+use super::takeovers::Takeovers;
 use super::task::TaskCell;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 
@@ -93,6 +94,7 @@ pub enum ShardKey {
     Roll(PackId, Audience),
     /// As a [`Seal`], by its digest: the names that a seal left out, and the one that replaced it lists.
     Omitted([u8; 8]),
+    Takeovers(PlanId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -114,6 +116,7 @@ pub enum Shard {
     Roll(Shared<Roll>),
     Sequel(Shared<Sequel>),
     ExactRelease(Shared<ExactRelease>),
+    Takeovers(Shared<Takeovers>),
 }
 
 impl Shard {
@@ -131,6 +134,7 @@ impl Shard {
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
             | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
+            | (ShardKey::Takeovers(_), Self::Takeovers(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
@@ -156,6 +160,7 @@ impl Shard {
             Self::Release(value) => value.digest(),
             Self::Sequel(value) => value.digest(),
             Self::ExactRelease(value) => value.digest(),
+            Self::Takeovers(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
@@ -182,6 +187,7 @@ impl Shard {
             (Self::Release(a), Self::Release(b)) => a.joined(b).map(Self::Release),
             (Self::Sequel(a), Self::Sequel(b)) => a.joined(b).map(Self::Sequel),
             (Self::ExactRelease(a), Self::ExactRelease(b)) => a.joined(b).map(Self::ExactRelease),
+            (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
             (Self::Stems(a), Self::Stems(b)) => a.joined(b).map(Self::Stems),

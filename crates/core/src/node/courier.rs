@@ -9,7 +9,7 @@ use super::Node;
 use super::peers::Peer;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
-use crate::pack::{Item, Lineage, Manifest};
+use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::policy::{Cargo, Carry, View};
 use crate::time::{HOUR, Millis, SECOND};
 use crate::wire::{Message, Outcome};
@@ -189,8 +189,9 @@ impl Node {
         let cell = self.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
         let stored =
             self.shelf.get(pack).filter(|_| !peer.courier.in_flight.contains_key(&pack))?;
-        let for_peer =
-            stored.manifest.label.to.contains(&to) || self.requests.wanters(pack).contains(&to);
+        let label =
+            Label { to: self.bound_for(&stored.manifest).into_vec(), ..stored.manifest.label };
+        let for_peer = label.to.contains(&to) || self.requests.wanters(pack).contains(&to);
         if !for_peer
             && peer.courier.no_room_for.is_some_and(|bytes| stored.usage.bytes >= bytes / 2)
         {
@@ -198,7 +199,7 @@ impl Node {
         }
         let cargo = Cargo {
             pack,
-            label: &stored.manifest.label,
+            label: &label,
             items: stored.manifest.items.len(),
             waited: self.now - stored.usage.arrived,
             bytes: stored.usage.bytes,
@@ -206,7 +207,7 @@ impl Node {
             sound: self.custody.is_sound(cell),
             leaving: self.peers.values().any(|peer| peer.courier.in_flight.contains_key(&pack)),
             lately_cached: peer.courier.cached.contains_key(&pack),
-            direct: self.goes_direct(pack, cell, &stored.manifest.label.to),
+            direct: self.goes_direct(pack, cell, &label.to),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by: self.requests.wanters(pack),
             popular: self.custody.popular.contains(&pack),
@@ -221,7 +222,7 @@ impl Node {
         // A pack's results all go to the same nodes, so its first stands for the rest.
         manifest.items.first().and_then(Item::lineage).is_some_and(|Lineage { task, .. }| {
             let witnesses = self.ledger.header(task.plan).into_iter().flat_map(|h| &h.witnesses);
-            let parties = manifest.label.to.iter().chain(witnesses).copied();
+            let parties = self.addressees(manifest).into_iter().chain(witnesses.copied());
             scope.is_bystander(task.plan, parties.chain([manifest.id.start.node]))
         })
     }

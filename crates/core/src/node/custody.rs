@@ -103,7 +103,7 @@ impl Node {
         let bytes = self.full_size(manifest.size());
         self.releases.consider(&manifest);
         self.rolls.review(pack);
-        if manifest.label.to.contains(&self.me) {
+        if self.is_bound_here(&manifest) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());
             results.for_each(|lineage| self.sync.take_plan(lineage.task.plan));
         }
@@ -159,6 +159,7 @@ impl Node {
         let Some(stored) = self.shelf.get(pack).filter(|stored| !stored.open) else { return };
         let manifest = stored.manifest.clone();
         let cell = self.speak_for(&manifest, take_token);
+        let awaited = self.bound_for(&manifest).iter().any(|&node| cell.awaited_by(node));
 
         let (me, custody) = (self.me, &mut self.custody);
         let drained = custody.is_drained(&self.fleet, &cell);
@@ -173,7 +174,6 @@ impl Node {
         let token = cell.top.iter().find(|token| token.node == me).map(|token| token.number);
         let new_token = token.filter(|&number| stored.token.replace(number) != Some(number));
 
-        let awaited = manifest.label.to.iter().any(|&node| cell.awaited_by(node));
         if cell.released {
             custody.outbound.remove(&pack);
             self.releases.doom(pack);
@@ -216,7 +216,7 @@ impl Node {
             let rests_here = self.spec().role >= self.custody.final_roles[1].max(Role::Lander);
             facts.join(&cell.take_tidily(me, rests_here, |cell| !calls(cell)));
         }
-        if manifest.label.to.contains(&me) && cell.arrival(me) != Some(Arrived::Here) {
+        if cell.arrival(me) != Some(Arrived::Here) && self.is_bound_here(manifest) {
             facts.join(&cell.report(me, Arrived::Here));
         }
         if facts == PackCell::default() {
@@ -274,6 +274,7 @@ impl Node {
             self.custody.silent = silent;
             self.review_every_pack();
         }
+        self.review_homes();
     }
 
     pub(super) fn review_every_pack(&mut self) {

@@ -104,7 +104,7 @@ impl Node {
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let cell = self.ledger.pack(manifest.id);
         let sound = cell.is_some_and(|cell| self.custody.is_sound(cell));
-        if manifest.label.to.contains(&self.me) && !self.can_wait_elsewhere(manifest) {
+        if self.is_bound_here(manifest) && !self.can_wait_elsewhere(manifest) {
             Tenant::Output
         } else if self.wanted_names(manifest).next().is_some() {
             Tenant::Asked

@@ -24,7 +24,7 @@ pub struct Known {
     pub plan: Dozing,
     pub header: Shared<Header>,
     /// The home that scheduling aims at.
-    home: NodeId,
+    pub home: NodeId,
     /// By batch number, for the batches that any local input touches.
     pub presence: FxHashMap<u32, Presence>,
     /// The batches that still have a task to accept.

@@ -16,6 +16,7 @@ mod duties;
 mod execute;
 mod files;
 mod forecasts;
+mod homes;
 pub mod inspect;
 mod intake;
 mod known;
@@ -90,6 +91,7 @@ pub struct Node {
     contacts: contacts::Contacts,
 
     plans: BTreeMap<PlanId, known::Known>,
+    homes: homes::Homes,
     agenda: agenda::Agenda,
     slots: execute::Slots,
     watch: results::Watch,
@@ -134,6 +136,7 @@ impl Node {
             peers: BTreeMap::new(),
             contacts: contacts::Contacts::new(boot.wall),
             plans: BTreeMap::new(),
+            homes: homes::Homes::default(),
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
             watch: results::Watch::default(),
@@ -246,6 +249,7 @@ impl Node {
             Command::Publish(forecast) => self.publish(&forecast)?,
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
+            Command::TakeOver(plan) => self.take_over(plan)?,
         }
         self.settle();
         Ok(reply)
@@ -297,9 +301,10 @@ impl Node {
         match *key {
             ShardKey::Header(plan) => {
                 self.take_seat(plan);
-                self.open_plan(plan);
+                self.header_changed(plan);
             }
             ShardKey::Part(definition, _) => self.open_plan(definition.plan),
+            ShardKey::Takeovers(plan) => self.follow_leader(plan),
             ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
             ShardKey::Packs(series) => self.packs_changed(series, range.clone()),
             ShardKey::Panel(panel) => self.panel_changed(panel),

@@ -279,7 +279,7 @@ impl Node {
         };
         cell.saved()
             && !(on_rover && has_raw(pack))
-            && !pack.label.to.iter().any(awaited)
+            && !self.addressees(pack).iter().any(awaited)
             && pack.items.iter().all(unwanted)
     }
 

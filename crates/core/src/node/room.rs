@@ -332,7 +332,7 @@ impl Node {
             node == self.me
                 || own && self.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
         };
-        manifest.label.to.iter().any(awaited)
+        self.addressees(manifest).iter().any(awaited)
             || self.is_pinned(stored)
             || manifest.items.iter().any(|item| self.is_input_of_duty(&item.name))
     }

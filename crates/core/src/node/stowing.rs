@@ -72,6 +72,7 @@ impl Node {
         self.custody.count_out(&stored);
         self.custody.outbound.remove(&pack);
         self.releases.note_stowed(pack);
+        self.note_awaited(pack, &self.addressees(&stored.manifest));
         self.sort_stowed([pack]);
     }
 
@@ -86,9 +87,8 @@ impl Node {
     fn may_stow(&self, stored: &Stored) -> bool {
         let Stored { manifest, usage, .. } = stored;
         let unused_for = if self.is_crowded() { HASTE } else { STOWED_AFTER };
-        let delivered = |cell: &PackCell| {
-            manifest.label.to.iter().all(|&node| !cell.awaited_by(node) || self.is_retired(node))
-        };
+        let delivered =
+            |cell: &PackCell| self.bound_for(manifest).iter().all(|&node| !cell.awaited_by(node));
         usage.arrived.max(usage.last_read) + unused_for < self.now
             && (self.ledger.pack(manifest.id))
                 .is_some_and(|cell| self.is_at_rest(cell) && self.may_wait(cell) && delivered(cell))
@@ -142,7 +142,7 @@ impl Node {
             && cell.arrivals.iter().all(|arrival| match arrival.state {
                 Arrived::Here => true,
                 Arrived::Evicted => arrival.node != self.me,
-                Arrived::Lost => false,
+                Arrived::Lost => self.homes.is_absent(arrival.node),
             })
     }
 

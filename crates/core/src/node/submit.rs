@@ -47,20 +47,6 @@ impl Node {
         namesakes.find(|(_, known)| known.plan.is_same_work(plan)).map(|(&id, _)| id)
     }
 
-    /// A planner who submits a known plan here expects its results here, whether or not this node
-    /// happened to hear of it first. Its tasks, tokens and deadlines stay as they are.
-    fn become_home(&mut self, id: PlanId) {
-        let Some(known) =
-            self.plans.get(&id).filter(|known| !known.header.homes.contains(&self.me))
-        else {
-            return;
-        };
-        let header = Header { homes: smallvec![self.me], ..Header::clone(&known.header) };
-        self.ledger.add(ShardKey::Header(id), Shard::Header(Shared::new(header)));
-        self.adopt_afresh(id);
-        self.push();
-    }
-
     /// [`Command::Submit`](crate::io::Command), for a driver that has prepared it.
     pub fn submit_checked(
         &mut self,
@@ -71,7 +57,9 @@ impl Node {
         self.now = self.now.max(now);
         let tasks = plan.task_count();
         if let Some(plan) = self.find_plan(&plan) {
+            // The planner expects its results here, whether or not this node heard of it first.
             self.become_home(plan);
+            self.push();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
         }
         self.check_outputs_unsealed(&plan)?;

@@ -1,0 +1,235 @@
+//! Where a plan's results are gathered, and taking over when no home is left.
+//!
+//! A pack's label names only the homes that its maker knew of. So whoever has the pack adds the
+//! plan's present homes, and a new home gets whole packs without asking for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::{SmallVec, smallvec};
+
+use super::Node;
+use super::known::Known;
+use crate::fleet::{Fleet, Role};
+use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::io::{Notice, Refusal};
+use crate::ledger::copies::Arrived;
+use crate::ledger::runs::Shared;
+use crate::ledger::{BatchId, Header, Ledger, Shard, ShardKey};
+use crate::pack::{Item, Manifest};
+use crate::time::{HOUR, Millis, SOL};
+use crate::vault::PackSet;
+
+/// How long each node in line leaves the one before it to take over, and to be heard of.
+const TURN: Millis = 2 * HOUR;
+/// Planners still come for the results of a plan of this age, however short its deadlines were.
+const RECENT: Millis = 2 * SOL;
+
+pub type Nodes = SmallVec<[NodeId; 4]>;
+
+#[derive(Debug, Default)]
+pub struct Homes {
+    /// The nodes that were overdue or retired at the last review.
+    absent: BTreeSet<NodeId>,
+    /// The plans whose homes are all absent, each with since when on the local clock.
+    vacant: BTreeMap<PlanId, Millis>,
+}
+
+impl Homes {
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.absent.contains(&node)
+    }
+
+    /// With every home absent, the plan stays with the first.
+    fn leader(&self, precedence: &[NodeId]) -> NodeId {
+        precedence.iter().copied().find(|&home| !self.is_absent(home)).unwrap_or(precedence[0])
+    }
+
+    /// How many nodes are before `me` in line to take the plan over. The order follows from
+    /// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
+    /// in their basin. Of these, landers have the room and the links, and witnesses the votes.
+    fn place_in_line(&self, me: NodeId, header: &Header, ledger: &Ledger, fleet: &Fleet) -> u64 {
+        let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
+        let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
+        let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
+        let rank = |node: NodeId| {
+            let role = match fleet.role(node) {
+                Role::Lander => 0,
+                Role::Archive => 1,
+                Role::Rover => 2,
+            };
+            (!close.contains(&node), role, !header.witnesses.contains(&node), node)
+        };
+        fleet.ids().filter(|&node| !self.is_absent(node) && rank(node) < rank(me)).count() as u64
+    }
+}
+
+impl Node {
+    /// The home that leads the plan now, as far as this node can tell.
+    pub fn acting_home(&self, plan: PlanId) -> Option<NodeId> {
+        let header = self.ledger.header(plan)?;
+        Some(self.homes.leader(&self.ledger.takeovers(plan).precedence(header, &self.fleet)))
+    }
+
+    /// Every node that is to have the pack, absent or not: those on its label, and the present
+    /// homes of its plans.
+    pub(super) fn addressees(&self, manifest: &Manifest) -> Nodes {
+        let mut nodes = Nodes::from_slice(&manifest.label.to);
+        let mut last = None;
+        let items = manifest.items.iter().take_while(|_| manifest.label.is_results());
+        for task in items.filter_map(Item::task) {
+            if last.replace(task.plan) != Some(task.plan) {
+                for &home in self.ledger.header(task.plan).iter().flat_map(|header| &header.homes) {
+                    nodes.extend((!nodes.contains(&home)).then_some(home));
+                }
+            }
+        }
+        nodes
+    }
+
+    /// The nodes that the pack is bound for now, whether or not it has arrived there. With none,
+    /// it rests on its keepers until one is heard of again, or another takes over.
+    pub(super) fn bound_for(&self, manifest: &Manifest) -> Nodes {
+        let mut nodes = self.addressees(manifest);
+        nodes.retain(|node| !self.homes.is_absent(*node));
+        nodes
+    }
+
+    pub(super) fn is_bound_here(&self, manifest: &Manifest) -> bool {
+        self.addressees(manifest).contains(&self.me)
+    }
+
+    /// Follows who is absent, and takes over the plans for which this node's turn has come.
+    pub(super) fn review_homes(&mut self) {
+        let is_absent = |&node: &NodeId| node != self.me && self.absences.is_overdue(node);
+        let absent = self.fleet.ids().filter(is_absent).collect();
+        let before = std::mem::replace(&mut self.homes.absent, absent);
+        let changed: Nodes = before.symmetric_difference(&self.homes.absent).copied().collect();
+        if !changed.is_empty() {
+            self.stir_all();
+            self.reroute(|node| changed.contains(&node));
+        }
+        for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+            self.follow_leader(plan);
+            if self.is_my_turn(plan) {
+                self.join_homes(plan, false);
+            }
+        }
+    }
+
+    fn is_my_turn(&mut self, plan: PlanId) -> bool {
+        let known = &self.plans[&plan];
+        if !known.header.homes.iter().all(|&home| self.homes.is_absent(home)) {
+            self.homes.vacant.remove(&plan);
+            return false;
+        }
+        let vacant_for = self.now - *self.homes.vacant.entry(plan).or_insert(self.now);
+        let place = || self.homes.place_in_line(self.me, &known.header, &self.ledger, &self.fleet);
+        // An old disk may not show that another node has taken over.
+        self.caught_up()
+            && self.sync.takes_plan(plan)
+            && self.needs_a_home(plan, known)
+            && vacant_for >= place() * TURN
+    }
+
+    /// The results of an old plan stay where they have come to rest, until a planner asks.
+    fn needs_a_home(&self, plan: PlanId, known: &Known) -> bool {
+        let now = self.mission_time();
+        let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
+        let mut cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
+        now < known.header.submitted.saturating_add(RECENT)
+            || known.live_blocks(now).next().is_some()
+            || cells.any(|(_, cell)| !cell.closed && cell.results().next().is_some())
+    }
+
+    /// A planner's order to lead the plan from here.
+    pub(super) fn take_over(&mut self, plan: PlanId) -> Result<(), Refusal> {
+        let header = self.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?;
+        if self.ledger.takeovers(plan).precedence(header, &self.fleet)[0] != self.me {
+            self.join_homes(plan, true);
+            self.push();
+        }
+        Ok(())
+    }
+
+    fn join_homes(&mut self, plan: PlanId, ordered: bool) {
+        let Some(header) = self.ledger.header(plan) else { return };
+        let fact = self.ledger.takeovers(plan).take(header, self.me, ordered, self.mission_time());
+        self.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
+        self.notice(Notice::TookOver(plan));
+        self.become_home(plan);
+    }
+
+    /// Has the plan's results brought here too. Its tasks, tokens and deadlines stay as they are.
+    pub(super) fn become_home(&mut self, plan: PlanId) {
+        let Some(header) = self.ledger.header(plan).filter(|it| !it.homes.contains(&self.me))
+        else {
+            return;
+        };
+        let header = Header { homes: smallvec![self.me], ..Header::clone(header) };
+        self.ledger.add(ShardKey::Header(plan), Shard::Header(Shared::new(header)));
+        self.sync.take_plan(plan);
+        self.adopt_afresh(plan);
+        self.homes_joined(plan, &[self.me]);
+    }
+
+    pub(super) fn header_changed(&mut self, plan: PlanId) {
+        let before = self.plans.get(&plan).map(|known| known.header.clone());
+        self.open_plan(plan);
+        self.follow_leader(plan);
+        if let (Some(before), Some(header)) = (before, self.ledger.header(plan)) {
+            let joined = header.homes.iter().filter(|home| !before.homes.contains(home));
+            self.homes_joined(plan, &Nodes::from_iter(joined.copied()));
+        }
+    }
+
+    /// Aims the plan's scheduling at the home that leads it.
+    pub(super) fn follow_leader(&mut self, plan: PlanId) {
+        let (Some(leader), Some(known)) = (self.acting_home(plan), self.plans.get_mut(&plan))
+        else {
+            return;
+        };
+        if std::mem::replace(&mut known.home, leader) != leader {
+            let tasks = known.header.tasks;
+            self.tasks_changed(plan, 0..tasks);
+        }
+    }
+
+    /// Sets the plan's results on their way to these new homes.
+    fn homes_joined(&mut self, plan: PlanId, joined: &[NodeId]) {
+        if !joined.is_empty() {
+            self.call_up_stowed(plan, joined);
+            self.reroute(|node| joined.contains(&node));
+        }
+    }
+
+    /// Reviews the packs in memory that are to reach one of the nodes that `concerns` picks.
+    fn reroute(&mut self, concerns: impl Fn(NodeId) -> bool) {
+        let manifests = self.shelf.packs().map(|stored| &stored.manifest);
+        let packs = manifests.filter(|pack| self.addressees(pack).into_iter().any(&concerns));
+        let packs: Vec<_> = packs.map(|manifest| manifest.id).collect();
+        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+    }
+
+    fn call_up_stowed(&mut self, id: PlanId, homes: &[NodeId]) {
+        let stowed = &self.shelf.stowed;
+        let Some(known) = self.plans.get(&id).filter(|_| !stowed.inventory.packs.is_empty()) else {
+            return;
+        };
+        let tasks = known.plan.tasks_among(|prefix| stowed.vault.has_under(prefix));
+        let names = tasks.into_iter().flatten().map(|task| NameKey::of(&known.plan.name(task)));
+        let mut packs = PackSet::default();
+        packs.extend(names.flat_map(|name| stowed.packs_with(name)));
+        packs.iter().for_each(|pack| self.note_awaited(pack, homes));
+    }
+
+    /// A stowed pack is judged by its cell alone, so that must name the nodes that still await it.
+    /// While one of them is present, the pack takes its turns in memory as for a repair.
+    pub(super) fn note_awaited(&mut self, pack: PackId, by: &[NodeId]) {
+        for &node in by {
+            let cell = self.ledger.pack(pack).filter(|_| !self.is_retired(node));
+            if let Some(cell) = cell.filter(|it| !it.released && it.arrival(node).is_none()) {
+                self.ledger.add_to_pack(pack, cell.report(node, Arrived::Lost));
+            }
+        }
+    }
+}
