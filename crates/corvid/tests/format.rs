@@ -1,13 +1,13 @@
 //! A store that an earlier version wrote must open whole.
 //!
-//! A new format version gets a test here, and `CORVID_WRITE_STORE=1 cargo test -p corvid --test
-//! format` then writes its folder. One that exists is never written again.
+//! A new format version gets a test here, and `CORVID_WRITE_STORE=PROGRAM cargo test -p corvid
+//! --test format` then has that program write its folder. One that exists is never written again.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use corvid_api::{FeedQuery, GetQuery, NewDataset, PlanQuery, Release, Seal};
+use corvid_api::{Client, Counts, FeedQuery, GetQuery, NewDataset, PlanQuery, Release, Seal};
 use corvid_core::ledger::Shard;
 use corvid_core::record::{DISK_VERSION, Record};
 use corvid_harness::{LocalFleet, Options};
@@ -30,8 +30,17 @@ fn copy_store(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args(files).arg(to).status().unwrap().success());
 }
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_corvid");
+
+/// Where stores of this name are kept, and the program to write them if that is asked for.
+fn kept(name: &str) -> (PathBuf, Option<String>) {
+    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{name}"));
+    let writer = std::env::var("CORVID_WRITE_STORE").ok().filter(|_| !kept.exists());
+    (kept, writer)
+}
+
 /// Four nodes of one role.
-async fn start(dir: &Path, role: &str, time_scale: f64) -> LocalFleet {
+async fn start(dir: &Path, program: &str, role: &str, time_scale: f64) -> LocalFleet {
     let fleet = format!(
         r#"
         name = "basin"
@@ -39,15 +48,15 @@ async fn start(dir: &Path, role: &str, time_scale: f64) -> LocalFleet {
         node = [{{ name = "{role}-{{1..4}}", role = "{role}", storage = "1 GB", slots = 1 }}]
         kind.mesh.synthetic = true"#
     );
-    let options = Options { time_scale, ..Options::new(env!("CARGO_BIN_EXE_corvid")) };
+    let options = Options { time_scale, ..Options::new(program) };
     LocalFleet::start(dir, &fleet, options).await.unwrap()
 }
 
 /// Leaves a store with an accepted plan, a fold, an open pack, a seal, stems, rolls, a release and
 /// its sequel, a departed name and, on a lander, stowed packs.
-async fn write(role: &str, kept: &Path) {
+async fn write(program: &str, role: &str, kept: &Path) {
     let dir = tempfile::tempdir().unwrap();
-    let fleet = start(dir.path(), role, 1_000.0).await;
+    let fleet = start(dir.path(), program, role, 1_000.0).await;
     let node = &fleet.nodes()[0];
     let client = node.client().await.unwrap();
     client.put(&NewDataset::named("raw/sealed"), false, "raw/sealed").await.unwrap();
@@ -81,12 +90,12 @@ async fn write(role: &str, kept: &Path) {
 }
 
 async fn opens_whole(version: &str, role: &str) {
-    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{version}"));
-    if !kept.exists() && std::env::var_os("CORVID_WRITE_STORE").is_some() {
-        write(role, &kept).await;
+    let (kept, writer) = kept(version);
+    if let Some(program) = writer {
+        write(&program, role, &kept).await;
     }
     let dir = tempfile::tempdir().unwrap();
-    let fleet = start(dir.path(), role, 100.0).await;
+    let fleet = start(dir.path(), PROGRAM, role, 100.0).await;
     fleet.kill_all();
     let node = &fleet.nodes()[0];
     node.wipe().unwrap();
@@ -124,4 +133,70 @@ async fn a_store_of_format_1_2_opens_whole() {
 #[tokio::test]
 async fn a_store_of_format_1_3_opens_whole() {
     opens_whole("1.3", "lander").await;
+}
+
+async fn put_frames(client: &Client, frames: std::ops::RangeInclusive<u32>) {
+    for name in frames.map(|i| format!("raw/{i}")) {
+        client.put(&NewDataset::named(&name), false, name).await.unwrap();
+    }
+}
+
+async fn await_counts(client: &Client, is_it: impl Fn(Counts) -> bool) {
+    let query = PlanQuery { plan: "sol-0".into(), stale: true };
+    let reached = async {
+        while !is_it(client.status(&query).await.unwrap().answer.counts) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), reached).await.expect("the plan is stuck");
+}
+
+/// Leaves three witnesses' stores with a plan of which two tasks are accepted, two have two of the
+/// three votes that they need, and one has no input yet.
+async fn write_half_accepted(program: &str, kept: &Path) {
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), program, "lander", 10.0).await;
+    let (nodes, client) = (fleet.nodes(), fleet.nodes()[0].client().await.unwrap());
+    nodes[3].kill();
+    put_frames(&client, 1..=2).await;
+    client.submit("plan.toml", PLAN.replace("raw/sealed", "raw/{i}")).await.unwrap();
+    await_counts(&client, |counts| counts.accepted == 2).await;
+    nodes[2].kill();
+    put_frames(&client, 3..=4).await;
+    await_counts(&client, |counts| counts.saved == 2).await;
+    await_counts(&nodes[1].client().await.unwrap(), |counts| counts.saved == 2).await;
+    fleet.kill_all();
+    for node in &nodes[..3] {
+        // A start copies the log into the database, and leaves the witness catching up.
+        node.start().await.unwrap();
+        node.kill();
+        copy_store(&node.settings().data, &kept.join(node.name()));
+    }
+}
+
+#[tokio::test]
+async fn a_plan_that_format_1_3_left_half_accepted_is_finished_without_its_fourth_witness() {
+    let (kept, writer) = kept("1.3-half-accepted");
+    if let Some(program) = writer {
+        write_half_accepted(&program, &kept).await;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), PROGRAM, "lander", 10.0).await;
+    fleet.kill_all();
+    for node in &fleet.nodes()[..3] {
+        node.wipe().unwrap();
+        copy_store(&kept.join(node.name()), &node.settings().data);
+        assert_eq!(Inspection::open(&node.settings().data).unwrap().damage, []);
+    }
+    let client = fleet.nodes()[0].start().await.unwrap();
+    await_counts(&client, |counts| (counts.accepted, counts.saved) == (2, 2)).await;
+    for node in &fleet.nodes()[1..3] {
+        node.start().await.unwrap();
+    }
+    put_frames(&client, 5..=5).await;
+    await_counts(&client, |counts| counts.accepted == 5).await;
+    for name in (1..=5).map(|i| format!("mesh/{i}")) {
+        let result = client.get(&GetQuery::named(&name)).await.unwrap();
+        assert_eq!(result.bytes().await.unwrap().len(), 100);
+    }
 }
