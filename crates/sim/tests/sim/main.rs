@@ -12,6 +12,7 @@ mod planted;
 mod relays;
 mod releasing;
 mod scheduling;
+mod stalls;
 mod stowing;
 mod swarm;
 mod threads;

@@ -1,0 +1,127 @@
+//! Stalls that the swarm once found, each staged so that any policy meets it.
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Options, Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+fn holders(world: &Simulation, name: &str) -> Vec<NodeId> {
+    let packs = world.audit().packs_of(name).into_iter();
+    packs.flat_map(|pack| world.audit().holders(pack)).copied().collect()
+}
+
+fn is_on(world: &Simulation, names: &[String], node: NodeId) -> bool {
+    names.iter().all(|name| holders(world, name).contains(&node))
+}
+
+fn put_many(world: &mut Simulation, node: NodeId, prefix: &str, count: u32) -> Vec<String> {
+    let names = (0..count).map(|index| format!("{prefix}/{index}"));
+    names.take_while(|name| world.put_now(node, name, 40 * MB).is_ok()).collect()
+}
+
+#[test]
+fn a_chain_of_full_rovers_between_two_landers_makes_room_for_new_data() -> Outcome {
+    let mut world = Script::new().rovers(3, "1 GB").landers(2).start();
+    let chain = world.ids(["lander-1", "rover-1", "rover-2", "rover-3", "lander-2"]);
+    let [left, a, b, c, right] = chain;
+    let mut names = Vec::new();
+    // Each rover fills with data that one lander has, and that can go only once the other has it.
+    for (rover, lander) in [(a, left), (b, left), (c, right)] {
+        names.extend(put_many(&mut world, rover, &format!("raw/{}", rover.0), 23));
+        world.connect(rover, lander, FAST);
+        world.run_for(HOUR)?;
+        world.cut(rover, lander);
+    }
+    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    assert_eq!(names.len(), 69);
+    for round in 0..10 {
+        world.run_for(4 * HOUR)?;
+        for rover in [a, b, c] {
+            world.put_now(rover, &format!("new/{}/{round}", rover.0), 40 * MB)?;
+        }
+    }
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_repair_gets_the_room_of_inputs_that_lie_unused() -> Outcome {
+    let waiting = "[[tasks]]\nname = 't/{i}'\neach = { i = '0..23' }\nkind = 'work'\n\
+        inputs = ['input/{i}', 'never']\nnear = 'rover-1'\nruntime = '1m'\noutput_size = '1 kB'\n\
+        deadline = '9d'";
+    let script = Script::new().rovers(1, "1 GB").nodes("lander", 3, "storage = '8 TB'\nslots = 0");
+    let mut world = script.submit("rover-1", waiting).start();
+    let [rover, near, lost, far] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    let inputs = put_many(&mut world, rover, "input", 24);
+    world.connect_all(&[rover, near, far], FAST);
+    world.run_for(HOUR)?;
+    world.cut_all(&[rover, near, far]);
+    let names = put_many(&mut world, near, "raw", 3);
+    world.connect(near, lost, FAST);
+    world.run_for(HOUR)?;
+    assert!(is_on(&world, &inputs, rover) && is_on(&world, &names, lost));
+
+    world.inject(lost, FaultKind::Destroy);
+    world.command(near, Command::Retire(lost))?;
+    world.connect(near, rover, FAST);
+    world.connect(rover, far, FAST);
+    assert!(world.wait_for(2 * HOUR, |world| world.audit().unrepaired().is_empty())?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_repair_crosses_a_hub_that_is_flooded_with_cache() -> Outcome {
+    let flood = Options { policy: "flood".into(), ..Options::default() };
+    let mut world = Script::new().rovers(1, "400 MB").landers(4).start_with(flood);
+    let [hub, near, lost, far, other] =
+        world.ids(["rover-1", "lander-1", "lander-2", "lander-3", "lander-4"]);
+    let names = put_many(&mut world, near, "raw", 3);
+    put_many(&mut world, far, "map", 400);
+    world.connect(near, lost, FAST);
+    world.connect(far, other, 100 * FAST);
+    world.run_for(HOUR)?;
+    assert!(is_on(&world, &names, lost));
+
+    // Slow links keep the hub's fetches of the maps under way at all times.
+    world.connect(hub, far, FAST / 20);
+    world.connect(hub, other, FAST / 20);
+    world.run_for(HOUR)?;
+    world.inject(lost, FaultKind::Destroy);
+    world.command(near, Command::Retire(lost))?;
+    world.connect(near, hub, FAST);
+    assert!(world.wait_for(2 * HOUR, |world| world.audit().unrepaired().is_empty())?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_result_that_rots_on_a_node_cut_off_from_home_is_made_again() -> Outcome {
+    let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw']\nnear = 'rover-1'\n\
+        runtime = '1m'\noutput_size = '1 MB'\ndeadline = '4h'";
+    for policy in [corvid_policy::DEFAULT, "escrow,claims=everyone"] {
+        let options = Options { policy: policy.into(), ..Options::default() };
+        let script = Script::new().rovers(1, "1 GB").landers(1).submit("lander-1", task);
+        let mut world =
+            script.nodes("archive", 1, "storage = '8 TB'\nslots = 0").start_with(options);
+        let [rover, home, archive] = world.ids(["rover-1", "lander-1", "archive-1"]);
+        world.connect(rover, home, FAST);
+        world.run_for(10 * MINUTE)?;
+        world.cut(rover, home);
+        world.put_now(archive, "raw", MB)?;
+        world.put_now(rover, "raw", MB)?;
+        world.run_for(10 * MINUTE)?;
+        world.command(rover, Command::Flush)?;
+        world.run_for(MINUTE)?;
+        assert_eq!(holders(&world, "t"), [rover]);
+
+        world.inject(rover, FaultKind::Rot { share: 1.0 });
+        world.connect(rover, archive, FAST);
+        assert!(world.wait_for(60 * HOUR, |world| world.audit().was_saved("t"))?, "{policy}");
+        audited(world);
+    }
+    Ok(())
+}
