@@ -3,7 +3,7 @@
 use corvid_audit::ceiling::{Ceiling, Obstacle, Outlook};
 use corvid_core::fleet::Forecast;
 use corvid_core::ids::NodeId;
-use corvid_formats::Scenario;
+use corvid_formats::{Scenario, Source, parse_fleet, parse_plan, parse_trace};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
@@ -111,4 +111,36 @@ proptest! {
         let arrival = Ceiling::of(&scenario(&text, "")).arrival(NodeId(from), at * 1_000, NodeId(0));
         prop_assert_eq!(arrival, flooded.map(|step| at.max(step * 30) * 1_000));
     }
+}
+
+/// How many tasks are late for each obstacle, on two nodes of two slots with 8 kbit/s between them.
+fn shortfalls(blocks: &[(u32, &str, &str, &str)]) -> Vec<(Obstacle, u32)> {
+    let fleet = "name = 'f'\nmax_drift_ppm = 1\nkind.k.synthetic = true
+        node = [{ name = 'n{0..1}', role = 'rover', storage = '1 GB', slots = 2 }]";
+    let fleet = parse_fleet(&Source::new("fleet.toml", fleet)).unwrap();
+    let block = |(k, (count, runtime, size, deadline)): (usize, &(u32, &str, &str, &str))| {
+        format!(
+            "[[tasks]]\nname = '{k}/{{1..{count}}}'\nkind = 'k'\nruntime = '{runtime}'\n\
+             output_size = '{size}'\ndeadline = '{deadline}'\n"
+        )
+    };
+    let text: String = blocks.iter().enumerate().map(block).collect();
+    let plan = parse_plan(&Source::new("p.toml", &format!("name = 'p'\n{text}")), &fleet).unwrap();
+    let trace = Source::new("t.csv", "start,end,a,b,rate\n0,9000,n0,n1,8000");
+    let contacts = parse_trace(&trace, &fleet, &Default::default()).unwrap().contacts;
+    let outlook = Outlook::of(&plan, &fleet, Some((&Forecast { contacts }, NodeId(0), 0)));
+    outlook.doomed.iter().map(|doomed| (doomed.obstacle, doomed.count)).collect()
+}
+
+#[test]
+fn the_outlook_counts_the_tasks_that_slots_or_links_cannot_carry() {
+    assert_eq!(shortfalls(&[(40, "10s", "1 B", "100s")]), []);
+    assert_eq!(shortfalls(&[(100, "10s", "1 B", "100s")]), [(Obstacle::Slots, 60)]);
+    // Each slot has time for one and a half.
+    assert_eq!(shortfalls(&[(6, "60s", "1 B", "90s")]), [(Obstacle::Slots, 2)]);
+    // Giving up two long tasks makes room for ten short ones that are due later.
+    let mixed = [(8, "50s", "1 B", "100s"), (50, "10s", "1 B", "200s")];
+    assert_eq!(shortfalls(&mixed), [(Obstacle::Slots, 2)]);
+    // The home runs 20 itself, and its link carries 5 outputs.
+    assert_eq!(shortfalls(&[(40, "10s", "20 kB", "100s")]), [(Obstacle::Links, 15)]);
 }

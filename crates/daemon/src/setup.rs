@@ -81,7 +81,7 @@ impl Setup {
         let peers = peers.into_iter().map(|(name, address)| Ok((find(name)?, address.clone())));
         let credentials = Credentials::load(&settings.keys)?;
         let is_signed = charter.verifies(&credentials);
-        let mut roster = Roster::of(&fleet, revoked(&settings)?);
+        let mut roster = Roster::of(&fleet, revoked(&settings, &fleet)?);
         roster.revoked.extend(charter.terms.revoked.iter().cloned());
         if is_signed {
             roster.charter = packed::pack(&charter.text());
@@ -114,7 +114,9 @@ impl Setup {
 
     /// Reads again the files that can change under a running node. A bad one changes nothing.
     pub(crate) fn refresh(&mut self) {
-        let read = || Ok::<_, Error>((self.settings.clock_fault()?, revoked(&self.settings)?));
+        let read = || {
+            Ok::<_, Error>((self.settings.clock_fault()?, revoked(&self.settings, &self.fleet)?))
+        };
         match read() {
             Ok((clock_fault, revoked)) => {
                 self.clock_fault = clock_fault;
@@ -152,6 +154,11 @@ impl Setup {
     }
 }
 
-fn revoked(settings: &Settings) -> Result<Revoked, Error> {
-    Ok(settings.revoked.as_deref().map(Revoked::load).transpose()?.unwrap_or_default())
+fn revoked(settings: &Settings, fleet: &Fleet) -> Result<Revoked, Error> {
+    let Some(path) = &settings.revoked else { return Ok(Revoked::default()) };
+    let revoked = Revoked::load(path)?;
+    for name in revoked.strangers(fleet) {
+        tracing::warn!("{}: {name} bars nobody, since the fleet has no such node", path.display());
+    }
+    Ok(revoked)
 }

@@ -15,7 +15,7 @@ pub(crate) struct Table<'s> {
     /// In lower case, with `_` for spaces.
     columns: Vec<String>,
     header_line: usize,
-    /// The text from the header on.
+    /// The text from the end of the header on.
     text: &'s str,
     decimal_comma: OnceCell<bool>,
 }
@@ -32,13 +32,15 @@ impl<'s> Table<'s> {
         let lines = source.lines().take(MAX_LINES_ABOVE).filter(|(_, line)| !line.starts_with('#'));
         let mut tries = lines.flat_map(|line| b",;\t".map(|delimiter| (line, delimiter)));
         tries.find_map(|((header_line, header), delimiter)| {
-            let cells = reader(header, delimiter).into_records().next()?.ok()?;
+            // No column has a `#` in its name, so one starts a comment.
+            let names = header.split_once('#').map_or(header, |(names, _)| names);
+            let cells = reader(names, delimiter).into_records().next()?.ok()?;
             let columns: Vec<_> = cells
                 .iter()
                 .map(|cell| cell.trim().to_lowercase().replace([' ', '-'], "_"))
                 .collect();
             let known = telling.iter().filter(|name| columns.iter().any(|column| column == *name));
-            let text = &source.text[source.offset_of(header)..];
+            let text = &source.text[source.offset_of(header) + header.len()..];
             (known.count() >= 2).then_some(Self {
                 source,
                 delimiter,
@@ -72,7 +74,6 @@ impl<'s> Table<'s> {
     pub fn rows(&self, mut read: impl FnMut(Row) -> Result<(), String>) -> Result<(), Error> {
         let mut reader = reader(self.text, self.delimiter);
         let mut cells = StringRecord::new();
-        let mut past_header = false;
         loop {
             // The reader's position is that of the blank lines before a row.
             let position = reader.position();
@@ -84,10 +85,7 @@ impl<'s> Table<'s> {
                 return Ok(());
             }
             let filled = || cells.iter().filter(|cell| !cell.trim().is_empty());
-            if !std::mem::replace(&mut past_header, true)
-                || filled().next().is_none()
-                || is_comment(&cells[0], filled())
-            {
+            if filled().next().is_none() || is_comment(&cells[0], filled()) {
                 continue;
             }
             let unnamed = |k: usize| self.columns.get(k).is_none_or(String::is_empty);

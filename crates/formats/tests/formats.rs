@@ -356,3 +356,63 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_ion_contact_follows_its_ranges() {
+    let with = |ranges: &str| {
+        let contacts = "a contact +10 +100 2 3 1\na contact +10 +100 3 2 1\n";
+        let trace = trace(&Source::new("t", &format!("{contacts}{ranges}")))?;
+        let piece = |c: &corvid_core::fleet::Contact| [c.start, c.end, c.delay].map(|t| t / 1_000);
+        Ok::<_, Error>(trace.contacts.iter().map(piece).collect::<Vec<_>>())
+    };
+    let changing = "a range +0 +20 2 3 1\na range +20 +50 2 3 9\na range +50 +200 2 3 2";
+    assert_eq!(with(changing).unwrap(), [[10, 20, 1], [20, 50, 9], [50, 100, 2]]);
+    let slower_back = "a range +0 +100 2 3 1\na range +40 +60 3 2 7";
+    assert_eq!(with(slower_back).unwrap(), [[10, 40, 1], [40, 60, 7], [60, 100, 1]]);
+    let gaps = "a range +30 +40 2 3 4\na range +70 +80 2 3 5";
+    assert_eq!(with(gaps).unwrap(), [[10, 70, 4], [70, 100, 5]]);
+    assert_eq!(with("a range +0 +5 2 3 6").unwrap(), [[10, 100, 6]]);
+    assert_eq!(with("c contact +10 2 3 1 0").unwrap(), [[0; 3]; 0]);
+    for garbled in ["add range +0 +5 2 3 6", "a range +0 +5 2 3 -6", "d range +0 2"] {
+        assert_eq!(with(garbled).unwrap_err().line, Some(3), "{garbled}");
+    }
+}
+
+#[test]
+fn unix_times_count_from_the_epoch_in_every_format() {
+    let (start, end) = (1_800_000_100, 1_800_000_200);
+    let hdtn = |a, b| format!(r#"{{"source":{a},"dest":{b},"startTime":{start},"endTime":{end}}}"#);
+    let ccsds = "source,destination,contact_start(s),contact_end(s),data_rate(bps)";
+    let texts = [
+        format!(r#"{{"contacts":[{},{}]}}"#, hdtn(2, 3), hdtn(3, 2)),
+        format!("start,end,a,b,rate\n{start},{end},2,3,1"),
+        format!("{ccsds}\n2,3,{start},{end},1\n3,2,{start},-1,1"),
+        format!("{start} CONN 2 3 up\n{end} CONN 2 3 down"),
+    ];
+    for text in texts {
+        let read = |epoch_s| {
+            let options = TraceOptions { epoch_s, default_rate_bps: Some(1), ..Default::default() };
+            parse_trace(&Source::new("t", &text), &fleet(), &options).unwrap()
+        };
+        let times =
+            |epoch_s| Vec::from_iter(read(epoch_s).contacts.iter().map(|c| (c.start, c.end)));
+        assert_eq!(times(Some(1_800_000_000)), [(100_000, 200_000)], "{text}");
+        assert_eq!(times(None), [(0, 100_000)], "{text}");
+        assert!(read(Some(1_000_000_000)).warnings()[0].contains("trace_epoch"), "{text}");
+    }
+    let mixed = format!("start,end,a,b,rate\n5,9,2,3,1\n{start},{end},2,3,1");
+    assert_eq!(
+        listing(&Source::new("t", &mixed)),
+        ["1-2 5..9 1/1 5ms", "3: a Unix time among times from the start"]
+    );
+}
+
+#[test]
+fn a_header_may_end_in_a_comment() {
+    for name in ["ccsds.csv", "contacts.csv"] {
+        let clean = sample(name);
+        let header = clean.text().lines().find(|line| line.contains("start")).unwrap();
+        let noted = clean.text().replacen(header, &format!("{header} # from 1 May,\"noon; UTC"), 1);
+        assert_eq!(listing(&Source::new(name, &noted)), listing(&clean));
+    }
+}

@@ -13,12 +13,12 @@ use crate::*;
 
 const A: NodeId = NodeId(0);
 const B: NodeId = NodeId(1);
-const NAMES: [&str; 3] = ["Rover 1", "rover 1", "lander"];
+const NAMES: [&str; 3] = ["Rover-1", "rover-1", "lander"];
 
 fn roster(revoked: &str) -> Roster {
     Roster {
         names: NAMES.map(String::from).into(),
-        revoked: Revoked::parse(revoked),
+        revoked: Revoked::parse(revoked).unwrap(),
         charter: Vec::new(),
     }
 }
@@ -140,7 +140,7 @@ async fn revoking_a_node_ends_its_session() {
     let (mut a, mut b) = pair(&Authority::generate().unwrap()).await;
     let (mut at_a, _at_b) = meet(&mut a, &mut b).await;
     a.roster_handle()
-        .revoke(roster("# lost in a crater\r\nrover 1\r\n").revoked.entries().map(String::from));
+        .revoke(roster("# lost in a crater\r\nrover-1\r\n").revoked.entries().map(String::from));
     assert_eq!(soon(at_a.inbox.recv()).await, None);
 }
 
@@ -151,7 +151,7 @@ async fn a_revoked_certificate_is_refused_and_its_successor_is_not() {
     let a = handshaker(A, 1, &authority.issue(NAMES[0]).unwrap(), roster(&old.fingerprint()));
     let [called, answered] = shake(&handshaker(B, 1, &old, roster("")), &a).await;
     assert!(called.is_err());
-    assert_eq!(answered.err().unwrap(), "the key of rover 1 is revoked");
+    assert_eq!(answered.err().unwrap(), "the key of rover-1 is revoked");
     assert!(shake(&handshaker(B, 1, &new, roster("")), &a).await.iter().all(Result::is_ok));
 }
 
@@ -178,7 +178,7 @@ async fn a_node_cannot_speak_as_another() {
         handshaker(B, 1, &authority.issue(NAMES[2]).unwrap(), Roster { names, ..roster("") });
     let [called, answered] = shake(&lander, &a).await;
     assert!(called.is_err());
-    assert_eq!(answered.err().unwrap(), "the certificate was not issued to rover 1");
+    assert_eq!(answered.err().unwrap(), "the certificate was not issued to rover-1");
 
     let swapped = Config { me: B, ..config(&authority, A, &[]) };
     assert!(matches!(Links::start(swapped).await, Err(StartError::Keys(_))));

@@ -3,6 +3,7 @@
 //! A task counts if all the raw data behind it can reach the submitting node in time. Compute,
 //! link rates, storage and acceptance are taken as free, and time is rounded in the task's favour.
 
+mod capacity;
 mod outlook;
 mod reach;
 mod walk;
@@ -105,7 +106,7 @@ impl Ceiling {
             on_time: submissions.iter().flat_map(|s| &s.on_time).filter(|&&yes| yes).count() as u64,
             accepted: waits.len() as u64,
             least_wait_s: LeastWaits { p50, p95, p99 },
-            compute_load: work as f64 / (outlook::power(fleet) * *duration as f64).max(1.0),
+            compute_load: work as f64 / (capacity::power(&fleet.nodes) * *duration as f64).max(1.0),
             submissions,
             arrivals,
         }

@@ -8,6 +8,7 @@ use corvid_core::plan::{MAX_SPAN, Plan};
 use corvid_core::time::Millis;
 
 use super::NEVER;
+use super::capacity::{self, Counts};
 use super::reach::Groups;
 use super::walk::Walk;
 
@@ -26,7 +27,8 @@ pub struct Doomed {
     pub obstacle: Obstacle,
     pub count: u32,
     pub first_task: u32,
-    /// When the first task can be done, from submission. `None` for [`Obstacle::NoPath`].
+    /// When the first task can be done, from submission. `None` if that is never, or depends on
+    /// which tasks are given up.
     pub earliest: Option<Millis>,
 }
 
@@ -39,6 +41,10 @@ pub enum Obstacle {
     LatePath,
     /// The forecast has no path from a `near` node to the submitting node.
     NoPath,
+    /// The slots cannot run all that is due.
+    Slots,
+    /// The submitting node can neither run all that is due nor take in the outputs.
+    Links,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +77,7 @@ impl Outlook {
 
         let mut walk = Walk::new(plan);
         let mut doomed = BTreeMap::new();
+        let mut hopeful: Counts = vec![0; plan.blocks().len()];
         for (k, block) in plan.blocks().iter().enumerate() {
             for task in block.tasks.clone() {
                 let [travel, chain] = walk.times(task, travel, run);
@@ -78,12 +85,30 @@ impl Outlook {
                     () if travel == NEVER => Obstacle::NoPath,
                     () if chain > block.deadline => Obstacle::Runtime,
                     () if travel > block.deadline => Obstacle::LatePath,
-                    () => continue,
+                    () => {
+                        hopeful[k] += 1;
+                        continue;
+                    }
                 };
                 let earliest = (travel != NEVER).then_some(travel.max(chain));
                 let none_yet = Doomed { obstacle, count: 0, first_task: task, earliest };
                 doomed.entry((k, obstacle)).or_insert(none_yet).count += 1;
             }
+        }
+        // One task may be given up for both, so only the greater of the two shortfalls is certain.
+        let on_links = route.map(|route| capacity::at_home(plan.blocks(), &hopeful, fleet, route));
+        let on_slots = capacity::on_slots(plan.blocks(), &hopeful, &fleet.nodes);
+        let (obstacle, fitting) = match on_links {
+            Some(on_links) if on_links.iter().sum::<u32>() < on_slots.iter().sum() => {
+                (Obstacle::Links, on_links)
+            }
+            _ => (Obstacle::Slots, on_slots),
+        };
+        for (k, block) in plan.blocks().iter().enumerate().filter(|&(k, _)| fitting[k] < hopeful[k])
+        {
+            let count = hopeful[k] - fitting[k];
+            let first_task = block.tasks.end - count;
+            doomed.insert((k, obstacle), Doomed { obstacle, count, first_task, earliest: None });
         }
         Self { doomed: doomed.into_values().collect(), overload: overload(plan, fleet) }
     }
@@ -95,14 +120,10 @@ fn overload(plan: &Plan, fleet: &Fleet) -> Option<Overload> {
         let runs = block.tasks.len() * if block.verify { 2 } else { 1 };
         *due.entry(block.deadline).or_default() += block.runtime as f64 * runs as f64;
     }
+    let power = capacity::power(&fleet.nodes);
     let loads = due.into_iter().scan(0.0, |work, (deadline, more)| {
         *work += more;
-        Some(Overload { deadline, load: *work / (power(fleet) * deadline as f64).max(1.0) })
+        Some(Overload { deadline, load: *work / (power * deadline as f64).max(1.0) })
     });
     loads.filter(|due| due.load > 1.0).max_by(|a, b| a.load.total_cmp(&b.load))
-}
-
-/// The fleet's slots, weighted by speed.
-pub(super) fn power(fleet: &Fleet) -> f64 {
-    fleet.nodes.iter().map(|node| f64::from(node.slots) * node.speed).sum()
 }

@@ -168,11 +168,15 @@ impl Verdict {
         writeln!(out, "{plan} is valid: {tasks} tasks, {hours:.1} slot-hours, {size} of output")?;
         self.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
         match (late_tasks, self.forecast_used) {
-            (0, true) => writeln!(out, "The forecast rules out no deadline.")?,
+            (0, true) => writeln!(
+                out,
+                "The forecast rules out no deadline. Tasks can still be late for their inputs, or \
+                 for other plans."
+            )?,
             (0, false) => {
                 writeln!(out, "Add --forecast and --from to check deadlines against contacts.")?
             }
-            _ => writeln!(out, "{late_tasks} tasks cannot make their deadline:")?,
+            _ => writeln!(out, "At least {late_tasks} tasks cannot make their deadline:")?,
         }
         for Late { block, tasks, reason, first_task, deadline_s, earliest_s } in
             self.late.iter().take(SHOWN)
@@ -183,6 +187,8 @@ impl Verdict {
                 Obstacle::Runtime => format!("takes {earliest} with the tasks it needs"),
                 Obstacle::LatePath => format!("has its first path home after {earliest}"),
                 Obstacle::NoPath => "has no path home in the forecast".into(),
+                Obstacle::Slots => "the slots cannot run all that is due by then".into(),
+                Obstacle::Links => "the links home cannot carry all that is due by then".into(),
             };
             writeln!(out, "{tasks:>8}  {block}\n{:10}{first_task} is due in {due}, and {why}", "")?;
         }

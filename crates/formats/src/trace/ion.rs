@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
+use itertools::Itertools;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 
-use super::links::{DEFAULT_DELAY_S, Links, Span};
+use super::links::{DEFAULT_DELAY_S, Links, Span, check_delay, millis};
 use super::{TraceOptions, commands};
 use crate::source::{Error, Source};
 use crate::table::number;
@@ -42,10 +43,13 @@ pub(super) fn read(
     for (line, words) in commands(source) {
         ion.apply(line, &words, links).map_err(|cause| source.error(line, cause))?;
     }
-    ion.ranges.values_mut().for_each(|ranges| ranges.sort_by(|a, b| a.end_s.total_cmp(&b.end_s)));
     for span in ion.contacts.values().flatten() {
-        let delay_s = ion.light_time(span).unwrap_or(DEFAULT_DELAY_S);
-        links.add(Span { delay_s, ..*span }).map_err(|cause| source.error(span.line, cause))?;
+        links.add(*span).map_err(|cause| source.error(span.line, cause))?;
+    }
+    for (a, b) in ion.ranges.keys().map(|&(from, to)| (from.min(to), from.max(to))).unique() {
+        let both = [(a, b), (b, a)].into_iter().filter_map(|pair| ion.ranges.get(&pair)).flatten();
+        let ranges = both.map(|r| (millis(r.start_s)..millis(r.end_s), millis(r.delay_s)));
+        links.light_times.set((a, b), &ranges.collect::<Vec<_>>());
     }
     Ok(())
 }
@@ -82,10 +86,7 @@ impl Ion {
             ["a", "contact", "-1", ..] => links.skip(line, "only registers a node"),
             ["a", "contact", _, "0", _, _, _, ..] => links.skip(line, "hypothetical"),
             ["a", "contact", start, stop, from, to, rate, ref confidence @ ..] => {
-                let confidence = confidence.first().map_or(Ok(1.0), |word| number(word))?;
-                if !(0.0..=1.0).contains(&confidence) {
-                    return Err("the confidence must be from 0 to 1".into());
-                } else if confidence == 0.0 {
+                if is_ruled_out(confidence)? {
                     links.skip(line, "zero confidence");
                     return Ok(());
                 }
@@ -103,10 +104,17 @@ impl Ion {
                 };
                 self.contacts.entry((from, to)).or_default().push(span);
             }
-            ["c", "contact", start, from, to, rate, ..] => {
+            ["c", "contact", start, from, to, rate, ref confidence @ ..] => {
                 let (start_s, rate_bps) = (self.time(start)?, number(rate)? * 8.0);
-                let spans = self.contacts.entry(pair(from, to)?).or_default().iter_mut();
-                spans.filter(|span| span.start_s == start_s).for_each(|s| s.rate_bps = rate_bps);
+                let spans = self.contacts.entry(pair(from, to)?).or_default();
+                let changed: Vec<_> = spans.extract_if(.., |s| s.start_s == start_s).collect();
+                if is_ruled_out(confidence)? {
+                    changed.iter().for_each(|span| links.skip(span.line, "zero confidence"));
+                } else if changed.is_empty() {
+                    links.skip(line, "no such contact to change");
+                } else {
+                    spans.extend(changed.into_iter().map(|span| Span { rate_bps, ..span }));
+                }
             }
             // A registration or a hypothetical contact, neither of which was kept.
             ["d", "contact", "-1" | "0", _, _] => {}
@@ -126,7 +134,11 @@ impl Ion {
             }
             ["a", "range", start, stop, from, to, seconds] => {
                 let (start_s, end_s) = (self.time(start)?, self.time(stop)?);
-                let range = Range { start_s, end_s, delay_s: number(seconds)? };
+                if end_s < start_s {
+                    links.skip(line, "a range that ends before it starts");
+                    return Ok(());
+                }
+                let range = Range { start_s, end_s, delay_s: check_delay(number(seconds)?)? };
                 // A range to a node outside the fleet can belong to no contact.
                 if let Ok((a, b)) = pair(from, to) {
                     self.ranges.entry((a, b)).or_default().push(range);
@@ -135,9 +147,9 @@ impl Ion {
             ["a", "contact", ..] => return Err("expected a contact START STOP FROM TO RATE".into()),
             ["a", "range", ..] => return Err("expected a range START STOP FROM TO SECONDS".into()),
             ["i" | "l", ..] => {}
-            // Other commands share the file, but a garbled contact must not vanish among them.
-            [_, what, ..] if what.eq_ignore_ascii_case("contact") => {
-                return Err("not a command that adds, changes or deletes a contact".into());
+            // Other commands share the file, but a garbled contact or range must not vanish among them.
+            [_, what, ..] if ["contact", "range"].contains(&&*what.to_ascii_lowercase()) => {
+                return Err(format!("not a command that adds, changes or deletes a {what}"));
             }
             ["@", ..] => return Err("expected @ TIME".into()),
             _ => {}
@@ -151,15 +163,13 @@ impl Ion {
             None => Ok((unix_seconds(word)? - self.epoch_s) as f64),
         }
     }
+}
 
-    /// By the first range in force during the contact. A link has one delay, the longer of its two
-    /// directions, so a range needs no mirror image to cover the way back.
-    fn light_time(&self, span: &Span) -> Option<f64> {
-        [(span.from, span.to), (span.to, span.from)].iter().find_map(|pair| {
-            let ranges = self.ranges.get(pair)?;
-            let range = ranges.get(ranges.partition_point(|range| range.end_s <= span.start_s))?;
-            (range.start_s < span.end_s).then_some(range.delay_s)
-        })
+/// Whether a contact's optional confidence is zero.
+fn is_ruled_out(confidence: &[&str]) -> Result<bool, String> {
+    match confidence.first().map_or(Ok(1.0), |word| number(word))? {
+        confidence @ 0.0..=1.0 => Ok(confidence == 0.0),
+        _ => Err("the confidence must be from 0 to 1".into()),
     }
 }
 

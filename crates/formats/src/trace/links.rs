@@ -7,12 +7,15 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 
 use super::labels::Labels;
-use super::{Skipped, TraceOptions};
+use super::ranges::LightTimes;
+use super::{Skipped, Trace, TraceFormat, TraceOptions};
 use crate::values::MAX_RATE_BPS;
 
 pub(super) const DEFAULT_DELAY_S: f64 = 0.005;
 /// A day of light time is far beyond the planets.
 const MAX_DELAY_S: f64 = 86_400.0;
+/// Counted from a mission's start this is 31 years, and as a Unix time it is in 2001.
+const LEAST_UNIX_S: f64 = 1e9;
 
 /// One row of a trace, in seconds and bit/s.
 #[derive(Clone, Copy)]
@@ -40,6 +43,9 @@ impl Span {
 
 pub(super) struct Links<'f> {
     pub labels: Labels<'f>,
+    /// These replace the rows' own delays.
+    pub light_times: LightTimes,
+    epoch_s: Option<i64>,
     end: Millis,
     spans: Vec<Span>,
     skipped: Vec<Skipped>,
@@ -48,7 +54,8 @@ pub(super) struct Links<'f> {
 impl<'f> Links<'f> {
     pub fn new(fleet: &'f Fleet, options: &'f TraceOptions) -> Self {
         let labels = Labels::new(fleet, &options.ids);
-        Self { labels, end: options.end, spans: Vec::new(), skipped: Vec::new() }
+        let (light_times, epoch_s, end) = (LightTimes::default(), options.epoch_s, options.end);
+        Self { labels, light_times, epoch_s, end, spans: Vec::new(), skipped: Vec::new() }
     }
 
     pub fn skip(&mut self, line: usize, reason: &'static str) {
@@ -58,34 +65,61 @@ impl<'f> Links<'f> {
     pub fn add(&mut self, span: Span) -> Result<(), String> {
         if span.rate_bps < 0.0 {
             return Err("the rate is negative".into());
-        } else if !(0.0..=MAX_DELAY_S).contains(&span.delay_s) {
-            return Err(format!("the delay must be from 0 to {MAX_DELAY_S} seconds"));
         } else if !(0.0..=1.0).contains(&span.loss) {
             return Err("the loss must be from 0 to 1".into());
         }
-        if span.from == span.to {
-            self.skip(span.line, "from a node to itself");
-        } else if span.end_s < 0.0 {
-            self.skip(span.line, "over before the run starts");
-        } else if span.end_s < span.start_s {
-            self.skip(span.line, "end before start");
-        } else if millis(span.end_s) == millis(span.start_s) {
-            self.skip(span.line, "zero length");
-        } else if span.rate() == 0 {
-            self.skip(span.line, "zero rate");
-        } else if millis(span.start_s) < self.end {
-            self.spans.push(span);
-        }
+        check_delay(span.delay_s)?;
+        self.spans.push(span);
         Ok(())
     }
 
-    pub fn resolve(mut self) -> (Vec<Contact>, Vec<Skipped>) {
+    /// The time in the rows at which the run starts. No format says whether its seconds are Unix
+    /// times, but their size does. Such a trace is dated, and without an epoch starts at its earliest.
+    fn origin_s(&self) -> f64 {
+        let starts = self.spans.iter().map(|span| span.start_s);
+        let earliest = starts.filter(|&start_s| start_s >= LEAST_UNIX_S).reduce(f64::min);
+        let is_relative = |span: &Span| span.start_s < span.end_s && span.end_s < LEAST_UNIX_S;
+        match earliest {
+            Some(earliest) if !self.spans.iter().any(is_relative) => {
+                self.epoch_s.map_or(earliest, |epoch_s| epoch_s as f64)
+            }
+            _ => 0.0,
+        }
+    }
+
+    /// Counts times from the run's start, and drops the rows that can give no link. Returns how many
+    /// start after its end, which is no flaw in a trace that is longer than the run.
+    fn sift(&mut self) -> usize {
+        let (origin_s, mut too_late) = (self.origin_s(), 0);
+        for row in std::mem::take(&mut self.spans) {
+            let span = Span { start_s: row.start_s - origin_s, end_s: row.end_s - origin_s, ..row };
+            if span.from == span.to {
+                self.skip(span.line, "from a node to itself");
+            } else if span.end_s < 0.0 {
+                self.skip(span.line, "over before the run starts");
+            } else if span.end_s < span.start_s {
+                self.skip(span.line, "end before start");
+            } else if millis(span.end_s) == millis(span.start_s) {
+                self.skip(span.line, "zero length");
+            } else if span.rate() == 0 {
+                self.skip(span.line, "zero rate");
+            } else if millis(span.start_s) < self.end {
+                self.spans.push(span);
+            } else if span.start_s >= LEAST_UNIX_S && origin_s == 0.0 {
+                self.skip(span.line, "a Unix time among times from the start");
+            } else {
+                too_late += 1;
+            }
+        }
+        too_late
+    }
+
+    pub fn resolve(mut self, file: String, format: TraceFormat) -> Trace {
+        let too_late = self.sift();
         self.spans.sort_by_key(Span::pair);
-        let mut contacts = Vec::with_capacity(self.spans.len());
+        let (mut contacts, mut linked) = (Vec::with_capacity(self.spans.len()), Vec::new());
         for spans in self.spans.chunk_by(|a, b| a.pair() == b.pair()) {
-            let first = contacts.len();
-            sweep(spans, self.end, &mut contacts);
-            let linked = &contacts[first..];
+            sweep(spans, self.end, &mut linked);
             for span in spans {
                 let next = linked.partition_point(|contact| contact.end <= millis(span.start_s));
                 if linked.get(next).is_none_or(|contact| contact.start >= millis(span.end_s)) {
@@ -93,10 +127,11 @@ impl<'f> Links<'f> {
                     self.skipped.push(Skipped { line: span.line, reason });
                 }
             }
+            linked.drain(..).for_each(|contact| self.light_times.cut(contact, &mut contacts));
         }
         contacts.sort_unstable_by_key(|contact| (contact.start, contact.a, contact.b));
         self.skipped.sort_by_key(|row| row.line);
-        (contacts, self.skipped)
+        Trace { file, format, contacts, skipped: self.skipped, too_late }
     }
 }
 
@@ -137,7 +172,12 @@ fn sweep(spans: &[Span], end: Millis, contacts: &mut Vec<Contact>) {
     }
 }
 
+pub(super) fn check_delay(seconds: f64) -> Result<f64, String> {
+    let sound = (0.0..=MAX_DELAY_S).contains(&seconds).then_some(seconds);
+    sound.ok_or_else(|| format!("the delay must be from 0 to {MAX_DELAY_S} seconds"))
+}
+
 /// Saturates, so times before the run are its start.
-fn millis(seconds: f64) -> Millis {
+pub(super) fn millis(seconds: f64) -> Millis {
     (seconds * 1_000.0).round() as Millis
 }

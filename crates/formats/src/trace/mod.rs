@@ -5,6 +5,7 @@ mod ion;
 mod labels;
 mod links;
 mod one;
+mod ranges;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ pub struct TraceOptions {
     pub ids: BTreeMap<String, NodeId>,
     /// For formats that have no rate.
     pub default_rate_bps: Option<u64>,
-    /// The mission's start in Unix seconds, for formats that have dates.
+    /// The mission's start in Unix seconds, for traces that have dates or Unix times.
     pub epoch_s: Option<i64>,
     /// Where contacts are cut off, including those that never end.
     pub end: Millis,
@@ -64,6 +65,8 @@ pub struct Trace {
     pub contacts: Vec<Contact>,
     /// Sorted by line.
     pub skipped: Vec<Skipped>,
+    /// How many rows start after the end of the run.
+    pub too_late: usize,
 }
 
 impl Trace {
@@ -81,10 +84,13 @@ impl Trace {
                 "{file}: skipped {count} contact{plural} ({reason}): line{plural} {first}{more}"
             )
         };
-        let empty = self
-            .contacts
-            .is_empty()
-            .then(|| format!("{}: no two nodes are ever linked", self.file));
+        let empty = self.contacts.is_empty().then(|| match (&self.file, self.too_late) {
+            (file, 0) => format!("{file}: no two nodes are ever linked"),
+            (file, rows) => format!(
+                "{file}: no two nodes are ever linked; {rows} of its contacts start after the run \
+                 ends, so check its unit of time and `trace_epoch`"
+            ),
+        });
         by_reason.into_iter().map(warning).chain(self.too_far()).chain(empty).collect()
     }
 
@@ -92,12 +98,13 @@ impl Trace {
         let by_pair = self.contacts.iter().sorted_by_key(|contact| (contact.a, contact.b));
         let spans = by_pair.copied().coalesce(|first, next| {
             let abut = (first.a, first.b, first.end) == (next.a, next.b, next.start);
-            if abut { Ok(Contact { end: next.end, ..first }) } else { Err((first, next)) }
+            let joined = Contact { end: next.end, delay: first.delay.max(next.delay), ..first };
+            if abut { Ok(joined) } else { Err((first, next)) }
         });
         let (file, count) = (&self.file, spans.filter(Contact::is_too_far).count());
         let delays = Contact::DELAYS_TO_SAVE;
         (count > 0).then(|| {
-            format!("{file}: {count} of its contacts last under {delays} one-way delays, too short to save any data")
+            format!("{file}: {count} of its contacts last under {delays} one-way delays at their longest range, too short to save any data")
         })
     }
 }
@@ -145,8 +152,7 @@ pub fn parse_trace(source: &Source, fleet: &Fleet, options: &TraceOptions) -> Re
                      or a CCSDS, ION, HDTN or ONE file with contacts in it";
         return Err(source.error(1, cause));
     };
-    let (contacts, skipped) = links.resolve();
-    Ok(Trace { file: source.path.display().to_string(), format, contacts, skipped })
+    Ok(links.resolve(source.path.display().to_string(), format))
 }
 
 /// The words of each line that has any, up to a `#`.

@@ -67,9 +67,19 @@ const DENIED_CALLS: &[i64] = &[
     libc::SYS_keyctl,
     libc::SYS_request_key,
     libc::SYS_mq_open,
+    libc::SYS_mq_unlink,
+    // A System V object is named by a number that can be guessed, so every use must be denied.
     libc::SYS_msgget,
+    libc::SYS_msgctl,
+    libc::SYS_msgrcv,
+    libc::SYS_msgsnd,
     libc::SYS_semget,
+    libc::SYS_semctl,
+    libc::SYS_semop,
+    libc::SYS_semtimedop,
     libc::SYS_shmget,
+    libc::SYS_shmat,
+    libc::SYS_shmctl,
 ];
 
 type Failure = Box<dyn Error + Send + Sync>;

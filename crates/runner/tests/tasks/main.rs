@@ -59,6 +59,7 @@ fn main() -> ExitCode {
             only_the_work_folder_is_writable,
             an_output_cannot_link_to_a_secret,
             there_is_no_network,
+            system_v_objects_of_others_are_closed,
             the_environment_is_clean,
             a_replaced_script_stays_readable,
             a_kernel_without_landlock_is_refused,

@@ -96,6 +96,20 @@ pub fn intercept() -> Option<ExitCode> {
     Some(ExitCode::SUCCESS)
 }
 
+pub async fn system_v_objects_of_others_are_closed() {
+    let (rig, unconfined) = (Rig::new(), unconfined());
+    let make =
+        "print join ',', shmget(0, 8, 0600) + 0, msgget(0, 0600) + 0, semget(0, 1, 0600) + 0";
+    let numbers = text(unconfined.run(&kind(&["perl", "-e", make]), &[]).await);
+    // The last three calls remove the objects.
+    let uses = "print map { $_ ? 1 : 0 } shmread($m, $_, 0, 8), msgsnd($q, pack('l! a', 1, 'x'), 0), \
+                msgrcv($q, $_, 1, 0, 04000), semop($s, pack('s!3', 0, 1, 0)), \
+                shmctl($m, 0, 0), msgctl($q, 0, 0), semctl($s, 0, 0, 0)";
+    let user = kind(&["perl", "-e", &format!("($m, $q, $s) = ({numbers}); {uses}")]);
+    let (inside, outside) = (rig.run(&user, &[]).await, unconfined.run(&user, &[]).await);
+    assert_eq!([text(inside), text(outside)], ["0000000", "1111111"]);
+}
+
 pub async fn the_environment_is_clean() {
     let listing = text(Rig::new().run(&kind(&["env"]), &[]).await);
     let keys: Vec<_> = listing.lines().map(|line| line.split_once('=').unwrap().0).collect();

@@ -1,0 +1,100 @@
+//! How many of a plan's tasks must be late because slots or links cannot carry them all.
+//!
+//! Each figure is a lower bound: it takes the best order, and everything else as free.
+
+use std::collections::BTreeSet;
+
+use corvid_core::fleet::{Fleet, Forecast, NodeSpec};
+use corvid_core::ids::NodeId;
+use corvid_core::plan::Block;
+use corvid_core::time::Millis;
+
+/// How many tasks of each block are in question, or can be on time.
+pub(super) type Counts = Vec<u32>;
+
+/// The most of these tasks that the nodes' slots can run by their deadlines.
+pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, nodes: &[NodeSpec]) -> Counts {
+    let runs = |block: &Block| if block.verify { 2.0 } else { 1.0 };
+    // A slot cannot finish a part of a task, which matters where it has time for only a few.
+    let whole = |(block, &count): (&Block, &u32)| {
+        let in_a_row = |speed: f64| (block.deadline as f64 * speed / block.runtime as f64).floor();
+        let most: f64 = nodes.iter().map(|node| f64::from(node.slots) * in_a_row(node.speed)).sum();
+        if block.runtime == 0 { count } else { count.min((most / runs(block)) as u32) }
+    };
+    // A plan of one block a task would ask every node about every task, and gain nothing by it.
+    let whole = |pair: (&Block, &u32)| if *pair.1 > 1 { whole(pair) } else { *pair.1 };
+    let tasks = blocks.iter().zip(tasks).map(whole).collect();
+    let power = power(nodes);
+    fitting(blocks, tasks, |block| block.runtime as f64 * runs(block), |by| power * by as f64)
+}
+
+/// The most of these tasks whose results can be on `home` by their deadlines, counted from `at`.
+/// Each either runs there, or its output crosses one of that node's links.
+pub(super) fn at_home(
+    blocks: &[Block],
+    tasks: &Counts,
+    fleet: &Fleet,
+    (forecast, home, at): (&Forecast, NodeId, Millis),
+) -> Counts {
+    let inbound = forecast.contacts.iter().filter_map(|contact| match home {
+        _ if contact.a == home => Some((contact, contact.b_to_a_bps)),
+        _ if contact.b == home => Some((contact, contact.a_to_b_bps)),
+        _ => None,
+    });
+    let inbound: Vec<_> = inbound.collect();
+    let bytes_by = |deadline: Millis| {
+        let bytes = |millis: Millis, bps: u64| millis as f64 * bps as f64 / 8e3;
+        let on_links = inbound.iter().map(|&(contact, bps)| {
+            bytes(contact.end.min(at + deadline).saturating_sub(contact.start.max(at)), bps)
+        });
+        let radio = fleet.node(home).radio_bps.map_or(f64::INFINITY, |bps| bytes(deadline, bps));
+        radio.min(on_links.sum())
+    };
+    let carried = fitting(blocks, tasks.clone(), |block| block.output_bytes as f64, bytes_by);
+    // Counting each way by itself keeps the sum a bound, whichever tasks take which way.
+    let speed = fleet.node(home).speed * f64::from(fleet.node(home).slots);
+    let run = fitting(blocks, tasks.clone(), |b| b.runtime as f64, |by| speed * by as f64);
+    let mut spare: u32 = run.iter().sum();
+    let add = |(carried, &count): (u32, &u32)| {
+        let more = spare.min(count - carried);
+        spare -= more;
+        carried + more
+    };
+    carried.into_iter().zip(tasks).map(add).collect()
+}
+
+/// The slots of these nodes, weighted by speed.
+pub(super) fn power(nodes: &[NodeSpec]) -> f64 {
+    nodes.iter().map(|node| f64::from(node.slots) * node.speed).sum()
+}
+
+/// The largest set of tasks whose costs fit the `supply` up to each deadline, by the rule of Moore
+/// and Hodgson: take them in order of deadline, and drop the dearest whenever they do not fit.
+fn fitting(
+    blocks: &[Block],
+    mut tasks: Counts,
+    cost: impl Fn(&Block) -> f64,
+    supply: impl Fn(Millis) -> f64,
+) -> Counts {
+    let mut order: Vec<usize> = (0..blocks.len()).collect();
+    order.sort_by_key(|&k| blocks[k].deadline);
+    let (mut taken, mut used) = (BTreeSet::new(), 0.0);
+    for due in order.chunk_by(|&a, &b| blocks[a].deadline == blocks[b].deadline) {
+        for &k in due.iter().filter(|&&k| tasks[k] > 0 && cost(&blocks[k]) > 0.0) {
+            used += cost(&blocks[k]) * f64::from(tasks[k]);
+            // The bits of positive numbers are ordered as the numbers are.
+            taken.insert((cost(&blocks[k]).to_bits(), k));
+        }
+        let supply = supply(blocks[due[0]].deadline);
+        while let Some(&(bits, k)) = taken.last().filter(|_| used > supply) {
+            let each = f64::from_bits(bits);
+            let dropped = (((used - supply) / each).ceil() as u32).clamp(1, tasks[k]);
+            tasks[k] -= dropped;
+            used -= each * f64::from(dropped);
+            if tasks[k] == 0 {
+                taken.pop_last();
+            }
+        }
+    }
+    tasks
+}
