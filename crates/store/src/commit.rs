@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use corvid_core::pack::SharedManifest;
 
+use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
 use crate::spare::{self, OpenItem};
-use crate::store::Store;
+use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 
 /// The only part of a store that waits for the disk on a step's behalf.
@@ -41,23 +42,37 @@ impl Committer {
     /// One failure fails every later commit. After a failed fsync, Linux marks the lost pages clean
     /// and the next fsync succeeds, so a retry would vouch for bytes that are not there.
     pub fn commit(&mut self) -> Result<bool> {
+        self.commit_with(true)
+    }
+
+    /// The same, but of a pack that is only partly here it records just the bytes that are durable
+    /// already. So it syncs no bytes that the records can do without.
+    pub fn commit_records(&mut self) -> Result<bool> {
+        self.commit_with(false)
+    }
+
+    fn commit_with(&mut self, all_bytes: bool) -> Result<bool> {
         if self.poisoned {
             return Err(Error::Poisoned);
         }
-        let outcome = self.commit_pending();
+        let outcome = self.commit_pending(all_bytes);
         self.poisoned = outcome.is_err();
         outcome
     }
 
-    fn commit_pending(&mut self) -> Result<bool> {
+    fn commit_pending(&mut self, all_bytes: bool) -> Result<bool> {
         let mut changes = Changes::default();
         let mut need_spares = Vec::new();
         let pending = {
             let mut state = self.store.0.state.lock();
+            let ends = state.claim_arrivals(all_bytes);
             let pending = std::mem::take(&mut state.pending);
             for &id in &pending.layouts {
                 let pack = state.packs.get(&id);
-                changes.layouts.insert(id, pack.map(|pack| pack.layout.clone()));
+                let durable = |Pack { layout, .. }: &Pack| {
+                    ends.get(&id).map_or_else(|| layout.clone(), |&end| layout.slice(0..end))
+                };
+                changes.layouts.insert(id, pack.map(durable));
                 if let Some(pack) = pack.filter(|pack| pack.layout.spare.is_none()) {
                     need_spares.extend(pack.manifest.clone());
                 }
@@ -66,6 +81,7 @@ impl Committer {
         };
         // After the writes are taken, since they may rest on a lookup that failed.
         self.store.0.lookups.check()?;
+        self.store.0.failed_sync.lock().take().map_or(Ok(()), Err)?;
         (changes.records, changes.stowed) = (pending.records, pending.stowed);
         if changes.records.is_empty() && changes.layouts.is_empty() && changes.stowed.is_empty() {
             return Ok(false);
@@ -74,7 +90,7 @@ impl Committer {
             self.add_spare(&manifest, &mut changes);
         }
         self.add_open_spares(&changes);
-        self.store.0.heap.sync(pending.files.values())?;
+        durable::sync(&self.store.0.heap.dir, pending.files.values())?;
         let table = &mut self.table;
         self.reserve.spend_on(|| match table.write(&changes) {
             // Starting the log over usually makes room without touching the reserve.
@@ -90,7 +106,9 @@ impl Committer {
     fn add_spare(&self, manifest: &SharedManifest, changes: &mut Changes) {
         let id = manifest.id;
         let Some(Some(layout)) = changes.layouts.get_mut(&id) else { return };
-        let Ok(span) = spare::write_whole(&self.store.0.heap, manifest, layout) else { return };
+        let Ok((span, _)) = spare::write_whole(&self.store.0.heap, manifest, layout) else {
+            return;
+        };
         let mut state = self.store.0.state.lock();
         match state.packs.get_mut(&id).filter(|pack| pack.layout == *layout) {
             Some(pack) => {
@@ -101,15 +119,18 @@ impl Committer {
         }
     }
 
-    /// A small item shares its file with its spare, and so its fsync. No record claims these spares:
+    /// The next sync of the shared file takes these spares along. No record claims them:
     /// the next start seals the pack, which then gets one of its own.
     fn add_open_spares(&self, changes: &Changes) {
         let layout_of = |pack| changes.layouts.get(&pack)?.as_ref();
         let records = changes.records.values().flatten();
         let items: Vec<_> = records.filter_map(|record| OpenItem::of(record, layout_of)).collect();
         for items in items.chunk_by(|a, b| a.pack == b.pack) {
-            let Ok(span) = spare::write_open(&self.store.0.heap, items) else { continue };
+            let Ok((span, written)) = spare::write_open(&self.store.0.heap, items) else {
+                continue;
+            };
             let state = &mut *self.store.0.state.lock();
+            state.unsynced_spares = Some(written);
             match state.packs.get_mut(&items[0].pack).filter(|pack| pack.manifest.is_none()) {
                 Some(pack) => pack.open_spares.push(span),
                 None => state.pending.retired.push((Arc::default(), vec![span])),
@@ -119,10 +140,19 @@ impl Committer {
 
     /// Gives freed room back to the file system, and to the reserve first. An error loses nothing.
     pub fn collect(&mut self) -> Result<()> {
+        self.retire();
+        self.store.sweep()?;
+        self.refill_reserve()
+    }
+
+    /// Frees the spans that no record claims and no reader uses, for [`Store::sweep`].
+    pub fn retire(&mut self) {
         self.store.0.state.lock().forget_stowed();
         let unused = self.retired.extract_if(.., |(users, _)| Arc::strong_count(users) == 1);
         self.store.0.heap.free(unused.flat_map(|(_, spans)| spans));
-        self.store.0.heap.sweep()?;
+    }
+
+    pub fn refill_reserve(&mut self) -> Result<()> {
         self.reserve.refill()
     }
 

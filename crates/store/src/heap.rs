@@ -7,10 +7,8 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -18,6 +16,7 @@ use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::directory;
+use crate::durable::Written;
 use crate::error::{At, Error, Result};
 
 /// A region up to this size goes in the shared file.
@@ -81,16 +80,6 @@ pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>
     gaps.into_iter().map(|gap| Span::of(gap.start.0, gap.start.1..gap.end.1)).collect()
 }
 
-/// A file being written. It stays open from its first write to its last fsync, because only such
-/// a descriptor is sure to be told of a failed write-back.
-pub struct OpenFile {
-    pub number: u64,
-    path: PathBuf,
-    file: File,
-    /// Its directory entry is not yet known to be durable.
-    new: AtomicBool,
-}
-
 pub struct Heap {
     pub dir: PathBuf,
     /// What bytes must leave free, so that the records can always be written.
@@ -102,7 +91,7 @@ pub struct Heap {
 struct State {
     next_file: u64,
     /// The shared file, and where its next region starts.
-    shared: Option<(Arc<OpenFile>, u64)>,
+    shared: Option<(Written, u64)>,
     garbage: Vec<Span>,
     /// What has been swept, in the files that are still there.
     free: RangeSet<Place>,
@@ -145,42 +134,30 @@ impl Heap {
     /// Sets aside a place for `len` bytes, or for any number.
     pub fn allocate(self: &Arc<Self>, len: Option<u64>) -> Result<Region> {
         let mut state = self.state.lock();
-        let (file, start, end) = match len {
+        let (bytes, start, end) = match len {
             Some(len) if len <= SMALL_BYTES => {
                 if let Some((full, end)) = state.shared.take_if(|s| s.1 > SHARED_FILE_BYTES) {
-                    state.garbage.push(Span::of(full.number, end..ENDLESS));
+                    state.garbage.push(Span::of(full.file.number, end..ENDLESS));
                 }
                 let (file, start) = match state.shared.take() {
                     Some(shared) => shared,
-                    None => (self.create(&mut state)?, 0),
+                    None => (self.create(&mut state, true)?, 0),
                 };
                 state.shared = Some((file.clone(), start + len));
                 (file, start, start + len)
             }
             _ => {
                 self.require_room(len.unwrap_or(1))?;
-                (self.create(&mut state)?, 0, ENDLESS)
+                (self.create(&mut state, false)?, 0, ENDLESS)
             }
         };
-        Ok(Region { heap: self.clone(), file, start, written: start, end })
+        Ok(Region { heap: self.clone(), bytes, start, written: start, end })
     }
 
-    fn create(&self, state: &mut State) -> Result<Arc<OpenFile>> {
+    fn create(&self, state: &mut State, is_shared: bool) -> Result<Written> {
         let number = state.next_file;
         state.next_file += 1;
-        let path = file_path(&self.dir, number);
-        let file = File::create_new(&path).at(&path)?;
-        Ok(Arc::new(OpenFile { number, path, file, new: AtomicBool::new(true) }))
-    }
-
-    /// Makes all that was written to these files durable, and the files' names too.
-    pub fn sync<'a>(&self, files: impl Iterator<Item = &'a Arc<OpenFile>>) -> Result<()> {
-        let mut any_new = false;
-        for open in files {
-            open.file.sync_data().at(&open.path)?;
-            any_new |= open.new.swap(false, Ordering::Relaxed);
-        }
-        if any_new { directory::sync(&self.dir) } else { Ok(()) }
+        Written::create(number, file_path(&self.dir, number), is_shared)
     }
 
     /// Gives up spans that no durable record claims and no reader uses.
@@ -234,7 +211,7 @@ fn punch(path: &Path, holes: &RangeSet<u64>) -> Result<()> {
 /// A place being filled. Whatever of it has not been claimed is freed when it is dropped.
 pub struct Region {
     heap: Arc<Heap>,
-    pub file: Arc<OpenFile>,
+    pub bytes: Written,
     start: u64,
     written: u64,
     end: u64,
@@ -245,15 +222,15 @@ impl Region {
         let len = bytes.len() as u64;
         assert!(self.written + len <= self.end, "a write past its region would hit a neighbour");
         self.heap.require_room(len)?;
-        self.file.file.write_all_at(bytes, self.written).at(&self.file.path)?;
+        self.bytes.write(bytes, self.written)?;
         self.written += len;
         Ok(())
     }
 
-    /// Flushes a file of its own now, so that the commit that claims it has little to wait for.
+    /// Flushes a file of its own now. A failure then costs only its bytes.
     pub fn flush(&self) -> Result<()> {
-        assert_eq!(self.end, ENDLESS, "only a commit may learn that a shared file failed to sync");
-        self.file.file.sync_data().at(&self.file.path)
+        assert_eq!(self.end, ENDLESS, "a shared file that fails to sync must fail the store");
+        self.bytes.sync_bytes()
     }
 
     /// Makes a region of their own of the first `len` bytes, which are written.
@@ -261,12 +238,12 @@ impl Region {
         let (start, end) = (self.start, self.start + len);
         assert!(end <= self.written, "only what is written can be split off");
         self.start = end;
-        Self { heap: self.heap.clone(), file: self.file.clone(), start, written: end, end }
+        Self { heap: self.heap.clone(), bytes: self.bytes.clone(), start, written: end, end }
     }
 
     /// Takes over what was written since the last claim.
     pub fn claim(&mut self) -> Span {
-        let span = Span::of(self.file.number, self.start..self.written);
+        let span = Span::of(self.bytes.file.number, self.start..self.written);
         self.start = self.written;
         span
     }
@@ -274,6 +251,6 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        self.heap.free([Span::of(self.file.number, self.start..self.end)]);
+        self.heap.free([Span::of(self.bytes.file.number, self.start..self.end)]);
     }
 }

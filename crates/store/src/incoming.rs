@@ -3,6 +3,7 @@
 use corvid_core::ids::PackId;
 use corvid_core::pack::{Extent, SharedManifest};
 
+use crate::durable::Written;
 use crate::error::{Error, Result};
 use crate::heap::Region;
 use crate::store::{Pin, State};
@@ -55,6 +56,11 @@ impl Incoming {
         self.size - self.written
     }
 
+    /// What this transfer has brought so far.
+    pub fn written(&self) -> Option<Written> {
+        self.region.as_ref().map(|region| region.bytes.clone())
+    }
+
     /// After an error it can only be dropped.
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         let remaining = self.remaining();
@@ -71,7 +77,7 @@ impl Incoming {
         Ok(())
     }
 
-    /// Hands what has arrived to the next commit. Fails if the pack was dropped meanwhile, or
+    /// Has what has arrived recorded, once it is durable. Fails if the pack was dropped meanwhile, or
     /// another transfer of it got in first.
     pub fn keep(&mut self) -> Result<()> {
         let mut state = self.pin.store.0.state.lock();
@@ -79,13 +85,13 @@ impl Incoming {
             return Err(Error::NotStored(self.manifest.id));
         }
         if let Some(region) = self.region.as_mut().filter(|_| self.written > self.kept) {
-            state.extend(self.manifest.id, self.kept, region);
+            state.extend_partial(self.manifest.id, self.kept, region);
             self.kept = self.written;
         }
         Ok(())
     }
 
-    /// Succeeds if every byte is stored and right. They are durable after the next commit.
+    /// Succeeds if every byte is stored and right. They are durable once the pack's record is.
     pub fn finish(mut self) -> Result<()> {
         self.keep()?;
         if self.written < self.size {

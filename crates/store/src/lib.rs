@@ -5,11 +5,12 @@
 //! or unclaimed bytes, which the next start frees.
 //!
 //! The store has no threads. [`Store`] is shared and never waits for an fsync on behalf of a step;
-//! the one [`Committer`] does all the waiting.
+//! the one [`Committer`] does that. Bytes that went through [`Store::sync`] first cost it nothing.
 
 mod census;
 mod commit;
 mod directory;
+mod durable;
 mod error;
 mod heap;
 mod incoming;
@@ -31,6 +32,7 @@ mod verify;
 
 pub use commit::{Committer, Usage};
 pub use directory::{DATABASE, STORE_VERSION};
+pub use durable::Written;
 pub use error::{Damage, Error, Result};
 pub use incoming::Incoming;
 pub use inspect::Inspection;

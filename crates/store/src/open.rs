@@ -113,8 +113,8 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let mut state = index(&contents.records, contents.layouts);
     state.stowed = stowed;
     let (state, lookups) = (Mutex::new(state), Lookups::new(&database));
-    let store =
-        Store(Arc::new(Shared { heap, state, lookups, on_rot: options.on_rot, _lock: lock }));
+    let (failed_sync, on_rot) = (Mutex::default(), options.on_rot);
+    let store = Store(Arc::new(Shared { heap, state, lookups, failed_sync, on_rot, _lock: lock }));
     match reserve.refill() {
         Ok(()) | Err(Error::Full(_)) => {}
         Err(error) => return Err(error),

@@ -16,6 +16,7 @@ use corvid_core::record::Record;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::durable::Written;
 use crate::error::{At, Result};
 use crate::heap::{self, Heap, Span};
 use crate::layout::Layout;
@@ -73,20 +74,24 @@ fn checksum(body: &[u8], file: u64, offset: u64) -> [u8; 8] {
     xxh3_64_with_seed(body, file.rotate_left(32) ^ offset).to_le_bytes()
 }
 
-pub fn write_whole(heap: &Arc<Heap>, manifest: &Manifest, layout: &Layout) -> Result<Span> {
+pub fn write_whole(
+    heap: &Arc<Heap>,
+    manifest: &Manifest,
+    layout: &Layout,
+) -> Result<(Span, Written)> {
     write(heap, WHOLE, &encode(&(manifest, layout)))
 }
 
-pub fn write_open(heap: &Arc<Heap>, items: &[OpenItem]) -> Result<Span> {
+pub fn write_open(heap: &Arc<Heap>, items: &[OpenItem]) -> Result<(Span, Written)> {
     write(heap, OPEN, &encode(&items))
 }
 
-fn write(heap: &Arc<Heap>, kind: u8, body: &[u8]) -> Result<Span> {
+fn write(heap: &Arc<Heap>, kind: u8, body: &[u8]) -> Result<(Span, Written)> {
     let mut region = heap.allocate(Some((HEADER_BYTES + body.len()) as u64))?;
     let place = region.claim();
     let (len, sum) = ((body.len() as u32).to_le_bytes(), checksum(body, place.file, place.offset));
     region.write(&[&MAGIC[..], &[kind], &len, &sum, body].concat())?;
-    Ok(region.claim())
+    Ok((region.claim(), region.bytes.clone()))
 }
 
 /// Searches the parts of the heap that `claimed` leaves out, oldest first.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use corvid_core::ids::Hash;
 use corvid_core::pack::Blob;
 
+use crate::durable::Written;
 use crate::error::Result;
 use crate::heap::{Heap, Region, SMALL_BYTES};
 use crate::read::CHUNK_BYTES;
@@ -16,6 +17,10 @@ pub struct StagedBytes {
 }
 
 impl StagedBytes {
+    pub fn written(&self) -> Written {
+        self.region.bytes.clone()
+    }
+
     pub(crate) fn new(heap: &Arc<Heap>, bytes: &[u8], tree: bool) -> Result<Self> {
         Ok(Self::in_region(write(heap, bytes)?, bytes, tree))
     }
@@ -82,7 +87,7 @@ impl Stager {
         Ok(())
     }
 
-    /// Waits for the disk if the item is large, so that the node's next commit need not.
+    /// Waits for the disk if the item is large.
     pub fn finish(self, tree: bool) -> Result<StagedBytes> {
         let Some((region, hasher)) = self.spilled else {
             return StagedBytes::new(&self.heap, &self.head, tree);

@@ -12,8 +12,9 @@ use corvid_core::record::{Record, RecordKey};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
+use crate::durable::{self, Written};
 use crate::error::{Error, Result};
-use crate::heap::{Heap, OpenFile, Region, Span};
+use crate::heap::{Heap, Region, Span};
 use crate::incoming::Incoming;
 use crate::layout::Layout;
 use crate::read::{Reader, Source};
@@ -29,6 +30,8 @@ pub(crate) struct Shared {
     pub heap: Arc<Heap>,
     pub state: Mutex<State>,
     pub lookups: Lookups,
+    /// Why bytes failed to sync outside a commit. The next commit then fails too.
+    pub failed_sync: Mutex<Option<Error>>,
     pub on_rot: Box<dyn Fn(PackId) + Send + Sync>,
     pub _lock: File,
 }
@@ -41,6 +44,10 @@ pub(crate) struct State {
     /// Those of `packs` that are stowed, or will be after a commit.
     stowing: BTreeSet<PackId>,
     pub pending: Pending,
+    /// The stretches of partly fetched packs that no commit has claimed, each with its offset.
+    arriving: BTreeMap<PackId, Vec<(u64, Written)>>,
+    /// Spares of open items, which no commit syncs.
+    pub unsynced_spares: Option<Written>,
     staged: FxHashMap<Staged, Region>,
     next_staged: u64,
 }
@@ -61,12 +68,18 @@ pub(crate) struct Pack {
 /// What the next commit has to do.
 #[derive(Default)]
 pub(crate) struct Pending {
-    pub files: BTreeMap<u64, Arc<OpenFile>>,
+    pub files: BTreeMap<u64, Written>,
     pub records: BTreeMap<RecordKey, Option<Record>>,
     pub layouts: BTreeSet<PackId>,
     pub stowed: vault::Changes,
     /// To be freed once the commit has made them unclaimed, and their users are gone.
     pub retired: Vec<(Arc<()>, Vec<Span>)>,
+}
+
+impl Pending {
+    fn claim(&mut self, bytes: &Written) {
+        self.files.entry(bytes.file.number).or_insert_with(|| bytes.clone()).join(bytes);
+    }
 }
 
 /// Keeps a pack's bytes from being freed.
@@ -90,11 +103,31 @@ impl Pin {
 
 impl State {
     /// Makes what `region` has written the pack's bytes from `offset` on.
-    pub fn extend(&mut self, id: PackId, offset: u64, region: &mut Region) {
+    fn extend(&mut self, id: PackId, offset: u64, region: &mut Region) {
         self.truncate(id, offset);
         self.packs.entry(id).or_default().layout.push(offset, region.claim());
-        self.pending.files.insert(region.file.number, region.file.clone());
-        self.pending.layouts.insert(id);
+    }
+
+    /// The same for a pack that is being fetched.
+    pub fn extend_partial(&mut self, id: PackId, offset: u64, region: &mut Region) {
+        self.extend(id, offset, region);
+        self.arriving.entry(id).or_default().push((offset, region.bytes.clone()));
+    }
+
+    /// Adds to the next commit the fetched bytes that are durable, those of packs that are whole,
+    /// and with `all` the rest. Gives the offset at which it must leave off in each other pack.
+    pub fn claim_arrivals(&mut self, all: bool) -> BTreeMap<PackId, u64> {
+        let mut ends = BTreeMap::new();
+        self.arriving.retain(|&id, stretches| {
+            let must = all || self.packs.get(&id).is_some_and(|pack| pack.manifest.is_some());
+            for (_, bytes) in stretches.extract_if(.., |(_, bytes)| must || bytes.is_durable()) {
+                self.pending.claim(&bytes);
+                self.pending.layouts.insert(id);
+            }
+            ends.extend(stretches.iter().map(|&(offset, _)| (id, offset)).min());
+            !stretches.is_empty()
+        });
+        ends
     }
 
     pub fn truncate(&mut self, id: PackId, offset: u64) {
@@ -106,6 +139,7 @@ impl State {
     }
 
     pub fn drop_pack(&mut self, id: PackId) {
+        self.arriving.remove(&id);
         if let Some(pack) = self.packs.remove(&id) {
             let spans = pack.layout.spans().chain(pack.open_spares).collect();
             self.pending.retired.push((pack.users, spans));
@@ -192,6 +226,8 @@ impl State {
             Write::Append { pack, offset, bytes, .. } => {
                 let mut region = self.staged.remove(&bytes).expect("staged bytes are used once");
                 self.extend(pack, offset, &mut region);
+                self.pending.claim(&region.bytes);
+                self.pending.layouts.insert(pack);
             }
             Write::Rename { from, to } => {
                 let Some(mut moved) = self.packs.remove(&from) else { return };
@@ -220,6 +256,27 @@ impl Store {
     pub fn apply(&self, writes: Vec<Write>) {
         let mut state = self.0.state.lock();
         writes.into_iter().for_each(|write| state.apply(write, &self.0.lookups));
+    }
+
+    /// Makes bytes durable ahead of the commit that claims them, and waits for the disk to do so.
+    pub fn sync(&self, bytes: &[Written]) -> Result<()> {
+        durable::sync(&self.0.heap.dir, bytes).map_err(|error| {
+            self.0.failed_sync.lock().get_or_insert(error);
+            Error::Poisoned
+        })
+    }
+
+    /// The bytes that nobody else will sync: what cut transfers have left, and spares.
+    pub fn take_strays(&self) -> Vec<Written> {
+        let mut state = self.0.state.lock();
+        let spares = state.unsynced_spares.take();
+        state.arriving.values().flatten().map(|(_, bytes)| bytes.clone()).chain(spares).collect()
+    }
+
+    /// Gives the room that [`Committer::retire`](crate::Committer::retire) has freed back to the
+    /// file system. An error loses nothing.
+    pub fn sweep(&self) -> Result<()> {
+        self.0.heap.sweep()
     }
 
     /// The state, with this pack in it if it is stored.

@@ -139,3 +139,35 @@ proptest! {
         prop_assert!(done || contact(None, None) || contact(None, None));
     }
 }
+
+#[test]
+fn a_commit_of_records_claims_only_the_part_of_a_transfer_that_is_durable() {
+    let dir = tempdir().unwrap();
+    let pack = Sample::new(0, &[3 * MB]);
+    let mut disk = Disk::open(dir.path());
+    begin(&mut disk, &pack);
+    let mut incoming = disk.store.receive(pack.manifest.clone());
+    incoming.write(&pack.bytes[..MB]).unwrap();
+    incoming.keep().unwrap();
+    disk.store.sync(incoming.written().as_slice()).unwrap();
+    incoming.write(&pack.bytes[MB..2 * MB]).unwrap();
+    incoming.keep().unwrap();
+    assert!(disk.committer.commit_records().unwrap());
+    assert!(!incoming.written().unwrap().is_durable(), "the commit waited for payload");
+    drop((incoming, disk));
+    assert_eq!(Disk::open(dir.path()).store.receive(pack.manifest.clone()).offset(), MB as u64);
+}
+
+#[test]
+fn a_commit_of_records_still_syncs_the_bytes_of_a_pack_that_it_records_as_whole() {
+    let dir = tempdir().unwrap();
+    let pack = Sample::new(0, &[2 * MB]);
+    let mut disk = Disk::open(dir.path());
+    let mut incoming = disk.store.receive(pack.manifest.clone());
+    incoming.write(&pack.bytes).unwrap();
+    let written = incoming.written().unwrap();
+    incoming.finish().unwrap();
+    disk.store.apply(vec![Write::Put(Record::Pack(pack.manifest.clone()))]);
+    disk.committer.commit_records().unwrap();
+    assert!(written.is_durable());
+}

@@ -1,0 +1,99 @@
+//! Syncing the heap's files, from any thread, and knowing which writes a sync has covered.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+
+use crate::directory;
+use crate::error::{At, Error, Result};
+
+/// A file being written. It stays open from its first write to its last fsync, because only such
+/// a descriptor is sure to be told of a failed write-back.
+pub struct OpenFile {
+    pub number: u64,
+    path: PathBuf,
+    file: File,
+    is_shared: bool,
+    /// Its directory entry is not yet known to be durable.
+    new: AtomicBool,
+    /// How many writes have ended, and how many of them a sync has covered.
+    writes: AtomicU64,
+    synced: AtomicU64,
+    /// Linux tells only one fsync of a failure, so they take turns, and this tells the later ones.
+    has_failed: Mutex<bool>,
+}
+
+/// Bytes that are written, and may not be durable yet.
+#[derive(Clone)]
+pub struct Written {
+    pub(crate) file: Arc<OpenFile>,
+    /// The count of the file's writes that includes them.
+    writes: u64,
+}
+
+impl Written {
+    pub(crate) fn create(number: u64, path: PathBuf, is_shared: bool) -> Result<Self> {
+        let file = File::create_new(&path).at(&path)?;
+        let (new, (writes, synced, has_failed)) = (AtomicBool::new(true), Default::default());
+        let file = OpenFile { number, path, file, is_shared, new, writes, synced, has_failed };
+        Ok(Self { file: Arc::new(file), writes: 0 })
+    }
+
+    pub(crate) fn write(&mut self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.file.file.write_all_at(bytes, offset).at(&self.file.path)?;
+        self.writes = self.file.writes.fetch_add(1, SeqCst) + 1;
+        Ok(())
+    }
+
+    /// Takes in other bytes of the same file.
+    pub(crate) fn join(&mut self, other: &Self) {
+        self.writes = self.writes.max(other.writes);
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.is_synced() && !self.file.new.load(SeqCst)
+    }
+
+    /// Whether they lie in the file that small items share, so that one sync serves many.
+    pub fn is_small(&self) -> bool {
+        self.file.is_shared
+    }
+
+    fn is_synced(&self) -> bool {
+        self.file.synced.load(SeqCst) >= self.writes
+    }
+
+    /// Syncs the bytes, but not their file's name.
+    pub(crate) fn sync_bytes(&self) -> Result<()> {
+        let OpenFile { file, path, writes, synced, has_failed, .. } = &*self.file;
+        let mut has_failed = has_failed.lock();
+        if self.is_synced() {
+            return Ok(());
+        } else if *has_failed {
+            return Err(Error::Poisoned);
+        }
+        let covered = writes.load(SeqCst);
+        file.sync_data().at(path).inspect_err(|_| *has_failed = true)?;
+        synced.store(covered, SeqCst);
+        Ok(())
+    }
+}
+
+/// Makes all these bytes durable, and the names of their files in `dir` too.
+pub fn sync<'a>(dir: &Path, all: impl IntoIterator<Item = &'a Written>) -> Result<()> {
+    let mut new = Vec::new();
+    for written in all.into_iter().filter(|written| !written.is_durable()) {
+        written.sync_bytes()?;
+        new.extend(Some(&written.file.new).filter(|new| new.load(SeqCst)));
+    }
+    if !new.is_empty() {
+        directory::sync(dir)?;
+        new.into_iter().for_each(|new| new.store(false, SeqCst));
+    }
+    Ok(())
+}
