@@ -2,7 +2,8 @@
 //!
 //! A name nearly always has one source. But nodes that are out of touch can each take a plan that
 //! makes it, or raw data under it, and each plan then accepts its own result. So a task reads what
-//! its own plan made, and nobody else may read the name while its sources are at odds.
+//! its own plan made, and nobody else may read the name while its sources are at odds. No vote
+//! settles a name that raw data has too.
 
 use smallvec::SmallVec;
 
@@ -20,10 +21,12 @@ pub enum Unreadable {
     Superseded,
     /// Several plans have accepted a result, and not all of those are here to be compared.
     Uncompared,
-    /// There are several candidates, and not exactly one is accepted.
+    /// There are several candidates, and not exactly one is accepted or one of them is raw data.
     Ambiguous,
     /// It was gathered without an input that a seal left out, and that exists.
     Short,
+    /// It was built, at any depth, on a name that readers are refused.
+    BuiltOnFlagged,
 }
 
 pub(super) fn maker(item: &Item) -> Option<TaskId> {
@@ -119,7 +122,9 @@ impl Node {
         let key = NameKey::of(name);
         let source = self.own_producer(plan, name);
         if let Some(task) = source.map_or_else(|| self.decider(name), |own| Ok(Some(own)))? {
-            return self.best_copy_by(key, Some(task)).ok_or(Unreadable::Absent);
+            let place = self.best_copy_by(key, Some(task)).ok_or(Unreadable::Absent)?;
+            let is_sound = source.is_some() || !self.is_disputed(self.shelf.item(place));
+            return is_sound.then_some(place).ok_or(Unreadable::Ambiguous);
         }
         let best = self.best_copy(key).ok_or(Unreadable::Absent)?;
         let chosen = self.shelf.item(best);

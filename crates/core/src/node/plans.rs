@@ -13,7 +13,6 @@ use crate::fleet::Role;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::task::TaskCell;
-use crate::pack::Lineage;
 use crate::plan::Plan;
 
 /// An input that this many tasks share, beside their own, is spread ahead of need.
@@ -64,8 +63,8 @@ impl Node {
             if let Some(&place) = places.first() {
                 self.name_arrived(place, Some(id));
             }
-            let concerns = |l: &Lineage| l.task.plan == id || plan.producer(&item.name).is_some();
-            if places.iter().filter_map(|&place| self.shelf.item(place).lineage()).any(concerns) {
+            let mut made = places.iter().filter_map(|&place| self.shelf.item(place).lineage());
+            if made.any(|made| made.task.plan == id) || plan.producer(&item.name).is_some() {
                 places.into_iter().for_each(|place| self.file_result(name, place));
             }
         }

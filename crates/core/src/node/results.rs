@@ -44,17 +44,24 @@ impl Node {
     /// Takes note of a dataset that has just been stored, if it is a result or a rival of one.
     pub(super) fn file_result(&mut self, name: NameKey, place: Place) {
         let item = self.shelf.item(place);
-        let Some(task) = maker(item) else { return self.judge_if_contested(name) };
+        let Some(task) = maker(item) else {
+            self.rolls.review(self.shelf.pack_at(place).manifest.id);
+            return self.judge_if_contested(name);
+        };
         let Some(known) = self.plans.get(&task.plan) else { return };
         // No verdict on the task would ever reach it, and work built on it would be redone for ever.
         if known.plan.producer(&item.name) != Some(task.index) {
             return self.put_aside(name, place);
         }
+        let hash = item.blob.hash;
         if item.lineage().is_some_and(|lineage| lineage.inputs.contains(&Hash::VOID)) {
             self.seals.late.suspect();
         }
+        if self.rolls.contradict(name, hash) {
+            self.flag(task);
+        }
         if self.is_delivered_here(task, place) {
-            self.announce(place, Notice::Delivered { task, hash: item.blob.hash });
+            self.announce(place, Notice::Delivered { task, hash });
         }
         self.compare(name, task);
         self.judge(name);

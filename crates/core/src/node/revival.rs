@@ -32,6 +32,10 @@ impl Late {
         self.names.is_empty()
     }
 
+    pub fn count(&self) -> usize {
+        self.names.len()
+    }
+
     pub fn suspect(&mut self) {
         self.stale |= !self.is_empty();
     }

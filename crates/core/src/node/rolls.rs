@@ -2,7 +2,7 @@
 //!
 //! Any holder publishes a pack's [`Roll`] if
 //! - its maker has forgotten the pack, and needs the names for a seal;
-//! - a seal leaves out one of its names;
+//! - a seal leaves out one of its names, or a plan makes one;
 //! - one of its names is also bound to other bytes, or was used by its maker before; or, for keepers only,
 //! - another node may have used one of its names, by their [stems](super::stems).
 
@@ -10,12 +10,15 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use super::departed::EarlierBytes;
+use super::names::maker;
 use super::seals::Lists;
 use crate::ids::{Hash, NameKey, NodeId, PackId};
+use crate::io::Refusal;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
 use crate::ledger::runs::Shared;
 use crate::ledger::{SeriesId, Shard, ShardKey};
 use crate::pack::{Item, Manifest};
+use crate::plan::Plan;
 
 #[derive(Debug, Default)]
 pub struct Rolls {
@@ -50,11 +53,46 @@ impl Rolls {
 }
 
 impl Node {
-    /// Whether raw data must not be taken for what its name stands for.
+    /// Whether raw data keeps a copy from being taken for what its name stands for.
     pub(super) fn is_disputed(&self, item: &Item) -> bool {
-        item.is_raw()
-            && (self.rolls.contradict(NameKey::of(&item.name), item.blob.hash)
-                || self.is_short_list(&item.name))
+        self.has_raw_rival(item) || self.is_short_list(&item.name)
+    }
+
+    /// Whether other bytes have been put under the item's name.
+    pub(super) fn has_raw_rival(&self, item: &Item) -> bool {
+        let name = NameKey::of(&item.name);
+        // A stowed rival is woken when another copy comes.
+        let mut copies = self.shelf.copies_in_memory(name).iter().map(|&at| self.shelf.item(at));
+        copies.any(|other| other.is_raw() && other.blob.hash != item.blob.hash)
+            || self.rolls.contradict(name, item.blob.hash)
+    }
+
+    /// Refuses a plan that makes a name under which raw data is known to have been put.
+    pub(super) fn check_outputs_not_raw(&self, plan: &Plan) -> Result<(), Refusal> {
+        let is_raw = |name: &String| {
+            let key = NameKey::of(name);
+            self.rolls.bindings(key).next().is_some()
+                || self.shelf.copies(key).iter().any(|&place| self.shelf.item(place).is_raw())
+        };
+        let name = |task| plan.name(task);
+        // Whichever is fewer: the plan's names to look up, or the names in memory to match.
+        let taken = if plan.task_count() as usize <= self.shelf.item_count {
+            (0..plan.task_count()).map(name).find(is_raw)
+        } else {
+            let stored = self.shelf.packs().flat_map(|stored| stored.manifest.raw());
+            let told = self.public_rolls().flat_map(|(_, roll)| roll.names());
+            let mut names = stored.map(|item| &*item.name).chain(told);
+            let stowed = &self.shelf.stowed;
+            let has_under = |it: &str| stowed.vault.has_under(it);
+            let tasks = (!stowed.inventory.packs.is_empty()).then(|| plan.tasks_among(has_under));
+            (names.find(|name| plan.producer(name).is_some()).map(String::from))
+                .or_else(|| tasks.into_iter().flatten().flatten().map(name).find(is_raw))
+        };
+        taken.map_or(Ok(()), |name| {
+            Err(Refusal::Invalid(format!(
+                "{name} is raw data; a name is bound once, so give this plan's outputs new names"
+            )))
+        })
     }
 
     /// Takes a pack that this node has just sealed.
@@ -104,7 +142,12 @@ impl Node {
             self.rolls.bindings.insert((key, *bytes, pack.start.node));
             let copies = self.shelf.copies(key).iter().map(|&place| self.shelf.open(place));
             let rivals = copies.filter(|(item, _)| Fingerprint::of(item.blob.hash) != *bytes);
-            self.rolls.unreviewed.extend(rivals.map(|(_, extent)| extent.pack));
+            for (task, pack) in Vec::from_iter(rivals.map(|(item, at)| (maker(item), at.pack))) {
+                match task {
+                    Some(task) => self.flag(task),
+                    None => self.rolls.review(pack),
+                }
+            }
         }
         if audience == Audience::Fleet {
             self.rolls.public.insert(pack);
@@ -152,14 +195,8 @@ impl Node {
     }
 
     fn audience_of(&self, pack: &Manifest, lists: &mut Lists) -> Option<Audience> {
-        let clashes = |item: &Item| {
-            let name = NameKey::of(&item.name);
-            // A stowed rival is woken when another copy comes.
-            let mut copies =
-                self.shelf.copies_in_memory(name).iter().map(|&at| self.shelf.item(at));
-            copies.any(|other| other.is_raw() && other.blob.hash != item.blob.hash)
-                || self.rolls.contradict(name, item.blob.hash)
-        };
+        let clashes =
+            |item: &Item| self.has_raw_rival(item) || self.producer_of(&item.name).is_some();
         let mut is_news = |item: &Item| clashes(item) || lists.leave_out(self, &item.name);
         if self.ledger.is_forgotten(pack.id) || pack.raw().any(&mut is_news) {
             return Some(Audience::Fleet);

@@ -140,7 +140,7 @@ impl Node {
         let mut seals = self.seals.prefixes.values();
         match seals.find_map(|seal| Some((plan.output_under(&seal.prefix)?, &seal.prefix))) {
             Some((name, prefix)) => Err(Refusal::Sealed { name, prefix: prefix.clone() }),
-            None => Ok(()),
+            None => self.check_outputs_not_raw(plan),
         }
     }
 

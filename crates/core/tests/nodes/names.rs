@@ -7,9 +7,9 @@ use corvid_core::fleet::{Contact, Fleet, Forecast, NodeSpec, Role};
 use corvid_core::ids::{Hash, NodeId, PlanId, StartId, TaskId};
 use corvid_core::io::{Boot, Command, Order, Reply, Sealing};
 use corvid_core::node::inspect::flagged_names;
-use corvid_core::node::inspect::{Unreadable, Wait};
+use corvid_core::node::inspect::{Stage, Unreadable, Wait};
 use corvid_core::plan::{BlockDef, PlanDef};
-use corvid_core::time::{HOUR, SOL};
+use corvid_core::time::{HOUR, SECOND, SOL};
 
 use crate::bench::{Bench, NODES};
 use crate::{block, plan};
@@ -176,15 +176,89 @@ fn no_task_picks_a_side_of_raw_data_that_was_put_twice() {
 }
 
 #[test]
-fn raw_data_under_a_task_s_name_flags_it_and_yields_to_its_result() {
+fn a_plan_that_makes_the_name_of_known_raw_data_is_refused() {
     let mut bench = Bench::new();
-    bench.put(1, MAP, "by hand");
-    let id = bench.submit(0, &plan(0..4, vec![map(""), block("route", 1, &[MAP], false)]));
+    bench.put(0, "map/2", "by hand");
+    bench.put(0, "other", "other");
+    // The node has more names than the first plan, and fewer than the second.
+    for tasks in [2, 3] {
+        let plan = plan(0..4, vec![block("map", tasks, &[], false)]);
+        let refusal = bench.command(0, Command::Submit(plan)).unwrap_err();
+        assert!(refusal.to_string().starts_with("map/2 is raw data"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_result_never_stands_in_for_raw_data_of_its_name() {
+    for accepted_first in [false, true] {
+        let mut bench = Bench::new();
+        bench.put(5, MAP, "by hand");
+        let id = bench.submit(0, &plan(0..4, vec![map(""), block("own", 1, &[MAP], false)]));
+        bench.link_among(0..if accepted_first { 5 } else { NODES });
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
+        assert_eq!(build_on(&mut bench, MAP), Some(Wait::Flagged(MAP.into())));
+        for node in 0..NODES {
+            bench.restart(node, bench.hosts[node].disk.clone());
+            assert!(read(&bench, node, MAP).is_err(), "node {node}");
+            assert!(bench.hosts[node].node.inspect(0).has_flag(MAP), "node {node}");
+        }
+        assert_eq!(read(&bench, 0, "own/1"), Err(Unreadable::BuiltOnFlagged));
+    }
+}
+
+#[test]
+fn a_flag_reaches_what_was_built_on_it_in_any_plan_and_nothing_else() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    (1..=2).for_each(|k| bench.put(0, &format!("raw/{k}"), "one"));
+    let first = vec![block("a", 2, &["raw/{i}"], false), block("b", 2, &["a/{i}"], false)];
+    bench.submit(0, &plan(0..4, first));
+    let later = bench.submit(0, &plan(0..4, vec![block("c", 2, &["b/{i}"], false)]));
+    assert!(bench.run_until(|bench| bench.finals.len() == 6));
+    bench.put(5, "raw/2", "another");
+    bench.link_all();
+    assert!(bench.run_until(|bench| read(bench, 0, "c/2") == Err(Unreadable::BuiltOnFlagged)));
+    let view = bench.hosts[0].node.inspect(0);
+    assert_eq!(view.flagged_input(task(later, 1)), Some("raw/2"));
+    for name in ["a/1", "b/1", "c/1"] {
+        assert!(view.is_sound(&view.choose(name, None).unwrap()), "{name}");
+    }
+}
+
+#[test]
+fn a_result_that_was_built_on_runs_that_differ_is_read_with_a_flag() {
+    let mut bench = Bench::new();
+    let checked = BlockDef { near: Some("node-0".into()), ..block("map", 1, &[], true) };
+    let id = bench.submit(0, &plan(0..4, vec![checked, block("route", 1, &[MAP], false)]));
+    assert!(bench.finish(0, true));
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
-    let hash = bench.accepted[&task(id, 0)].hash;
-    assert_eq!(bench.accepted[&task(id, 1)].inputs, [(MAP.into(), hash)]);
-    assert!(bench.hosts[5].node.inspect(0).is_flagged(task(id, 0)));
+    let view = bench.hosts[0].node.inspect(0);
+    assert!(!view.is_sound(&view.choose("route/1", None).unwrap()));
+    assert!(view.is_flagged(task(id, 1)));
+}
+
+#[test]
+fn a_finished_task_does_not_wait_again_when_it_is_claimed() {
+    let mut bench = Bench::new();
+    bench.link_among(0..2);
+    bench.slow_jobs = true;
+    let id =
+        bench.submit(0, &plan(0..4, vec![BlockDef { near: Some("node-1".into()), ..map("") }]));
+    assert!(bench.run_until(|bench| !bench.hosts[1].jobs.is_empty()));
+    bench.finish(1, false);
+    let stage = |bench: &Bench| bench.hosts[0].node.inspect(0).task(task(id, 0)).unwrap().stage;
+    // The news of the result arrives, and its bytes do not.
+    while stage(&bench) == Stage::Waiting {
+        bench.wait(SECOND);
+        while bench.deliver(0, 1) | bench.deliver(1, 0) {}
+    }
+    bench.cut(0, 1);
+    bench.link(0, 2);
+    assert!(
+        bench.run_until(|bench| !bench.hosts[0].jobs.is_empty() || !bench.hosts[2].jobs.is_empty())
+    );
+    assert_eq!(stage(&bench), Stage::Local);
 }
 
 #[test]

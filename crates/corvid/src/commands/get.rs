@@ -1,3 +1,4 @@
+use std::collections::HashSet;
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
@@ -103,7 +104,7 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         output.note(format!("{name} is withdrawn."));
     }
     if content.flagged {
-        output.note(format!("{name} is flagged: see `corvid flags`."));
+        output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
     }
     Ok(Exit::Done)
 }
@@ -120,6 +121,8 @@ struct Report {
     withdrawn: u64,
     /// Results that were written, and are flagged.
     flagged: u64,
+    /// Results whose own path is a folder of other results, or another task's.
+    moved: u64,
     failures: Vec<String>,
 }
 
@@ -137,11 +140,14 @@ async fn get_plan(
         stale: args.freshness.stale,
         ..TasksQuery::default()
     };
-    let mut writer = Writer { client, args, folder, report: Report::default() };
+    let layout = Layout { taken: HashSet::new(), suffix: ".result".into() };
+    let mut writer = Writer { client, args, folder, layout, report: Report::default() };
     let bar = output::spinner(String::new());
-    let mut elsewhere = Vec::new();
+    // Where a result goes can depend on any other name, so all are listed first.
+    let mut pages: Vec<Vec<String>> = Vec::new();
     loop {
         let page = client.tasks(&query).await?.answer;
+        page.rows.iter().for_each(|task| writer.layout.add(&task.name));
         let (wanted, unfinished): (Vec<_>, Vec<_>) =
             page.rows.into_iter().partition(|task| match task.state {
                 TaskState::Accepted => true,
@@ -150,16 +156,20 @@ async fn get_plan(
             });
         let due = unfinished.iter().filter(|task| task.state != TaskState::Skipped);
         writer.report.unfinished += due.count() as u64;
-        let absent = writer.write(wanted.into_iter().map(|task| task.name).collect()).await?;
+        pages.push(wanted.into_iter().map(|task| task.name).collect());
+        query.after = page.next;
+        if query.after.is_none() {
+            break;
+        }
+    }
+    let mut elsewhere = Vec::new();
+    for names in pages {
+        let absent = writer.write(names).await?;
         if !absent.is_empty() {
             client.fetch(absent.clone()).await?;
             elsewhere.push(absent);
         }
         bar.set_message(format!("{} written", writer.report.accepted + writer.report.provisional));
-        query.after = page.next;
-        if query.after.is_none() {
-            break;
-        }
     }
     let mut patience = Patience::new(Some(args.timeout));
     while !elsewhere.is_empty() && patience.pause().await {
@@ -193,6 +203,7 @@ fn show(output: Output, report: &Report, folder: &Path) -> Outcome {
         text.line(format!("{accepted} in {}", folder.display()));
         let others = [
             (report.provisional, "provisional, written as NAME.provisional"),
+            (report.moved, "written as NAME.result, since other results need the path NAME"),
             (report.flagged, "written, but flagged; see `corvid flags`"),
             (report.unfinished, "left out as unfinished"),
             (report.elsewhere, "still on other nodes, which are asked for them"),
@@ -204,11 +215,42 @@ fn show(output: Output, report: &Report, folder: &Path) -> Outcome {
     })
 }
 
+const PROVISIONAL: &str = ".provisional";
+
+/// Gives each result a path of its own, though `site` and `site/0` can both be names.
+struct Layout {
+    /// Folders of results, and the names that look like those of provisional results.
+    taken: HashSet<String>,
+    /// Added to a name whose path is taken. No name holds it.
+    suffix: String,
+}
+
+impl Layout {
+    fn add(&mut self, name: &str) {
+        self.taken.extend(name.match_indices('/').map(|(at, _)| format!("{}/", &name[..at])));
+        self.taken.extend(name.ends_with(PROVISIONAL).then(|| name.to_owned()));
+        while name.contains(&self.suffix) {
+            self.suffix.push('_');
+        }
+    }
+
+    /// Also tells whether the result had to make way.
+    fn path(&self, name: &str, provisional: bool) -> (String, bool) {
+        let state = if provisional { PROVISIONAL } else { "" };
+        let path = format!("{name}{state}");
+        if self.taken.contains(&format!("{path}/")) || provisional && self.taken.contains(&path) {
+            return (format!("{name}{}{state}", self.suffix), true);
+        }
+        (path, false)
+    }
+}
+
 /// Writes results under a folder, and keeps count.
 struct Writer<'a> {
     client: &'a Client,
     args: &'a Args,
     folder: &'a Path,
+    layout: Layout,
     report: Report,
 }
 
@@ -268,11 +310,12 @@ impl Writer<'_> {
     ) -> anyhow::Result<()> {
         // The name becomes a path, so it is checked here whatever the node says.
         corvid_core::plan::check_name(name)?;
-        let suffix = if content.provisional { ".provisional" } else { "" };
-        let path = self.folder.join(format!("{name}{suffix}"));
+        let (path, moved) = self.layout.path(name, content.provisional);
+        let path = self.folder.join(path);
         let mut draft = Draft::new(&path)?;
         fill(&mut draft).await?;
         draft.publish(content, self.args.force)?;
+        self.report.moved += u64::from(moved);
         self.report.flagged += u64::from(content.flagged);
         match content.provisional {
             true => self.report.provisional += 1,

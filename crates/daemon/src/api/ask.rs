@@ -15,30 +15,34 @@ use crate::handle::on_disk;
 pub const ROWS_A_TURN: usize = 500;
 
 impl Api {
-    /// Runs `look` on the node's thread, once the withdrawals that it could meet have been traced.
+    /// Runs `look` on the node's thread, once the withdrawals and flags that the node knew of when
+    /// it was asked have been traced. Waiting for later ones too could last as long as they come.
     pub async fn inspect<T: Send + 'static>(
         &self,
-        mut look: impl FnOnce(&Inspector) -> T + Send + 'static,
+        look: impl FnOnce(&Inspector) -> T + Send + 'static,
     ) -> Result<T> {
-        loop {
-            let taint = self.taint.lock().await.clone();
-            let tried = taint.clone();
-            let looked =
-                self.handle.query(move |node, now| match node.inspect(now).with_taint(taint) {
-                    Ok(node) => Ok(look(&node)),
-                    Err(untraced) => Err((untraced, look)),
-                });
-            let untraced;
-            (untraced, look) = match looked.await? {
-                Ok(seen) => return Ok(seen),
-                Err(unseen) => unseen,
-            };
-            // The trace goes on if this client gives up, so that an impatient one gets there too.
-            let mut taint = self.taint.clone().lock_owned().await;
-            if Arc::ptr_eq(&taint, &tried) {
-                on_disk(u64::MAX, move || *taint = Arc::new(untraced.trace())).await;
+        let taint = self.taint.lock().await.clone();
+        let looked = self.handle.query(move |node, now| {
+            let node = node.inspect(now);
+            match node.outdates(&taint) {
+                None => Ok(look(&node.with_taint(taint))),
+                Some(untraced) => Err((untraced, look)),
             }
-        }
+        });
+        let (untraced, look) = match looked.await? {
+            Ok(seen) => return Ok(seen),
+            Err(unseen) => unseen,
+        };
+        // The trace goes on if this client gives up, so that an impatient one gets there too.
+        let mut latest = self.taint.clone().lock_owned().await;
+        let trace = move || {
+            if !latest.covers(&untraced) {
+                *latest = Arc::new(untraced.trace());
+            }
+            latest.clone()
+        };
+        let taint = on_disk(u64::MAX, trace).await;
+        Ok(self.handle.query(move |node, now| look(&node.inspect(now).with_taint(taint))).await?)
     }
 
     /// Answers from the node's state, unless an old disk could make the answer wrong and the
@@ -58,8 +62,7 @@ impl Api {
         take: impl FnOnce(&Inspector) -> Result<S> + Send + 'static,
         work: impl FnOnce(S, &AsOf) -> T + Send + 'static,
     ) -> Result<View<T>> {
-        let taken = self.handle.query(move |node, now| dated(&node.inspect(now), stale, take));
-        let View { as_of, answer } = taken.await??;
+        let View { as_of, answer } = self.view(stale, take).await?.0;
         Ok(on_disk(u64::MAX, move || View { answer: work(answer, &as_of), as_of }).await)
     }
 

@@ -139,8 +139,7 @@ pub async fn feed(
     plans.dedup();
     let tasks: Vec<_> = entries.iter().map(|&(_, task, _)| task).collect();
     // Only plans and flags are fetched on the node's thread. The names are spelt out on this one.
-    let known = api.handle.query(|node, now| {
-        let node = node.inspect(now);
+    let known = api.inspect(|node| {
         let plans = plans.into_iter().filter_map(|id| Some((id, node.plan(id)?.clone())));
         let flagged = tasks.into_iter().filter(|&task| node.is_flagged(task));
         (BTreeMap::from_iter(plans), BTreeSet::from_iter(flagged))

@@ -15,9 +15,10 @@ use super::{Api, read};
 pub async fn lineage(State(api): State<Api>, Query(query): Query<LineageQuery>) -> Answer<Lineage> {
     api.view(query.stale, move |node| {
         let name = &query.name;
-        // The lineage of a short result is how a planner learns what it lacks.
-        let is_short = node.choose(name, None).is_err_and(|cause| cause == Unreadable::Short);
-        let hash = is_short.then(|| node.datasets(name)[0].item.blob.hash.to_string());
+        // The lineage of such a result is how a planner learns what is wrong with its inputs.
+        let refused = node.choose(name, None).err();
+        let for_inputs = matches!(refused, Some(Unreadable::Short | Unreadable::BuiltOnFlagged));
+        let hash = for_inputs.then(|| node.datasets(name)[0].item.blob.hash.to_string());
         match read::choose(node, name, hash.as_deref()) {
             Ok(dataset) => from_manifest(node, &dataset),
             Err(absent) if query.elsewhere && node.datasets(name).is_empty() => {

@@ -1,6 +1,7 @@
 //! How plans and their tasks stand.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,7 +10,7 @@ use corvid_api::{
     Side, Stuck, Task, TasksQuery, View, ViewQuery,
 };
 use corvid_core::ids::TaskId;
-use corvid_core::node::inspect::{Inspector, PlanState, Progress, Stage, flagged_names};
+use corvid_core::node::inspect::{Inspector, PlanState, Progress, Stage, Taint, flagged_names};
 
 use super::Api;
 use super::extract::{self, Query};
@@ -28,24 +29,36 @@ pub async fn plans(
 /// Tell how far a plan has come
 #[utoipa::path(get, path = "/v1/status", params(PlanQuery), responses((status = 200, body = View<PlanStatus>)))]
 pub async fn status(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<PlanStatus> {
-    let take = move |node: &Inspector| Ok((view::find_plan(node, &query.plan)?, Peers::of(node)));
+    let take = move |node: &Inspector| Ok((view::find_plan(node, &query.plan)?, Facts::of(node)));
     Ok(Json(
-        api.study(query.stale, take, |(plan, peers), as_of| plan_status(&plan, &peers, as_of))
+        api.study(query.stale, take, |(plan, facts), as_of| plan_status(&plan, &facts, as_of))
             .await?,
     ))
 }
 
 impl Api {
     pub async fn all_plans(&self, stale: bool) -> Result<View<Vec<PlanStatus>>> {
-        let take = |node: &Inspector| Ok((node.plan_states(), Peers::of(node)));
-        self.study(stale, take, |(plans, peers), as_of| {
-            plans.iter().map(|plan| plan_status(plan, &peers, as_of)).collect()
+        let take = |node: &Inspector| Ok((node.plan_states(), Facts::of(node)));
+        self.study(stale, take, |(plans, facts), as_of| {
+            plans.iter().map(|plan| plan_status(plan, &facts, as_of)).collect()
         })
         .await
     }
 }
 
-fn plan_status(plan: &PlanState, peers: &Peers, as_of: &AsOf) -> PlanStatus {
+/// What a plan's status needs from the node besides the plan.
+struct Facts {
+    peers: Peers,
+    taint: Arc<Taint>,
+}
+
+impl Facts {
+    fn of(node: &Inspector) -> Self {
+        Self { peers: Peers::of(node), taint: node.taint().clone() }
+    }
+}
+
+fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -> PlanStatus {
     let (header, progress) = (&plan.header, plan.progress());
     let holding = |(&holder, &tasks)| Holding { holder: peers.peer(holder), tasks };
     let mut holders: Vec<_> = progress.holders.iter().map(holding).collect();
@@ -57,7 +70,7 @@ fn plan_status(plan: &PlanState, peers: &Peers, as_of: &AsOf) -> PlanStatus {
         submitted_s: view::seconds(header.submitted),
         tasks: header.tasks,
         counts: counts(&progress),
-        flagged: progress.flagged,
+        flagged: progress.flagged + plan.built_on_flagged(taint),
         withdrawn: progress.withdrawn,
         due_in_s: progress.due.map(|due| view::seconds(due) - as_of.mission_s),
         witnesses: header.witnesses.iter().map(|&witness| peers.peer(witness)).collect(),

@@ -124,7 +124,7 @@ fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         state: view::state(dataset.standing),
         provisional: dataset.provisional(),
         withdrawn: withdrawal.is_some(),
-        flagged: dataset.flagged,
+        flagged: !node.is_sound(&dataset),
     };
     Ok((content, dataset.extent))
 }
@@ -151,6 +151,12 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
             Code::Ambiguous,
             format!("{name} is flagged: {}, so redo it, or read it by hash", view::GATHERED_SHORT),
         ),
+        (Unreadable::BuiltOnFlagged, _) => {
+            let input = node.datasets(name).iter().find_map(|it| node.flagged_input_of(it));
+            let cause = view::built_on(input.unwrap_or_default());
+            let message = format!("{name} is flagged: {cause}, so redo it, or read it by hash");
+            refuse(Code::Ambiguous, message)
+        }
         (Unreadable::Ambiguous, _) => refuse(
             Code::Ambiguous,
             format!("{name} is flagged: {}, so choose by hash", view::cause_of_flag(name)),

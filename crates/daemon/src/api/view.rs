@@ -90,6 +90,10 @@ pub fn cause_of_flag(name: &str) -> &'static str {
     }
 }
 
+pub fn built_on(input: &str) -> String {
+    format!("it was built on {input}, which is flagged")
+}
+
 pub const GATHERED_SHORT: &str = "it was gathered without an input that a seal left out";
 
 fn stranger(id: NodeId) -> String {
@@ -195,7 +199,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         packs: copies.iter().map(|copy| pack(node, copy)).collect(),
         priority: dataset.priority,
         attributes: attributes.iter().cloned().collect(),
-        flagged: dataset.flagged,
+        flagged: !node.is_sound(dataset),
         refused: dataset.refused,
         withdrawn: node.withdrawal_of(dataset).map(|found| withdrawal(node, found)),
     }

@@ -24,6 +24,9 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let datasets = node.datasets(&name);
         let predicate = match (&task, &datasets[..]) {
             (Some(task), _) => about_task(node, task),
+            (None, [dataset]) if dataset.flagged => {
+                format!("is flagged, because {}", view::cause_of_flag(&name))
+            }
             (None, [dataset]) => {
                 let state = view::state(dataset.standing).as_str();
                 let released = if node.is_released(&name) { " and released" } else { "" };
@@ -58,14 +61,19 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
     if let Some(found) = node.withdrawal(task.id) {
         return view::withdrawal(node, found).phrase(&task.name);
     }
+    if let Some(input) = node.flagged_input(task.id).filter(|_| task.stage == Stage::Accepted) {
+        return format!("is flagged, because {}", view::built_on(input));
+    }
     let held = about_token(node, task);
     match node.wait(task.id) {
         Wait::Nothing => match (task.stage, node.choose(&task.name, None)) {
             (Stage::Accepted, Ok(dataset)) => {
-                format!("is accepted, and {}", about_copy(node, &dataset))
+                let flag = if task.flagged { " but flagged" } else { "" };
+                format!("is accepted{flag}, and {}", about_copy(node, &dataset))
             }
             (Stage::Accepted, Err(Unreadable::Ambiguous)) => {
-                "is flagged, because two plans have accepted different bytes for it".to_owned()
+                "is flagged, because another plan's result, or raw data, has other bytes under its name"
+                    .to_owned()
             }
             (Stage::Accepted, Err(Unreadable::Short)) => {
                 format!("is flagged, because {}", view::GATHERED_SHORT)

@@ -7,7 +7,8 @@ use super::results::cannot_differ;
 use super::{History, Verdict};
 use crate::record::*;
 
-/// A reader is told of a flag or a withdrawal that the node lists, and that a result is not final.
+/// A reader is told of a flag that the node lists for the name or an input of it, of a withdrawal, and
+/// that a result is not final.
 pub fn labels(history: &History, verdict: &mut Verdict) {
     for &(node, call) in &history.calls {
         let Exchange::Read { name, outcome: Outcome::Done(read), .. } = &call.exchange else {
@@ -29,7 +30,10 @@ pub fn labels(history: &History, verdict: &mut Verdict) {
         let same_disk =
             |&poll: &usize| !history.lost_data(node, history.polls[node][poll].0.sent, call.got);
         let Some(poll) = history.poll_by(node, call.sent).filter(same_disk) else { continue };
-        if row(&history.flags, name, node, poll).is_some() {
+        let inputs = history.tasks.get(&**name).into_iter().flat_map(|(task, _)| &task.inputs);
+        // A node that lacks the task's plan cannot tell what the result was built on.
+        let inputs = inputs.filter(|_| row(&history.tokens, name, node, poll).is_some());
+        if inputs.chain([name]).any(|name| row(&history.flags, name, node, poll).is_some()) {
             expect("flagged", read.flagged, true);
         }
         if row(&history.tokens, name, node, poll).is_some_and(|token| token.withdrawn) {

@@ -72,11 +72,13 @@ pub fn flagged(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whether it is a task that only joins raw data.
+/// Whether it is a task that only joins raw data, none of which any node flags.
 pub fn cannot_differ(history: &History, name: &str) -> bool {
     history.tasks.get(name).is_some_and(|(task, _)| {
         task.kind == Kind::Join
-            && task.inputs.iter().all(|input| history.puts.contains_key(&**input))
+            && task.inputs.iter().all(|input| {
+                history.puts.contains_key(&**input) && !history.flags.contains_key(input)
+            })
     })
 }
 

@@ -37,9 +37,13 @@ impl Inspector<'_> {
         let packs =
             shelf.packs().map(|stored| (stored.manifest.clone(), saved(stored.manifest.id)));
         let (stowed, vault) = (shelf.stowed.inventory.packs.clone(), shelf.stowed.vault.clone());
+        Catalog { packs: packs.collect(), stowed, vault, disputed: self.disputed_names() }
+    }
+
+    /// The raw data that is in doubt, whether or not it is here.
+    pub(super) fn disputed_names(&self) -> Vec<String> {
         let clashes = self.node.rolls.clashes.iter().map(|name| name.to_string());
-        let disputed = clashes.chain(self.node.short_lists()).collect();
-        Catalog { packs: packs.collect(), stowed, vault, disputed }
+        clashes.chain(self.node.short_lists()).collect()
     }
 
     /// How many stored items are not stowed. The node's memory follows this.

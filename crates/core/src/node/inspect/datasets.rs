@@ -28,7 +28,7 @@ pub struct Dataset<'a> {
     pub standing: Standing,
     /// It can never be accepted, and is kept for inspection only.
     pub refused: bool,
-    /// Other bytes were found for the name, here or elsewhere.
+    /// Other bytes were found for the name, here or elsewhere. [`Inspector::is_sound`] says more.
     pub flagged: bool,
     pub keepers: SmallVec<[NodeId; 2]>,
     pub tokens: &'a [CopyToken],
@@ -96,10 +96,42 @@ impl<'a> Inspector<'a> {
 
     /// What a reader gets for a bare name, or for a name and the start of a hash in hex.
     pub fn choose(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
+        let chosen = self.choose_side(name, hash)?;
+        match self.flagged_input_of(&chosen) {
+            Some(input) if hash.is_none() && self.is_refused(input) => {
+                Err(Unreadable::BuiltOnFlagged)
+            }
+            _ => Ok(chosen),
+        }
+    }
+
+    /// A flagged name that the result was built on, at any depth.
+    pub fn flagged_input_of(&self, dataset: &Dataset) -> Option<&str> {
+        self.flagged_input(dataset.item.lineage()?.task)
+    }
+
+    /// Whether neither its name nor any that it was built on is flagged.
+    pub fn is_sound(&self, dataset: &Dataset) -> bool {
+        !dataset.flagged && self.flagged_input_of(dataset).is_none()
+    }
+
+    /// Whether a flagged name would be refused to a reader, even if its bytes were here.
+    fn is_refused(&self, name: &str) -> bool {
+        self.node.rolls.bindings(NameKey::of(name)).next().is_some()
+            || self.node.is_short_list(name)
+            || matches!(
+                self.choose_side(name, None),
+                Err(Unreadable::Ambiguous | Unreadable::Short)
+            )
+    }
+
+    fn choose_side(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
         let mut candidates = self.datasets(name);
         let decided = hash.is_none() && self.node.decider(name)?.is_some();
         if let Some(hash) = hash {
             candidates.retain(|dataset| dataset.item.blob.hash.to_string().starts_with(hash));
+        } else if candidates.iter().any(|it| !it.refused && self.node.has_raw_rival(it.item)) {
+            return Err(Unreadable::Ambiguous);
         } else if candidates.iter().any(|dataset| dataset.standing == Standing::Accepted) {
             candidates.retain(|dataset| dataset.standing == Standing::Accepted);
         } else if !candidates.is_empty() {

@@ -2,6 +2,7 @@
 //!
 //! Names travel only with their packs, so there is no catalogue of the fleet's data to consult.
 
+use super::stage::standing_runs;
 use super::{Inspector, Stage, Standing};
 use crate::ids::{NodeId, RunId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
@@ -50,7 +51,8 @@ impl Inspector<'_> {
             return Some((*cell.accepted.first()?, Standing::Accepted));
         }
         let standing = |saved| if saved { Standing::Saved } else { Standing::Local };
-        let results = cell.results().map(|run| (run.id, standing(run.marks.has(Marks::SAVED))));
+        let results =
+            standing_runs(cell).map(|run| (run.id, standing(run.marks.has(Marks::SAVED))));
         results.max_by_key(|&(_, standing)| standing)
     }
 

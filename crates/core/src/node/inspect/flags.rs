@@ -4,7 +4,7 @@ use super::catalog::first_after;
 use super::{Catalog, Inspector, PlanState, Standing};
 use crate::ids::{Hash, NameKey, NodeId, PlanId, RunId};
 use crate::ledger::rolls::Fingerprint;
-use crate::ledger::task::Marks;
+use crate::ledger::task::{Marks, TaskCell};
 
 /// One run's result, or one node's raw data, under a flagged name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub fn flagged_names(
 
 impl Inspector<'_> {
     pub fn has_flag(&self, name: &str) -> bool {
-        self.node.producers(name).into_iter().any(|task| self.is_flagged(task))
+        self.node.producers(name).any(|task| self.cell(task).is_some_and(TaskCell::flagged))
             || self.node.rolls.clashes.contains(name)
             || self.node.is_short_list(name)
             || self.copies(name).iter().any(|copy| copy.flagged)

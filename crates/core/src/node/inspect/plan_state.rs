@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Inspector;
 use super::stage::{Chances, Stage};
+use super::{Inspector, Taint};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
@@ -128,6 +128,15 @@ impl PlanState {
             }
         }
         progress
+    }
+
+    /// How many results were built on a flagged name, leaving out those that are flagged themselves.
+    pub fn built_on_flagged(&self, taint: &Taint) -> u32 {
+        let runs = taint.built_on_flagged(self.id, self.all()).flat_map(|tasks| self.runs(tasks));
+        let counts = |cell: Option<&TaskCell>| {
+            self.chances.stage(cell) >= Stage::Local && !cell.is_some_and(TaskCell::flagged)
+        };
+        runs.filter(|&(_, cell)| counts(cell)).map(|(tasks, _)| tasks.len() as u32).sum()
     }
 
     /// How many tasks are due at each mission time, leaving out cancelled ones.

@@ -1,6 +1,6 @@
 //! Where a task stands, as a planner is told.
 
-use crate::ledger::task::{Phase, TaskCell};
+use crate::ledger::task::{Marks, Phase, Run, TaskCell};
 use crate::node::Node;
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
@@ -15,6 +15,11 @@ pub enum Stage {
     Local,
     Saved,
     Accepted,
+}
+
+/// The runs that gave a result which is not refused, those that a claim gave up on included.
+pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
+    cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED))
 }
 
 /// What decides, in this fleet, that a task has failed for good.
@@ -34,6 +39,8 @@ impl Chances {
         let Some(cell) = cell else { return Stage::Unknown };
         match cell.phase() {
             Phase::Failed if cell.failures().count() >= self.attempts => Stage::Failed,
+            // A claim has it run again, but the earlier result can still be saved and accepted.
+            Phase::Held | Phase::Failed if standing_runs(cell).next().is_some() => Stage::Local,
             Phase::Held | Phase::Failed => Stage::Waiting,
             Phase::Cancelled => Stage::Cancelled,
             Phase::Skipped => Stage::Skipped,

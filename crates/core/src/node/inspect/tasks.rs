@@ -55,8 +55,12 @@ impl<'a> Inspector<'a> {
         self.node.producer_of(name)
     }
 
+    /// Whether it is flagged itself, or has a result that was built on a flagged name.
     pub fn is_flagged(&self, task: TaskId) -> bool {
-        self.cell(task).is_some_and(TaskCell::flagged)
+        self.cell(task).is_some_and(|cell| {
+            cell.flagged()
+                || self.stage(Some(cell)) >= Stage::Local && self.flagged_input(task).is_some()
+        })
     }
 
     pub(super) fn cell(&self, task: TaskId) -> Option<&'a TaskCell> {
@@ -84,7 +88,7 @@ impl<'a> Inspector<'a> {
             token: cell.and_then(|cell| cell.token),
             lease_left: held.map(|cell| self.node.clocks.until_claimable(cell, self.now)),
             readable: self.choose(&name, None).is_ok(),
-            flagged: cell.is_some_and(TaskCell::flagged),
+            flagged: self.is_flagged(id),
             withdrawn: self.withdrawal(id).is_some(),
             name,
         })

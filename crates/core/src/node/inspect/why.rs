@@ -1,5 +1,6 @@
 //! What a task waits for, and what keeps a copy on this node.
 
+use super::stage::standing_runs;
 use super::{Dataset, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::panel::majority;
@@ -73,8 +74,7 @@ impl Inspector<'_> {
             Stage::Failed if self.chances.deadlocked(cell) => Wait::Replacement,
             Stage::Failed => Wait::Retry(cell.failures().map(|run| run.id.start.node).collect()),
             Stage::Waiting => self.wait_to_run(task, &known.plan),
-            Stage::Local => cell
-                .results()
+            Stage::Local => standing_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
             Stage::Saved => wait_to_accept(cell, verify, &known.header.witnesses),

@@ -66,6 +66,9 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("answers", "a wrong result", |s| s.copy(&[0], 30, Item::of("join", b"wrong"), State::Local)),
     ("answers", "built on a refused input", |s| s.copy(&[0, 1], 30, on_roll(1), State::Accepted)),
+    ("labels", "what was built on a flagged result is read as any other", |s| {
+        s.call(0, 90, read_by_hash(reading(&on_roll(0))))
+    }),
     ("labels", "a flagged result is read as any other", |s| {
         s.call(0, 30, plain_read(roll(0), None))
     }),

@@ -461,7 +461,7 @@ impl Story {
         }
         for (node, view) in old.iter().enumerate() {
             for item in view.copies.keys() {
-                let flagged = view.flags.contains_key(item.name());
+                let flagged = view.flags.contains_key(item.name().trim_start_matches("on-"));
                 let withdrawn = view.tokens.get(item.name()).is_some_and(|token| token.withdrawn);
                 self.call(node, END, read_by_hash(Reading { flagged, withdrawn, ..reading(item) }));
             }

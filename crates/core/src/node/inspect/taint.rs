@@ -1,0 +1,195 @@
+//! Whether a result was built, at any depth, on one that is withdrawn or on a name that is flagged.
+//!
+//! Only the causes carry a mark. What was built on them is found by following the plans from there.
+//! That can reach millions of tasks, so it is done away from the node's thread, and again only when
+//! a cause or a plan comes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rangemap::RangeMap;
+
+use super::Inspector;
+use crate::ids::{PlanId, TaskId};
+use crate::ledger::runs::{Runs, ranges_of};
+use crate::ledger::task::{TaskCell, Withdrawal};
+use crate::ledger::{BatchId, Shard, ShardKey};
+use crate::plan::Plan;
+
+/// How far the withdrawals and flags that one start of a node knows of reach.
+#[derive(Default)]
+pub struct Taint {
+    marked: BTreeMap<BatchId, Marked>,
+    /// For each task that was built on a withdrawn one, such a one.
+    on_withdrawn: RangeMap<TaskId, TaskId>,
+    /// For each task that was built on a flagged name, such a name.
+    on_flagged: RangeMap<TaskId, Arc<str>>,
+    /// How many plans and disputes over raw data it covers. A start only ever learns of more.
+    plans: usize,
+    disputes: usize,
+    /// The ledger's version up to which it is known to hold.
+    checked: AtomicU64,
+}
+
+/// The tasks of one batch that are causes themselves.
+#[derive(Clone, Default, PartialEq)]
+struct Marked {
+    withdrawn: Vec<Range<u32>>,
+    flagged: Vec<Range<u32>>,
+}
+
+/// All that a [`Taint`] is worked out from. Cheap to take.
+pub struct Untraced {
+    earlier: Arc<Taint>,
+    /// The batches whose marks differ from the earlier ones.
+    batches: Vec<(BatchId, Arc<Runs<TaskCell>>)>,
+    disputed: Vec<String>,
+    disputes: usize,
+    plans: BTreeMap<PlanId, Arc<Plan>>,
+    version: u64,
+}
+
+impl Marked {
+    fn of(batch: BatchId, runs: &Runs<TaskCell>) -> Self {
+        let those = |test: fn(&TaskCell) -> bool| {
+            let marked = runs.within(batch.tasks()).filter(|(_, cell)| test(cell));
+            ranges_of(marked.flat_map(|(tasks, _)| tasks))
+        };
+        Self { withdrawn: those(|c| c.withdrawn().is_some()), flagged: those(TaskCell::flagged) }
+    }
+}
+
+impl Taint {
+    /// Whether it knows all that the node did when it took this snapshot.
+    pub fn covers(&self, asked: &Untraced) -> bool {
+        self.checked.load(Relaxed) >= asked.version
+            && self.disputes >= asked.disputes
+            && self.plans >= asked.plans.len()
+    }
+
+    pub(super) fn built_on_flagged(
+        &self,
+        plan: PlanId,
+        tasks: Range<u32>,
+    ) -> impl Iterator<Item = Range<u32>> {
+        let reached = self.on_flagged.overlapping(TaskId::range(plan, tasks.clone()));
+        reached.map(move |(run, _)| run.start.index.max(tasks.start)..run.end.index.min(tasks.end))
+    }
+}
+
+impl<'a> Inspector<'a> {
+    /// What would have to be traced for `taint` to be up to date, if anything.
+    pub fn outdates(&self, taint: &Arc<Taint>) -> Option<Untraced> {
+        let (node, ledger) = (self.node, &self.node.ledger);
+        let differs = |key, shard: &Shard| match (key, shard) {
+            (ShardKey::Tasks(batch), Shard::Tasks(runs)) => {
+                Marked::of(batch, runs) != *taint.marked.get(&batch).unwrap_or(&Marked::default())
+            }
+            _ => false,
+        };
+        let checked = taint.checked.load(Relaxed);
+        let changed = (checked != ledger.version()).then(|| ledger.changed_among(checked, differs));
+        let batch = |(key, _)| match key {
+            ShardKey::Tasks(batch) => Some((batch, ledger.batch(batch)?.clone())),
+            _ => None,
+        };
+        let batches: Vec<_> = changed.into_iter().flatten().filter_map(batch).collect();
+        let disputes = node.rolls.clashes.len() + node.seals.late.count();
+        let has_causes = !taint.marked.is_empty() || disputes > 0;
+        let new_plan = has_causes && node.plans.len() != taint.plans;
+        if batches.is_empty() && disputes == taint.disputes && !new_plan {
+            taint.checked.store(ledger.version(), Relaxed);
+            return None;
+        }
+        Some(Untraced {
+            earlier: taint.clone(),
+            batches,
+            disputed: self.disputed_names(),
+            disputes,
+            plans: self.definitions().into_iter().collect(),
+            version: ledger.version(),
+        })
+    }
+
+    /// Spares this inspection the tracing.
+    pub fn with_taint(self, taint: Arc<Taint>) -> Self {
+        Self { taint: taint.into(), ..self }
+    }
+
+    pub fn taint(&self) -> &Arc<Taint> {
+        self.taint.get_or_init(|| {
+            let none = Arc::default();
+            self.outdates(&none).map_or(none, |untraced| Arc::new(untraced.trace()))
+        })
+    }
+
+    /// The withdrawn task that this one is or stands on, with the reason.
+    pub fn withdrawal(&self, task: TaskId) -> Option<(TaskId, &'a Withdrawal)> {
+        let marked = |task| Some((task, self.cell(task)?.withdrawn()?));
+        marked(task).or_else(|| marked(*self.taint().on_withdrawn.get(&task)?))
+    }
+
+    /// A flagged name that the task stands on.
+    pub fn flagged_input(&self, task: TaskId) -> Option<&str> {
+        self.taint().on_flagged.get(&task).map(|name| &**name)
+    }
+}
+
+impl Untraced {
+    pub fn trace(&self) -> Taint {
+        let mut marked = self.earlier.marked.clone();
+        marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
+        let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
+        // Readers are refused these names, so they go first: the first cause found is the one kept.
+        for name in &self.disputed {
+            self.spread(None, name, Arc::from(&**name), &mut on_flagged);
+        }
+        for (&BatchId { plan, .. }, Marked { withdrawn, flagged }) in &marked {
+            let Some(definition) = self.plans.get(&plan) else { continue };
+            let named = |tasks: Vec<Range<u32>>| {
+                let indices = tasks.into_iter().flatten();
+                let indices = indices.filter(|&index| index < definition.task_count());
+                indices.map(|index| (TaskId { plan, index }, definition.name(index)))
+            };
+            for (task, name) in named(withdrawn.clone()) {
+                self.spread(Some(plan), &name, task, &mut on_withdrawn);
+            }
+            for (_, name) in named(flagged.clone()) {
+                self.spread(Some(plan), &name, Arc::from(&*name), &mut on_flagged);
+            }
+        }
+        let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
+        Taint { marked, on_withdrawn, on_flagged, plans, disputes, checked }
+    }
+
+    /// Gives `cause` to every task that has none, and stands on this name as that plan made it.
+    fn spread<C: Clone + Eq>(
+        &self,
+        maker: Option<PlanId>,
+        name: &str,
+        cause: C,
+        reached: &mut RangeMap<TaskId, C>,
+    ) {
+        let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
+        let (mut maker, mut name) = (maker, name.to_owned());
+        loop {
+            for (&plan, definition) in &self.plans {
+                definition.consumers(&name, |readers, _| {
+                    // A plan that makes the name too reads its own result.
+                    if maker == Some(plan) || definition.producer(&name).is_none() {
+                        let gaps: Vec<_> = reached.gaps(&TaskId::range(plan, readers)).collect();
+                        gaps.iter().for_each(|gap| reached.insert(gap.clone(), cause.clone()));
+                        unfollowed.extend(gaps);
+                    }
+                });
+            }
+            let Some(mut tasks) = unfollowed.pop() else { return };
+            (maker, name) =
+                (Some(tasks.start.plan), self.plans[&tasks.start.plan].name(tasks.start.index));
+            tasks.start.index += 1;
+            unfollowed.extend((!tasks.is_empty()).then_some(tasks));
+        }
+    }
+}
