@@ -61,17 +61,14 @@ struct Risk {
 }
 
 /// An orphan's index, and how much of it to claim.
-type Pick = (usize, Millis);
+pub type Pick = (usize, Millis);
 
 pub fn claim(
     tuning: &Tuning,
     routes: &mut Routes,
     view: &View<'_>,
     orphans: &[Orphan],
-) -> Vec<Claim> {
-    if tuning.work == Work::Flood || view.load.slots == 0 {
-        return Vec::new();
-    }
+) -> Vec<Pick> {
     let mut by_urgency: BTreeMap<Urgency, Vec<(usize, &Orphan)>> = BTreeMap::new();
     for (index, orphan) in orphans.iter().enumerate() {
         by_urgency.entry(orphan.urgency).or_default().push((index, orphan));
@@ -94,18 +91,32 @@ pub fn claim(
         };
         estate.trifle = estate.is_trifle();
         let picks = match tuning.claims {
-            Claims::LastMoment if tuning.work == Work::Local => estate.abandoned(&mut spare),
-            Claims::LastMoment => {
+            Claims::Priced | Claims::LastMoment if tuning.work == Work::Local => {
+                estate.abandoned(&mut spare)
+            }
+            Claims::Priced | Claims::LastMoment => {
                 [estate.abandoned(&mut spare), estate.at_risk(tuning, routes)].concat()
             }
             Claims::OnExpiry | Claims::Everyone => estate.expired(tuning),
         };
-        let left = urgency.due.saturating_sub(view.now).max(span / 8);
-        let lease = ((span as f64 * tuning.lease) as Millis).min(left);
-        let picks = picks.into_iter().filter(|&(_, work)| work > 0);
-        claims.extend(picks.map(|(orphan, work)| Claim { orphan, work, lease }));
+        claims.extend(picks);
     }
     claims
+}
+
+/// Gives each pick its lease.
+pub fn leased(
+    tuning: &Tuning,
+    view: &View<'_>,
+    orphans: &[Orphan],
+    picks: Vec<Pick>,
+) -> Vec<Claim> {
+    let claim = |(orphan, work): Pick| {
+        let span = orphans[orphan].span.min(24 * HOUR);
+        let left = orphans[orphan].urgency.due.saturating_sub(view.now).max(span / 8);
+        Claim { orphan, work, lease: ((span as f64 * tuning.lease) as Millis).min(left) }
+    };
+    picks.into_iter().filter(|&(_, work)| work > 0).map(claim).collect()
 }
 
 impl Estate<'_> {
@@ -273,7 +284,7 @@ fn stays_away(silence: Millis, more: Millis) -> f64 {
 }
 
 /// This node's place in the order of heirs, from 0 to 4: home, the other landers, then rovers.
-fn turn(view: &View<'_>, home: NodeId) -> f64 {
+pub fn turn(view: &View<'_>, home: NodeId) -> f64 {
     let spread = f64::from(view.me.0) * GOLDEN % 1.0;
     match view.role(view.me) {
         _ if view.me == home => 0.0,

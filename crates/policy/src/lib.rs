@@ -9,6 +9,7 @@ mod claiming;
 mod hauling;
 mod lanes;
 mod placing;
+mod prices;
 mod routes;
 mod sharing;
 mod tuning;
@@ -21,9 +22,10 @@ use corvid_core::policy::{
 use corvid_core::time::Millis;
 
 use crate::placing::Dealer;
+use crate::prices::Prices;
 use crate::routes::Routes;
+use crate::tuning::{Choice, Claims, Tuning, Work};
 pub use crate::tuning::{DEFAULT, NAMES};
-use crate::tuning::{Tuning, Work};
 
 /// A policy of [`NAMES`], optionally with settings changed: `escrow,lease=0.5,cache=lru`.
 pub fn by_name(name: &str) -> Option<Box<dyn Policy>> {
@@ -31,6 +33,7 @@ pub fn by_name(name: &str) -> Option<Box<dyn Policy>> {
     Some(Box::new(Scheduler {
         routes: Routes::new(tuning.forecast),
         dealer: Dealer::default(),
+        prices: Prices::new(tuning.forecast),
         tuning,
     }))
 }
@@ -39,6 +42,7 @@ struct Scheduler {
     tuning: Tuning,
     routes: Routes,
     dealer: Dealer,
+    prices: Prices,
 }
 
 impl Policy for Scheduler {
@@ -56,11 +60,19 @@ impl Policy for Scheduler {
     }
 
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {
-        lanes::pick(&mut self.routes, view)
+        match self.tuning.pick {
+            Choice::Prices => self.prices.pick(&mut self.routes, view),
+            Choice::Ladder => lanes::pick(&mut self.routes, view),
+        }
     }
 
     fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)> {
-        sharing::share(&self.tuning, &mut self.routes, view, peer, load)
+        match self.tuning.share {
+            Choice::Prices if self.tuning.work == Work::Shared => {
+                self.prices.share(&mut self.routes, view, peer, load)
+            }
+            _ => sharing::share(&self.tuning, &mut self.routes, view, peer, load),
+        }
     }
 
     fn carry(
@@ -74,7 +86,13 @@ impl Policy for Scheduler {
     }
 
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim> {
-        claiming::claim(&self.tuning, &mut self.routes, view, orphans)
+        let picks = match (self.tuning.work, self.tuning.claims) {
+            _ if view.load.slots == 0 => Vec::new(),
+            (Work::Flood, _) => Vec::new(),
+            (Work::Shared, Claims::Priced) => self.prices.claim(&mut self.routes, view, orphans),
+            _ => claiming::claim(&self.tuning, &mut self.routes, view, orphans),
+        };
+        claiming::leased(&self.tuning, view, orphans, picks)
     }
 
     fn cache_value(&self, usage: &Usage) -> u64 {

@@ -17,8 +17,19 @@ pub enum Work {
     Flood,
 }
 
+/// How a node chooses what runs next, or what a peer is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Prices,
+    /// By fixed rules, as a baseline. It costs less processor time, and has fewer tasks on time when
+    /// slots are short: see journal/prices.md. Use it only to compare.
+    Ladder,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Claims {
+    /// What is worth its slot time at the heir's prices, and cannot be put off.
+    Priced,
     /// Only what cannot wait any longer, by one heir at a time.
     LastMoment,
     /// As soon as the lease ends, by one heir at a time.
@@ -37,6 +48,8 @@ pub enum Cache {
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     pub work: Work,
+    pub pick: Choice,
+    pub share: Choice,
     pub claims: Claims,
     pub cache: Cache,
     /// Whether to use the forecast, or only what contacts have taught.
@@ -58,6 +71,8 @@ impl Tuning {
         let mut words = text.split(',');
         let escrow = Self {
             work: Work::Shared,
+            pick: Choice::Ladder,
+            share: Choice::Ladder,
             claims: Claims::LastMoment,
             cache: Cache::Frequent,
             forecast: true,
@@ -82,6 +97,11 @@ impl Tuning {
         };
         for setting in words {
             match setting.split_once('=')? {
+                ("pick", "prices") => tuning.pick = Choice::Prices,
+                ("pick", "ladder") => tuning.pick = Choice::Ladder,
+                ("share", "prices") => tuning.share = Choice::Prices,
+                ("share", "ladder") => tuning.share = Choice::Ladder,
+                ("claims", "priced") => tuning.claims = Claims::Priced,
                 ("claims", "last-moment") => tuning.claims = Claims::LastMoment,
                 ("claims", "on-expiry") => tuning.claims = Claims::OnExpiry,
                 ("claims", "everyone") => tuning.claims = Claims::Everyone,

@@ -18,6 +18,11 @@ use crate::time::Millis;
 /// The planner's estimate of a task's runtime may be short by this many powers of two.
 const MOST_DOUBLINGS: u32 = 16;
 
+/// So many neighbouring tasks have one heir, which goes by the input of the first.
+const HEIR_TASKS: u32 = 32;
+
+type Keepers = [Option<NodeId>; 2];
+
 /// The tasks behind an [`Orphan`].
 struct Found {
     plan: PlanId,
@@ -99,12 +104,19 @@ impl Node {
                 };
                 for (tasks, block) in known.plan.by_block(tasks) {
                     let (urgency, runtime) = (known.urgency(block, cell), block.runtime.max(1));
-                    for (tasks, inputs) in self.claimable(known, tasks, block, cell) {
+                    let claimable = self.claimable(known, tasks, block, cell).into_iter();
+                    let by_keepers = claimable.flat_map(|(tasks, inputs)| {
+                        let parts = self.by_keepers(known, tasks, block).into_iter();
+                        parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
+                    });
+                    for (tasks, inputs, keepers) in by_keepers {
                         let orphan = Orphan {
                             plan,
                             holder,
                             urgency,
                             work: runtime * tasks.len() as u64,
+                            runtime,
+                            keepers,
                             span: urgency.due.saturating_sub(known.header.submitted),
                             overdue,
                             misplaced: self.is_misplaced(known, tasks.start, cell),
@@ -120,6 +132,30 @@ impl Node {
         untimed.dedup();
         untimed.into_iter().for_each(|clock| self.clocks.notice(clock, self.now));
         all.into_iter().unzip()
+    }
+
+    /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
+    fn by_keepers(
+        &self,
+        known: &Known,
+        tasks: Range<u32>,
+        block: &Block,
+    ) -> Vec<(Range<u32>, Keepers)> {
+        let mut parts: Vec<(Range<u32>, Keepers)> = Vec::new();
+        let mut first = tasks.start;
+        while first < tasks.end {
+            let end = (first + 1).next_multiple_of(HEIR_TASKS).min(tasks.end);
+            let lead = (block.input_count > 0).then(|| known.plan.input(first, block.lead));
+            let pack = lead.and_then(|lead| self.ledger.pack(self.locate(&lead)?.1.pack));
+            let mut keepers = pack.into_iter().flat_map(|cell| cell.keepers());
+            let keepers = [keepers.next(), keepers.next()];
+            match parts.last_mut() {
+                Some((last, same)) if *same == keepers => last.end = end,
+                _ => parts.push((first..end, keepers)),
+            }
+            first = end;
+        }
+        parts
     }
 
     /// The node that the task waits for: one that ran it and has not saved the result, or else the

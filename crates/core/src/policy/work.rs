@@ -68,6 +68,10 @@ pub struct Orphan {
     pub holder: NodeId,
     pub urgency: Urgency,
     pub work: Millis,
+    /// Of one task.
+    pub runtime: Millis,
+    /// The nodes that keep the lead input, and so could claim it too. None if there is no input.
+    pub keepers: [Option<NodeId>; 2],
     /// From the plan's submission to its deadline.
     pub span: Millis,
     /// How long ago the last lease ended.

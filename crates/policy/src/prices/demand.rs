@@ -1,0 +1,97 @@
+//! A node's lanes as bids for slot time: how much work, from when on, and how valuable.
+
+use std::collections::BTreeMap;
+
+use corvid_core::policy::{Lane, LaneId, Urgency};
+use corvid_core::time::Millis;
+
+/// A unit of work is worth this many times as much as one of the next lower priority.
+const PRIORITY_STEP: f64 = 1.5;
+/// Short tasks give more results for the slot time. They gain up to this share, which is less than
+/// a step of priority.
+const SHORTNESS: f64 = 0.4;
+/// The [`LaneId::length`] at which that gain has gone.
+const LONGEST: f64 = 27.0;
+/// Lanes bid together if their times to the deadline differ by less than this factor.
+const ALIKE: f64 = 1.12;
+/// With more groups than this, that factor is squared.
+const MOST_GROUPS: usize = 40;
+/// Until more than this share of a lane's inputs have come, their pace is mostly a guess.
+const PRIOR_SHARE: f64 = 0.02;
+
+/// Lanes that are too much alike to be told apart.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// With the earliest of their deadlines.
+    pub urgency: Urgency,
+    /// What a unit of its work is worth if it is on time.
+    pub weight: f64,
+    pub runtime: f64,
+    pub ready: f64,
+    pub waiting: f64,
+    /// From now, when the waiting work is expected to become ready, at an even pace.
+    pub arrival: (f64, f64),
+    /// Each with its ready work, earliest due first.
+    pub lanes: Vec<(LaneId, Millis)>,
+}
+
+pub fn weight(lane: LaneId) -> f64 {
+    let shortness = SHORTNESS * (1.0 - f64::from(lane.length) / LONGEST).max(0.0);
+    PRIORITY_STEP.powi(lane.urgency.priority.into()) * (1.0 + shortness)
+}
+
+/// The most valuable come first.
+pub fn groups(lanes: &[Lane], now: Millis) -> Vec<Group> {
+    let mut alike = ALIKE;
+    loop {
+        let mut groups = grouped(lanes, now, alike);
+        if groups.len() <= MOST_GROUPS || alike > Millis::MAX as f64 {
+            groups.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+            return groups;
+        }
+        alike *= alike;
+    }
+}
+
+fn grouped(lanes: &[Lane], now: Millis, alike: f64) -> Vec<Group> {
+    let mut groups: Vec<Group> = Vec::new();
+    // By priority, length and home: the latest group, and the latest lane whose inputs are coming.
+    let mut latest: BTreeMap<_, (usize, Option<&Lane>)> = BTreeMap::new();
+    let left = |urgency: Urgency| urgency.due.saturating_sub(now) as f64;
+    for lane in lanes {
+        let Lane { id: id @ LaneId { urgency, length }, ready, waiting, .. } = *lane;
+        let is_late = urgency.due <= now;
+        let key = (urgency.priority, length, (!is_late).then_some(urgency.home));
+        let (group, model) = latest.entry(key).or_insert((usize::MAX, None));
+        *model = Some(lane).filter(|lane| lane.fed > 0).or(*model);
+        if groups.get(*group).is_none_or(|group| left(urgency) > left(group.urgency) * alike) {
+            *group = groups.len();
+            let (weight, runtime, arrival) = (weight(id), lane.runtime as f64, (f64::MAX, 0.0));
+            let (ready, waiting, lanes) = Default::default();
+            groups.push(Group { urgency, weight, runtime, ready, waiting, arrival, lanes });
+        }
+        let group = &mut groups[*group];
+        group.lanes.push((id, ready));
+        group.ready += ready as f64;
+        // Late work whose inputs have still not come is no reason to keep a slot free.
+        if waiting > 0 && !is_late {
+            let (first, last) = arrival(lane, *model, now);
+            group.waiting += waiting as f64;
+            group.arrival = (group.arrival.0.min(first), group.arrival.1.max(last));
+        }
+    }
+    groups
+}
+
+/// A lane's inputs keep their pace. One that has had none is taken to follow the `model`, an earlier
+/// lane of its kind, by as much as its deadline does.
+fn arrival(lane: &Lane, model: Option<&Lane>, now: Millis) -> (f64, f64) {
+    let left = |lane: &Lane| lane.id.urgency.due.saturating_sub(now) as f64;
+    let Some(model) = model else { return (left(lane) / 16.0, left(lane) / 2.0) };
+    let (fed, waiting) = (model.fed as f64, model.waiting as f64);
+    let past = now.saturating_sub(model.fed_since) as f64;
+    let pace = (past + PRIOR_SHARE * left(model) / 2.0) / (fed + PRIOR_SHARE * waiting);
+    let (later, rest) = (left(lane) - left(model), waiting * pace);
+    let first = if later > 0.0 { (later - past).max(rest.min(later)) } else { 0.0 };
+    (first, (later + rest).max(first))
+}

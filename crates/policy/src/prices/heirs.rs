@@ -1,0 +1,249 @@
+//! What to claim of the tasks whose leases have ended.
+//!
+//! A silent holder is far more often cut off than dead, and then runs its tasks all the same. So
+//! each lot has one heir, which bids for slots with the chance that the holder will not deliver,
+//! and claims only the work that its market cannot put off.
+
+use std::collections::BTreeMap;
+
+use corvid_core::fleet::Role;
+use corvid_core::ids::NodeId;
+use corvid_core::policy::{Lane, LaneId, Orphan, View};
+use corvid_core::time::{HOUR, MINUTE, Millis};
+
+use super::demand::{self, Group};
+use super::supply::{LONGEST_CUT, Outlet, stays_away};
+use super::ways::{Way, mean_delay};
+use super::{Desk, market_of};
+use crate::claiming::{Pick, turn};
+use crate::lanes::rate;
+
+/// The share of its worth that a claim must be expected to add, since the holder may run it too.
+const REPEAT: f64 = 0.3;
+/// Waiting until the deadline would add this share to a claim's worth, as the holder may be back.
+const PATIENCE: f64 = 0.25;
+/// The chance that a holder is cut off, before its silence is taken into account.
+const AWAY: f64 = 0.03;
+/// The least that news is expected to lag, as a share of a plan's span and at most.
+const LEAST_LAG_SHARE: u64 = 32;
+const LEAST_LAG: Millis = 15 * MINUTE;
+/// A node looks for work to claim again within this share of a plan's span, and at most this long.
+const REACTION_SHARE: u64 = 16;
+const REACTION: Millis = 15 * MINUTE;
+/// How long a queue a node fills with work that nobody else is going to do.
+const STOCK: Millis = 2 * HOUR;
+/// Work that an idle node gets through in this long is not worth waiting for.
+const TRIFLE: Millis = HOUR / 4;
+/// The share of the slot time of a cut-off holder that goes to tasks which others could claim.
+const HOLDER_SHARE: f64 = 1.0;
+
+/// Orphans of one lane that one holder is about as unlikely to deliver.
+#[derive(Default)]
+struct Stake {
+    /// The chance that the holder does not, times the work.
+    doubted: f64,
+    parts: Vec<Pick>,
+}
+
+/// The time that the plan allowed, up to a day. Every patience here is a share of it.
+fn span(orphan: &Orphan) -> Millis {
+    orphan.span.min(24 * HOUR)
+}
+
+/// Whether this node is in touch with most of its usual company, or with the plan's home.
+fn is_connected(view: &View<'_>, orphan: &Orphan) -> bool {
+    view.absences.cut_off_for().min(view.silence(orphan.urgency.home)) < span(orphan) / 8
+}
+
+/// Whether this node comes first among those that could run the tasks and have been heard of since
+/// the holder was. Those are the keepers of the input, or everybody if there is none.
+fn is_heir(view: &View<'_>, orphan: &Orphan) -> bool {
+    let absence = view.silence(orphan.holder).max(span(orphan) / 4);
+    let is_fit = |&node: &NodeId| {
+        node != orphan.holder
+            && view.fleet.nodes.get(node.index()).is_some_and(|spec| spec.slots > 0)
+            && view.silence(node) < absence / 2 + absence / 4
+            && !view.absences.is_overdue(node)
+    };
+    let order = |&node: &NodeId| (node == orphan.urgency.home, view.role(node), u16::MAX - node.0);
+    let heir = match orphan.keepers {
+        [None, None] => view.fleet.ids().filter(is_fit).max_by_key(order),
+        keepers => keepers.into_iter().flatten().filter(is_fit).max_by_key(order),
+    };
+    heir.is_none_or(|heir| heir == view.me)
+}
+
+/// The work that no holder is going to do. What can be on time is taken whole, and the rest as far
+/// as this node has time for it.
+pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
+    let rate = rate(view, view.me, &view.load);
+    let queued: Millis = view.load.lanes.iter().map(|lane| lane.ready).sum();
+    let is_idle = view.load.running == 0 && queued == 0;
+    let owed: Millis = orphans.iter().map(|orphan| orphan.work).sum();
+    let is_trifle = is_idle && owed as f64 <= rate * TRIFLE as f64;
+    let is_abandoned = |orphan: &Orphan| {
+        let (span, silence) = (span(orphan), view.silence(orphan.holder));
+        let (connected, due) = (is_connected(view, orphan), orphan.urgency.due);
+        // The others wait in case the heir cannot run the tasks, or has no time for them.
+        let turn = if is_heir(view, orphan) { 0.0 } else { 1.0 + turn(view, orphan.urgency.home) };
+        let grace = (turn * span as f64 / GRACE_SHARE) as Millis;
+        let patience = match connected {
+            true => LONGEST_CUT.min(span + span / 3).max(LEAST_PATIENCE as Millis * HOUR),
+            false => view.fleet.silence.min(4 * span),
+        };
+        let lost = silence > patience + grace;
+        // A holder that fell silent before the plan was submitted does not know of its tokens.
+        let unaware = connected && silence + due.saturating_sub(orphan.span) > view.now + span / 48;
+        let retired = view.retired_for(orphan.holder).is_some_and(|since| since >= grace);
+        let stalled = queued == 0
+            && silence < span / 8
+            && orphan.overdue.min(view.now.saturating_sub(due)) > span / 4 + grace;
+        let cheap = connected && is_trifle && orphan.overdue.min(silence) > span / 16 + grace;
+        orphan.holder == view.me
+            || orphan.misplaced
+            || (unaware || retired) && orphan.overdue >= grace
+            || lost
+            || stalled
+            || cheap
+    };
+    let mut spare = ((rate * STOCK as f64) as Millis).saturating_sub(queued);
+    let abandoned = orphans.iter().enumerate().filter(|(_, orphan)| is_abandoned(orphan));
+    let take = |(index, orphan): (usize, &Orphan)| {
+        let work =
+            if orphan.urgency.due <= view.now { orphan.work.min(spare) } else { orphan.work };
+        spare = spare.saturating_sub(work);
+        (index, work)
+    };
+    abandoned.map(take).collect()
+}
+const GRACE_SHARE: f64 = 12.0;
+const LEAST_PATIENCE: f64 = 0.0;
+
+impl Desk<'_> {
+    /// The work of silent holders that would be lost by waiting any longer, but for the `taken`.
+    pub(super) fn at_risk(
+        &mut self,
+        orphans: &[Orphan],
+        taken: &[Pick],
+        outlet: Outlet,
+    ) -> Vec<Pick> {
+        let view = self.view;
+        let stakes = self.stakes(orphans, taken);
+        if stakes.is_empty() {
+            return Vec::new();
+        }
+        let group = |(&(lane, ..), stake): (&(LaneId, _, _), &Stake)| {
+            let work = stake.parts.iter().map(|&(_, work)| work).sum();
+            let lane = Lane::of_ready(lane.urgency, orphans[stake.parts[0].0].runtime, work);
+            demand::groups(&[lane], view.now).remove(0)
+        };
+        let groups: Vec<Group> = stakes.iter().map(group).collect();
+        let [side] = self.sides([(view.me, &view.load, outlet)], &groups);
+        let mut market = market_of(&[&side]);
+        for group in &side.groups {
+            let values = self.values(&side.supply, group, &[view.me]);
+            side.bid_waiting(&mut market, group, &values, (0, 0));
+            market.bid(group.ready, values.into_iter());
+        }
+        let shifts = &side.supply.shifts;
+        let bid = |(group, stake): (&Group, &Stake)| {
+            let (left, doubt) =
+                ((group.urgency.due - view.now) as f64, stake.doubted / group.ready);
+            let way = self.way_of_claim(group);
+            let values = side.supply.values(group, view.now, way, left).zip(shifts);
+            let repeat = if doubt > 1.0 { 0.0 } else { REPEAT * group.weight };
+            let value = |(value, shift): (f64, &super::Shift)| {
+                (value * doubt.min(1.0) - repeat) * (1.0 + PATIENCE * shift.from / left)
+            };
+            market.bid(group.ready, values.map(value))
+        };
+        let bids: Vec<_> = groups.iter().zip(stakes.values()).map(bid).collect();
+        let mut picks = Vec::new();
+        for (bid, stake) in bids.into_iter().zip(stakes.values()) {
+            let reaction = REACTION.min(span(&orphans[stake.parts[0].0]) / REACTION_SHARE) as f64;
+            let is_soon = |&(_, shift): &(usize, &super::Shift)| {
+                shift.from <= reaction + if shift.worth < 1.0 { outlet.turnaround } else { 0.0 }
+            };
+            let soon = shifts.iter().enumerate().filter(is_soon);
+            let mut work = soon.map(|(shift, _)| market.sold_to(bid, shift)).sum::<f64>() as Millis;
+            // The holder works from the front of its queue.
+            for &(index, part) in stake.parts.iter().rev() {
+                picks.push((index, part.min(work)));
+                work -= part.min(work);
+            }
+        }
+        picks
+    }
+
+    /// With no way home from here, the result is still wanted on time by the nodes in reach.
+    fn way_of_claim(&mut self, group: &Group) -> Way {
+        let (view, left) = (self.view, (group.urgency.due - self.view.now) as f64);
+        let lag = mean_delay(self.routes, view, view.me, group.urgency.home).unwrap_or(0.0);
+        let is_away = view.absences.missed_for(group.urgency.home) as f64 > (2.0 * lag).min(left);
+        if is_away { Way::after(left, left / 4.0) } else { self.way(view.me, group) }
+    }
+
+    /// By lane, by how likely their holders are to fail, and by whether they could do them at all.
+    fn stakes(
+        &mut self,
+        orphans: &[Orphan],
+        taken: &[Pick],
+    ) -> BTreeMap<(LaneId, u8, bool), Stake> {
+        let view = self.view;
+        let is_open = |&(index, orphan): &(usize, &Orphan)| {
+            view.now < orphan.urgency.due
+                && view.absences.missed_for(orphan.holder) > 0
+                && taken.binary_search_by_key(&index, |&(taken, _)| taken).is_err()
+        };
+        let mut open: Vec<_> = orphans.iter().enumerate().filter(is_open).collect();
+        open.sort_by_key(|(_, o)| (o.holder, u8::MAX - o.urgency.priority, o.urgency));
+        let mut stakes = BTreeMap::<_, Stake>::new();
+        for held in open.chunk_by(|(_, a), (_, b)| a.holder == b.holder) {
+            let mut before = 0.0;
+            for lot in held.chunk_by(|(_, a), (_, b)| a.urgency == b.urgency) {
+                let (away, doubt, can_do) = self.doubt(lot[0].1);
+                for &(index, orphan) in lot {
+                    let within = ((can_do - before).max(0.0) as Millis).min(orphan.work);
+                    before += orphan.work as f64;
+                    if !is_connected(view, orphan) || !is_heir(view, orphan) {
+                        continue;
+                    }
+                    for (work, beyond) in [(within, false), (orphan.work - within, true)] {
+                        let doubt = away * if beyond { 1.0 } else { doubt };
+                        if work > 0 && doubt > REPEAT {
+                            let lane = LaneId::new(orphan.urgency, orphan.runtime);
+                            let stake =
+                                stakes.entry((lane, (doubt * 5.0) as u8, beyond)).or_default();
+                            stake.doubted += work as f64 * if beyond { 1.001 } else { doubt };
+                            stake.parts.push((index, work));
+                        }
+                    }
+                }
+            }
+        }
+        stakes
+    }
+
+    /// The chance that the holder is cut off, the chance that it then delivers nothing in time, and
+    /// the most work that it can have done by the deadline.
+    fn doubt(&mut self, orphan: &Orphan) -> (f64, f64, f64) {
+        let (view, holder, urgency) = (self.view, orphan.holder, orphan.urgency);
+        let (silence, left) = (view.silence(holder) as f64, (urgency.due - view.now) as f64);
+        let least_lag = LEAST_LAG.min(span(orphan) / LEAST_LAG_SHARE).max(1) as f64;
+        let usual = mean_delay(self.routes, view, holder, view.me).unwrap_or(0.0);
+        let lag = (LAG_SHARE * usual).min(span(orphan) as f64 / 8.0).max(least_lag);
+        let by_chance = (-(view.absences.missed_for(holder) as f64) / lag).exp();
+        let is_cut = |otherwise: f64| AWAY / (AWAY + (1.0 - AWAY) * otherwise);
+        // A cut that the forecast foresaw will most likely end when the forecast says.
+        let expected = self.ways.news_expected(view, holder, silence);
+        let surprise = is_cut(by_chance.max(1.0 - expected)) / is_cut(by_chance);
+        let way = self.ways.way(self.routes, view, holder, urgency.home, urgency.due);
+        let back = way.chance(0.0, 0.0) * (1.0 - surprise * stays_away(silence, left));
+        let spec = view.fleet.nodes.get(holder.index());
+        let rate = spec.map_or(0.0, |spec| f64::from(spec.slots) * spec.speed);
+        let is_rover = view.role(holder) == Role::Rover;
+        let share = if is_rover { HOLDER_SHARE } else { 1.0 };
+        (is_cut(by_chance), 1.0 - back, share * rate * (silence + left))
+    }
+}
+const LAG_SHARE: f64 = 0.5;

@@ -1,0 +1,56 @@
+//! How much of its neighbours' time a node can hope for.
+//!
+//! Each node's slots are credited to the nodes that it meets, in proportion to how many others those
+//! meet. So a backlog gathers where it can be dealt out widely, whatever that node's role.
+
+use corvid_core::ids::NodeId;
+use corvid_core::policy::View;
+use corvid_core::time::{MINUTE, Millis};
+use rustc_hash::FxHashMap;
+
+use super::supply::Outlet;
+
+/// Neighbourhoods are worked out again after this long, and sooner in a start's first hours.
+const LIFE: Millis = 30 * MINUTE;
+
+#[derive(Default)]
+pub struct Outlets {
+    since: Millis,
+    /// For each node, its neighbours with the rate that each lends it and the mean wait for each.
+    lent: FxHashMap<NodeId, Vec<(NodeId, f64, f64)>>,
+}
+
+impl Outlets {
+    /// The outlet of `node`, without a peer whose slots are counted by themselves.
+    pub fn of(&mut self, view: &View<'_>, node: NodeId, without: NodeId) -> Outlet {
+        if view.now.abs_diff(self.since) > LIFE.min(view.uptime() / 4) {
+            (self.since, self.lent) = (view.now, FxHashMap::default());
+        }
+        let lent = self.lent.entry(node).or_insert_with(|| lent_to(view, node));
+        let others = lent.iter().filter(|&&(other, ..)| other != without);
+        let (rate, waits) = others
+            .fold((0.0, 0.0), |(sum, waits), &(_, rate, wait)| (sum + rate, waits + rate * wait));
+        Outlet { rate, turnaround: if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 } }
+    }
+}
+
+/// Work goes to whichever neighbour comes first, so it waits this share of the mean wait for one.
+const TURNAROUND: f64 = 0.5;
+
+fn lent_to(view: &View<'_>, node: NodeId) -> Vec<(NodeId, f64, f64)> {
+    let neighbours = |node| view.profile(node).map_or(&[][..], |profile| &profile.neighbours);
+    let lend = |&(other, minutes): &(NodeId, u16)| {
+        let spec = view.fleet.nodes.get(other.index())?;
+        let rivals = neighbours(other).iter().filter(|(rival, _)| *rival != node);
+        let (own, rivals) =
+            (neighbours(node).len(), rivals.map(|&(n, _)| neighbours(n).len().max(1)));
+        let share = own as f64 / (own + rivals.sum::<usize>()) as f64;
+        let wait = (Millis::from(minutes) * MINUTE) as f64;
+        (!view.absences.is_overdue(other)).then_some((
+            other,
+            f64::from(spec.slots) * spec.speed * share,
+            wait,
+        ))
+    };
+    neighbours(node).iter().filter_map(lend).collect()
+}

@@ -1,0 +1,214 @@
+//! The chance that a result gets home by its deadline, by when and where it is made.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use corvid_core::fleet::{Contact, Forecast, Role};
+use corvid_core::ids::NodeId;
+use corvid_core::policy::View;
+use corvid_core::time::{HOUR, MINUTE, Millis};
+use rustc_hash::FxHashMap;
+
+use crate::routes::{FAR, Routes, Target};
+
+/// A chance is kept as the last moments of this many equally likely ways home.
+const WAYS: usize = 8;
+/// Those moments lie these many mean delays before the deadline, when only the mean is known. They
+/// are the quantiles of the sum of two exponential waits.
+const DELAYS: [f64; WAYS] = [0.2, 0.4, 0.57, 0.74, 0.94, 1.19, 1.54, 2.24];
+/// The chance that a brief contact of the forecast does not happen, or has no room for the result.
+const MISSED: f64 = 0.2;
+/// A longer contact than this is that much surer.
+const BRIEF: Millis = 30 * MINUTE;
+/// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
+const DOUBT: f64 = 0.06;
+/// How far before a deadline the forecast is searched.
+const LOOKBACK: Millis = 48 * HOUR;
+/// A forecast that ends more than this long before a deadline says nothing about it.
+const FORECAST_REACH: Millis = 3 * HOUR;
+/// Deadlines this close together share a search of the forecast.
+const GRAIN: Millis = MINUTE;
+/// What should have been heard by now is worked out this often.
+const NEWS_GRAIN: Millis = 30 * MINUTE;
+const NEWS_SHARE: f64 = 0.8;
+/// The most searches that are remembered.
+const KEPT_SEARCHES: usize = 64;
+
+/// The ways home from one node for one deadline. Times count from now, and may be past.
+#[derive(Clone, Copy, Debug)]
+pub struct Way {
+    foreseen: Option<[f64; WAYS]>,
+    usual: [f64; WAYS],
+}
+
+impl Way {
+    /// The mean chance of a result that is made between these two times.
+    pub fn chance(&self, from: f64, to: f64) -> f64 {
+        let mean = |lasts: &[f64; WAYS]| {
+            let per_time = 1.0 / (to - from).max(1.0);
+            lasts.iter().map(|last| ((last - from) * per_time).clamp(0.0, 1.0)).sum::<f64>()
+                / WAYS as f64
+        };
+        let usual = mean(&self.usual);
+        self.foreseen.map_or(usual, |lasts| (1.0 - DOUBT) * mean(&lasts) + DOUBT * usual)
+    }
+
+    /// The last moment at which the chance is still good.
+    pub fn cutoff(&self) -> f64 {
+        self.foreseen.unwrap_or(self.usual)[WAYS * 3 / 4]
+    }
+
+    /// For a result that is wanted where it is made, or whose way is unknown.
+    pub fn after(left: f64, mean_delay: f64) -> Self {
+        Self { foreseen: None, usual: DELAYS.map(|delays| left - delays * mean_delay) }
+    }
+
+    pub fn is_foreseen(&self) -> bool {
+        self.foreseen.is_some()
+    }
+}
+
+/// For each node, how long before the deadline each way leaves it, in seconds. The surest is last.
+type Leads = Vec<[u32; WAYS]>;
+
+pub struct Ways {
+    use_forecast: bool,
+    forecast: Arc<Forecast>,
+    forecast_end: Millis,
+    /// The landers that the searches did without, because they are overdue.
+    lost: Vec<NodeId>,
+    searches: FxHashMap<(NodeId, Millis), Leads>,
+    /// The latest search for the ways to this node, and until when it goes.
+    news: (Millis, Leads),
+}
+
+impl Ways {
+    pub fn new(use_forecast: bool) -> Self {
+        let (forecast, lost, searches, news) = Default::default();
+        Self { use_forecast, forecast, forecast_end: 0, lost, searches, news }
+    }
+
+    /// Forgets the searches that no longer hold.
+    pub fn refresh(&mut self, view: &View<'_>) {
+        let is_lost = |&node: &_| view.role(node) > Role::Rover && view.absences.is_overdue(node);
+        let lost: Vec<_> = view.fleet.ids().filter(is_lost).collect();
+        if !Arc::ptr_eq(&self.forecast, view.forecast) || lost != self.lost {
+            self.forecast_end = view.forecast.contacts.iter().map(|c| c.end).max().unwrap_or(0);
+            (self.forecast, self.lost) = (view.forecast.clone(), lost);
+            self.searches.clear();
+        } else if self.searches.len() > KEPT_SEARCHES {
+            self.searches.clear();
+        }
+    }
+
+    pub fn way(
+        &mut self,
+        routes: &mut Routes,
+        view: &View<'_>,
+        from: NodeId,
+        home: NodeId,
+        due: Millis,
+    ) -> Way {
+        let left = due as f64 - view.now as f64;
+        let delay = mean_delay(routes, view, from, home).unwrap_or(left / 8.0);
+        let covered = self.forecast_end > view.now && due <= self.forecast_end + FORECAST_REACH;
+        let trusted = self.use_forecast && covered && from != home && !self.lost.contains(&home);
+        let by = due - due % GRAIN;
+        let leads = (trusted && view.now < by).then(|| {
+            let search = || {
+                search(
+                    &self.forecast,
+                    view,
+                    &self.lost,
+                    home,
+                    view.now.max(by.saturating_sub(LOOKBACK))..by,
+                )
+            };
+            self.searches.entry((home, by)).or_insert_with(search).get(from.index()).copied()
+        });
+        let foreseen = leads.flatten().map(|all| all.map(|lead| left - f64::from(lead) * 1e3));
+        Way { foreseen, ..Way::after(left, delay) }
+    }
+
+    /// The chance, by the forecast, of news from that node that is less than half as old as `silence`.
+    pub fn news_expected(&mut self, view: &View<'_>, from: NodeId, silence: f64) -> f64 {
+        let by = view.now - view.now % NEWS_GRAIN;
+        if !self.use_forecast || self.forecast_end < by {
+            return 1.0;
+        }
+        if self.news.0 != by || self.news.1.is_empty() {
+            let since = by.saturating_sub(LOOKBACK);
+            self.news = (by, search(&self.forecast, view, &self.lost, view.me, since..by));
+        }
+        let within = (silence * NEWS_SHARE - (view.now - by) as f64) / 1e3;
+        let leads = self.news.1.get(from.index()).into_iter().flatten();
+        leads.filter(|&&lead| f64::from(lead) < within).count() as f64 / WAYS as f64
+    }
+}
+
+/// The sum of the mean waits on the best path, if one is known.
+pub fn mean_delay(routes: &mut Routes, view: &View<'_>, from: NodeId, to: NodeId) -> Option<f64> {
+    let delay = routes.delay(view, from, Target::Node(to));
+    (delay < FAR).then(|| delay.saturating_sub(2 * MINUTE) as f64)
+}
+
+/// A contact that is open at the time that the search has come back to.
+struct Open {
+    contact: usize,
+    peer: NodeId,
+    success: f64,
+    /// The node's chance if the contact does not happen.
+    otherwise: f64,
+}
+
+/// Goes back from the deadline, and raises each node's chance at every contact with a better placed one.
+fn search(
+    forecast: &Forecast,
+    view: &View<'_>,
+    lost: &[NodeId],
+    home: NodeId,
+    Range { start: since, end: due }: Range<Millis>,
+) -> Leads {
+    let nodes = view.fleet.nodes.len();
+    let (mut chances, mut leads) = (vec![0.0; nodes], vec![[u32::MAX; WAYS]; nodes]);
+    let Some(at_home) = chances.get_mut(home.index()) else { return leads };
+    *at_home = 1.0;
+    let before = &forecast.contacts[..forecast.contacts.partition_point(|c| c.start < due)];
+    let mut events = Vec::new();
+    for (index, Contact { start, end, a, b, delay, .. }) in before.iter().enumerate() {
+        let last = due.min(*end).saturating_sub(delay + MINUTE.min((end - start) / 2));
+        if last > since.max(*start) && !lost.contains(a) && !lost.contains(b) {
+            events.extend([(last, true, index), (*start, false, index)]);
+        }
+    }
+    events.sort_unstable();
+    let mut open: Vec<Vec<Open>> = std::iter::repeat_with(Vec::new).take(nodes).collect();
+    let mut raised = Vec::new();
+    for (at, opens, contact) in events.into_iter().rev() {
+        let Contact { start, end, a, b, .. } = before[contact];
+        let success = 1.0 - MISSED * (BRIEF as f64 / (end - start) as f64).min(1.0);
+        for (node, peer) in [(a, b), (b, a)] {
+            if opens {
+                let otherwise = chances[peer.index()];
+                open[node.index()].push(Open { contact, peer, success, otherwise });
+                raised.push(node);
+            } else {
+                open[node.index()].retain(|open| open.contact != contact);
+            }
+        }
+        while let Some(node) = raised.pop() {
+            for &Open { peer, success, otherwise, .. } in &open[node.index()] {
+                let chance = success * chances[node.index()] + (1.0 - success) * otherwise;
+                if chance > chances[peer.index()] + 1e-3 {
+                    chances[peer.index()] = chance;
+                    let reached = (chance * WAYS as f64).round() as usize;
+                    for lead in leads[peer.index()].iter_mut().take(reached) {
+                        *lead = (((due - at) / 1000) as u32).min(*lead);
+                    }
+                    raised.push(peer);
+                }
+            }
+        }
+    }
+    leads
+}
