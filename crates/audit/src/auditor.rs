@@ -10,6 +10,7 @@ use corvid_core::io::Notice;
 use corvid_core::pack::{Manifest, Origin, SharedManifest};
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
+use corvid_formats::scenario::{Fault, FaultKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -22,7 +23,9 @@ use crate::checks::raw::RawCheck;
 use crate::checks::saved::SavedCheck;
 use crate::copies::Copies;
 use crate::evidence::{Answer, Evidence};
+use crate::failures::Failures;
 use crate::findings::{Findings, Promise};
+use crate::homes::Homes;
 use crate::progress::Progress;
 use crate::releases::Releases;
 use crate::report::Refusals;
@@ -34,6 +37,8 @@ pub struct Auditor {
     slack: Millis,
     pub(crate) ceiling: Ceiling,
     pub(crate) tasks: Tasks,
+    pub(crate) homes: Homes,
+    pub(crate) failures: Failures,
     pub(crate) copies: Copies,
     releases: Releases,
     pub(crate) progress: Progress,
@@ -63,6 +68,8 @@ impl Auditor {
             end: scenario.duration,
             slack,
             ceiling: Ceiling::of(scenario),
+            homes: Homes::of(scenario),
+            failures: Failures::default(),
             copies: Copies::default(),
             releases: Releases::of(scenario),
             progress: Progress::new(&tasks, &fleet),
@@ -121,6 +128,14 @@ impl Auditor {
                     .into_iter()
                     .for_each(|pack| self.dropped(at, node, pack));
             }
+            Evidence::Fault(kind) => {
+                if let Some(during) = (Fault { at, node, kind }).outage() {
+                    self.failures.began(node, during);
+                }
+                if kind == FaultKind::Destroy {
+                    self.destroyed(node);
+                }
+            }
             Evidence::Rotted(pack) => self.lost(at, node, pack),
             Evidence::Repaired => self.copies.end_excuses(),
             Evidence::Drift { ppm } => self.lease.drift(at, node, ppm),
@@ -157,9 +172,7 @@ impl Auditor {
                     if is_new {
                         self.accepted.learn(task, lineage, item.blob.hash, manifest.id);
                     }
-                    if node == self.tasks.home(task) {
-                        self.progress.journeys[task].home_at.get_or_insert(at);
-                    }
+                    self.note_stored(at, node, task);
                 }
                 _ => {}
             }
@@ -199,15 +212,14 @@ impl Auditor {
             Notice::Accepted { plan, tasks, run } => {
                 let Some((plan, tasks)) = self.lot(plan, tasks) else { return };
                 for task in tasks.map(|index| Task { plan, index }) {
+                    self.progress.journeys[task].accepted_at.get_or_insert(at);
                     self.accepted.accepted_run(node, task, run, &self.tasks, &mut self.findings);
                 }
             }
             Notice::Final { task, hash } => {
                 let Some(task) = self.readable(at, node, task, hash) else { return };
                 self.accepted.accepted_hash(task, hash, &self.tasks, &mut self.findings);
-                if node == self.tasks.home(task) {
-                    self.progress.journeys[task].final_at.get_or_insert(at);
-                }
+                self.note_final(at, node, task);
             }
             Notice::Delivered { task, hash } => drop(self.readable(at, node, task, hash)),
             Notice::Flagged(task) => {
@@ -222,8 +234,11 @@ impl Auditor {
                 self.lease.grant(at, grant, holder, &self.tasks, &mut self.findings);
             }
             Notice::Keeps { pack, number } => self.copies.took_token(node, pack, number),
+            Notice::TookOver(plan) => {
+                self.tasks.plan(plan).into_iter().for_each(|plan| self.took_over(at, node, plan));
+            }
             // The disks show what became of the pack.
-            Notice::Evicted { .. } | Notice::Retired(_) | Notice::TookOver(_) => {}
+            Notice::Evicted { .. } | Notice::Retired(_) => {}
         }
     }
 

@@ -10,6 +10,7 @@ use corvid_core::node::TokenSnapshot;
 use corvid_core::pack::SharedManifest;
 use corvid_core::sync::is_scoped;
 use corvid_core::time::{Millis, SECOND};
+use corvid_formats::scenario::FaultKind;
 
 use crate::comparisons::is_behind;
 use crate::costs::Cost;
@@ -46,6 +47,8 @@ pub enum Evidence {
     /// A fault replaced the disk with one that holds these packs whole: none after `destroy` or
     /// `wipe`, the old ones after `rollback`.
     DiskReplaced(Vec<SharedManifest>),
+    /// A fault of the scenario struck the node.
+    Fault(FaultKind),
     /// A fault flipped a bit of this pack.
     Rotted(PackId),
     /// Someone read the disk and found exactly these packs whole. One that is missing with no

@@ -15,10 +15,14 @@ const PERIOD: Millis = 10 * MINUTE;
 #[derive(Clone, Debug, Default)]
 pub struct Journey {
     pub runs: SmallVec<[Attempt; 1]>,
-    /// When a result first lay on the submitting node's disk.
+    /// When a result first lay on the disk of the home at which the plan is counted.
     pub home_at: Option<Millis>,
-    /// When the submitting node first said that it was accepted and readable.
+    /// When that home first said that it was accepted and readable.
     pub final_at: Option<Millis>,
+    /// When any home of the plan first said so.
+    pub announced_at: Option<Millis>,
+    /// When any node first accepted a result.
+    pub accepted_at: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -32,7 +32,7 @@ impl Auditor {
         self.packs_of(name).into_iter().any(|pack| self.saved.is_saved(pack))
     }
 
-    /// Whether the submitting node has said that this task's result is accepted and readable.
+    /// Whether the plan's counted home has said that this task's result is accepted and readable.
     pub fn is_final(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.progress.journeys[task].final_at.is_some())
     }

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::ceiling::LeastWaits;
 use crate::costs::Cost;
+use crate::failures::Failure;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -18,11 +19,12 @@ pub struct Report {
     pub on_time: u64,
     pub accepted: u64,
     pub ceiling: Bound,
-    pub by_plan: BTreeMap<String, Tally>,
+    pub by_plan: BTreeMap<String, PlanTally>,
     pub by_priority: BTreeMap<u8, Tally>,
     pub deliveries: Deliveries,
     pub flagged: u64,
     pub wait_s: Percentiles,
+    pub failures: Vec<Failure>,
     pub raw: RawData,
     pub duplicate_share: f64,
     pub slot_s: f64,
@@ -65,6 +67,14 @@ pub struct Tally {
     pub tasks: u64,
     pub on_time: u64,
     pub accepted: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PlanTally {
+    #[serde(flatten)]
+    pub tally: Tally,
+    /// Where it was counted. `None` if its home was destroyed, and no node took over.
+    pub home: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

@@ -20,6 +20,7 @@ impl Auditor {
                 accepted: self.ceiling.accepted,
                 least_wait_s: self.ceiling.least_wait_s,
             },
+            failures: self.describe_failures(),
             raw: self.raw_data(),
             leases: self.lease.totals,
             payload_bytes: totals.payload_bytes,
@@ -63,6 +64,8 @@ impl Auditor {
         let mut all = Tally::default();
         for (place, submitted) in self.tasks.plans.iter().enumerate() {
             let plan = &submitted.plan;
+            let home = Some(submitted.home).filter(|&home| !self.homes.is_destroyed(home));
+            let home = home.map(|home| self.fleet.node(home).name.clone());
             for block in plan.blocks() {
                 let mut tally = Tally::default();
                 for task in block.tasks.clone().map(|index| Task { plan: place, index }) {
@@ -78,7 +81,9 @@ impl Auditor {
                     }
                 }
                 all += tally;
-                *report.by_plan.entry(plan.def().name.clone()).or_default() += tally;
+                let of_plan = report.by_plan.entry(plan.def().name.clone()).or_default();
+                of_plan.tally += tally;
+                of_plan.home.clone_from(&home);
                 *report.by_priority.entry(block.priority).or_default() += tally;
             }
         }

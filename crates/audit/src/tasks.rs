@@ -20,6 +20,8 @@ pub struct Task {
 #[derive(Debug)]
 pub struct Submitted {
     pub plan: Arc<Plan>,
+    pub submitter: NodeId,
+    /// Where its results are counted.
     pub home: NodeId,
     /// When the node took it, or else when the scenario meant it to.
     pub at: Millis,
@@ -57,7 +59,8 @@ impl Tasks {
         for (place, Submission { plan, node, at, .. }) in scenario.submissions.iter().enumerate() {
             let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
             tasks.outputs.extend((0..plan.task_count()).map(output));
-            tasks.plans.push(Submitted { plan: plan.clone(), home: *node, at: *at });
+            let (plan, submitter, at) = (plan.clone(), *node, *at);
+            tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
         }
         for request in &scenario.requests {
             let Ask::Order { submission, tasks: ranges, order } = &request.ask else { continue };
@@ -75,7 +78,7 @@ impl Tasks {
     }
 
     pub fn submitted(&mut self, at: Millis, node: NodeId, place: usize, id: PlanId) {
-        if self.ids.insert(id, place).is_none() && self.plans[place].home == node {
+        if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
             self.plans[place].at = at;
         }
     }

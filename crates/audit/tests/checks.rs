@@ -10,6 +10,7 @@ use corvid_core::io::{Lease, Notice};
 use corvid_core::pack::{Blob, Item, Label, Lineage, Manifest, Origin, SharedManifest};
 use corvid_core::time::{MINUTE, Millis, SECOND};
 use corvid_formats::Scenario;
+use corvid_formats::scenario::FaultKind;
 
 const PLAN: PlanId = PlanId([7; 8]);
 const TASK: TaskId = TaskId { plan: PLAN, index: 0 };
@@ -131,6 +132,25 @@ fn a_result_is_on_time_up_to_its_deadline() {
     };
     assert_eq!(counts(60 * MINUTE), (1, 1, CLEAN));
     assert_eq!(counts(60 * MINUTE + 1), (0, 1, CLEAN));
+}
+
+#[test]
+fn a_plan_whose_home_is_destroyed_counts_at_the_first_survivor_that_took_over() {
+    let counted = |then: &[Entry]| {
+        let copies = [0, 1, 2].map(|node| stored(node, result(1, "t")));
+        let report = audit(copies.into_iter().chain([is_final(0, 0, "t")]).chain(then.to_vec()));
+        (report.by_plan["p"].home.clone(), report.on_time, report.accepted)
+    };
+    let destroy = |node| (MINUTE, node, Evidence::Fault(FaultKind::Destroy));
+    let takes = |node| told(MINUTE, node, Notice::TookOver(PLAN));
+    let at = |name: &str| Some(name.to_owned());
+    assert_eq!(counted(&[takes(1)]), (at("rover-1"), 1, 1));
+    assert_eq!(counted(&[destroy(0)]), (None, 0, 0));
+    assert_eq!(counted(&[destroy(0), takes(1)]), (at("rover-2"), 0, 0));
+    let (early, late) = (is_final(MINUTE, 2, "t"), is_final(61 * MINUTE, 1, "t"));
+    let both = [takes(1), takes(2), early, destroy(0)];
+    assert_eq!(counted(&[&both[..], &[late]].concat()), (at("rover-2"), 0, 1));
+    assert_eq!(counted(&[&both[..], &[destroy(1)]].concat()), (at("rover-3"), 1, 1));
 }
 
 #[test]

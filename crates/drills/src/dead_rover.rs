@@ -114,7 +114,7 @@ impl DeadRover {
             outcome.wasted_hours += wasted as f64 / HOUR as f64;
         }
         let report = audited(world)?;
-        outcome.on_time = report.by_plan["held"].on_time;
+        outcome.on_time = report.by_plan["held"].tally.on_time;
         outcome.fleet_wasted_hours = report.wasted_slot_s / 3_600.0;
         outcome.fleet_late = report.tasks - report.on_time;
         Ok(outcome)

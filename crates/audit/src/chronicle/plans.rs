@@ -94,7 +94,7 @@ impl Auditor {
         PlanStatus {
             plan: plan.to_string(),
             name: submitted.plan.def().name.clone(),
-            submitters: vec![self.node_name(submitted.home)],
+            submitters: vec![self.node_name(submitted.submitter)],
             submitted_s: seconds(submitted.at),
             tasks: submitted.plan.task_count(),
             counts,

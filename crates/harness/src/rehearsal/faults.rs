@@ -151,6 +151,7 @@ impl Victim<'_> {
     }
 
     fn begin(&mut self, index: usize, kind: FaultKind) -> Result<()> {
+        self.saw(Evidence::Fault(kind));
         match kind {
             FaultKind::Crash { .. } => self.kill()?,
             FaultKind::Pause { .. } => self.node.pause()?,

@@ -21,6 +21,7 @@ const AIM_CHANCE: f64 = 0.3;
 impl World {
     pub fn inject(&mut self, id: NodeId, fault: FaultKind) {
         self.trace(id, "fault", &fault);
+        self.observe(id, Evidence::Fault(fault));
         let (now, host) = (self.now(), &mut self.hosts[id]);
         match fault {
             FaultKind::Destroy => self.replace_disk(id, Disk::default(), Millis::MAX),

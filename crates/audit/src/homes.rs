@@ -1,0 +1,137 @@
+//! The one node at which each plan's results are counted.
+//!
+//! That is where the plan was submitted. If that node is destroyed, it is the first other home
+//! that is not, and what only the destroyed node had announced no longer counts.
+
+use corvid_core::ids::NodeId;
+use corvid_core::time::Millis;
+use corvid_formats::Scenario;
+use corvid_formats::scenario::{Ask, FaultKind};
+
+use crate::auditor::Auditor;
+use crate::ceiling::Ceiling;
+use crate::tasks::Task;
+
+#[derive(Debug)]
+pub struct Homes {
+    /// For each plan, its homes besides the counted one, in the order in which they joined.
+    spares: Vec<Vec<Spare>>,
+    destroyed: Vec<NodeId>,
+    /// Kept if it destroys a submitting node, since the ceiling then moves with the plan.
+    scenario: Option<Scenario>,
+}
+
+#[derive(Debug)]
+struct Spare {
+    node: NodeId,
+    /// By task, when the node first said that its result was accepted and readable.
+    final_at: Vec<Option<Millis>>,
+    /// By task, when a result first came to the node's disk after it had joined.
+    stored_at: Vec<Option<Millis>>,
+}
+
+impl Homes {
+    pub fn of(scenario: &Scenario) -> Self {
+        let destroyed = scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Destroy);
+        let submits = |node| scenario.submissions.iter().any(|it| it.node == node);
+        let mut homes = Self {
+            spares: scenario.submissions.iter().map(|_| Vec::new()).collect(),
+            destroyed: Vec::new(),
+            scenario: destroyed.map(|fault| fault.node).any(submits).then(|| scenario.clone()),
+        };
+        for request in &scenario.requests {
+            if let Ask::Submit(plan) = request.ask
+                && let submission = &scenario.submissions[plan]
+                && submission.node != request.node
+            {
+                homes.join(plan, request.node, submission.plan.task_count());
+            }
+        }
+        homes
+    }
+
+    pub fn is_destroyed(&self, node: NodeId) -> bool {
+        self.destroyed.contains(&node)
+    }
+
+    fn join(&mut self, plan: usize, node: NodeId, tasks: u32) {
+        if self.spare(plan, node).is_none() {
+            let never = vec![None; tasks as usize];
+            self.spares[plan].push(Spare { node, final_at: never.clone(), stored_at: never });
+        }
+    }
+
+    fn spare(&mut self, plan: usize, node: NodeId) -> Option<&mut Spare> {
+        self.spares[plan].iter_mut().find(|spare| spare.node == node)
+    }
+}
+
+impl Auditor {
+    pub(crate) fn note_stored(&mut self, at: Millis, node: NodeId, task: Task) {
+        if node == self.tasks.home(task) {
+            self.progress.journeys[task].home_at.get_or_insert(at);
+        } else if let Some(spare) = self.homes.spare(task.plan, node) {
+            spare.stored_at[task.index as usize].get_or_insert(at);
+        }
+    }
+
+    pub(crate) fn note_final(&mut self, at: Millis, node: NodeId, task: Task) {
+        let journey = &mut self.progress.journeys[task];
+        // A client's note of its last answer can be later than the fault's.
+        if self.homes.is_destroyed(node) {
+            return;
+        } else if node == self.tasks.home(task) {
+            journey.final_at.get_or_insert(at);
+        } else if let Some(spare) = self.homes.spare(task.plan, node) {
+            spare.final_at[task.index as usize].get_or_insert(at);
+        } else {
+            return;
+        }
+        journey.announced_at.get_or_insert(at);
+    }
+
+    pub(crate) fn took_over(&mut self, at: Millis, node: NodeId, plan: usize) {
+        let submitted = &self.tasks.plans[plan];
+        if node == submitted.home {
+            return;
+        }
+        let tasks = submitted.plan.task_count();
+        self.homes.join(plan, node, tasks);
+        self.failures.took_over(at, submitted.home);
+        for task in (0..tasks).map(|index| Task { plan, index }) {
+            let mut packs = self.accepted.packs(task, None);
+            if packs.any(|pack| self.copies.holds(node, pack)) {
+                drop(packs);
+                self.note_stored(at, node, task);
+            }
+        }
+        self.move_count(plan);
+    }
+
+    pub(crate) fn destroyed(&mut self, node: NodeId) {
+        self.homes.destroyed.push(node);
+        (0..self.tasks.plans.len()).for_each(|plan| self.move_count(plan));
+    }
+
+    /// Leaves a destroyed home's figures behind, for those of the next home if there is one yet.
+    fn move_count(&mut self, plan: usize) {
+        let Homes { spares, destroyed, scenario } = &mut self.homes;
+        let submitted = &mut self.tasks.plans[plan];
+        if !destroyed.contains(&submitted.home) {
+            return;
+        }
+        spares[plan].retain(|spare| !destroyed.contains(&spare.node));
+        let next = (!spares[plan].is_empty()).then(|| spares[plan].remove(0));
+        for index in 0..submitted.plan.task_count() {
+            let journey = &mut self.progress.journeys[Task { plan, index }];
+            journey.final_at = next.as_ref().and_then(|next| next.final_at[index as usize]);
+            journey.home_at = next.as_ref().and_then(|next| next.stored_at[index as usize]);
+        }
+        let Some(next) = next else { return };
+        submitted.home = next.node;
+        if let Some(scenario) = scenario {
+            scenario.submissions[plan].node = next.node;
+            self.ceiling = Ceiling::of(scenario);
+        }
+    }
+}
