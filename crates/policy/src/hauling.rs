@@ -9,6 +9,7 @@ use corvid_core::policy::{Cargo, Carry, Load, Urgency, View};
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use rustc_hash::FxBuildHasher;
 
+use crate::repairing::wants_further_copy;
 use crate::routes::{FAR, Routes, Target};
 use crate::tuning::{Tuning, Work};
 
@@ -41,6 +42,7 @@ enum Reason {
     UrgentRaw,
     Promised,
     SecondCopy,
+    FurtherCopy,
     Popular,
     Drain,
     Relay,
@@ -188,6 +190,9 @@ fn custody(
         if theirs > mine || would_free && !cargo.leaving {
             return Some(Reason::SecondCopy);
         }
+    }
+    if wants_further_copy(view, peer, load, cargo) {
+        return Some(Reason::FurtherCopy);
     }
     if cargo.cell.keepers().any(|keeper| view.role(keeper) < theirs) {
         let landed = cargo.cell.keepers().any(|keeper| view.role(keeper) >= theirs);

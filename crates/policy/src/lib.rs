@@ -10,6 +10,7 @@ mod hauling;
 mod lanes;
 mod placing;
 mod prices;
+mod repairing;
 mod routes;
 mod sharing;
 mod tuning;

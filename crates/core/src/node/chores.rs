@@ -11,8 +11,6 @@ use crate::time::{HOUR, MINUTE, Millis};
 
 /// How often a node's profile is renewed when nothing notable has changed.
 const PROFILE_LIFE: Millis = 3 * HOUR;
-/// How long the rest of a small pack is waited for, once its transfer has been cut.
-const PARTIAL_PATIENCE: Millis = 2 * HOUR;
 /// The fewest beats that fit in the shortest deadline.
 const BEATS_A_DEADLINE: u64 = 500;
 
@@ -32,9 +30,9 @@ impl Node {
         self.review_connection();
         self.set_tempo();
         self.review_silence();
-        self.clear_before_silence();
         self.claim_orphans();
-        self.drop_idle_partials(PARTIAL_PATIENCE);
+        self.drop_needless_partials();
+        self.count_awaited_results();
         self.let_go();
         self.releases.retry_stowed();
         self.drop_relayed();

@@ -7,11 +7,13 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::shelf::Stored;
+use super::suspects::Suspects;
 use crate::absence::News;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Notice, Write};
 use crate::ledger::SeriesId;
+use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::task::{Marks, TaskCell};
@@ -23,7 +25,7 @@ use crate::record::{Record, RecordKey};
 pub struct Custody {
     /// The two highest roles in the fleet, highest first. Copies drain until they get there.
     final_roles: [Role; 2],
-    silent: BTreeSet<NodeId>,
+    suspects: Suspects,
     /// Packs that some peer may need from this node.
     pub outbound: BTreeSet<PackId>,
     /// Packs that hold an input of many open tasks.
@@ -38,7 +40,7 @@ impl Custody {
     pub fn new(fleet: &Fleet) -> Self {
         Self {
             final_roles: final_roles(fleet, &[]),
-            silent: BTreeSet::new(),
+            suspects: Suspects::default(),
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
             spare_bytes: 0,
@@ -51,12 +53,16 @@ impl Custody {
         self.final_roles = final_roles(fleet, retired);
     }
 
+    pub fn suspects(&self) -> &Suspects {
+        &self.suspects
+    }
+
     pub fn is_silent(&self, node: NodeId) -> bool {
-        self.silent.contains(&node)
+        self.suspects.is_silent(node)
     }
 
     pub fn is_sound(&self, cell: &PackCell) -> bool {
-        cell.saved() && !cell.keepers().any(|keeper| self.is_silent(keeper))
+        self.suspects.is_sound(cell)
     }
 
     /// Whether the pack's keepers are of the roles on which copies come to rest.
@@ -94,7 +100,9 @@ impl Node {
 
     /// Whether no other node is known to keep the pack.
     pub fn is_last_copy(&self, pack: PackId) -> bool {
-        self.keepers(pack).iter().all(|&node| node == self.me || self.custody.is_silent(node))
+        self.keepers(pack)
+            .iter()
+            .all(|&node| node == self.me || self.custody.suspects.is_suspect(node))
     }
 
     /// Puts a whole, verified pack on the shelf.
@@ -166,7 +174,7 @@ impl Node {
         let role = self.fleet.role(me);
         let Some(stored) = self.shelf.get_mut(pack) else { return };
         custody.count_out(stored);
-        stored.spare = cell.releases(me, |node| custody.is_silent(node)).is_some();
+        stored.spare = custody.suspects.releases(&cell, me).is_some();
         stored.stuck_result = !stored.spare && manifest.label.is_results();
         stored.undrained = !cell.released && cell.kept_by(me) && (role == Role::Rover || !drained);
         custody.count(stored, u64::saturating_add);
@@ -180,7 +188,7 @@ impl Node {
         } else if stored.undrained
             || !drained
             || awaited
-            || !custody.is_sound(&cell)
+            || !custody.suspects.is_secure(&cell)
             || self.habits.flood
         {
             custody.outbound.insert(pack);
@@ -206,11 +214,9 @@ impl Node {
         // A retired node cannot say that its copy is gone, so whoever has the pack says it.
         let lost = cell.keepers().filter(|&keeper| keeper != me && self.is_retired(keeper));
         lost.filter_map(|keeper| cell.retract(keeper)).for_each(|fact| facts.join(&fact));
-        let calls = |cell: &PackCell| {
-            cell.calls_on(me, |n| self.fleet.role(n), |n| self.custody.is_silent(n))
-        };
+        let calls = |cell: &PackCell| self.custody.suspects.calls_on(cell, me, &self.fleet);
         // A sender may ask for a token unaware that the duty has already drained past this role.
-        let drained_past = self.custody.is_sound(&cell)
+        let drained_past = self.custody.suspects.is_secure(&cell)
             && cell.keepers().all(|keeper| self.fleet.role(keeper) > self.spec().role);
         if calls(&cell) || take_token && !cell.kept_by(me) && !drained_past {
             let rests_here = self.spec().role >= self.custody.final_roles[1].max(Role::Lander);
@@ -243,10 +249,19 @@ impl Node {
         }
     }
 
-    /// After a start or a pause, the last review can be any time behind this.
-    pub(super) fn is_silent_now(&self, node: NodeId) -> bool {
-        self.clocks.silence(node, self.now) > self.fleet.silence
-            || node != self.me && self.is_retired(node)
+    /// Takes in what a peer has heard of the fleet's clocks.
+    pub(super) fn hear_beacons(&mut self, beacons: &[Beacon]) {
+        let mut is_back = false;
+        for &beacon in beacons {
+            let node = beacon.start.node;
+            let is_suspect = self.custody.suspects.is_suspect(node);
+            let before = is_suspect.then(|| self.clocks.silence(node, self.now));
+            self.clocks.hear(beacon, self.now);
+            is_back |= before.is_some_and(|age| self.clocks.silence(node, self.now) < age / 2);
+        }
+        if is_back {
+            self.review_absences();
+        }
     }
 
     /// Reviews who is absent, if that is due.
@@ -269,9 +284,9 @@ impl Node {
         let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
         self.absences.review(self.me, self.now, &news);
         self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
-        let silent: BTreeSet<_> = self.fleet.ids().filter(|&n| self.is_silent_now(n)).collect();
-        if silent != self.custody.silent {
-            self.custody.silent = silent;
+        let suspects = Suspects::new(&self.fleet, &self.absences, &ages);
+        if suspects != self.custody.suspects {
+            self.custody.suspects = suspects;
             self.review_every_pack();
         }
         self.review_homes();

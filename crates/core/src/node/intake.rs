@@ -10,11 +10,11 @@ use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
 use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::record::{Record, RecordKey};
-use crate::time::Millis;
+use crate::time::{HOUR, Millis};
 use crate::wire::{Message, Outcome};
 
-/// The more of a pack there may be to lose, the longer its rest is waited for: by this step.
-const PATIENCE_STEP_BYTES: u64 = 10_000_000;
+/// A result that nobody here has asked for within this long of its delivery will not be asked for.
+const RESULT_PATIENCE: Millis = 2 * HOUR;
 
 /// A pack that has room set aside, and of which a part may be stored.
 #[derive(Debug)]
@@ -169,14 +169,47 @@ impl Node {
         }
     }
 
-    /// Gives up on the partial packs that have waited this long for each step of their size.
-    pub(super) fn drop_idle_partials(&mut self, patience: Millis) {
-        let stale = |incoming: &&Incoming| {
-            let patience = patience.saturating_mul(incoming.bytes.div_ceil(PATIENCE_STEP_BYTES));
-            incoming.from.is_none() && self.now - incoming.idle_since >= patience
+    /// Whether the pack has come to rest without this node. Its part is then worth no more than cache.
+    pub(super) fn is_needless(&self, manifest: &Manifest) -> bool {
+        self.ledger.pack(manifest.id).is_some_and(|cell| {
+            cell.released
+                || self.custody.suspects().is_secure(cell)
+                    && self.custody.is_drained(&self.fleet, cell)
+                    && !self.addressees(manifest).iter().any(|&node| cell.awaited_by(node))
+                    && self.wanted_names(manifest).next().is_none()
+        })
+    }
+
+    /// Time alone never costs a part that is of use, because the next contact may be days away.
+    /// Needless raw data is given long too, since it may be coming as a shared input.
+    pub(super) fn drop_needless_partials(&mut self) {
+        let is_stale = |incoming: &&Incoming| {
+            let is_results = incoming.manifest.label.is_results();
+            let patience = if is_results { RESULT_PATIENCE } else { self.fleet.silence };
+            incoming.from.is_none()
+                && self.now - incoming.idle_since >= patience
+                && self.is_needless(&incoming.manifest)
         };
-        let packs: Vec<_> =
-            self.incoming.values().filter(stale).map(|incoming| incoming.manifest.id).collect();
+        let stale = self.incoming.values().filter(is_stale);
+        let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
         packs.into_iter().for_each(|pack| self.drop_partial(pack));
+    }
+
+    /// Gives up the chosen partial packs that no peer is sending, the longest idle first.
+    pub(super) fn drop_partials_while(
+        &mut self,
+        chosen: impl Fn(&Self, &Manifest) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) {
+        let idle =
+            self.incoming.values().filter(|it| it.from.is_none() && chosen(self, &it.manifest));
+        let mut packs: Vec<_> = idle.map(|it| (it.idle_since, it.manifest.id)).collect();
+        packs.sort_unstable();
+        for (_, pack) in packs {
+            if !pressed(self) {
+                break;
+            }
+            self.drop_partial(pack);
+        }
     }
 }

@@ -45,6 +45,7 @@ mod stems;
 mod stowed;
 mod stowing;
 mod submit;
+mod suspects;
 mod upgrade;
 mod wants;
 mod witness;
@@ -203,6 +204,9 @@ impl Node {
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.stir_all();
         self.ledger.loaded_by = Some(self.start);
+        // A put may come before the first poll, and must not delete on the word of a lost keeper.
+        self.review_absences();
+        self.settle();
     }
 
     fn has_recovered(&self) -> bool {

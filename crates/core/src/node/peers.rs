@@ -102,14 +102,11 @@ impl Node {
             }
             Message::Hello { .. } => {}
             Message::Clocks(beacons) => {
-                for beacon in beacons {
-                    self.clocks.hear(beacon, self.now);
+                for beacon in &beacons {
                     let reading = peer.readings.entry(beacon.start).or_default();
                     *reading = beacon.reading_s.max(*reading);
                 }
-                if self.custody.is_silent(from) || self.absences.is_overdue(from) {
-                    self.review_absences();
-                }
+                self.hear_beacons(&beacons);
             }
             Message::Sync(message) => {
                 let states_scope = matches!(

@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 
 use super::Node;
 use super::stowing::{TURN_GAP, TURN_ITEMS};
+use crate::fleet::Role;
 use crate::ids::PackId;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
@@ -19,6 +20,8 @@ const AWAKE_ITEMS: usize = 20_000;
 const FULL_GAP: Millis = 10 * SECOND;
 /// Time enough to offer a pack to the peers in reach, and to hear of their tokens.
 const PATIENCE: Millis = MINUTE;
+/// Rovers come and go all the time, and seldom get a pack whose keeper is merely overdue.
+const PATIENCE_AMONG_ROVERS: Millis = 20 * MINUTE;
 
 #[derive(Debug, Default)]
 pub struct Repairs {
@@ -72,10 +75,13 @@ impl Node {
     fn make_way(&mut self) {
         let moving: FxHashSet<_> =
             self.peers.values().flat_map(|peer| peer.courier.workload()).collect();
+        let among_rovers = self.peers.keys().all(|&peer| self.fleet.role(peer) == Role::Rover);
         for (pack, entry @ (woken, _)) in std::mem::take(&mut self.repairs.awake) {
             let Some(stored) = self.shelf.in_memory(pack) else { continue };
             let at_rest = self.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
-            let passed_over = !self.peers.is_empty() && woken + PATIENCE <= self.now;
+            let can_wait = self.ledger.pack(pack).is_some_and(|cell| self.custody.is_sound(cell));
+            let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
+            let passed_over = !self.peers.is_empty() && woken + patience <= self.now;
             if moving.contains(&pack)
                 || self.shelf.stirred.contains(pack)
                 || !at_rest && !passed_over

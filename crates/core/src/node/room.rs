@@ -8,6 +8,7 @@ use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
 use crate::io::Notice;
+use crate::ledger::BatchId;
 use crate::ledger::copies::Arrived;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Lineage, Manifest};
@@ -16,10 +17,10 @@ use crate::time::{MINUTE, Millis, SECOND};
 
 /// An instrument works in bursts, so a cut of 30 hours can span two days' data.
 const DAYS_KEPT_FREE: u64 = 2;
-/// A cut that outlasts the fleet's `silence` finds room for this many more days' data.
-const DAYS_PAST_SILENCE: u64 = 4;
-/// That room is made in the last of this many parts of the `silence`.
-const NOTICE_SHARE: u64 = 8;
+/// A rover that does not say what it `produces` is taken to fill one part in this many of its disk a day.
+const UNDECLARED_SHARE: u64 = 8;
+/// At most one part in this many of a disk is kept for the results that its plans have yet to make.
+const AWAITED_SHARE: u64 = 2;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
 const RESULTS_SHARE: u64 = 20;
 /// One part in this many is left for the metadata store, which grows between measurements.
@@ -53,6 +54,8 @@ pub struct Disk {
     metadata_bytes: u64,
     /// The most that the file system can hold of packs, at full scale, once it has been measured.
     file_system_bytes: Option<u64>,
+    /// The estimated size of the results that have yet to come home to this node.
+    awaited_bytes: u64,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
 }
@@ -137,11 +140,28 @@ impl Node {
         let spec = self.spec();
         // A share of the fleet file's figure could be more than a smaller file system has in all.
         let storage = spec.storage_bytes.min(self.disk.file_system_bytes.unwrap_or(u64::MAX));
-        let raw = spec.produces_bytes.saturating_mul(DAYS_KEPT_FREE);
+        let is_undeclared = spec.role == Role::Rover && spec.produces_bytes == 0;
+        let daily = if is_undeclared { storage / UNDECLARED_SHARE } else { spec.produces_bytes };
+        let raw = daily.saturating_mul(DAYS_KEPT_FREE);
         // Refused raw data is lost for good, so guests get only a sliver of a disk that can just
         // hold it all. One that cannot depends on trading copies with its neighbours.
         let for_guests = if raw <= storage { storage / 32 } else { storage / 8 };
         raw.saturating_add(storage / RESULTS_SHARE).min(storage - for_guests)
+    }
+
+    /// Adds up the outputs that are still to come for the plans whose home this is.
+    pub(super) fn count_awaited_results(&mut self) {
+        let mut bytes: u64 = 0;
+        for (&plan, known) in self.plans.iter().filter(|(_, it)| it.header.homes.contains(&self.me))
+        {
+            let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
+            let cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
+            let open = cells.filter(|(_, cell)| !cell.is_over() && !cell.cancelled());
+            for (tasks, block) in open.flat_map(|(tasks, _)| known.plan.by_block(tasks)) {
+                bytes = bytes.saturating_add(block.output_bytes.saturating_mul(tasks.len() as u64));
+            }
+        }
+        self.disk.awaited_bytes = bytes;
     }
 
     fn taken_bytes(&self) -> u64 {
@@ -157,9 +177,12 @@ impl Node {
         let free = self.capacity().saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity() / RESULTS_SHARE);
+        let awaited = self.disk.awaited_bytes.min(self.capacity() / AWAITED_SHARE);
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve() / 4,
-            Tenant::Guest | Tenant::GuestResult | Tenant::Repair => self.reserve(),
+            Tenant::GuestResult | Tenant::Repair => self.reserve(),
+            // The reserve has a share for results already.
+            Tenant::Guest => self.reserve() + awaited.saturating_sub(share),
             Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
             Tenant::Asked | Tenant::Output => self.reserve() / 4,
             // Cache cannot be deleted while it arrives, and peers may send it without end.
@@ -181,11 +204,14 @@ impl Node {
         }
         let short = |node: &Self, bytes: u64| node.taken_bytes() + bytes > node.capacity();
         if short(self, bytes) {
+            self.drop_partials_while(Self::is_needless, |node| short(node, bytes));
+        }
+        if short(self, bytes) {
             let ample = bytes + self.capacity() / EXTRA_SHARE;
             self.evict_while(Reach::Cached, |node| short(node, ample));
         }
         if short(self, bytes) {
-            self.drop_idle_partials(0);
+            self.drop_partials_while(|_, _| true, |node| short(node, bytes));
         }
         // What this node has a use for comes back, so it must not go unless that makes the room.
         let would_do = |node: &Self| {
@@ -225,43 +251,12 @@ impl Node {
         }
     }
 
-    /// Cache counts as room for the instrument, but may not be deleted once a keeper is silent, and
-    /// in a long cut all are. So while it still may, enough of it goes to leave real room.
-    pub(super) fn clear_before_silence(&mut self) {
-        let wanted = self.spec().produces_bytes.saturating_mul(DAYS_PAST_SILENCE);
-        let nearly = self.fleet.silence - self.fleet.silence / NOTICE_SHARE;
-        let is_fading = |&node: &_| {
-            !self.custody.is_silent(node) && self.clocks.silence(node, self.now) > nearly
-        };
-        let fading: BTreeSet<_> = self.fleet.ids().filter(is_fading).collect();
-        if wanted == 0 || fading.is_empty() {
-            return;
-        }
-        let lapses = |node: &Self, stored: &Stored| {
-            let cell = node.ledger.pack(stored.manifest.id);
-            stored.spare && cell.is_some_and(|cell| cell.keepers().any(|k| fading.contains(&k)))
-        };
-        let lapsing = self.shelf.packs().filter(|stored| lapses(self, stored));
-        let lapsing: u64 = lapsing.map(|stored| stored.usage.bytes).sum();
-        let lasting = self.room_for(Tenant::Instrument).saturating_sub(lapsing);
-        if lasting >= wanted {
-            return;
-        }
-        // A shared input would be sent again at once, and what has just come was asked for.
-        let is_idle = |node: &Self, stored: &Stored| {
-            lapses(node, stored)
-                && !node.custody.popular.contains(&stored.manifest.id)
-                && stored.usage.arrived + TIME_TO_READ <= node.now
-        };
-        let most = self.shelf.used_bytes.saturating_sub(wanted - lasting);
-        self.evict_among(Reach::Cached, is_idle, |node| node.shelf.used_bytes > most);
-    }
-
     /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
     pub(super) fn evict_unused(&mut self, age: Millis, chosen: impl Fn(&Manifest) -> bool) {
         let unused = self.shelf.packs().filter(|stored| {
             let Usage { arrived, last_read, .. } = stored.usage;
             stored.spare
+                && self.is_secure(stored)
                 && arrived.max(last_read) + age < self.now
                 && chosen(&stored.manifest)
                 && !self.slots.reads(stored.manifest.id)
@@ -271,21 +266,17 @@ impl Node {
         unused.into_iter().for_each(|pack| self.evict(pack));
     }
 
-    fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
-        self.evict_among(reach, |_, _| true, pressed);
+    /// Whether the pack has two keepers that are in touch, so that no repair will need this copy.
+    fn is_secure(&self, stored: &Stored) -> bool {
+        let cell = self.ledger.pack(stored.manifest.id);
+        cell.is_some_and(|cell| self.custody.suspects().is_secure(cell))
     }
 
-    fn evict_among(
-        &mut self,
-        reach: Reach,
-        chosen: impl Fn(&Self, &Stored) -> bool,
-        pressed: impl Fn(&Self) -> bool,
-    ) {
+    fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
         let policy = self.policy.borrow();
-        let mut spare: Vec<(u64, PackId)> = (self.unread_spares(reach))
-            .filter(|stored| chosen(self, stored))
-            .map(|stored| (policy.cache_value(&stored.usage), stored.manifest.id))
-            .collect();
+        let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
+        let mut spare: Vec<_> =
+            self.unread_spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
         drop(policy);
         spare.sort_unstable();
         for (_, pack) in spare {
@@ -355,8 +346,7 @@ impl Node {
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.ledger.pack(pack).cloned() else { return };
-        let is_silent = |node| self.custody.is_silent(node) || self.is_silent_now(node);
-        let Some(keepers) = cell.releases(self.me, is_silent) else { return };
+        let Some(keepers) = self.custody.suspects().releases(&cell, self.me) else { return };
         if cell.arrival(self.me) == Some(Arrived::Here) {
             let state =
                 if self.has_yet_to_announce(pack) { Arrived::Lost } else { Arrived::Evicted };

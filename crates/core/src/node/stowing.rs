@@ -132,13 +132,13 @@ impl Node {
     /// Whether these tokens leave a node that has the pack nothing to say, and nothing to send but
     /// to an archive.
     pub(super) fn is_at_rest(&self, cell: &PackCell) -> bool {
-        let custody = &self.custody;
+        let suspects = self.custody.suspects();
         !cell.released
             && cell.saved()
             && cell.keepers().all(|keeper| self.fleet.role(keeper) > Role::Rover)
-            && (custody.is_sound(cell) || !cell.kept_by(self.me))
+            && (suspects.is_secure(cell) || !cell.kept_by(self.me))
             && !cell.keepers().any(|keeper| self.is_retired(keeper))
-            && !cell.calls_on(self.me, |n| self.fleet.role(n), |n| custody.is_silent(n))
+            && !suspects.calls_on(cell, self.me, &self.fleet)
             && cell.arrivals.iter().all(|arrival| match arrival.state {
                 Arrived::Here => true,
                 Arrived::Evicted => arrival.node != self.me,
@@ -325,7 +325,7 @@ impl Node {
         }
         let spare = |pack| {
             let cell = self.ledger.pack(pack)?;
-            cell.releases(self.me, |node| self.custody.is_silent(node))?;
+            self.custody.suspects().releases(cell, self.me)?;
             // A pack's number is the best sign of its age that is at hand.
             Some((cell.arrival(self.me).is_some(), pack.seq, pack))
         };

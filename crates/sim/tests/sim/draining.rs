@@ -8,7 +8,7 @@ use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
-use crate::{FAST, MB, Outcome, audited};
+use crate::{FAST, MB, Outcome, SLOW, audited};
 
 #[test]
 fn a_backlog_begins_with_the_pack_whose_other_keeper_is_worse_placed() -> Outcome {
@@ -82,14 +82,89 @@ fn cached(world: &Simulation, rover: NodeId) -> usize {
 }
 
 #[test]
-fn a_cut_that_outlasts_the_silence_leaves_room_for_the_instrument() -> Outcome {
-    let (mut world, rover) = cut_off_with_cache("100 MB")?;
-    for quarter_day in 0..22 {
-        world.put_now(rover, &format!("raw/new/{quarter_day}"), 25 * MB)?;
-        world.run_for(6 * HOUR)?;
+fn a_cut_of_any_length_leaves_the_room_of_cache_to_the_instrument() -> Outcome {
+    let outages =
+        [FaultKind::Crash { lasting: 60 * HOUR }, FaultKind::Pause { lasting: 60 * HOUR }];
+    for (produces, outage) in ["100 MB", "0 B"].into_iter().zip(outages) {
+        let (mut world, rover) = cut_off_with_cache(produces)?;
+        for quarter_day in 0..38 {
+            world.put_now(rover, &format!("raw/new/{quarter_day}"), 25 * MB)?;
+            world.run_for(6 * HOUR)?;
+            if quarter_day % 12 == 0 {
+                world.inject(rover, outage);
+                world.run_for(61 * HOUR)?;
+            }
+        }
+        assert_eq!(cached(&world, rover), 0);
+        audited(world);
     }
-    assert!(cached(&world, rover) >= 7, "more cache went than the room called for");
+    Ok(())
+}
+
+#[test]
+fn a_cut_off_rover_takes_on_no_duty_for_what_other_rovers_keep() -> Outcome {
+    let mut world = Script::new().rovers(2, "1 GB").landers(1).start();
+    let all @ [rover, other, lander] = world.ids(["rover-1", "rover-2", "lander-1"]);
+    world.connect(other, lander, FAST);
+    world.put_now(other, "map", 400 * MB)?;
+    world.run_for(HOUR)?;
+    world.connect(rover, lander, FAST);
+    world.command(rover, Command::Fetch(vec!["map".into()]))?;
+    world.run_for(HOUR)?;
+    assert!(has(&world, rover, "map"));
+    world.cut_all(&all);
+    world.run_for(100 * HOUR)?;
+    world.put_now(rover, "raw/new", 900 * MB)?;
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_knows_a_keeper_to_be_gone_keeps_the_second_copy() -> Outcome {
+    let (mut world, rover) = cut_off_with_cache("400 MB")?;
+    let [near, far] = world.ids(["lander-1", "lander-2"]);
+    world.connect_all(&[rover, near, far], FAST);
+    world.run_for(HOUR)?;
+    world.inject(far, FaultKind::Destroy);
+    world.run_for(50 * HOUR)?;
+    world.cut(rover, near);
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(MINUTE)?;
+    assert!(world.put_now(rover, "raw/new", 200 * MB).is_err());
+    assert_eq!(cached(&world, rover), 18);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn guests_leave_room_on_a_rover_that_does_not_say_what_it_produces() -> Outcome {
+    let mut world = Script::new().rovers(2, "1 GB").landers(1).start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, lander, FAST);
+    (0..30).try_for_each(|i| world.put_now(lander, &format!("map/{i}"), 40 * MB))?;
+    world.run_for(HOUR)?;
+    assert!(world.disk(rover).used_bytes() > 600 * MB);
+    world.put_now(rover, "raw/new", 250 * MB)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_pack_arrives_in_pieces_however_far_apart_the_contacts_are() -> Outcome {
+    for gap in [3 * HOUR, 70 * HOUR] {
+        let mut world = Script::new().rovers(1, "1 GB").landers(1).start();
+        let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+        world.put_now(rover, "raw/0", 7 * MB)?;
+        for _ in 0..3 {
+            assert!(!world.audit().was_saved("raw/0"));
+            world.run_for(gap)?;
+            world.connect(rover, lander, SLOW);
+            world.run_for(90 * SECOND)?;
+            world.cut(rover, lander);
+        }
+        assert!(world.audit().was_saved("raw/0"), "{} h apart", gap / HOUR);
+        audited(world);
+    }
     Ok(())
 }
 
@@ -97,38 +172,6 @@ fn a_cut_that_outlasts_the_silence_leaves_room_for_the_instrument() -> Outcome {
 fn cache_outlasts_its_keepers_silence_where_there_is_room() -> Outcome {
     let (mut world, rover) = cut_off_with_cache("10 MB")?;
     world.run_for(60 * HOUR)?;
-    assert_eq!(cached(&world, rover), 18);
-    audited(world);
-    Ok(())
-}
-
-/// Alone for 100 hours, with new data in the room that was made. No cache may go any more.
-fn alone_past_the_silence() -> Result<(Simulation, NodeId), Box<dyn Error>> {
-    let (mut world, rover) = cut_off_with_cache("100 MB")?;
-    world.run_for(60 * HOUR)?;
-    for index in 0..6 {
-        world.put_now(rover, &format!("raw/new/{index}"), 50 * MB)?;
-    }
-    world.run_for(40 * HOUR)?;
-    Ok((world, rover))
-}
-
-#[test]
-fn a_restart_deletes_no_cache_whose_keepers_are_silent() -> Outcome {
-    let (mut world, rover) = alone_past_the_silence()?;
-    let before = cached(&world, rover);
-    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
-    world.run_for(HOUR)?;
-    assert_eq!(cached(&world, rover), before);
-    audited(world);
-    Ok(())
-}
-
-#[test]
-fn a_pause_past_the_silence_deletes_no_cache() -> Outcome {
-    let (mut world, rover) = cut_off_with_cache("100 MB")?;
-    world.inject(rover, FaultKind::Pause { lasting: 100 * HOUR });
-    world.run_for(101 * HOUR)?;
     assert_eq!(cached(&world, rover), 18);
     audited(world);
     Ok(())

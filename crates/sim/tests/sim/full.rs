@@ -192,3 +192,22 @@ fn a_jam_with_a_poor_way_out_is_not_sent_round_and_round() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_home_keeps_room_for_the_results_that_it_waits_for() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..40' }\nkind = 'work'\ninputs = ['go']\n\
+                near = 'rover-1'\nruntime = '1s'\noutput_size = '10 MB'\ndeadline = '1d'\n";
+    let script = Script::new().rovers(3, "64 GB").nodes("lander", 1, "storage = '1 GB'\nslots = 0");
+    let mut world = script.submit("lander-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect_all(&nodes, FAST);
+    world.run_for(HOUR)?;
+    (0..50).try_for_each(|i| world.put_now(nodes[0], &format!("raw/{i}"), 40 * MB))?;
+    world.run_for(HOUR)?;
+    assert!(world.disk(nodes[3]).used_bytes() > 400 * MB);
+    world.put_now(nodes[0], "go", 1)?;
+    let all_home = |world: &Simulation| (1..=40).all(|i| world.audit().is_final(&format!("t/{i}")));
+    assert!(world.wait_for(HOUR, all_home)?);
+    audited(world);
+    Ok(())
+}

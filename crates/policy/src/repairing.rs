@@ -1,0 +1,29 @@
+//! Where a further copy goes while one of a pack's keepers is overdue.
+
+use corvid_core::fleet::Role;
+use corvid_core::ids::NodeId;
+use corvid_core::policy::{Cargo, Load, View};
+use corvid_core::time::{MINUTE, Millis};
+
+/// The keeper may well come back, so a rover keeps one part in this many of its disk for the
+/// second copies of new data.
+const FRESH_SHARE: u64 = 8;
+/// A lander is worth waiting for if the mean wait is under one part in this many of the `silence`.
+const WAIT_SHARE: u64 = 8;
+
+/// Whether this peer should take the overdue keeper's place. Only the other keeper asks, so that
+/// the pack crosses one link once. It asks a rover only if it meets no lander or archive that would do.
+pub fn wants_further_copy(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Cargo<'_>) -> bool {
+    let is_overdue = |node| view.absences.is_overdue(node);
+    if !cargo.cell.kept_by(view.me) || cargo.leaving || !cargo.cell.keepers().any(is_overdue) {
+        return false;
+    }
+    let would_do = |&(node, wait_min): &(NodeId, u16)| {
+        view.role(node) > Role::Rover
+            && !is_overdue(node)
+            && Millis::from(wait_min) * MINUTE < view.fleet.silence / WAIT_SHARE
+    };
+    view.role(peer) > Role::Rover
+        || load.room_bytes > view.fleet.node(peer).storage_bytes / FRESH_SHARE
+            && !view.profile(view.me).is_some_and(|mine| mine.neighbours.iter().any(would_do))
+}

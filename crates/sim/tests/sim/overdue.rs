@@ -1,0 +1,104 @@
+//! A further copy is made when a keeper is overdue, and not when it is away as usual.
+
+use std::error::Error;
+
+use corvid_core::ids::NodeId;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+const ITEMS: u64 = 40;
+const ITEM_BYTES: u64 = 40 * MB;
+
+/// Four rovers and some landers, of which the first two keep all that the first lander has made.
+fn at_rest(script: Script, landers: u32) -> Result<(Simulation, Vec<NodeId>), Box<dyn Error>> {
+    let mut world = script.rovers(4, "64 GB").landers(landers).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect(nodes[4], nodes[5], FAST);
+    (0..ITEMS).try_for_each(|i| world.put_now(nodes[4], &format!("raw/{i}"), ITEM_BYTES))?;
+    world.run_for(HOUR)?;
+    world.cut(nodes[4], nodes[5]);
+    world.connect_all(&nodes, FAST);
+    world.run_for(5 * HOUR)?;
+    assert_eq!(world.payload_bytes(), ITEMS * ITEM_BYTES);
+    Ok((world, nodes))
+}
+
+fn is_repaired(world: &Simulation) -> bool {
+    world.audit().unrepaired().is_empty()
+}
+
+#[test]
+fn what_a_destroyed_lander_kept_is_copied_once_within_two_hours() -> Outcome {
+    // With no third lander the copies go to rovers.
+    for (landers, lost) in [(3, 4), (3, 5), (2, 4)] {
+        let (mut world, nodes) = at_rest(Script::new(), landers)?;
+        world.inject(nodes[lost], FaultKind::Destroy);
+        assert!(!is_repaired(&world));
+        assert!(world.wait_for(2 * HOUR, is_repaired)?, "{landers} landers");
+        world.run_for(10 * HOUR)?;
+        assert_eq!(world.payload_bytes(), 2 * ITEMS * ITEM_BYTES, "{landers} landers");
+        world.inject(nodes[9 - lost], FaultKind::Destroy);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lander_that_is_cut_off_with_a_team_copies_nothing() -> Outcome {
+    let (mut world, nodes) = at_rest(Script::new(), 3)?;
+    world.cut_all(&nodes);
+    world.connect_all(&[nodes[0], nodes[1], nodes[4]], FAST);
+    world.run_for(40 * HOUR)?;
+    assert_eq!(world.payload_bytes(), ITEMS * ITEM_BYTES);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn cuts_that_are_usual_for_rovers_cause_no_copies_and_a_loss_does() -> Outcome {
+    let mut world = Script::new().rovers(4, "64 GB").landers(1).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let (maker, rest) = (nodes[0], &nodes[1..]);
+    world.connect(maker, nodes[4], FAST);
+    world.put_now(maker, "raw/0", ITEM_BYTES)?;
+    world.run_for(10 * MINUTE)?;
+    world.cut(maker, nodes[4]);
+    world.connect_all(&nodes, FAST);
+    world.run_for(HOUR)?;
+    let (saving, pack) = (world.payload_bytes(), world.audit().packs_of("raw/0")[0]);
+    assert_eq!(world.audit().holders(pack), [maker, nodes[4]]);
+    for hours in [26, 2, 30, 25] {
+        rest.iter().for_each(|&other| world.cut(maker, other));
+        world.run_for(hours * HOUR)?;
+        rest.iter().for_each(|&other| world.connect(maker, other, FAST));
+        world.run_for(3 * HOUR)?;
+    }
+    assert_eq!(world.payload_bytes(), saving);
+    world.inject(maker, FaultKind::Destroy);
+    assert!(world.wait_for(45 * HOUR, is_repaired)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_repair_does_not_hold_up_a_result_on_its_way_home() -> Outcome {
+    let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['late']\nnear = 'lander-2'\n\
+        runtime = '10s'\noutput_size = '1 MB'\ndeadline = '12h'";
+    let (mut world, nodes) = at_rest(Script::new().submit("lander-3", task), 3)?;
+    let [lost, keeper, home] = [nodes[4], nodes[5], nodes[6]];
+    world.inject(lost, FaultKind::Destroy);
+    world.run_for(10 * MINUTE)?;
+    // All that the keeper sends now crosses one link, which needs three hours for the repair.
+    nodes.iter().filter(|&&it| it != keeper).for_each(|&other| world.cut(keeper, other));
+    world.connect(keeper, home, FAST / 40);
+    world.run_for(2 * HOUR)?;
+    assert!(world.payload_bytes() > (ITEMS + 2) * ITEM_BYTES && !is_repaired(&world));
+    world.put_now(keeper, "late", 1)?;
+    assert!(world.wait_for(30 * MINUTE, |world| world.audit().is_final("t"))?);
+    assert!(!is_repaired(&world));
+    audited(world);
+    Ok(())
+}
