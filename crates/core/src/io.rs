@@ -245,11 +245,14 @@ pub enum Write {
 pub enum Effect {
     /// Queues a message on the current session, ahead of any pack bytes.
     Send(NodeId, Message),
-    /// Pulls a pack from the peer's driver, after those asked of it before. The driver keeps what
-    /// arrives, across sessions and restarts, and asks for the rest only, from whichever peer. It
-    /// answers with [`Event::Fetched`] or [`Event::FetchFailed`] unless the session ends first.
+    /// Pulls a pack from the peer's driver. It overtakes the fetches of a higher rank, even one that
+    /// is under way, and follows the others. The driver keeps what arrives, across sessions and
+    /// restarts, and asks for the rest only, from whichever peer. It answers with
+    /// [`Event::Fetched`] or [`Event::FetchFailed`] unless the session ends first.
     /// Drivers serve such requests from their stores without asking their nodes.
-    Fetch(NodeId, SharedManifest),
+    Fetch(NodeId, SharedManifest, u64),
+    /// Has a fetch answered at once, whatever the peer does, unless it has been answered already.
+    StopFetch(NodeId, PackId),
     /// Starts a task. It need not wait for the disk, only for its inputs to be readable. Exactly
     /// one of `Finished`, `Failed` and `Aborted` follows.
     Run(Job),

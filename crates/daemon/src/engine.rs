@@ -163,10 +163,13 @@ impl Engine {
                     false => link.prepare(&message).send(self.handle.counters()),
                 }
             }
-            Effect::Fetch(peer, manifest) => {
+            Effect::Fetch(peer, manifest, rank) => {
                 if let Some(link) = self.links.get(&peer) {
-                    link.fetcher.fetch(self.handle.store().receive(manifest));
+                    link.fetcher.fetch(self.handle.store().receive(manifest), rank);
                 }
+            }
+            Effect::StopFetch(peer, pack) => {
+                self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
             Effect::Run(job) => self.jobs.start(job),
             Effect::Stop(job) => self.jobs.stop(job),

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 
 use crate::counters::Counters;
 use crate::handle::{Handle, Input};
-use crate::transfer::{self, Fetcher, Frame, Router};
+use crate::transfer::{self, Credit, Fetcher, Frame, Router};
 
 /// How many of a peer's messages may wait for the engine. Beyond that, TCP holds the peer back.
 const QUEUED_MESSAGES: usize = 32;
@@ -61,11 +61,13 @@ pub async fn accept(mut links: Links, handle: Handle) {
 
 async fn run(session: Session, handle: &Handle) {
     let Session { peer, outbox, inbox, payload, round_trip } = session;
-    let (fetcher, router, transfers) = transfer::open(handle, peer, &outbox, payload);
+    let (time_scale, data_scale) = (handle.settings().time_scale(), handle.settings().data_scale());
+    let is_far = round_trip.mul_f64(time_scale) > Duration::from_millis(2 * Contact::NEAR);
+    let credit = Credit::new(round_trip, is_far, time_scale, data_scale);
+    let (fetcher, router, transfers) = transfer::open(handle, peer, &outbox, payload, credit);
     handle.counters().sessions.add(1);
     handle.send(Input::LinkUp(peer, Link { outbox: outbox.clone(), fetcher }));
-    if round_trip.mul_f64(handle.settings().time_scale()) > Duration::from_millis(2 * Contact::NEAR)
-    {
+    if is_far {
         handle.tell(Event::LinkIsFar(peer));
     }
     let messages = async {

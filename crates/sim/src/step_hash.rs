@@ -20,7 +20,7 @@ impl StepHash {
         };
         let effect = |effect: &Effect| match effect {
             Effect::Send(peer, message) => digest_of(&(peer, message)),
-            Effect::Fetch(peer, manifest) => digest_of(&(peer, manifest)),
+            Effect::Fetch(peer, manifest, rank) => digest_of(&(peer, manifest, rank)),
             Effect::Notice(notice) => digest_of(notice),
             other => digest_of(&format!("{other:?}")),
         };

@@ -73,8 +73,9 @@ impl Node {
     /// Publishes this node's profile if it is `due`, or if it has met someone new.
     pub(super) fn publish_profile(&mut self, due: bool) {
         let published = self.ledger.profile(self.me);
+        published.into_iter().for_each(|profile| self.contacts.recall(profile));
         let known = published.map_or(0, |profile| profile.value.neighbours.len());
-        if !due && self.contacts.meetings.len() <= known + known / 4 {
+        if !due && self.contacts.waits(self.now).count() <= known + known / 4 {
             return;
         }
         let minutes =
@@ -87,6 +88,7 @@ impl Node {
             written_min: (self.mission_time() / MINUTE) as u32,
         };
         let revision = published.map_or(0, |profile| profile.revision.saturating_add(1));
+        self.contacts.published = Some(revision);
         self.ledger.add(
             ShardKey::Profile(self.me),
             Shard::Profile(Shared::new(Latest { revision, value })),

@@ -1,9 +1,11 @@
 //! What a node learns from meeting others: how often each comes, and what time it is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use super::courier::LinkLore;
 use crate::ids::NodeId;
+use crate::ledger::cards::{Latest, Profile};
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::Gauges;
 
@@ -13,6 +15,9 @@ const TOLERATED_SKEW: i64 = 5 * MINUTE as i64;
 const STEADY_WAIT: Millis = SECOND;
 /// How many ended contacts are kept for the timeline: days of a lander's.
 const KEPT_CONTACTS: usize = 4096;
+
+/// What earlier starts learned weighs as much as this time of watching, at most.
+const EARLIER_WEIGHT: Millis = 24 * HOUR;
 
 /// What this start has seen of its neighbours.
 #[derive(Debug)]
@@ -27,6 +32,17 @@ pub struct Contacts {
     pub status_wanted: bool,
     /// It has steady links to most of the fleet, as on an ordinary network.
     pub well_connected: bool,
+    pub links: LinkLore,
+    earlier: Option<Earlier>,
+    /// The revision of the last profile that this start wrote.
+    pub published: Option<u32>,
+}
+
+/// The mean waits that earlier starts published, and for how long a time they stand.
+#[derive(Debug)]
+struct Earlier {
+    waits: BTreeMap<NodeId, Millis>,
+    weight: Millis,
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +68,9 @@ impl Contacts {
             complete_from: 0,
             status_wanted: false,
             well_connected: false,
+            links: LinkLore::default(),
+            earlier: None,
+            published: None,
         }
     }
 
@@ -92,15 +111,39 @@ impl Contacts {
     }
 
     pub fn steady(&self, now: Millis) -> impl Iterator<Item = NodeId> {
-        self.waits(now).filter(|&(_, wait)| wait < STEADY_WAIT).map(|(node, _)| node)
+        let limit = STEADY_WAIT * (now.max(HOUR) / SECOND);
+        self.meetings.keys().copied().filter(move |&node| self.waited(node, now) < limit)
     }
 
-    /// For each neighbour, the mean wait for it from a random moment.
+    /// Takes up this node's own profile, if it is the first of an earlier start's to be seen. After
+    /// a wipe that comes from a peer.
+    pub fn recall(&mut self, Latest { revision, value }: &Latest<Profile>) {
+        let is_earlier = self.published != Some(*revision) && !value.neighbours.is_empty();
+        if is_earlier && self.earlier.is_none() {
+            let waits = value.neighbours.iter().map(|&(node, it)| (node, u64::from(it) * MINUTE));
+            let weight = (Millis::from(value.written_min) * MINUTE).clamp(HOUR, EARLIER_WEIGHT);
+            self.earlier = Some(Earlier { waits: waits.collect(), weight });
+        }
+    }
+
+    /// For each neighbour of this start or an earlier one, the mean wait from a random moment.
     pub fn waits(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
-        self.meetings.iter().map(move |(&node, meetings)| {
-            let open_gap = meetings.parted.map_or(0, |parted| (now - parted) / SECOND);
-            let squares = meetings.gaps_squared + open_gap * open_gap;
-            (node, squares * SECOND / (2 * (now.max(HOUR) / SECOND)))
+        let earlier = self.earlier.iter().flat_map(|earlier| earlier.waits.keys());
+        let nodes: BTreeSet<NodeId> = self.meetings.keys().chain(earlier).copied().collect();
+        nodes.into_iter().map(move |node| {
+            let earlier =
+                self.earlier.as_ref().and_then(|it| Some((*it.waits.get(&node)?, it.weight)));
+            let (wait, weight) = earlier.unwrap_or_default();
+            let watched = (now + weight).max(HOUR) / SECOND;
+            (node, (self.waited(node, now) + wait * (weight / SECOND)) / watched)
         })
+    }
+
+    /// The waits for a node from each second of this start, added up.
+    fn waited(&self, node: NodeId, now: Millis) -> Millis {
+        let (parted, squares) =
+            self.meetings.get(&node).map_or((Some(0), 0), |it| (it.parted, it.gaps_squared));
+        let open_gap = parted.map_or(0, |parted| (now - parted) / SECOND);
+        (squares + open_gap * open_gap) * SECOND / 2
     }
 }

@@ -51,6 +51,7 @@ impl Node {
         // The publisher may have a newer fleet file.
         forecast.contacts.retain(|c| self.fleet.contains(c.a) && self.fleet.contains(c.b));
         self.sync.expect(&self.fleet, &forecast);
+        self.contacts.links.expect(self.me, &self.fleet, &forecast);
         self.forecast = Arc::new(forecast);
         for key in self.ledger.supersede_with(edition) {
             self.write(Write::Delete(RecordKey::Shard(key)));

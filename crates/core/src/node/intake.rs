@@ -27,7 +27,18 @@ pub struct Incoming {
     custody: bool,
     /// It can be deleted as soon as it is here.
     pub is_cache: bool,
-    idle_since: Millis,
+    /// When the fetch began, or when the last one ended.
+    since: Millis,
+    /// The peer that takes the fetch over, once the driver has stopped it.
+    next: Option<Source>,
+}
+
+/// A peer that has consigned a pack, and its terms.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    pub peer: NodeId,
+    pub custody: bool,
+    pub rank: u64,
 }
 
 impl Node {
@@ -36,15 +47,13 @@ impl Node {
         self.send(peer, Message::Lacks(lacks));
     }
 
-    pub(super) fn consigned(
-        &mut self,
-        peer: NodeId,
-        manifest: SharedManifest,
-        cell: PackCell,
-        custody: bool,
-    ) {
-        let pack = manifest.id;
-        self.ledger.add_to_pack(pack, cell);
+    pub(super) fn consigned(&mut self, source: Source, manifest: SharedManifest, cell: PackCell) {
+        self.ledger.add_to_pack(manifest.id, cell);
+        self.take_up(source, manifest);
+    }
+
+    fn take_up(&mut self, source: Source, manifest: SharedManifest) {
+        let (Source { peer, custody, rank }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
         if self.shelf.has(pack) {
             self.review_pack(pack, custody);
@@ -53,7 +62,9 @@ impl Node {
         let busy = self.incoming.get(&pack).is_some_and(|incoming| incoming.from.is_some());
         let well_formed = (1..=PACK_ITEMS).contains(&manifest.items.len());
         let released = self.ledger.pack(pack).is_some_and(|cell| cell.released);
-        if busy || released || !well_formed {
+        if busy && self.take_over_fetch(source, pack) {
+            return;
+        } else if busy || released || !well_formed {
             return self.send_receipt(peer, pack);
         }
         let partial = self.incoming.remove(&pack);
@@ -69,10 +80,24 @@ impl Node {
         if partial.is_none() {
             self.write(Write::Put(Record::Partial(manifest.clone())));
         }
-        self.effect(Effect::Fetch(peer, manifest.clone()));
+        self.effect(Effect::Fetch(peer, manifest.clone(), rank));
         let (from, is_cache) = (Some(peer), tenant == Tenant::Cache);
+        let (since, next) = (self.now, None);
         self.incoming
-            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, idle_since: 0 });
+            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, since, next });
+    }
+
+    /// Stops a fetch that has taken far longer than `source` would need. Tells whether it did.
+    fn take_over_fetch(&mut self, source: Source, pack: PackId) -> bool {
+        let Incoming { from, bytes, since, next, .. } = self.incoming[&pack];
+        let is_slow = self.now - since > self.patience(source.peer, bytes);
+        let Some(from) = from.filter(|&from| is_slow && next.is_none() && from != source.peer)
+        else {
+            return false;
+        };
+        self.incoming.entry(pack).and_modify(|incoming| incoming.next = Some(source));
+        self.effect(Effect::StopFetch(from, pack));
+        true
     }
 
     /// A token makes a copy that this node has, or asked for, impossible to delete. The peer judged
@@ -120,7 +145,8 @@ impl Node {
     }
 
     pub(super) fn fetched(&mut self, pack: PackId) {
-        let Some(Incoming { manifest, from, custody, .. }) = self.incoming.remove(&pack) else {
+        let Some(Incoming { manifest, from, custody, next, .. }) = self.incoming.remove(&pack)
+        else {
             return;
         };
         self.write(Write::Delete(RecordKey::Partial(pack)));
@@ -131,41 +157,55 @@ impl Node {
         if !self.tenant(&manifest, custody).is_own() {
             self.note_relayed(&manifest);
         }
-        self.shelve(manifest, custody);
-        from.into_iter().for_each(|peer| self.send_receipt(peer, pack));
+        self.shelve(manifest.clone(), custody);
+        from.into_iter().for_each(|peer| self.send_outcome(peer, pack, true));
+        next.into_iter().for_each(|source| self.take_up(source, manifest.clone()));
     }
 
     pub(super) fn fetch_failed(&mut self, peer: NodeId, pack: PackId) {
         if let Some(incoming) = self.incoming.get_mut(&pack).filter(|i| i.from == Some(peer)) {
-            (incoming.from, incoming.idle_since) = (None, self.now);
-            self.send_receipt(peer, pack);
+            (incoming.from, incoming.since) = (None, self.now);
+            let next = incoming.next.take().map(|source| (source, incoming.manifest.clone()));
+            if self.peers.contains_key(&peer) {
+                self.send_receipt(peer, pack);
+            }
+            next.into_iter().for_each(|(source, manifest)| self.take_up(source, manifest));
         }
     }
 
     fn send_receipt(&mut self, peer: NodeId, pack: PackId) {
+        self.send_outcome(peer, pack, false);
+    }
+
+    fn send_outcome(&mut self, peer: NodeId, pack: PackId, fetched: bool) {
         let cell = self.ledger.pack(pack).filter(|_| self.shelf.has(pack));
-        let outcome = cell.map_or(Outcome::NotNow, |cell| Outcome::Stored(PackCell::clone(cell)));
+        let stored = cell.map(|cell| Outcome::Stored { cell: PackCell::clone(cell), fetched });
+        let outcome = stored.unwrap_or(Outcome::NotNow);
         self.send(peer, Message::Receipt { pack, outcome });
     }
 
     pub(super) fn suspend_fetches(&mut self, peer: NodeId) {
-        for incoming in self.incoming.values_mut().filter(|incoming| incoming.from == Some(peer)) {
-            (incoming.from, incoming.idle_since) = (None, self.now);
+        let mut cut = Vec::new();
+        for (&pack, incoming) in &mut self.incoming {
+            incoming.next.take_if(|next| next.peer == peer);
+            cut.extend((incoming.from == Some(peer)).then_some(pack));
         }
+        cut.into_iter().for_each(|pack| self.fetch_failed(peer, pack));
     }
 
     pub(super) fn resume_partial(&mut self, manifest: SharedManifest) {
         let (pack, bytes) = (manifest.id, self.full_size(manifest.size()));
-        let (from, custody, is_cache, idle_since) = Default::default();
+        let (from, custody, is_cache, since, next) = Default::default();
         self.incoming
-            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, idle_since });
+            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, since, next });
     }
 
     pub(super) fn drop_partial(&mut self, pack: PackId) {
         if let Some(incoming) = self.incoming.remove(&pack) {
             self.write(Write::Delete(RecordKey::Partial(pack)));
             self.write(Write::DropPack(pack));
-            incoming.from.into_iter().for_each(|peer| self.send_receipt(peer, pack));
+            let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
+            peers.for_each(|peer| self.send_receipt(peer, pack));
         }
     }
 
@@ -187,7 +227,7 @@ impl Node {
             let is_results = incoming.manifest.label.is_results();
             let patience = if is_results { RESULT_PATIENCE } else { self.fleet.silence };
             incoming.from.is_none()
-                && self.now - incoming.idle_since >= patience
+                && self.now - incoming.since >= patience
                 && self.is_needless(&incoming.manifest)
         };
         let stale = self.incoming.values().filter(is_stale);
@@ -203,7 +243,7 @@ impl Node {
     ) {
         let idle =
             self.incoming.values().filter(|it| it.from.is_none() && chosen(self, &it.manifest));
-        let mut packs: Vec<_> = idle.map(|it| (it.idle_since, it.manifest.id)).collect();
+        let mut packs: Vec<_> = idle.map(|it| (it.since, it.manifest.id)).collect();
         packs.sort_unstable();
         for (_, pack) in packs {
             if !pressed(self) {

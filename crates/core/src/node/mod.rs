@@ -90,6 +90,7 @@ pub struct Node {
     pace: pace::Pace,
     peers: BTreeMap<NodeId, peers::Peer>,
     contacts: contacts::Contacts,
+    shipping: courier::Shipping,
 
     plans: BTreeMap<PlanId, known::Known>,
     homes: homes::Homes,
@@ -136,6 +137,7 @@ impl Node {
             pace: pace::Pace::default(),
             peers: BTreeMap::new(),
             contacts: contacts::Contacts::new(boot.wall),
+            shipping: courier::Shipping::default(),
             plans: BTreeMap::new(),
             homes: homes::Homes::default(),
             agenda: agenda::Agenda::default(),
@@ -161,6 +163,7 @@ impl Node {
             forecast: boot.forecast,
         };
         node.sync.expect(&node.fleet, &node.forecast);
+        node.contacts.links.expect(node.me, &node.fleet, &node.forecast);
         node.recover(records);
         node
     }
@@ -371,6 +374,7 @@ impl Node {
             fleet: &self.fleet,
             forecast: &self.forecast,
             load: self.load(),
+            links: self,
             ledger: &self.ledger,
             clocks: &self.clocks,
             absences: &self.absences,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use super::courier::Courier;
+use super::intake::Source;
 use super::sharing::Promises;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
@@ -47,7 +48,11 @@ impl Node {
         if self.peers.is_empty() {
             self.pace.last_status = self.now;
         }
-        self.peers.insert(peer, Peer { since: self.now, ..Peer::default() });
+        let rate = self.contacts.links.likely_bytes_per_s(peer, self.mission_time());
+        self.peers.insert(
+            peer,
+            Peer { since: self.now, courier: Courier::expecting(rate), ..Peer::default() },
+        );
         let installed = self.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
         let kinds = installed.map(|(name, kind)| kind_digest(name, &kind.version)).collect();
         let hello =
@@ -66,7 +71,7 @@ impl Node {
     /// Elsewhere that would only make it choose its first packs on less knowledge.
     pub(super) fn link_is_far(&mut self, far: NodeId) {
         if let Some(peer) = self.peers.get_mut(&far) {
-            peer.courier.is_far = true;
+            peer.courier.window.set_far();
             self.send_load(far);
         }
     }
@@ -74,9 +79,11 @@ impl Node {
     pub(super) fn link_down(&mut self, peer: NodeId) {
         if let Some(gone) = self.peers.remove(&peer) {
             self.contacts.part(peer, gone.since..self.now);
+            let rate = gone.courier.window.measured_bytes_per_s();
+            self.contacts.links.learn(peer, self.now - gone.since, rate);
             self.sync.close(peer);
             self.suspend_fetches(peer);
-            gone.courier.in_flight().for_each(|pack| self.reconsider(pack));
+            gone.courier.window.packs().for_each(|pack| self.reconsider(pack));
             if self.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
                 self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
@@ -138,8 +145,9 @@ impl Node {
             Message::Handed(work) => peer.taken = peer.taken.saturating_add(work),
             Message::Offer(packs) => self.answer_offer(from, &packs),
             Message::Lacks(lacks) => self.offer_answered(from, &lacks),
-            Message::Consign { manifest, cell, custody } => {
-                self.consigned(from, manifest, cell, custody)
+            Message::Consign { manifest, cell, custody, rank, holders } => {
+                self.hear_of_holders(manifest.id, from, &holders);
+                self.consigned(Source { peer: from, custody, rank }, manifest, cell)
             }
             Message::Receipt { pack, outcome } => self.receipted(from, pack, outcome),
         }

@@ -182,7 +182,7 @@ impl Node {
         self.stowing.next_for.retain(|peer, _| self.peers.contains_key(peer));
         let hungry = self.peers.iter().filter(|&(&id, peer)| {
             // One that took nothing of the last lot, as when it is full, waits for the next search.
-            let takes = peer.courier.in_flight().next().is_some()
+            let takes = peer.courier.window.packs().next().is_some()
                 || !self.stowing.next_for.contains_key(&id);
             self.fleet.role(id) == Role::Archive
                 && peer.load.is_some()

@@ -4,12 +4,14 @@
 //! rules, so no policy can break a promise.
 
 mod cargo;
+mod link;
 mod load;
 mod work;
 
 use std::sync::Arc;
 
 pub use self::cargo::*;
+pub use self::link::*;
 pub use self::load::*;
 pub use self::work::*;
 use crate::absence::Absences;
@@ -69,6 +71,7 @@ pub struct View<'a> {
     pub load: Load,
     /// Who is overdue, and whether it is this node that is cut off.
     pub absences: &'a Absences,
+    pub links: &'a dyn Links,
     pub(crate) ledger: &'a Ledger,
     pub(crate) clocks: &'a Clocks,
     pub(crate) local_now: Millis,

@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PackId, StartId};
+use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::PackCell;
 use crate::pack::SharedManifest;
@@ -59,6 +59,10 @@ pub enum Message {
         manifest: SharedManifest,
         cell: PackCell,
         custody: bool,
+        /// It overtakes the consignments of a higher rank.
+        rank: u64,
+        /// Other nodes that are believed to have the pack.
+        holders: Vec<NodeId>,
     },
     /// Ends a consignment.
     Receipt {
@@ -69,8 +73,11 @@ pub enum Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
-    /// With the pack's copy tokens as they now stand.
-    Stored(PackCell),
+    /// With the pack's copy tokens as they now stand, and whether it had to be fetched.
+    Stored {
+        cell: PackCell,
+        fetched: bool,
+    },
     NoRoom,
     /// It is coming from another peer, or did not arrive intact.
     NotNow,

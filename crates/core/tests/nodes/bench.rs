@@ -246,7 +246,7 @@ impl Bench {
                         lane.messages.push_back(message.encode());
                     }
                 }
-                Effect::Fetch(from, manifest) => {
+                Effect::Fetch(from, manifest, _) => {
                     if let Some(lane) = self.lanes.get_mut(&(from.index(), index)) {
                         lane.packs.push_back(manifest.id);
                     }

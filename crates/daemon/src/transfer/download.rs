@@ -1,5 +1,6 @@
 //! Taking the packs that were asked of a peer into the store.
 
+use std::collections::HashMap;
 use std::io;
 
 use corvid_core::ids::{NodeId, PackId};
@@ -10,48 +11,60 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::frame::{Chunk, Control};
+use super::frame::{Chunk, Control, Request};
 use super::{CHECKPOINT_BYTES, send};
 use crate::handle::{Handle, on_disk};
 
 /// Chunks that may wait for the disk while the next is decrypted.
 const CHUNKS_AHEAD: usize = 2;
 
+/// What the node asks for.
+pub enum Wish {
+    /// With the request's rank.
+    Fetch(Box<Incoming>, u64),
+    Stop(PackId),
+}
+
 pub async fn run(
     handle: &Handle,
     peer: NodeId,
     outbox: &Outbox,
-    queue: mpsc::UnboundedReceiver<Incoming>,
+    wishes: mpsc::UnboundedReceiver<Wish>,
     chunks: mpsc::Receiver<Chunk>,
     lane: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     let (sink, arrived) = mpsc::channel(CHUNKS_AHEAD);
     let mut checks = JoinSet::new();
     let storing = async {
-        let stored = store(handle, peer, outbox, queue, arrived, &mut checks).await;
+        let stored = store(handle, peer, outbox, wishes, arrived, &mut checks).await;
         // Ends the reading too, if it was the storing that failed.
         outbox.close();
         stored
     };
-    let (read, stored) = tokio::join!(read(handle, chunks, lane, sink), storing);
+    let (read, stored) = tokio::join!(read(handle, outbox, chunks, lane, sink), storing);
     checks.join_all().await;
     stored.and(read)
 }
 
-/// Passes on each chunk's bytes, and whether they end a pack.
+/// Passes on each chunk with its bytes.
 async fn read(
     handle: &Handle,
+    outbox: &Outbox,
     mut chunks: mpsc::Receiver<Chunk>,
     mut lane: impl AsyncRead + Unpin,
-    sink: mpsc::Sender<(Vec<u8>, bool)>,
+    sink: mpsc::Sender<(Chunk, Vec<u8>)>,
 ) -> io::Result<()> {
     while let Some(chunk) = chunks.recv().await {
         let mut bytes = Vec::with_capacity(chunk.len as usize);
         let arrived = (&mut lane).take(chunk.len.into()).read_to_end(&mut bytes).await;
         let whole = bytes.len() == chunk.len as usize;
         handle.counters().payload_bytes_received.add(bytes.len() as u64);
+        if chunk.confirm {
+            send(outbox, Control::Confirm);
+        }
         // The part of a chunk that came before a cut is kept too.
-        if sink.send((bytes, whole && chunk.last)).await.is_err() || !whole {
+        let chunk = Chunk { last: whole && chunk.last, ..chunk };
+        if sink.send((chunk, bytes)).await.is_err() || !whole {
             return arrived.and(Err(io::ErrorKind::UnexpectedEof.into()));
         }
     }
@@ -62,35 +75,56 @@ async fn store(
     handle: &Handle,
     peer: NodeId,
     outbox: &Outbox,
-    mut queue: mpsc::UnboundedReceiver<Incoming>,
-    mut arrived: mpsc::Receiver<(Vec<u8>, bool)>,
+    mut wishes: mpsc::UnboundedReceiver<Wish>,
+    mut arrived: mpsc::Receiver<(Chunk, Vec<u8>)>,
     checks: &mut JoinSet<()>,
 ) -> io::Result<()> {
-    let mut request = 0;
-    while let Some((mut bytes, mut last)) = arrived.recv().await {
-        let incoming = queue.try_recv().map_err(|_| io::Error::other("a chunk came unasked"))?;
-        request += 1;
-        let pack = incoming.pack();
-        let mut download = Ok(Download::new(handle, incoming));
-        loop {
-            // After a failure, the chunks that were already on their way are dropped.
-            if let Ok(going) = download {
-                download = going.write(bytes).await;
-                if download.is_err() && !last {
+    let mut open: HashMap<u64, Download<'_>> = HashMap::new();
+    let mut requests = 0;
+    loop {
+        let (pack, outcome) = tokio::select! {
+            biased;
+            Some(wish) = wishes.recv() => match wish {
+                Wish::Fetch(incoming, rank) => {
+                    let (pack, from) = (incoming.pack(), incoming.offset());
+                    send(outbox, Control::Request(Request { pack, from, rank }));
+                    requests += 1;
+                    open.insert(requests, Download::new(handle, *incoming));
+                    continue;
+                }
+                Wish::Stop(pack) => {
+                    let mut stopped = open.extract_if(|_, it| it.incoming.pack() == pack);
+                    let Some((request, download)) = stopped.next() else { continue };
                     send(outbox, Control::Cancel { request });
+                    (pack, Ok(download.incoming))
+                }
+            },
+            next = arrived.recv() => {
+                let Some((Chunk { request, last, .. }, bytes)) = next else { return Ok(()) };
+                if request > requests {
+                    return Err(io::Error::other("a chunk came unasked"));
+                }
+                // After a stop or a failure, the chunks that were already on their way are dropped.
+                let Some(download) = open.remove(&request) else { continue };
+                let pack = download.incoming.pack();
+                match download.write(bytes).await {
+                    Ok(going) if !last => {
+                        open.insert(request, going);
+                        continue;
+                    }
+                    outcome => {
+                        if !last {
+                            send(outbox, Control::Cancel { request });
+                        }
+                        (pack, outcome.map(|done| done.incoming))
+                    }
                 }
             }
-            if last {
-                break;
-            }
-            let Some(next) = arrived.recv().await else { return Ok(()) };
-            (bytes, last) = next;
-        }
+        };
         // A resumed pack is read back from the disk, and the link need not idle meanwhile.
         while checks.try_join_next().is_some() {}
-        checks.spawn(finish(handle.clone(), peer, pack, download.map(|done| done.incoming)));
+        checks.spawn(finish(handle.clone(), peer, pack, outcome));
     }
-    Ok(())
 }
 
 async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Incoming, Error>) {

@@ -19,6 +19,8 @@ pub enum Control {
     Cancel {
         request: u64,
     },
+    /// The oldest chunk that asked for this has arrived.
+    Confirm,
 }
 
 /// Asks for a pack's bytes from an offset to the end.
@@ -26,14 +28,19 @@ pub enum Control {
 pub struct Request {
     pub pack: PackId,
     pub from: u64,
+    /// A lower one overtakes.
+    pub rank: u64,
 }
 
-/// The next `len` bytes of the payload lane answer the oldest open request.
+/// The next `len` bytes of the payload lane answer a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
+    pub request: u64,
     pub len: u32,
     /// It closes the request, whether or not the pack is complete.
     pub last: bool,
+    /// The receiver answers with [`Control::Confirm`].
+    pub confirm: bool,
 }
 
 const CORE: u8 = 0;
@@ -75,8 +82,13 @@ mod tests {
     fn samples() -> [Control; 3] {
         let pack = PackId { start: Default::default(), seq: u32::MAX };
         [
-            Control::Request(Request { pack, from: u64::MAX }),
-            Control::Chunk(Chunk { len: CHUNK_BYTES as u32, last: true }),
+            Control::Request(Request { pack, from: u64::MAX, rank: 3 }),
+            Control::Chunk(Chunk {
+                request: 7,
+                len: CHUNK_BYTES as u32,
+                last: true,
+                confirm: true,
+            }),
             Control::Cancel { request: 7 },
         ]
     }

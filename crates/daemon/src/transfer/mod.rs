@@ -1,25 +1,26 @@
 //! Moving packs over a session.
 //!
 //! The receiver sends a [`Control::Request`] for each pack without waiting for earlier ones. The
-//! sender answers them in order, each with one or more chunks: a [`Control::Chunk`] on the message
-//! lane, and that many bytes on the payload lane. So the payload lane carries dataset bytes only,
-//! and a sender that finds rot halfway can end a pack early.
+//! sender answers each with one or more chunks: a [`Control::Chunk`] on the message lane, and that
+//! many bytes on the payload lane. So the payload lane carries dataset bytes only, a more urgent
+//! pack can overtake between two chunks, and a sender that finds rot halfway can end a pack early.
 
+mod credit;
 mod download;
 mod frame;
 mod upload;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, PackId};
 use corvid_link::Outbox;
 use corvid_store::Incoming;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 
+pub use self::credit::Credit;
+use self::download::Wish;
 pub use self::frame::Frame;
-use self::frame::{Chunk, Control, Request};
+use self::frame::{Chunk, Control};
+use self::upload::Demand;
 use crate::handle::Handle;
 
 /// Far more requests, or chunks in flight, than a peer has cause for. It bounds their memory.
@@ -29,37 +30,33 @@ const MAX_QUEUED: usize = 1 << 16;
 const CHECKPOINT_BYTES: u64 = 4 << 20;
 
 /// Asks the peer for packs.
-pub struct Fetcher {
-    outbox: Outbox,
-    queue: mpsc::UnboundedSender<Incoming>,
-}
+pub struct Fetcher(mpsc::UnboundedSender<Wish>);
 
 impl Fetcher {
-    pub fn fetch(&self, incoming: Incoming) {
-        let request = Request { pack: incoming.pack(), from: incoming.offset() };
-        // Queued first, so that it is there when the answer comes.
-        self.queue.send(incoming).ok();
-        send(&self.outbox, Control::Request(request));
+    pub fn fetch(&self, incoming: Incoming, rank: u64) {
+        self.0.send(Wish::Fetch(Box::new(incoming), rank)).ok();
+    }
+
+    pub fn stop(&self, pack: PackId) {
+        self.0.send(Wish::Stop(pack)).ok();
     }
 }
 
 /// Passes the peer's control messages to the two directions. Dropping it ends them.
 pub struct Router {
-    requests: mpsc::Sender<Request>,
+    demands: mpsc::Sender<Demand>,
     chunks: mpsc::Sender<Chunk>,
-    cancelled: Arc<AtomicU64>,
 }
 
 impl Router {
     /// Never waits, so that a slow transfer cannot hold up the core's messages.
     pub fn route(&self, control: Control) -> Result<(), String> {
+        let demand = |demand| is_full(self.demands.try_send(demand));
         let overflowed = match control {
-            Control::Request(request) => is_full(self.requests.try_send(request)),
+            Control::Request(request) => demand(Demand::Request(request)),
+            Control::Cancel { request } => demand(Demand::Cancel { request }),
+            Control::Confirm => demand(Demand::Confirm),
             Control::Chunk(chunk) => is_full(self.chunks.try_send(chunk)),
-            Control::Cancel { request } => {
-                self.cancelled.store(request, Ordering::Relaxed);
-                false
-            }
         };
         if overflowed { Err("it has too many transfers under way".into()) } else { Ok(()) }
     }
@@ -79,12 +76,12 @@ pub fn open(
     peer: NodeId,
     outbox: &Outbox,
     payload: impl AsyncRead + AsyncWrite,
+    credit: Credit,
 ) -> (Fetcher, Router, impl Future<Output = ()>) {
     let (queue, queued) = mpsc::unbounded_channel();
-    let (requests, requested) = mpsc::channel(MAX_QUEUED);
+    let (demands, demanded) = mpsc::channel(MAX_QUEUED);
     let (chunks, announced) = mpsc::channel(MAX_QUEUED);
-    let cancelled = Arc::new(AtomicU64::new(0));
-    let router = Router { requests, chunks, cancelled: cancelled.clone() };
+    let router = Router { demands, chunks };
     let (reader, writer) = tokio::io::split(payload);
     let ending = move |outcome: std::io::Result<()>| {
         if let Err(error) = outcome {
@@ -94,9 +91,9 @@ pub fn open(
     };
     let run = async move {
         tokio::join!(
-            async { ending(upload::run(handle, outbox, requested, &cancelled, writer).await) },
+            async { ending(upload::run(handle, outbox, demanded, credit, writer).await) },
             async { ending(download::run(handle, peer, outbox, queued, announced, reader).await) },
         );
     };
-    (Fetcher { outbox: outbox.clone(), queue }, router, run)
+    (Fetcher(queue), router, run)
 }

@@ -1,57 +1,103 @@
-//! Serving a peer's requests from the store.
+//! Serving a peer's requests from the store, a chunk at a time and the lowest rank first.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use corvid_link::Outbox;
-use corvid_store::{CHUNK_BYTES, Reader};
+use corvid_store::Reader;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use super::credit::Credit;
 use super::frame::{Chunk, Control, Request};
-use super::{CHECKPOINT_BYTES, send};
+use super::{MAX_QUEUED, send};
 use crate::handle::{Handle, next_chunk};
 
-/// What one TLS record holds.
-const LEAST_CHUNK_BYTES: usize = 16 << 10;
+/// What the receiver says to the sender.
+pub enum Demand {
+    Request(Request),
+    Cancel { request: u64 },
+    Confirm,
+}
+
+/// A request that has bytes left to send.
+enum Open {
+    Unread(Request),
+    Reading(Box<Reader>),
+}
+
+/// The open requests, by rank and then by number.
+#[derive(Default)]
+struct Requests {
+    open: BTreeMap<(u64, u64), Open>,
+    count: u64,
+}
 
 pub async fn run(
     handle: &Handle,
     outbox: &Outbox,
-    mut requests: mpsc::Receiver<Request>,
-    cancelled: &AtomicU64,
+    mut demands: mpsc::Receiver<Demand>,
+    mut credit: Credit,
     mut lane: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let scaled = (CHECKPOINT_BYTES / handle.settings().data_scale()) as usize;
-    let limit = scaled.clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES);
-    let mut number = 0;
-    while let Some(Request { pack, from }) = requests.recv().await {
-        number += 1;
-        // A pack that is not here gets one empty chunk.
-        let (mut reader, mut bytes) = read(handle.store().read_pack(pack, from).ok(), limit).await;
-        loop {
-            let last = reader.is_none();
-            send(outbox, Control::Chunk(Chunk { len: bytes.len() as u32, last }));
-            let wanted = reader.filter(|_| cancelled.load(Ordering::Relaxed) != number);
-            let writing = async {
-                lane.write_all(&bytes).await?;
-                lane.flush().await
-            };
-            // The next chunk is read and verified while this one is encrypted.
-            let (next, written) = tokio::join!(read(wanted, limit), writing);
-            written?;
-            handle.counters().payload_bytes_sent.add(bytes.len() as u64);
-            if last {
-                break;
-            }
-            (reader, bytes) = next;
+    let mut requests = Requests::default();
+    let mut unwritten: Option<Vec<u8>> = None;
+    loop {
+        while let Ok(demand) = demands.try_recv() {
+            requests.hear(demand, &mut credit)?;
         }
+        let next = credit.has_room().then(|| requests.open.pop_first()).flatten();
+        if next.is_none() && unwritten.is_none() {
+            let Some(demand) = demands.recv().await else { return Ok(()) };
+            requests.hear(demand, &mut credit)?;
+            continue;
+        }
+        let writing = async {
+            let Some(bytes) = unwritten.take() else { return Ok(()) };
+            lane.write_all(&bytes).await?;
+            handle.counters().payload_bytes_sent.add(bytes.len() as u64);
+            lane.flush().await
+        };
+        let Some((key @ (_, request), open)) = next else {
+            writing.await?;
+            continue;
+        };
+        // The next chunk is read and verified while the last one is encrypted.
+        let ((reader, bytes), written) =
+            tokio::join!(read(handle, open, credit.chunk_bytes()), writing);
+        written?;
+        let confirm = credit.spend(bytes.len() as u64, Instant::now());
+        let (len, last) = (bytes.len() as u32, reader.is_none());
+        send(outbox, Control::Chunk(Chunk { request, len, last, confirm }));
+        requests.open.extend(reader.map(|reader| (key, Open::Reading(Box::new(reader)))));
+        unwritten = Some(bytes);
     }
-    Ok(())
 }
 
-/// The next chunk, and the reader if it has more.
-async fn read(reader: Option<Reader>, limit: usize) -> (Option<Reader>, Vec<u8>) {
+impl Requests {
+    fn hear(&mut self, demand: Demand, credit: &mut Credit) -> io::Result<()> {
+        match demand {
+            Demand::Request(_) if self.open.len() >= MAX_QUEUED => {
+                return Err(io::Error::other("the peer has too many open requests"));
+            }
+            Demand::Request(request) => {
+                self.count += 1;
+                self.open.insert((request.rank, self.count), Open::Unread(request));
+            }
+            Demand::Cancel { request } => self.open.retain(|&(_, number), _| number != request),
+            Demand::Confirm => credit.confirm(Instant::now()),
+        }
+        Ok(())
+    }
+}
+
+/// The next chunk, and the reader if it has more. A pack that is not here gets one empty chunk.
+async fn read(handle: &Handle, open: Open, limit: usize) -> (Option<Reader>, Vec<u8>) {
+    let reader = match open {
+        Open::Unread(Request { pack, from, .. }) => handle.store().read_pack(pack, from).ok(),
+        Open::Reading(reader) => Some(*reader),
+    };
     let Some(reader) = reader else { return (None, Vec::new()) };
     match next_chunk(reader, limit).await {
         Ok((reader, bytes)) => ((reader.remaining() > 0).then_some(reader), bytes),

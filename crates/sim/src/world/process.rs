@@ -242,7 +242,7 @@ impl World {
         }
         if !is_idle || !process.receipts.is_empty() {
             let address = |effect| match effect {
-                Effect::Send(peer, _) | Effect::Fetch(peer, _) => {
+                Effect::Send(peer, _) | Effect::Fetch(peer, ..) | Effect::StopFetch(peer, _) => {
                     (effect, process.sessions.get(&peer).copied())
                 }
                 _ => (effect, None),
@@ -343,7 +343,8 @@ impl World {
         let session = session.filter(|session| self.hosts[id].contacts.contains(&session.link));
         match effect {
             Effect::Send(_, message) => self.send(id, session, message),
-            Effect::Fetch(_, manifest) => self.fetch(id, session, manifest),
+            Effect::Fetch(_, manifest, rank) => self.fetch(id, session, manifest, rank),
+            Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
             Effect::Run(job) => self.start_job(id, job),
             Effect::Stop(job) => self.stop_job(id, job),
             Effect::Discard(staged) => self.unstage(id, staged),

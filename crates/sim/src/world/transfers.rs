@@ -1,8 +1,7 @@
-//! Pack fetches: one at a time in each direction of a session, resuming from what is on disk.
+//! Pack fetches: a slice at a time in each direction of a session, the lowest rank first, resuming
+//! from what is on disk.
 
-use std::collections::VecDeque;
-
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, PackId};
 use corvid_core::io::Event;
 use corvid_core::pack::SharedManifest;
 use corvid_core::time::SECOND;
@@ -13,40 +12,90 @@ use super::{Happening, World};
 use crate::agenda::{Micros, micros};
 use crate::network::{Lane, Traffic};
 
-/// A pack's id and an offset, and the header of the answer.
-const REQUEST_BYTES: u64 = 2 * (FRAME_BYTES + 20);
+/// A pack's id, an offset and a rank, and the header of the answer.
+const REQUEST_BYTES: u64 = 2 * (FRAME_BYTES + 24);
 /// A transfer that waits for a frozen node looks again after this long.
 const FROZEN_RETRY: Micros = micros(SECOND);
 
-/// The packs asked for, with their sizes. The first is on its way.
-pub type Queue = VecDeque<(SharedManifest, u64)>;
+/// The packs that were asked of one sender.
+#[derive(Debug, Default)]
+pub struct Queue {
+    /// In the order of asking.
+    requests: Vec<Request>,
+    /// A slice is on its way.
+    is_busy: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Request {
+    manifest: SharedManifest,
+    size: u64,
+    rank: u64,
+    /// When the answer's first byte can arrive. It overtakes nothing before then.
+    earliest: Micros,
+}
 
 /// A second's worth of a pack, or less. A cut loses it whole.
 #[derive(Clone, Copy, Debug)]
 pub struct Slice {
     session: Session,
     pub lane: Lane,
+    pack: PackId,
     offset: u64,
     bytes: u64,
 }
 
-impl World {
-    pub(super) fn fetch(&mut self, id: NodeId, session: Option<Session>, manifest: SharedManifest) {
-        let Some(session) = session else { return };
-        let request = session.link.lane(id);
-        let lane = Lane { side: 1 - request.side, ..request };
-        let Some(connection) = self.connection(session) else { return };
-        let (queue, size) = (&mut connection.queues[lane.side], manifest.size());
-        queue.push_back((manifest, size));
-        let is_first = queue.len() == 1;
+impl Queue {
+    fn find(&self, pack: PackId) -> Option<&Request> {
+        self.requests.iter().find(|request| request.manifest.id == pack)
+    }
 
+    /// Requests are pipelined, so the oldest never waits for its round trip here.
+    fn next(&self, now: Micros) -> Option<&Request> {
+        let heard = self.requests.iter().take_while(|request| request.earliest <= now);
+        heard.min_by_key(|request| request.rank).or(self.requests.first())
+    }
+
+    fn remove(&mut self, pack: PackId) -> bool {
+        let place = self.requests.iter().position(|request| request.manifest.id == pack);
+        place.map(|place| self.requests.remove(place)).is_some()
+    }
+}
+
+impl World {
+    pub(super) fn fetch(
+        &mut self,
+        id: NodeId,
+        session: Option<Session>,
+        manifest: SharedManifest,
+        rank: u64,
+    ) {
+        let Some(session) = session.filter(|&it| self.connection(it).is_some()) else { return };
+        let asking = session.link.lane(id);
+        let lane = Lane { side: 1 - asking.side, ..asking };
         self.count_metadata(lane.link, "fetch", REQUEST_BYTES);
-        let asked = self.transmit(request, REQUEST_BYTES);
-        if is_first {
-            // Requests are pipelined, so only the first waits for the round trip.
-            let delay = self.quality(lane.link).map_or(0, |quality| quality.delay);
-            let slice = Slice { session, lane, offset: 0, bytes: 0 };
-            self.schedule(asked + delay, Happening::Slice(slice));
+        let delay = self.quality(lane.link).map_or(0, |quality| quality.delay);
+        let earliest = self.transmit(asking, REQUEST_BYTES) + delay;
+
+        let slice = Slice { session, lane, pack: manifest.id, offset: 0, bytes: 0 };
+        let queue = self.queue(slice);
+        queue.requests.push(Request { size: manifest.size(), manifest, rank, earliest });
+        if !std::mem::replace(&mut queue.is_busy, true) {
+            self.schedule(earliest, Happening::Slice(slice));
+        }
+    }
+
+    pub(super) fn stop_fetch(
+        &mut self,
+        id: NodeId,
+        peer: NodeId,
+        session: Option<Session>,
+        pack: PackId,
+    ) {
+        let Some(session) = session else { return };
+        let side = session.link.lane(peer).side;
+        if self.connection(session).is_some_and(|connection| connection.queues[side].remove(pack)) {
+            self.later(id, 0, Stimulus::FromPeer(peer, session, Event::FetchFailed(peer, pack)));
         }
     }
 
@@ -61,36 +110,44 @@ impl World {
             return self.schedule(self.time + FROZEN_RETRY, Happening::Slice(slice));
         }
         self.hosts[receiver].tally.payload_bytes += slice.bytes;
-        let mut arrived = Some(slice).filter(|slice| slice.bytes > 0);
-
-        while let Some((manifest, size)) = self.queue(slice).front().cloned() {
-            let (pack, room) = (manifest.id, self.free_bytes(receiver));
-            let source = &self.hosts[sender].disk;
-            let (is_served, is_rotten) = (source.has_whole(pack), source.is_rotten(pack));
-            let disk = &mut self.hosts[receiver].disk;
-            let mut have = disk.len(pack);
-            let mut fits = true;
-            // Another session may have brought the same bytes meanwhile.
-            if let Some(slice) = arrived.take().filter(|slice| is_served && slice.offset == have) {
-                fits = slice.bytes <= room;
-                if fits {
-                    have = disk.receive(pack, slice.bytes);
-                }
-            }
-            let fetched = if have >= size {
-                disk.has_whole(pack) || disk.verify(&manifest, is_rotten)
-            } else if is_served && fits {
-                return self.send_slice(Slice { offset: have, bytes: size - have, ..slice });
-            } else {
-                false
-            };
-            self.queue(slice).pop_front();
-            if is_rotten {
-                self.report_rot(sender, pack);
-            }
-            let outcome = if fetched { Event::Fetched } else { Event::FetchFailed };
-            self.stimulate(receiver, Stimulus::FromPeer(sender, session, outcome(sender, pack)));
+        if let Some(request) = self.queue(slice).find(slice.pack).cloned() {
+            self.advance(slice, &request);
         }
+        let now = self.time;
+        while let Some(request) = self.queue(slice).next(now).cloned() {
+            let empty = Slice { pack: request.manifest.id, bytes: 0, ..slice };
+            if let Some(offset) = self.advance(empty, &request) {
+                return self.send_slice(Slice { offset, bytes: request.size - offset, ..empty });
+            }
+        }
+        self.queue(slice).is_busy = false;
+    }
+
+    /// Stores the slice. Gives the offset of the next, or ends the fetch if it is over.
+    fn advance(&mut self, slice: Slice, request: &Request) -> Option<u64> {
+        let Slice { session, lane, pack, .. } = slice;
+        let (sender, receiver) = lane.ends();
+        let fits = slice.bytes <= self.free_bytes(receiver);
+        let source = &self.hosts[sender].disk;
+        let (is_served, is_rotten) = (source.has_whole(pack), source.is_rotten(pack));
+        let disk = &mut self.hosts[receiver].disk;
+        let mut have = disk.len(pack);
+        // Another session may have brought the same bytes meanwhile.
+        if slice.bytes > 0 && is_served && fits && slice.offset == have {
+            have = disk.receive(pack, slice.bytes);
+        }
+        if have < request.size && is_served && fits {
+            return Some(have);
+        }
+        let fetched = have >= request.size
+            && (disk.has_whole(pack) || disk.verify(&request.manifest, is_rotten));
+        self.queue(slice).remove(pack);
+        if is_rotten {
+            self.report_rot(sender, pack);
+        }
+        let outcome = if fetched { Event::Fetched } else { Event::FetchFailed };
+        self.stimulate(receiver, Stimulus::FromPeer(sender, session, outcome(sender, pack)));
+        None
     }
 
     fn queue(&mut self, slice: Slice) -> &mut Queue {

@@ -1,0 +1,243 @@
+//! The sending end of transfers: which packs each peer gets, and in what order.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::ids::{NodeId, PackId};
+use crate::ledger::copies::PackCell;
+use crate::node::Node;
+use crate::node::peers::Peer;
+use crate::pack::{Item, Label, Lineage, Manifest};
+use crate::policy::{Cargo, Carry, Link, Links, View};
+use crate::time::{Millis, SECOND};
+use crate::wire::{Message, Outcome};
+
+/// A transfer is left to one peer for this many times as long as another would need for it, and a
+/// second more. So a frozen or slow peer delays nothing by more than a small factor.
+const PATIENCE: u64 = 4;
+
+/// What a node's couriers share.
+#[derive(Debug, Default)]
+pub struct Shipping {
+    withheld: Withheld,
+}
+
+/// The packs that are kept from some peer because another is about to have them, each with when
+/// that peer's patience ends.
+#[derive(Debug, Default)]
+struct Withheld {
+    until: BTreeMap<PackId, Millis>,
+}
+
+impl Withheld {
+    fn add(&mut self, pack: PackId, until: Millis) {
+        self.until.entry(pack).and_modify(|first| *first = until.min(*first)).or_insert(until);
+    }
+
+    fn take_due(&mut self, now: Millis) -> Vec<PackId> {
+        self.until.extract_if(.., |_, until| *until <= now).map(|(pack, _)| pack).collect()
+    }
+
+    fn next_due(&self) -> Millis {
+        self.until.values().copied().min().unwrap_or(Millis::MAX)
+    }
+}
+
+/// What is to become of one pack on one link.
+#[derive(Default)]
+struct Verdict {
+    carry: Option<Carry>,
+    /// It counted on another peer, which has until then.
+    holds_until: Option<Millis>,
+}
+
+impl Links for Node {
+    fn link(&self, peer: NodeId) -> Option<Link> {
+        let Peer { courier, since, .. } = self.peers.get(&peer)?;
+        Some(Link {
+            bytes_per_s: courier.window.bytes_per_s(),
+            left: self.contacts.links.likely_left(peer, self.now - since, self.mission_time()),
+            queued_bytes: courier.window.queued_bytes(),
+        })
+    }
+
+    fn usual_contact_bytes(&self) -> Option<u64> {
+        self.contacts.links.usual_bytes()
+    }
+}
+
+impl Node {
+    pub(in crate::node) fn reconsider(&mut self, pack: PackId) {
+        self.peers.values_mut().for_each(|peer| peer.courier.consider(pack));
+    }
+
+    pub(in crate::node) fn dispatch(&mut self) {
+        for pack in
+            [self.requests.take_newly_wanted(), self.shipping.withheld.take_due(self.now)].concat()
+        {
+            self.reconsider(pack);
+        }
+        // What only one peer need have goes to the first, so those that are likely to be quick lead.
+        let place = |(&id, Peer { courier, .. }): (&NodeId, &Peer)| {
+            let is_stalled = courier.quiet_for(self.now) > self.patience(id, 0);
+            (is_stalled, Reverse((self.fleet.role(id), courier.window.bytes_per_s())), id)
+        };
+        let ready = self.peers.iter().filter(|(_, it)| it.load.is_some() && it.courier.has_work());
+        let mut ready: Vec<_> = ready.map(place).collect();
+        ready.sort_unstable();
+        for (.., peer) in ready {
+            self.offer(peer);
+            // Token state goes first, and tells the peer of any pack that was released.
+            if self.sync.has_told(peer) {
+                self.consign(peer);
+            }
+        }
+        self.is_due(self.shipping.withheld.next_due());
+    }
+
+    /// How long these bytes are left to another peer before `peer` is turned to.
+    pub(in crate::node) fn patience(&self, peer: NodeId, bytes: u64) -> Millis {
+        let Some(Peer { courier, .. }) = self.peers.get(&peer) else { return Millis::MAX };
+        let window = &courier.window;
+        // A pack can overtake a long queue, but should not be sent to one on that account.
+        let bytes = bytes.saturating_add(window.queued_bytes().min(bytes.saturating_mul(2)));
+        let sending = bytes.saturating_mul(SECOND) / window.bytes_per_s();
+        let receipt =
+            window.quickest_receipt().unwrap_or(0).min(self.contacts.links.receipt_time());
+        sending.saturating_add(receipt).saturating_mul(PATIENCE).saturating_add(SECOND)
+    }
+
+    fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Verdict {
+        self.try_carry(view, to, pack).unwrap_or_default()
+    }
+
+    fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Verdict> {
+        let peer = self.peers.get(&to).filter(|peer| peer.courier.is_open(pack))?;
+        let cell = self.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
+        let stored = self.shelf.get(pack)?;
+        let bytes = stored.usage.bytes;
+        let label =
+            &Label { to: self.bound_for(&stored.manifest).into_vec(), ..stored.manifest.label };
+        let wanted_by = self.requests.wanters(pack);
+        if peer.courier.is_too_large(bytes) && !label.to.contains(&to) && !wanted_by.contains(&to) {
+            return None;
+        }
+        let end_of_patience = |since: Millis| {
+            Some(since.saturating_add(self.patience(to, bytes))).filter(|&end| self.now < end)
+        };
+        let consigned = self.peers.values().filter_map(|peer| peer.courier.window.since(pack));
+        let leaving_until = consigned.max().and_then(end_of_patience);
+        let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
+        let cargo = Cargo {
+            pack,
+            label,
+            items: stored.manifest.items.len(),
+            waited: self.now - stored.usage.arrived,
+            bytes,
+            cell,
+            sound: self.custody.is_sound(cell),
+            leaving: leaving_until.is_some(),
+            lately_cached: peer.courier.lately_cached(pack),
+            direct: direct_until.is_some(),
+            bystander: self.is_bystander(to, &stored.manifest),
+            wanted_by,
+            popular: self.custody.popular.contains(&pack),
+            promised: peer.promises.urgency_of(pack),
+        };
+        let carry = self.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
+        let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
+        let holds_until = leaving_until.into_iter().chain(direct_until).min();
+        Some(Verdict { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
+    }
+
+    fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
+        let Some(scope) = self.sync.scope_of(peer) else { return false };
+        // A pack's results all go to the same nodes, so its first stands for the rest.
+        manifest.items.first().and_then(Item::lineage).is_some_and(|Lineage { task, .. }| {
+            let witnesses = self.ledger.header(task.plan).into_iter().flat_map(|h| &h.witnesses);
+            let parties = self.addressees(manifest).into_iter().chain(witnesses.copied());
+            scope.is_bystander(task.plan, parties.chain([manifest.id.start.node]))
+        })
+    }
+
+    /// On a well-connected node, and if every node that awaits the pack is linked and about to take
+    /// it, gives when the slowest of them was last known to answer.
+    fn goes_direct(&self, pack: PackId, cell: &PackCell, to: &[NodeId]) -> Option<Millis> {
+        let answered = |node: &NodeId| {
+            let Peer { courier, .. } = self.peers.get(node).filter(|peer| peer.load.is_some())?;
+            let soon = courier.window.admits(u64::MAX) || courier.window.since(pack).is_some();
+            (soon && !courier.has_declined(pack)).then(|| self.now - courier.quiet_for(self.now))
+        };
+        let awaiting = to.iter().filter(|&&to| to != self.me && cell.awaited_by(to));
+        awaiting.take_while(|_| self.contacts.well_connected).map(answered).min().flatten()
+    }
+
+    /// Queues the packs that the peer should get, first asking about those that it may have.
+    fn offer(&mut self, to: NodeId) {
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        let (mut packs, sweeps) = peer.courier.take_pending();
+        if sweeps {
+            packs.extend(self.custody.outbound.iter().chain(&self.custody.popular));
+            packs.extend(self.requests.wanted_packs().chain(peer.promises.packs()));
+        }
+        if packs.is_empty() {
+            return;
+        }
+        packs.sort_unstable();
+        packs.dedup();
+        let (view, mut ranked, mut withheld) = (self.view(), Vec::new(), Vec::new());
+        for pack in packs {
+            let Verdict { carry, holds_until } = self.carry(&view, to, pack);
+            ranked.extend(carry.map(|carry| (carry.rank, pack)));
+            withheld.extend(holds_until.map(|until| (pack, until)));
+        }
+        withheld.into_iter().for_each(|(pack, until)| self.shipping.withheld.add(pack, until));
+        let Some(Peer { courier, .. }) = self.peers.get_mut(&to) else { return };
+        let unknown = courier.enqueue(ranked, self.now);
+        if !unknown.is_empty() {
+            self.send(to, Message::Offer(unknown));
+        }
+    }
+
+    fn consign(&mut self, to: NodeId) {
+        while let Some(pack) = self.peers.get_mut(&to).and_then(|peer| peer.courier.next()) {
+            let Verdict { carry, holds_until } = self.carry(&self.view(), to, pack);
+            holds_until.into_iter().for_each(|until| self.shipping.withheld.add(pack, until));
+            let (Some(Carry { custody, rank }), Some(stored), Some(cell), Some(peer)) =
+                (carry, self.shelf.get(pack), self.ledger.pack(pack), self.peers.get_mut(&to))
+            else {
+                continue;
+            };
+            let (manifest, cell) = (stored.manifest.clone(), PackCell::clone(cell));
+            peer.courier.window.send(pack, stored.usage.bytes, rank, self.now);
+            self.send(to, Message::Consign { manifest, cell, custody, rank, holders: Vec::new() });
+        }
+    }
+
+    pub(in crate::node) fn hear_of_holders(&mut self, _: PackId, _: NodeId, _: &[NodeId]) {}
+
+    pub(in crate::node) fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
+        self.peers.get_mut(&from).into_iter().for_each(|peer| peer.courier.answered(lacks));
+        self.keep_promises(from);
+    }
+
+    pub(in crate::node) fn receipted(&mut self, from: NodeId, pack: PackId, outcome: Outcome) {
+        let Some(Peer { courier, .. }) = self.peers.get_mut(&from) else { return };
+        if !courier.receipted(from, pack, &outcome, self.now) {
+            return;
+        }
+        courier
+            .window
+            .quickest_receipt()
+            .into_iter()
+            .for_each(|it| self.contacts.links.time_receipt(it));
+        // Other peers may have been passed over for this one.
+        if self.shipping.withheld.until.remove(&pack).is_some() || !courier.known_to_have(pack) {
+            self.reconsider(pack);
+        }
+        if let Outcome::Stored { cell, .. } = outcome {
+            self.ledger.add_to_pack(pack, cell);
+            self.keep_promises(from);
+        }
+    }
+}

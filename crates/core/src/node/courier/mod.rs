@@ -1,0 +1,210 @@
+//! One session's outgoing packs: what the peer is known to have, and what is in line for it.
+
+mod dispatch;
+mod lore;
+mod window;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+
+pub use self::dispatch::Shipping;
+pub use self::lore::LinkLore;
+use self::window::Window;
+use crate::ids::{NodeId, PackId};
+use crate::time::{HOUR, Millis};
+use crate::wire::Outcome;
+
+/// The most packs in one offer, which then takes a second or two at 250 kbit/s.
+const OFFER_PACKS: usize = 2048;
+/// A queue shorter than this is about to run out.
+const SHORT_QUEUE: usize = 64;
+/// How long it is remembered that the peer took a pack as cache.
+const CACHED_MEMORY: Millis = 2 * HOUR;
+
+#[derive(Debug, Default)]
+pub struct Courier {
+    pub window: Window,
+    stock: FxHashMap<PackId, Stock>,
+    /// Those that are unanswered, each with when it was made.
+    offers: VecDeque<(Millis, Vec<PackId>)>,
+    /// By rank. The policy is asked again when a pack's turn comes.
+    queue: BTreeSet<(u64, PackId)>,
+    /// Packs to consider before the next dispatch.
+    pending: Vec<PackId>,
+    declined: Vec<PackId>,
+    /// When the peer took each pack that it has lately taken as cache.
+    cached: FxHashMap<PackId, Millis>,
+    /// The smallest pack that the peer has lately had no room for.
+    no_room_for: Option<u64>,
+    /// Every pack that may have to travel has been considered.
+    swept: bool,
+}
+
+/// What is known of a pack on the peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stock {
+    Asked,
+    Lacks,
+    Has,
+    /// It has the pack, and has been asked to take a token if that was wanted.
+    Receipted,
+    Declined,
+}
+
+impl Courier {
+    pub fn expecting(bytes_per_s: u64) -> Self {
+        Self { window: Window::expecting(bytes_per_s), ..Self::default() }
+    }
+
+    pub fn lacks(&mut self, pack: PackId) {
+        self.stock.insert(pack, Stock::Lacks);
+    }
+
+    pub fn has(&mut self, pack: PackId) {
+        self.stock.insert(pack, Stock::Has);
+    }
+
+    pub fn known_to_have(&self, pack: PackId) -> bool {
+        matches!(self.stock.get(&pack), Some(Stock::Has | Stock::Receipted))
+    }
+
+    pub fn has_declined(&self, pack: PackId) -> bool {
+        self.stock.get(&pack) == Some(&Stock::Declined)
+    }
+
+    pub fn lately_cached(&self, pack: PackId) -> bool {
+        self.cached.contains_key(&pack)
+    }
+
+    /// Whether the pack is neither on its way, nor asked about, nor done with for now.
+    pub fn is_open(&self, pack: PackId) -> bool {
+        matches!(self.stock.get(&pack), None | Some(Stock::Lacks | Stock::Has))
+            && self.window.since(pack).is_none()
+    }
+
+    /// Whether the peer has lately had no room for a pack of about this size.
+    pub fn is_too_large(&self, bytes: u64) -> bool {
+        self.no_room_for.is_some_and(|refused| bytes >= refused / 2)
+    }
+
+    /// For how long the peer has owed an answer or a receipt.
+    pub fn quiet_for(&self, now: Millis) -> Millis {
+        self.window.quiet_for(now).max(self.offers.front().map_or(0, |(at, _)| now - at))
+    }
+
+    pub fn consider(&mut self, pack: PackId) {
+        self.pending.push(pack);
+    }
+
+    /// Starts over, because the peer may have lost or evicted what it had.
+    pub fn forget(&mut self, now: Millis) {
+        self.cached.retain(|_, at| now - *at < CACHED_MEMORY);
+        // A pack that it has got since costs only a manifest, and asking again costs a round trip.
+        let is_far = self.window.is_far();
+        self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks);
+        (self.swept, self.no_room_for) = (false, None);
+    }
+
+    pub fn sweep_again(&mut self) {
+        self.swept = false;
+    }
+
+    pub fn retry_declined(&mut self) {
+        for pack in self.declined.drain(..) {
+            self.stock.remove(&pack);
+            self.pending.push(pack);
+        }
+    }
+
+    /// The packs that are on their way, or in line to be.
+    pub fn workload(&self) -> impl Iterator<Item = PackId> {
+        let offered = self.offers.iter().flat_map(|(_, packs)| packs).copied();
+        offered.chain(self.queue.iter().map(|&(_, pack)| pack)).chain(self.window.packs())
+    }
+
+    /// Whether it has considered all that it was given, and has little left to send.
+    pub fn is_running_out(&self) -> bool {
+        self.pending.is_empty() && self.offers.is_empty() && self.queue.len() < SHORT_QUEUE
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.swept || !self.pending.is_empty() || self.can_consign()
+    }
+
+    fn can_consign(&self) -> bool {
+        self.queue.first().is_some_and(|&(rank, _)| self.window.admits(rank))
+    }
+
+    /// The packs to consider, and whether every other that may have to travel must be too.
+    pub fn take_pending(&mut self) -> (Vec<PackId>, bool) {
+        let sweeps = !std::mem::replace(&mut self.swept, true);
+        if sweeps {
+            self.queue.clear();
+        }
+        (std::mem::take(&mut self.pending), sweeps)
+    }
+
+    /// Queues the ranked packs, but for those that the peer must first be asked about.
+    pub fn enqueue(&mut self, mut ranked: Vec<(u64, PackId)>, now: Millis) -> Vec<PackId> {
+        ranked.sort_unstable();
+        let mut unknown = Vec::new();
+        for (rank, pack) in ranked {
+            match self.stock.entry(pack) {
+                Entry::Occupied(_) => _ = self.queue.insert((rank, pack)),
+                Entry::Vacant(slot) if unknown.len() < OFFER_PACKS => {
+                    slot.insert(Stock::Asked);
+                    unknown.push(pack);
+                }
+                Entry::Vacant(_) => {}
+            }
+        }
+        if !unknown.is_empty() {
+            unknown.sort_unstable();
+            self.offers.push_back((now, unknown.clone()));
+        }
+        unknown
+    }
+
+    /// The next pack in line, if the window has room for it.
+    pub fn next(&mut self) -> Option<PackId> {
+        self.can_consign().then(|| self.queue.pop_first())?.map(|(_, pack)| pack)
+    }
+
+    pub fn answered(&mut self, lacks: &[bool]) {
+        let Some((_, packs)) = self.offers.pop_front() else { return };
+        for (pack, &lacks) in packs.into_iter().zip(lacks) {
+            self.stock.insert(pack, if lacks { Stock::Lacks } else { Stock::Has });
+            self.consider(pack);
+        }
+    }
+
+    /// Tells whether the pack was on its way to `peer`.
+    pub fn receipted(
+        &mut self,
+        peer: NodeId,
+        pack: PackId,
+        outcome: &Outcome,
+        now: Millis,
+    ) -> bool {
+        let crossed = matches!(outcome, Outcome::Stored { fetched: true, .. });
+        let Some(bytes) = self.window.end(pack, crossed, now) else { return false };
+        let stock = match outcome {
+            Outcome::Stored { cell, .. } => {
+                self.cached.extend((!cell.kept_by(peer)).then_some((pack, now)));
+                Stock::Receipted
+            }
+            Outcome::NoRoom => {
+                self.no_room_for = Some(self.no_room_for.map_or(bytes, |least| least.min(bytes)));
+                Stock::Declined
+            }
+            Outcome::NotNow => {
+                self.declined.push(pack);
+                Stock::Declined
+            }
+        };
+        self.stock.insert(pack, stock);
+        true
+    }
+}

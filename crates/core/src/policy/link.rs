@@ -1,0 +1,42 @@
+//! Contacts, as a policy sees them.
+
+use super::View;
+use crate::ids::NodeId;
+use crate::time::{Millis, SECOND};
+
+/// A contact that is under way. Sizes are at full scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// Towards the peer: by the forecast or earlier contacts, and then as receipts show. At least 1.
+    pub bytes_per_s: u64,
+    /// How much longer it is likely to last.
+    pub left: Millis,
+    /// The packs that are on their way to the peer.
+    pub queued_bytes: u64,
+}
+
+impl Link {
+    pub fn time_for(&self, bytes: u64) -> Millis {
+        bytes.saturating_mul(SECOND) / self.bytes_per_s
+    }
+
+    /// What the rest of the contact is likely to carry.
+    pub fn bytes_left(&self) -> u64 {
+        self.bytes_per_s.saturating_mul(self.left) / SECOND
+    }
+}
+
+/// What a node has seen of its own contacts.
+pub trait Links {
+    /// `None` if the peer is not in reach.
+    fn link(&self, peer: NodeId) -> Option<Link>;
+
+    /// What one contact can carry on average, if anything tells.
+    fn usual_contact_bytes(&self) -> Option<u64>;
+}
+
+impl View<'_> {
+    pub fn link(&self, peer: NodeId) -> Option<Link> {
+        self.links.link(peer)
+    }
+}
