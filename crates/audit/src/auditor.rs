@@ -93,7 +93,12 @@ impl Auditor {
     pub fn observe(&mut self, at: Millis, node: NodeId, evidence: Evidence) {
         self.findings.scene = (at, Some(node));
         match evidence {
-            Evidence::Started(start) => self.lease.started(at, start),
+            Evidence::Started(start) => {
+                self.lease.started(at, start);
+                self.releases.end_asking(at, node);
+            }
+            Evidence::ReleaseAsked(prefixes) => self.releases.ask(node, &prefixes),
+            Evidence::ReleaseAnswered => self.releases.end_asking(at, node),
             Evidence::Produced { name, hash } => {
                 self.tasks.raw.entry(NameKey::of(&name)).or_insert(Raw { hash, node, at });
             }
@@ -119,6 +124,8 @@ impl Auditor {
             Evidence::DiskReplaced(packs) => {
                 self.disk_losses.push((node, at));
                 self.accepted.disk_replaced(node);
+                self.copies.disk_replaced(node);
+                self.releases.end_asking(at, node);
                 self.missing(at, node, &packs)
                     .into_iter()
                     .for_each(|pack| self.lost(at, node, pack));
@@ -136,7 +143,10 @@ impl Auditor {
                     self.destroyed(node);
                 }
             }
-            Evidence::Rotted(pack) => self.lost(at, node, pack),
+            Evidence::Rotted(pack) => {
+                self.copies.rot(node, pack);
+                self.lost(at, node, pack);
+            }
             Evidence::Repaired => self.copies.end_excuses(),
             Evidence::Drift { ppm } => self.lease.drift(at, node, ppm),
             Evidence::WrongResults { lasting } => self.answers.wrong_results(at, node, lasting),
@@ -160,12 +170,15 @@ impl Auditor {
         let is_new = self.copies.add(at, node, manifest);
         if is_new {
             self.raw.learn(manifest);
-            self.releases.learn(manifest);
+            self.releases.learn(at, manifest);
         }
         for item in &manifest.items {
             match &item.origin {
                 Origin::Raw { .. } if is_new => {
-                    self.raw_packs.entry(NameKey::of(&item.name)).or_default().push(manifest.id);
+                    let (name, hash) = (NameKey::of(&item.name), item.blob.hash);
+                    self.raw_packs.entry(name).or_default().push(manifest.id);
+                    // A kill can swallow the answer to a put that was stored.
+                    self.tasks.raw.entry(name).or_insert(Raw { hash, node, at });
                 }
                 Origin::Result(lineage) => {
                     let Some(task) = self.tasks.find(lineage.task) else { continue };
@@ -189,15 +202,24 @@ impl Auditor {
     fn dropped(&mut self, at: Millis, node: NodeId, pack: PackId) {
         let is_rover = self.fleet.node(node).role == Role::Rover;
         // A release frees everyone but a rover with raw data, for which promise 2 stands.
-        if self.releases.covers(pack, at + self.slack) && !(is_rover && self.raw.is_raw(pack)) {
+        let is_released = self.is_released(pack);
+        if is_released && !(is_rover && self.raw.is_raw(pack)) {
             self.copies.discharge(node, pack);
         }
-        if let Some(left) = self.copies.remove(at, node, pack, false) {
-            self.saved.dropped(pack, left, &mut self.findings);
+        // A retired keeper's acknowledgment still counts for data that nobody need keep.
+        let retired = if is_released { Vec::new() } else { self.copies.known_retired(node) };
+        if let Some(left) = self.copies.remove(at, node, pack, false)
+            && left.excused_count(&retired) < 2
+        {
+            self.saved.dropped_second_copy(pack, left, &mut self.findings);
             if is_rover {
-                self.raw.rover_dropped(pack, left, &mut self.findings);
+                self.raw.rover_dropped_second_copy(pack, left, &mut self.findings);
             }
         }
+    }
+
+    pub(crate) fn is_released(&self, pack: PackId) -> bool {
+        self.releases.covers(pack, self.slack)
     }
 
     fn lost(&mut self, at: Millis, node: NodeId, pack: PackId) {
@@ -237,8 +259,9 @@ impl Auditor {
             Notice::TookOver(plan) => {
                 self.tasks.plan(plan).into_iter().for_each(|plan| self.took_over(at, node, plan));
             }
+            Notice::Retired(lost) => self.copies.heard_retired(node, lost),
             // The disks show what became of the pack.
-            Notice::Evicted { .. } | Notice::Retired(_) => {}
+            Notice::Evicted { .. } => {}
         }
     }
 
@@ -255,13 +278,18 @@ impl Auditor {
         let has = |pack| {
             self.copies.of(pack).is_some_and(|copies| {
                 copies.holders.contains(&node)
-                    || copies.bereft.contains(&node)
+                    || copies.rotten.contains(&node)
                     || copies
                         .last_drop
                         .is_some_and(|(by, then)| by == node && at <= then + self.slack)
             })
         };
-        let made = || self.progress.journeys[task].runs.iter().any(|run| run.node == node);
+        let made = || {
+            let runs = self.progress.journeys[task].runs.iter();
+            let own = self.accepted.outputs(task).map(|(run, ..)| run);
+            let sealed: FxHashSet<_> = own.filter(|run| run.start.node == node).collect();
+            runs.filter(|run| run.node == node && run.gave_output).count() > sealed.len()
+        };
         if !self.accepted.packs(task, Some(hash)).any(has) && !made() {
             self.findings.broke(Promise::Accepted, |_| {
                 format!("said that {} was readable, without its bytes", self.tasks.name(task))

@@ -1,5 +1,7 @@
 //! Which disks hold each pack's bytes.
 
+use std::collections::BTreeSet;
+
 use corvid_core::ids::{NodeId, PackId};
 use corvid_core::pack::Manifest;
 use corvid_core::time::Millis;
@@ -9,6 +11,8 @@ use smallvec::SmallVec;
 #[derive(Debug, Default)]
 pub struct Copies {
     packs: FxHashMap<PackId, PackCopies>,
+    /// Each node with one that it has, on its present disk, heard to be retired.
+    retirements: BTreeSet<(NodeId, NodeId)>,
 }
 
 #[derive(Debug, Default)]
@@ -20,13 +24,16 @@ pub struct PackCopies {
     pub holders: SmallVec<[NodeId; 8]>,
     /// The nodes whose copy a fault took. Others may count on those copies until the repair.
     pub bereft: SmallVec<[NodeId; 8]>,
+    /// Those of them whose copy has rotted, and that have yet to find out.
+    pub rotten: SmallVec<[NodeId; 2]>,
     /// The nodes that had it, and deleted it as a planner's release allowed. They still count.
     pub discharged: SmallVec<[NodeId; 2]>,
     /// The two highest copy tokens of different nodes, highest first.
     top: SmallVec<[(u32, NodeId); 3]>,
     /// When two disks first held it.
     pub doubled_at: Option<Millis>,
-    pub last_stored_at: Millis,
+    /// When each of the holders stored it.
+    stored_at: SmallVec<[Millis; 4]>,
     /// The last node to delete its copy, and when.
     pub last_drop: Option<(NodeId, Millis)>,
 }
@@ -34,8 +41,10 @@ pub struct PackCopies {
 impl PackCopies {
     /// The copies that the promises count. They allow for one fault until it is repaired, which it
     /// is once neither of the two highest tokens stands for a copy that a fault took.
-    pub fn excused_count(&self) -> usize {
-        let unrepaired = self.top.iter().any(|(_, node)| self.bereft.contains(node));
+    /// A node has no such excuse for counting on one that it knows to be `retired`.
+    pub fn excused_count(&self, retired: &[NodeId]) -> usize {
+        let unrepaired =
+            self.top.iter().any(|(_, node)| self.bereft.contains(node) && !retired.contains(node));
         self.keepers().count() + usize::from(unrepaired)
     }
 
@@ -54,8 +63,10 @@ impl Copies {
         self.packs.values()
     }
 
-    pub fn holds(&self, node: NodeId, pack: PackId) -> bool {
-        self.of(pack).is_some_and(|copies| copies.holders.contains(&node))
+    /// Since when the node has had the pack, if it has it.
+    pub fn held_since(&self, node: NodeId, pack: PackId) -> Option<Millis> {
+        let copies = self.of(pack)?;
+        Some(copies.stored_at[copies.holders.iter().position(|&holder| holder == node)?])
     }
 
     pub fn held_by(&self, node: NodeId) -> Vec<PackId> {
@@ -75,9 +86,10 @@ impl Copies {
         });
         copies.bereft.retain(|other| *other != node);
         copies.discharged.retain(|other| *other != node);
+        copies.rotten.retain(|other| *other != node);
         if !copies.holders.contains(&node) {
             copies.holders.push(node);
-            copies.last_stored_at = at;
+            copies.stored_at.push(at);
         }
         if copies.holders.len() >= 2 {
             copies.doubled_at.get_or_insert(at);
@@ -111,14 +123,36 @@ impl Copies {
         by_fault: bool,
     ) -> Option<&PackCopies> {
         let copies = self.packs.get_mut(&pack)?;
-        let place = copies.holders.iter().position(|&holder| holder == node)?;
-        copies.holders.remove(place);
-        if by_fault {
-            copies.bereft.push(node);
-        } else {
+        if !by_fault && (copies.holders.contains(&node) || copies.rotten.contains(&node)) {
+            copies.rotten.retain(|other| *other != node);
             copies.last_drop = Some((node, at));
         }
+        let place = copies.holders.iter().position(|&holder| holder == node)?;
+        copies.holders.remove(place);
+        copies.stored_at.remove(place);
+        copies.bereft.extend(by_fault.then_some(node));
         Some(copies)
+    }
+
+    /// Call before [`Self::remove`], for a copy that its node does not know to be bad.
+    pub fn rot(&mut self, node: NodeId, pack: PackId) {
+        if let Some(copies) = self.packs.get_mut(&pack).filter(|c| c.holders.contains(&node)) {
+            copies.rotten.push(node);
+        }
+    }
+
+    pub fn heard_retired(&mut self, node: NodeId, lost: NodeId) {
+        self.retirements.insert((node, lost));
+    }
+
+    pub fn known_retired(&self, node: NodeId) -> Vec<NodeId> {
+        let known = self.retirements.range((node, NodeId(0))..=(node, NodeId(u16::MAX)));
+        known.map(|&(_, lost)| lost).collect()
+    }
+
+    pub fn disk_replaced(&mut self, node: NodeId) {
+        self.retirements.retain(|&(knower, _)| knower != node);
+        self.packs.values_mut().for_each(|copies| copies.rotten.retain(|other| *other != node));
     }
 
     pub fn end_excuses(&mut self) {

@@ -33,6 +33,10 @@ pub enum Evidence {
     Refused,
     /// The node took the scenario's submission with this index.
     Submitted { submission: usize, plan: PlanId },
+    /// The node is about to be asked for one of the scenario's releases.
+    ReleaseAsked(Vec<String>),
+    /// It has answered the releases that it was asked for.
+    ReleaseAnswered,
     /// A pack's manifest and all its bytes became durable. Report it before the notices that
     /// waited for the same sync.
     Stored(SharedManifest),

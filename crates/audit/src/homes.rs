@@ -100,7 +100,7 @@ impl Auditor {
         self.failures.took_over(at, submitted.home);
         for task in (0..tasks).map(|index| Task { plan, index }) {
             let mut packs = self.accepted.packs(task, None);
-            if packs.any(|pack| self.copies.holds(node, pack)) {
+            if packs.any(|pack| self.copies.held_since(node, pack).is_some()) {
                 drop(packs);
                 self.note_stored(at, node, task);
             }

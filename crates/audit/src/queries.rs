@@ -27,6 +27,12 @@ impl Auditor {
         raw.chain(task.into_iter().flat_map(|task| self.accepted.packs(task, None))).collect()
     }
 
+    /// Whether a dataset of this name has been stored, and releases cover every copy.
+    pub fn was_released(&self, name: &str) -> bool {
+        let packs = self.packs_of(name);
+        !packs.is_empty() && packs.into_iter().all(|pack| self.is_released(pack))
+    }
+
     /// Whether any node has said that a dataset of this name is saved.
     pub fn was_saved(&self, name: &str) -> bool {
         self.packs_of(name).into_iter().any(|pack| self.saved.is_saved(pack))

@@ -52,6 +52,7 @@ impl Auditor {
         self.agreement.finish(findings);
         tasks.in_dependency_order(|task, inputs| {
             accepted.finish(task, self.end, copies, tasks, findings);
+            accepted.check_release(task, copies, tasks, findings);
             answers.judge(task, inputs, tasks, accepted, findings);
         });
     }

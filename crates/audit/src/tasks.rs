@@ -47,6 +47,8 @@ pub struct Tasks {
     pub plans: Vec<Submitted>,
     pub raw: FxHashMap<NameKey, Raw>,
     pub cancelled: FxHashSet<Task>,
+    /// The scenario seals a prefix, so tasks may be skipped.
+    pub has_seals: bool,
     /// The last deadline that a planner gave a task after submitting it.
     amended: FxHashMap<Task, Millis>,
     ids: FxHashMap<PlanId, usize>,
@@ -63,6 +65,7 @@ impl Tasks {
             tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
         }
         for request in &scenario.requests {
+            tasks.has_seals |= matches!(request.ask, Ask::Seal { .. });
             let Ask::Order { submission, tasks: ranges, order } = &request.ask else { continue };
             for task in
                 ranges.iter().cloned().flatten().map(|index| Task { plan: *submission, index })

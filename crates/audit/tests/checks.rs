@@ -1,67 +1,21 @@
 //! Each check is given the least evidence that breaks it, and the nearest evidence that does not.
 
-use std::sync::Arc;
+mod support;
 
-use corvid_audit::evidence::{Evidence, Question, Run, Totals};
+use corvid_audit::Report;
+use corvid_audit::evidence::{Evidence, Run};
 use corvid_audit::report::Violations;
-use corvid_audit::{Auditor, Report};
-use corvid_core::ids::{Hash, NodeId, PackId, PlanId, RunId, StartId, TaskId};
-use corvid_core::io::{Lease, Notice};
-use corvid_core::pack::{Blob, Item, Label, Lineage, Manifest, Origin, SharedManifest};
-use corvid_core::time::{MINUTE, Millis, SECOND};
-use corvid_formats::Scenario;
+use corvid_core::ids::{Hash, RunId};
+use corvid_core::io::Notice;
+use corvid_core::pack::{Origin, SharedManifest};
+use corvid_core::time::MINUTE;
 use corvid_formats::scenario::FaultKind;
 
-const PLAN: PlanId = PlanId([7; 8]);
-const TASK: TaskId = TaskId { plan: PLAN, index: 0 };
-const CLEAN: Violations =
-    Violations { saved: 0, raw: 0, accepted: 0, lease: 0, agreement: 0, wrong_answer: 0 };
-
-/// A time, a node's number, and what happened there.
-type Entry = (Millis, u16, Evidence);
+use support::*;
 
 /// Three rovers, of which the first submits the ten-minute task `t`, due in an hour.
 fn audit(entries: impl IntoIterator<Item = Entry>) -> Report {
-    let scenario = Scenario::from_files(&[
-        (
-            "scenario.toml",
-            "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '1d'\n\
-             [[submit]]\nat = '0s'\nnode = 'rover-1'\nplan = 'plan.toml'",
-        ),
-        (
-            "fleet.toml",
-            "name = 'f'\nmax_drift_ppm = 200\n[kind.work]\nsynthetic = true\n\
-             [[node]]\nname = 'rover-{1..3}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1",
-        ),
-        ("contacts.csv", "start,end,a,b,rate\n"),
-        (
-            "plan.toml",
-            "name = 'p'\n[[tasks]]\nname = 't'\nkind = 'work'\ninputs = []\nruntime = '10m'\n\
-             output_size = '1 kB'\ndeadline = '1h'",
-        ),
-    ])
-    .unwrap();
-    let answer = Box::new(|question: Question<'_>| Some(Hash::of(question.name.as_bytes())));
-    let mut auditor = Auditor::new(&scenario, answer, 0);
-    (0..3).for_each(|node| auditor.observe(0, NodeId(node), Evidence::Started(start(node))));
-    auditor.observe(0, NodeId(0), Evidence::Submitted { submission: 0, plan: PLAN });
-    for (at, node, evidence) in entries {
-        auditor.observe(at, NodeId(node), evidence);
-    }
-    auditor.finish(Totals::default())
-}
-
-fn start(node: u16) -> StartId {
-    StartId { node: NodeId(node), nonce: [0; 6] }
-}
-
-fn pack(maker: u16, name: &str, bytes: &str, origin: Origin) -> SharedManifest {
-    let blob = Blob { hash: Hash::of(bytes.as_bytes()), size: 1, tree: false };
-    Arc::new(Manifest {
-        id: PackId { start: start(maker), seq: 0 },
-        label: Label { to: Vec::new(), priority: 5, due: None },
-        items: vec![Item { name: name.into(), blob, origin }],
-    })
+    audit_of(&Setting { blocks: "", nodes: "", task: "name = 't'\ninputs = []" }, entries)
 }
 
 fn raw() -> SharedManifest {
@@ -70,21 +24,7 @@ fn raw() -> SharedManifest {
 
 /// The right bytes are `t`.
 fn result(maker: u16, bytes: &str) -> SharedManifest {
-    let run = RunId { start: start(maker), attempt: 0 };
-    let lineage = Lineage { task: TASK, run, inputs: [].into(), provisional: [].into() };
-    pack(maker, "t", bytes, Origin::Result(lineage))
-}
-
-fn stored(node: u16, pack: SharedManifest) -> Entry {
-    (0, node, Evidence::Stored(pack))
-}
-
-fn told(at: Millis, node: u16, notice: Notice) -> Entry {
-    (at, node, Evidence::Told(notice))
-}
-
-fn is_final(at: Millis, node: u16, bytes: &str) -> Entry {
-    told(at, node, Notice::Final { task: TASK, hash: Hash::of(bytes.as_bytes()) })
+    named_result(maker, "t", bytes)
 }
 
 /// The first `copies` rovers store the raw pack, and the first says that it is saved.
@@ -205,12 +145,6 @@ fn a_wrong_result_is_a_wrong_answer_if_its_acceptor_had_flagged_it() {
     let (accept, flag) = (Notice::Accepted { plan: PLAN, tasks: 0..1, run }, Notice::Flagged(TASK));
     assert_eq!(after([accept.clone(), flag.clone()]), (1, 1, CLEAN));
     assert_eq!(after([flag, accept]), (0, 0, Violations { wrong_answer: 1, ..CLEAN }));
-}
-
-fn leased(at_s: u32, node: u16, epoch: u32, length_s: u32) -> Entry {
-    let (now, holder) = (Millis::from(at_s) * SECOND, NodeId(node));
-    let lease = Lease { clock: start(node), end_s: at_s + length_s };
-    told(now, node, Notice::Leased { plan: PLAN, tasks: 0..1, epoch, holder, lease, now })
 }
 
 #[test]

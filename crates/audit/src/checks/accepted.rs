@@ -130,6 +130,25 @@ impl AcceptedCheck {
         stored.filter(move |stored| hash.is_none_or(|hash| hash == stored.hash)).map(|s| s.pack)
     }
 
+    /// A release lets a result go only once its task is accepted, cancelled or skipped.
+    pub fn check_release(
+        &self,
+        task: Task,
+        copies: &Copies,
+        tasks: &Tasks,
+        findings: &mut Findings,
+    ) {
+        let is_open = self.tasks[task].accepted.is_none() && !tasks.cancelled.contains(&task);
+        let let_go = |pack| {
+            copies.of(pack).is_some_and(|it| it.holders.is_empty() && !it.discharged.is_empty())
+        };
+        if is_open && !tasks.has_seals && self.packs(task, None).any(let_go) {
+            findings.broke(Promise::Saved, |_| {
+                format!("a release deleted a result of {} that was not accepted", tasks.name(task))
+            });
+        }
+    }
+
     /// Requires a flag if the submitting node has long held two results that differ on the same inputs.
     pub fn finish(
         &self,
@@ -144,8 +163,8 @@ impl AcceptedCheck {
             return;
         }
         let home = tasks.home(task);
-        let settled = |pack| copies.of(pack).is_some_and(|c| c.last_stored_at + FLAG_TIME < end);
-        let held = results.stored.iter().filter(|s| copies.holds(home, s.pack) && settled(s.pack));
+        let settled = |pack| copies.held_since(home, pack).is_some_and(|at| at + FLAG_TIME < end);
+        let held = results.stored.iter().filter(|stored| settled(stored.pack));
         let differ = |a: &Stored| held.clone().any(|b| a.inputs == b.inputs && a.hash != b.hash);
         if held.clone().any(differ) {
             findings.broke(Promise::Accepted, |fleet| {

@@ -95,6 +95,12 @@ impl AnswerCheck {
             (self.answer)(Question { name: &name, kind, inputs: &inputs, output_bytes })
         });
 
+        let lacks_input = inputs.iter().any(|input| matches!(input, Source::Missing));
+        if accepted.is_some() && lacks_input && !block.gather {
+            findings.broke(Promise::RightAnswer, |_| {
+                format!("{name} was accepted, though one of its inputs never existed")
+            });
+        }
         if let (Some(accepted), Some(right)) = (accepted, right) {
             self.recomputed += 1;
             let explained = self.suspects.get(&task).is_some_and(|runs| runs.contains(&accepted));

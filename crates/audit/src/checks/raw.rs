@@ -23,8 +23,13 @@ impl RawCheck {
         self.raw.contains(&pack)
     }
 
-    pub fn rover_dropped(&self, pack: PackId, left: &PackCopies, findings: &mut Findings) {
-        if self.raw.contains(&pack) && left.excused_count() < 2 {
+    pub fn rover_dropped_second_copy(
+        &self,
+        pack: PackId,
+        left: &PackCopies,
+        findings: &mut Findings,
+    ) {
+        if self.raw.contains(&pack) {
             findings.broke(Promise::Raw, |fleet| {
                 format!("deleted raw pack {pack}, and left it on {}", names(fleet, &left.holders))
             });

@@ -27,8 +27,8 @@ impl SavedCheck {
         }
     }
 
-    pub fn dropped(&self, pack: PackId, left: &PackCopies, findings: &mut Findings) {
-        if self.saved.contains(&pack) && left.excused_count() < 2 {
+    pub fn dropped_second_copy(&self, pack: PackId, left: &PackCopies, findings: &mut Findings) {
+        if self.saved.contains(&pack) {
             findings.broke(Promise::Saved, |fleet| {
                 format!("deleted saved pack {pack}, and left it on {}", names(fleet, &left.holders))
             });

@@ -52,13 +52,7 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<Request>) -> Result<()> {
                     .await
                     .map(drop)
             }
-            Ask::Release { prefixes } => {
-                let release = &Release { prefixes, names: Vec::new() };
-                stage
-                    .ask(node, |client| async move { client.release(release).await })
-                    .await
-                    .map(drop)
-            }
+            Ask::Release { prefixes } => release(&stage, node, prefixes).await,
             Ask::Publish(forecast) => {
                 let csv = &forecast_csv(&stage.scenario.fleet, &forecast);
                 let publish =
@@ -98,6 +92,17 @@ async fn submit(stage: &Stage, node: NodeId, submission: usize) -> Verdict {
         stage.notes.lock().progress.tasks += u64::from(answer.tasks);
     }
     Ok(())
+}
+
+async fn release(stage: &Stage, node: NodeId, prefixes: Vec<String>) -> Verdict {
+    let release = &Release { prefixes, names: Vec::new() };
+    let call = |client: Client| async move {
+        stage.saw(host_ns(), node, Evidence::ReleaseAsked(release.prefixes.clone()));
+        client.release(release).await
+    };
+    let verdict = stage.ask(node, call).await;
+    stage.saw(host_ns(), node, Evidence::ReleaseAnswered);
+    verdict.map(drop)
 }
 
 async fn seal(stage: &Stage, node: NodeId, prefix: String) -> Verdict {

@@ -115,6 +115,9 @@ impl World {
             let find = |place: usize| self.node(id)?.find_plan(&submissions[place].plan);
             *plan = request.submission.and_then(find).unwrap_or(*plan);
         }
+        if let Command::Release { prefixes, .. } = &request.command {
+            self.observe(id, Evidence::ReleaseAsked(prefixes.clone()));
+        }
         let plan = match self.command(id, request.command.clone()) {
             Ok(Reply::Submitted { plan, .. }) => Some(plan),
             Ok(Reply::Sealed(names)) => {
@@ -140,6 +143,9 @@ impl World {
         match receipt {
             Receipt::Put { name, hash } => self.observe(id, Evidence::Produced { name, hash }),
             Receipt::Request(request, plan) => {
+                if matches!(request.command, Command::Release { .. }) {
+                    self.observe(id, Evidence::ReleaseAnswered);
+                }
                 if let (Some(submission), Some(plan)) = (request.submission, plan) {
                     self.observe(id, Evidence::Submitted { submission, plan });
                 }

@@ -89,3 +89,14 @@ fn bytes_that_are_put_again_after_their_release_are_kept() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[cfg(debug_assertions)]
+#[test]
+fn the_audit_catches_a_release_that_covers_such_a_pack() -> Outcome {
+    corvid_core::planted::Bug::ReleaseUnheard.plant();
+    let world = later_put_in_an_earlier_pack(None)?;
+    assert_eq!(copies(&world, "raw/later"), 0);
+    let violations = world.stop().violations;
+    assert!(violations.saved > 0 && violations.raw > 0, "{violations:?}");
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! Each excuse is given evidence that it covers, and the nearest evidence that it does not.
+
+mod support;
+
+use corvid_audit::evidence::{Evidence, Run};
+use corvid_audit::report::Violations;
+use corvid_core::ids::{Hash, NodeId};
+use corvid_core::io::Notice;
+use corvid_core::pack::{Origin, SharedManifest};
+use corvid_core::time::{HOUR, MINUTE};
+use support::*;
+
+const LANDERS: [u16; 2] = [3, 4];
+const RELEASE: &str = "[[release]]\nat = '0s'\nnode = 'lander-1'\nprefix = 'old/'";
+
+/// Three rovers and two landers. The first rover submits `old/t`, which reads `inputs`.
+fn play(inputs: &str, entries: impl IntoIterator<Item = Entry>) -> Violations {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|&(at, ..)| at);
+    let landers = "[[node]]\nname = 'lander-{1..2}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 1";
+    let task = format!("name = 'old/t'\ninputs = {inputs}");
+    audit_of(&Setting { blocks: RELEASE, nodes: landers, task: &task }, entries).violations
+}
+
+fn old_raw() -> SharedManifest {
+    pack(0, "old/raw", "raw", Origin::Raw { attributes: [].into() })
+}
+
+/// The landers store the pack at this minute, and the first says that it is saved.
+fn saved_at(minute: u64, pack: &SharedManifest) -> Vec<Entry> {
+    let stored = LANDERS.map(|node| (minute * MINUTE, node, Evidence::Stored(pack.clone())));
+    stored.into_iter().chain([told(minute * MINUTE, 3, Notice::Saved(pack.clone()))]).collect()
+}
+
+fn released_at(minute: u64) -> Vec<Entry> {
+    let asked = Evidence::ReleaseAsked(vec!["old/".into()]);
+    vec![(minute * MINUTE, 3, asked), (minute * MINUTE + 1, 3, Evidence::ReleaseAnswered)]
+}
+
+fn dropped_at(minute: u64, nodes: &[u16], pack: &SharedManifest) -> Vec<Entry> {
+    nodes.iter().map(|&node| (minute * MINUTE, node, Evidence::Dropped(pack.id))).collect()
+}
+
+#[test]
+fn a_release_excuses_only_what_was_stored_before_it_and_deleted_after_it() {
+    let broken = |stored, released, dropped| {
+        let pack = &old_raw();
+        let story =
+            [saved_at(stored, pack), released_at(released), dropped_at(dropped, &[3], pack)];
+        play("[]", story.concat()).saved
+    };
+    assert_eq!([broken(1, 2, 3), broken(2, 1, 3), broken(1, 3, 2)], [0, 1, 1]);
+}
+
+#[test]
+fn a_release_that_was_never_answered_covers_nothing_after_its_node_restarts() {
+    let broken = |restart| {
+        let asked = released_at(1).remove(0);
+        let restart = (restart * MINUTE, 3, Evidence::Started(start(3)));
+        let pack = &old_raw();
+        play("[]", [vec![asked, restart], saved_at(3, pack), dropped_at(5, &[3], pack)].concat())
+            .saved
+    };
+    assert_eq!([broken(4), broken(2)], [0, 1]);
+}
+
+#[test]
+fn a_release_does_not_excuse_a_rover_that_two_others_never_relieved() {
+    let broken = |others: &[u16]| {
+        let stored = others.iter().chain(&[0]).map(|&node| stored(node, old_raw())).collect();
+        let dropped = [dropped_at(2, others, &old_raw()), dropped_at(3, &[0], &old_raw())];
+        play("[]", [stored, released_at(1), dropped.concat()].concat()).raw
+    };
+    assert_eq!([broken(&LANDERS), broken(&[3])], [0, 1]);
+}
+
+#[test]
+fn a_release_does_not_excuse_deleting_a_result_that_is_not_accepted() {
+    let broken = |accepted: bool| {
+        let pack = &named_result(3, "old/t", "old/t");
+        let accepted = accepted.then(|| is_final(MINUTE, 3, "old/t")).into_iter().collect();
+        play(
+            "[]",
+            [saved_at(1, pack), accepted, released_at(2), dropped_at(3, &LANDERS, pack)].concat(),
+        )
+    };
+    assert_eq!([broken(true), broken(false)], [CLEAN, Violations { saved: 1, ..CLEAN }]);
+}
+
+#[test]
+fn a_lost_keeper_is_no_excuse_for_a_node_that_knows_it_is_retired() {
+    let broken = |knower| {
+        let keeps = |node| told(MINUTE, node, Notice::Keeps { pack: old_raw().id, number: 1 });
+        let loss = vec![
+            stored(0, old_raw()),
+            keeps(3),
+            keeps(4),
+            (2 * MINUTE, 4, Evidence::DiskReplaced(Vec::new())),
+            told(3 * MINUTE, knower, Notice::Retired(NodeId(4))),
+        ];
+        play("[]", [saved_at(1, &old_raw()), loss, dropped_at(4, &[0], &old_raw())].concat())
+    };
+    assert_eq!([broken(1), broken(0)], [CLEAN, Violations { saved: 1, raw: 1, ..CLEAN }]);
+}
+
+/// Violations if the second rover stores a result, and says that it is readable after these events.
+fn readable_after(events: Vec<Evidence>) -> u64 {
+    let events = events.into_iter().map(|event| (MINUTE, 1, event));
+    let stored = [0, 1, 2].map(|node| stored(node, named_result(1, "old/t", "old/t")));
+    play("[]", stored.into_iter().chain(events).chain([is_final(2 * MINUTE, 1, "old/t")])).accepted
+}
+
+#[test]
+fn only_rot_that_a_node_has_yet_to_find_excuses_its_word_that_a_result_is_readable() {
+    let pack = named_result(1, "old/t", "old/t").id;
+    assert_eq!(readable_after(vec![Evidence::Rotted(pack)]), 0);
+    assert_eq!(readable_after(vec![Evidence::Rotted(pack), Evidence::Dropped(pack)]), 1);
+    assert_eq!(readable_after(vec![Evidence::DiskReplaced(Vec::new())]), 1);
+}
+
+#[test]
+fn having_run_a_task_excuses_that_word_only_while_the_output_is_in_an_open_pack() {
+    let ran =
+        Evidence::Ran(Run { name: "old/t".into(), began: 0, output: Some(Hash::of(b"old/t")) });
+    let dropped = Evidence::Dropped(named_result(1, "old/t", "old/t").id);
+    assert_eq!(readable_after(vec![ran.clone(), dropped.clone(), ran.clone()]), 0);
+    assert_eq!(readable_after(vec![ran, dropped]), 1);
+}
+
+#[test]
+fn only_its_own_late_copy_excuses_a_home_for_not_flagging_a_mismatch() {
+    let broken = |late_node| {
+        let [right, wrong] =
+            [(0, "old/t"), (1, "other")].map(|(by, it)| named_result(by, "old/t", it));
+        let late = (24 * HOUR - MINUTE, late_node, Evidence::Stored(wrong.clone()));
+        play("[]", [stored(0, right), stored(1 - late_node, wrong), late]).accepted
+    };
+    assert_eq!([broken(0), broken(1)], [0, 1]);
+}
+
+#[test]
+fn a_result_whose_input_never_existed_is_a_wrong_answer() {
+    let broken = |input: Vec<Entry>| {
+        let result = vec![stored(0, named_result(1, "old/t", "old/t")), is_final(0, 0, "old/t")];
+        play("['old/raw']", [input, result].concat()).wrong_answer
+    };
+    assert_eq!([broken(vec![stored(0, old_raw())]), broken(Vec::new())], [0, 1]);
+}
+
+#[test]
+fn of_rival_leases_one_must_have_ended_and_so_must_the_claimant_s_own() {
+    let broken = |claimant, at_s| {
+        let rivals = [leased(600, 1, 1, 1_000), leased(600, 2, 1, 2_000)];
+        let claim = leased(at_s, claimant, 2, 600);
+        play("[]", [leased(0, 0, 0, 600)].into_iter().chain(rivals).chain([claim])).lease
+    };
+    assert_eq!([broken(0, 1_600), broken(0, 1_599), broken(2, 1_600)], [0, 1, 1]);
+}
