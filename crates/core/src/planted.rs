@@ -15,7 +15,7 @@ pub enum Bug {
     EvictOnStaleCount,
     /// A lease counts as over at half its length.
     ClaimEarly,
-    /// A witness backs every saved run of a task.
+    /// A voter backs every saved run of a task.
     VoteTwice,
     /// A contact's opening exchange leaves out the batches of tasks.
     SkipBatch,

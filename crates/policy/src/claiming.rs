@@ -220,7 +220,7 @@ impl Estate<'_> {
             (0, rate(view, view.me, &view.load) * reach(view))
         } else {
             let witnesses = view.witnesses(self.orphans[0].1.plan);
-            (VOTE_LAGS * routes.majority_lag(view, witnesses), helped_rate(view))
+            (VOTE_LAGS * routes.majority_lag(view, &witnesses), helped_rate(view))
         };
         let margin = round_trip.max(votes.min(span / 3)) as f64 * (1.0 - self.turn / 6.0);
         let can_wait = |margin: f64| (helped * ((left + stale) as f64 - margin)) as Millis;

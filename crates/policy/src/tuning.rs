@@ -1,5 +1,6 @@
 //! The named policies, and the settings in which they differ.
 
+use corvid_core::policy::Quorum;
 use corvid_core::time::{MINUTE, Millis};
 
 pub const DEFAULT: &str = "escrow";
@@ -64,6 +65,7 @@ pub struct Tuning {
     /// Results are also copied to peers that are this much further from home, as spares.
     pub detour: Millis,
     pub raw_pack_bytes: u64,
+    pub quorum: Quorum,
 }
 
 impl Tuning {
@@ -81,6 +83,7 @@ impl Tuning {
             trust: 0.25,
             detour: 0,
             raw_pack_bytes: 32_000_000,
+            quorum: Quorum { deputies: 4, notes: 2 },
         };
         let mut tuning = match words.next()? {
             "escrow" => escrow,
@@ -118,6 +121,12 @@ impl Tuning {
                 }
                 ("detour-min", value) => {
                     tuning.detour = Millis::from(value.parse::<u16>().ok()?) * MINUTE
+                }
+                ("deputies", value) => {
+                    tuning.quorum.deputies = value.parse().ok().filter(|n| (2..=32).contains(n))?
+                }
+                ("notes", value) => {
+                    tuning.quorum.notes = value.parse().ok().filter(|n| (1..=16).contains(n))?
                 }
                 ("pack-mb", value) => {
                     tuning.raw_pack_bytes = u64::from(value.parse::<u16>().ok()?) * 1_000_000

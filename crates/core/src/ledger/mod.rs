@@ -10,13 +10,15 @@ pub mod clocks;
 pub mod copies;
 pub mod decrees;
 pub mod definitions;
+pub mod findings;
 pub mod fold;
-pub mod panel;
+pub mod old_panel;
 pub mod rolls;
 pub mod runs;
 pub mod shard;
 pub mod takeovers;
 pub mod task;
+pub mod terms;
 pub mod voting;
 
 use std::borrow::Cow;
@@ -30,10 +32,10 @@ use serde::{Deserialize, Serialize};
 pub use self::cards::Header;
 use self::cards::{Latest, Pins, Profile, Wants};
 use self::copies::PackCell;
-use self::panel::{Panel, PanelId};
 use self::runs::{Runs, Shared};
 pub use self::shard::{BatchId, SeriesId, Shard, ShardKey};
 use self::task::TaskCell;
+use self::terms::{Answer, PanelId, Terms};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
 use crate::planted::Bug;
 
@@ -299,9 +301,26 @@ impl Ledger {
         Some(keys.map(part).collect::<Option<Vec<_>>>()?.concat())
     }
 
-    pub fn panel(&self, panel: PanelId) -> Option<&Shared<Panel>> {
-        match self.unfolded(ShardKey::Panel(panel))? {
-            Shard::Panel(panel) => Some(panel),
+    pub fn terms(&self, panel: PanelId) -> Option<&Shared<Terms>> {
+        match self.unfolded(ShardKey::Terms(panel))? {
+            Shard::Terms(terms) => Some(terms),
+            _ => None,
+        }
+    }
+
+    pub fn terms_of(&self, plan: PlanId) -> Option<&Shared<Terms>> {
+        self.terms(PanelId::of(&self.header(plan)?.witnesses))
+    }
+
+    /// The nodes that vote on the plan's results now.
+    pub fn voters(&self, plan: PlanId) -> Vec<NodeId> {
+        let witnesses = || Some(self.header(plan)?.witnesses.clone());
+        self.terms_of(plan).map(|terms| terms.voters()).or_else(witnesses).unwrap_or_default()
+    }
+
+    pub fn answer(&self, panel: PanelId, by: NodeId) -> Option<&Answer> {
+        match self.unfolded(ShardKey::Answer(panel, by))? {
+            Shard::Answer(answer) => Some(answer),
             _ => None,
         }
     }

@@ -9,11 +9,12 @@ use super::cards::{Header, Latest, Part, Pins, Profile, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
-use super::panel::{Panel, PanelId};
+use super::old_panel::OldPanel;
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared};
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
+use super::terms::{Answer, PanelId, Terms};
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 
 pub const BATCH_TASKS: u32 = 2048;
@@ -72,7 +73,8 @@ pub enum ShardKey {
     Header(PlanId),
     Tasks(BatchId),
     Packs(SeriesId),
-    Panel(PanelId),
+    /// Disk formats up to 1.3 only. No shard fits it.
+    OldPanel(PanelId),
     Wants(NodeId),
     Pins(NodeId),
     Profile(NodeId),
@@ -95,6 +97,9 @@ pub enum ShardKey {
     /// As a [`Seal`], by its digest: the names that a seal left out, and the one that replaced it lists.
     Omitted([u8; 8]),
     Takeovers(PlanId),
+    Terms(PanelId),
+    /// By the node that gave it.
+    Answer(PanelId, NodeId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -103,7 +108,7 @@ pub enum Shard {
     Header(Shared<Header>),
     Tasks(Arc<Runs<TaskCell>>),
     Packs(Arc<Runs<PackCell>>),
-    Panel(Shared<Panel>),
+    OldPanel(Shared<OldPanel>),
     Wants(Shared<Wants>),
     Pins(Shared<Pins>),
     Profile(Shared<Latest<Profile>>),
@@ -117,6 +122,8 @@ pub enum Shard {
     Sequel(Shared<Sequel>),
     ExactRelease(Shared<ExactRelease>),
     Takeovers(Shared<Takeovers>),
+    Terms(Shared<Terms>),
+    Answer(Shared<Answer>),
 }
 
 impl Shard {
@@ -127,8 +134,9 @@ impl Shard {
         match (key, self) {
             (ShardKey::Tasks(batch), Self::Tasks(runs)) => inside(runs.span(), batch.tasks()),
             (ShardKey::Packs(series), Self::Packs(runs)) => inside(runs.span(), series.packs()),
+            (ShardKey::Answer(_, node), Self::Answer(answer)) => answer.by.node == node,
             (ShardKey::Header(_), Self::Header(header)) => !header.homes.is_empty(),
-            (ShardKey::Panel(_), Self::Panel(_))
+            (ShardKey::Terms(_), Self::Terms(_))
             | (ShardKey::Wants(_), Self::Wants(_))
             | (ShardKey::Pins(_), Self::Pins(_))
             | (ShardKey::Profile(_), Self::Profile(_))
@@ -151,7 +159,9 @@ impl Shard {
             Self::Header(value) => value.digest(),
             Self::Tasks(runs) => runs.digest(),
             Self::Packs(runs) => runs.digest(),
-            Self::Panel(value) => value.digest(),
+            Self::OldPanel(value) => value.digest(),
+            Self::Terms(value) => value.digest(),
+            Self::Answer(value) => value.digest(),
             Self::Wants(value) => value.digest(),
             Self::Pins(value) => value.digest(),
             Self::Profile(value) => value.digest(),
@@ -178,7 +188,8 @@ impl Shard {
             (Self::Header(a), Self::Header(b)) => a.joined(b).map(Self::Header),
             (Self::Tasks(a), Self::Tasks(b)) => news(a, b).map(Self::Tasks),
             (Self::Packs(a), Self::Packs(b)) => news(a, b).map(Self::Packs),
-            (Self::Panel(a), Self::Panel(b)) => a.joined(b).map(Self::Panel),
+            (Self::Terms(a), Self::Terms(b)) => a.joined(b).map(Self::Terms),
+            (Self::Answer(a), Self::Answer(b)) => a.joined(b).map(Self::Answer),
             (Self::Wants(a), Self::Wants(b)) => a.joined(b).map(Self::Wants),
             (Self::Pins(a), Self::Pins(b)) => a.joined(b).map(Self::Pins),
             (Self::Profile(a), Self::Profile(b)) => a.joined(b).map(Self::Profile),

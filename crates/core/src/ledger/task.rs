@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::runs::{Lattice, join_sorted};
+use super::terms::TermId;
 use crate::ids::{NodeId, RunId, StartId};
 use crate::io::Lease;
 use crate::time::Millis;
@@ -15,7 +16,7 @@ const MOST_RESULTS: usize = 5;
 pub struct TaskCell {
     /// Runs known to be accepted. They all have one hash.
     pub accepted: SmallVec<[RunId; 1]>,
-    /// Some run is accepted. A witness that is catching up may learn this before it learns which.
+    /// Some run is accepted. A node that has abridged it no longer knows which.
     pub closed: bool,
     /// It is closed, and this node has let go of which runs were accepted.
     pub abridged: bool,
@@ -85,16 +86,10 @@ impl Marks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
-    pub witness: NodeId,
+    pub voter: NodeId,
     pub run: RunId,
-    pub stamp: Stamp,
-}
-
-/// Stands for the set of witness starts that a voter knew. A superset has the greater stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    pub starts: u32,
-    pub digest: [u8; 6],
+    /// The last in which the node voted for that run. The term names the start that did.
+    pub term: TermId,
 }
 
 /// What planners said after submitting. In each pair the higher revision wins.
@@ -158,8 +153,8 @@ impl Lattice for TaskCell {
         join_sorted(&mut self.runs, &other.runs, |run| run.id, join_runs);
         join_sorted(&mut self.same, &other.same, |pair| *pair, |_, _| ());
         self.mismatches = self.mismatches.max(other.mismatches);
-        let join_votes = |a: &mut Vote, b: &Vote| a.stamp = a.stamp.max(b.stamp);
-        join_sorted(&mut self.votes, &other.votes, |vote| (vote.witness, vote.run), join_votes);
+        let join_votes = |a: &mut Vote, b: &Vote| a.term = a.term.max(b.term);
+        join_sorted(&mut self.votes, &other.votes, |vote| (vote.voter, vote.run), join_votes);
         if let Some(theirs) = &other.orders {
             let mine = self.orders.get_or_insert_default();
             mine.cancelled = mine.cancelled.max(theirs.cancelled);

@@ -1,23 +1,20 @@
-//! How a witness votes, and when votes make a result accepted.
+//! How a member of a term votes, and when votes make a result accepted.
 //!
 //! A vote names a run, not a hash, so that a whole lot shares one vote. Runs that are known to be
 //! the same count together. A vote for a refused run binds nobody, since that run can never be
 //! accepted: this is what lets work that was built on a refused input be run and voted on again.
 
-use super::panel::majority;
-use super::task::{Marks, Stamp, TaskCell, Vote};
+use super::findings::Finding;
+use super::task::{Marks, TaskCell, Vote};
+use super::terms::{Term, TermId};
 use crate::ids::{NodeId, RunId};
 use crate::planted::Bug;
 
-/// A witness that has caught up.
+/// A start that has a seat in the highest term that it knows.
 #[derive(Clone, Copy, Debug)]
-pub struct Voter<'a> {
-    pub witness: NodeId,
-    /// The stamps that it has had in this start. The last is the current one.
-    pub stamps: &'a [Stamp],
-    /// The task had votes when the witness caught up. Any of them may belong to a majority that
-    /// the witness was part of, and has forgotten.
-    pub wary: bool,
+pub struct Voter {
+    pub node: NodeId,
+    pub term: TermId,
 }
 
 impl TaskCell {
@@ -25,70 +22,68 @@ impl TaskCell {
         self.votes.iter().filter(|vote| !self.marked(vote.run, Marks::REFUSED))
     }
 
-    /// The vote that this witness should now cast, or repeat under its newest stamp.
-    pub fn vote(&self, voter: Voter<'_>, verify: bool) -> Option<Vote> {
-        if self.closed {
-            return None;
-        }
-        let own =
-            |vote: &&Vote| vote.witness == voter.witness && voter.stamps.contains(&vote.stamp);
-        // A forgotten vote of an earlier start can have the greater stamp, and so have replaced
-        // this start's vote for the same run.
-        let may_hide_own = |vote: &Vote| {
-            vote.witness == voter.witness && voter.stamps.first().is_some_and(|s| vote.stamp > *s)
+    /// The vote that this member should now cast. It has one for each task in each term.
+    ///
+    /// It need not wait for the term to open, since [`Self::verdict`] holds every vote against the
+    /// base. The `finding` of the highest base that it knows only keeps it from wasting the vote.
+    pub fn vote(&self, voter: Voter, finding: Option<&Finding>, verify: bool) -> Option<Vote> {
+        let Voter { node, term } = voter;
+        // A vote of a forgotten higher term can have replaced this start's vote for the same run.
+        let has_voted = self.standing_votes().any(|vote| vote.voter == node && vote.term >= term);
+        let run = match has_voted {
+            _ if self.closed => None,
+            _ if Bug::VoteTwice.is_planted() => self.unbacked_by(voter),
+            true => None,
+            false => self.choice(term, finding, verify),
         };
-        let wary = voter.wary || self.standing_votes().any(may_hide_own);
-        let run = match self.standing_votes().find(own) {
-            _ if Bug::VoteTwice.is_planted() => self.unbacked_by(voter.witness)?,
-            Some(vote) => vote.run,
-            None => self.first_choice(wary, verify)?,
-        };
-        let vote = Vote { witness: voter.witness, run, stamp: *voter.stamps.last()? };
-        let cast = |known: &Vote| {
-            known.witness == vote.witness && known.run == run && known.stamp >= vote.stamp
-        };
-        (!self.votes.iter().any(cast)).then_some(vote)
+        run.map(|run| Vote { voter: node, run, term })
     }
 
-    fn unbacked_by(&self, witness: NodeId) -> Option<RunId> {
-        let backed = |run| self.votes.iter().any(|vote| (vote.witness, vote.run) == (witness, run));
-        self.results()
-            .filter(|run| run.marks.has(Marks::SAVED))
-            .map(|run| run.id)
-            .find(|&run| !backed(run))
+    fn saved_runs(&self) -> impl Iterator<Item = RunId> {
+        self.results().filter(|run| run.marks.has(Marks::SAVED)).map(|run| run.id)
     }
 
-    fn first_choice(&self, wary: bool, verify: bool) -> Option<RunId> {
+    fn unbacked_by(&self, Voter { node, term }: Voter) -> Option<RunId> {
+        let backs = |vote: &Vote, run| vote.voter == node && vote.run == run && vote.term >= term;
+        self.saved_runs().find(|&run| !self.votes.iter().any(|vote| backs(vote, run)))
+    }
+
+    /// The run with the most votes, so that members who hear of each other agree.
+    fn choice(&self, term: TermId, finding: Option<&Finding>, verify: bool) -> Option<RunId> {
         let support = |run: RunId| {
             let equals = self.equals_of(run);
-            self.standing_votes().filter(|vote| equals.contains(&vote.run)).count()
+            let votes = || self.standing_votes().filter(|vote| equals.contains(&vote.run));
+            (votes().filter(|vote| vote.term == term).count(), votes().count())
         };
-        let saved = self.results().filter(|run| run.marks.has(Marks::SAVED)).map(|run| run.id);
-        let choice = (self.standing_votes().map(|vote| vote.run).chain(saved))
+        (self.standing_votes().map(|vote| vote.run).chain(self.saved_runs()))
             .filter(|&run| !(verify || self.flagged()) || self.confirmed(run))
-            .max_by_key(|&run| (support(run), run))?;
-        (!wary || support(choice) == self.standing_votes().count()).then_some(choice)
+            .filter(|&run| self.respects(run, finding))
+            .max_by_key(|&run| (support(run), run))
     }
 
-    /// The run that the votes accept: a majority under one stamp, and inputs that are final.
-    pub fn verdict(&self, witnesses: usize) -> Option<RunId> {
-        if self.votes.len() < majority(witnesses) {
-            return None;
-        }
+    /// Whether this run is the same as any that an earlier term may have accepted.
+    pub fn respects(&self, run: RunId, finding: Option<&Finding>) -> bool {
+        finding.is_none_or(|Finding { closed, suspects }| {
+            let equals = self.equals_of(run);
+            let is_harmless = |it: &RunId| equals.contains(it) || self.marked(*it, Marks::REFUSED);
+            !closed && suspects.iter().all(is_harmless)
+        })
+    }
+
+    /// The run that is accepted in this open term, given the `finding` of its base. It has a
+    /// majority of the seats, and inputs that are final.
+    pub fn verdict(&self, term: &Term, finding: Option<&Finding>) -> Option<RunId> {
         // Each run answers for itself: its twin may have had the same bytes from another task.
-        let grounded = |vote: &&Vote| self.marked(vote.run, Marks::GROUNDED);
-        let carried = |vote: &&Vote| {
-            let equals = self.equals_of(vote.run);
-            let mut voters: smallvec::SmallVec<[NodeId; 8]> = (self.votes.iter())
-                .filter(|other| other.stamp == vote.stamp && equals.contains(&other.run))
-                .filter(grounded)
-                .map(|other| other.witness)
-                .collect();
-            voters.dedup();
-            voters.len() >= majority(witnesses)
+        let counts = |vote: &&Vote| vote.term == term.id && self.marked(vote.run, Marks::GROUNDED);
+        let counted = || self.votes.iter().filter(counts);
+        let is_carried = |&run: &RunId| {
+            let equals = self.equals_of(run);
+            let backs = |node| counted().any(|it| it.voter == node && equals.contains(&it.run));
+            term.has_majority(|seat| backs(seat.node))
         };
         // Votes cast before a dispute was known do not settle it.
-        let trusted = |vote: &&Vote| !self.flagged() || self.confirmed(vote.run);
-        self.votes.iter().filter(grounded).filter(trusted).find(carried).map(|vote| vote.run)
+        let is_trusted = |&run: &RunId| !self.flagged() || self.confirmed(run);
+        let mut runs = counted().map(|vote| vote.run).filter(is_carried).filter(is_trusted);
+        runs.find(|&run| self.respects(run, finding))
     }
 }

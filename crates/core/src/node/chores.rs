@@ -28,6 +28,7 @@ impl Node {
             self.custody.popular.clear();
         }
         self.review_connection();
+        self.panels.review_all();
         self.set_tempo();
         self.review_silence();
         self.claim_orphans();

@@ -25,6 +25,7 @@ mod names;
 mod orders;
 mod pace;
 mod packing;
+mod panels;
 mod peers;
 mod plans;
 mod relayed;
@@ -37,6 +38,7 @@ mod revival;
 mod rolls;
 mod room;
 mod seals;
+mod seating;
 mod selection;
 mod sharing;
 mod shelf;
@@ -97,7 +99,7 @@ pub struct Node {
     agenda: agenda::Agenda,
     slots: execute::Slots,
     watch: results::Watch,
-    seats: witness::Seats,
+    panels: panels::Panels,
 
     shelf: shelf::Shelf,
     stowing: stowing::Stowing,
@@ -143,7 +145,7 @@ impl Node {
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
             watch: results::Watch::default(),
-            seats: witness::Seats::default(),
+            panels: panels::Panels::default(),
             shelf: shelf::Shelf::new(boot.vault, boot.data_scale),
             stowing: stowing::Stowing::default(),
             repairs: repairs::Repairs::default(),
@@ -175,6 +177,7 @@ impl Node {
         for record in records {
             match record {
                 Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
+                Record::Shard(ShardKey::OldPanel(_), _) => self.write(Write::Delete(record.key())),
                 Record::Shard(key, shard) => self.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.ledger.load_fold(key, runs),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.clocks.hear(*b, 0)),
@@ -279,6 +282,7 @@ impl Node {
         self.publish_rolls();
         self.publish_wants();
         self.settle();
+        self.review_panels();
         self.send_status();
         self.ask_peers_to_recall();
         self.feed_archives();
@@ -307,14 +311,15 @@ impl Node {
     fn react(&mut self, Change { key, range, .. }: &Change) {
         match *key {
             ShardKey::Header(plan) => {
-                self.take_seat(plan);
+                self.join_panel(plan);
                 self.header_changed(plan);
             }
             ShardKey::Part(definition, _) => self.open_plan(definition.plan),
             ShardKey::Takeovers(plan) => self.follow_leader(plan),
             ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
             ShardKey::Packs(series) => self.packs_changed(series, range.clone()),
-            ShardKey::Panel(panel) => self.panel_changed(panel),
+            ShardKey::Terms(panel) => self.terms_changed(panel),
+            ShardKey::Answer(panel, by) => self.panels.add_answer(panel, by),
             ShardKey::Wants(node) => self.wants_changed(node),
             ShardKey::Pins(node) if node == self.me => self.pins_changed(),
             ShardKey::Retired => self.retired_changed(),
@@ -327,6 +332,7 @@ impl Node {
             ShardKey::Stems(maker) => self.stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.roll_heard(pack, audience),
             ShardKey::Pins(_) | ShardKey::Profile(_) | ShardKey::OldPart(..) => {}
+            ShardKey::OldPanel(_) => {}
         }
     }
 

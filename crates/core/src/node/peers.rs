@@ -82,6 +82,7 @@ impl Node {
             let rate = gone.courier.window.measured_bytes_per_s();
             self.contacts.links.learn(peer, self.now - gone.since, rate);
             self.sync.close(peer);
+            self.panels.review_all();
             self.suspend_fetches(peer);
             gone.courier.window.packs().for_each(|pack| self.reconsider(pack));
             if self.contacts.well_connected {
@@ -128,6 +129,7 @@ impl Node {
                     self.settle();
                     self.pass_on_parting(from);
                     self.ask_to_recall(from);
+                    self.panels.review_all();
                     self.send_load(from);
                 }
                 if states_scope {

@@ -37,5 +37,6 @@ impl Node {
         self.custody.expect_roles(&self.fleet, &retired);
         self.review_absences();
         self.review_every_pack();
+        self.panels.review_all();
     }
 }

@@ -5,22 +5,20 @@
 //! fleet's or its basin's, unless that would leave the plan waiting on nodes that it rarely reaches.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
+use super::seating::{Candidate, LEAST_MEMBERS, ORDINARY_GAP};
 use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
+use crate::ledger::terms::PanelId;
 use crate::plan::PlanDef;
-use crate::time::{HOUR, MINUTE, Millis, SOL};
+use crate::time::{MINUTE, Millis, SOL};
 
-/// Any three of four can accept, and can bring the fourth up to date after a restart.
-const WITNESSES: usize = 4;
+/// Any three of four can open the first term.
+const WITNESSES: usize = LEAST_MEMBERS;
 /// A node that is usually reached within this long counts as at hand.
 const AT_HAND: Millis = 15 * MINUTE;
-/// Less history than this says little about whom a node usually meets.
-const ENOUGH_HISTORY: Millis = HOUR;
-/// A silence up to this long is an ordinary gap between contacts.
-const ORDINARY_GAP: Millis = 2 * HOUR;
 
 pub struct Choice {
     /// Sorted.
@@ -36,7 +34,7 @@ impl Node {
             let standing = self.standing_panel(&waits);
             witnesses = match &standing {
                 Some(panel) if self.can_rely_on(panel, &waits) => panel.clone(),
-                _ => self.nearest(&waits),
+                _ => self.own_panel(&waits).unwrap_or_else(|| self.nearest(&waits)),
             };
             if standing.is_none_or(|panel| witnesses.iter().any(|node| !panel.contains(node))) {
                 warnings.push(
@@ -83,7 +81,7 @@ impl Node {
         let mut others = Vec::from_iter(self.time_with(first));
         others.sort_by_key(|other| (!linked(other), Reverse(other.1)));
         let panel = [first].into_iter().chain(others.into_iter().map(|(node, _)| node));
-        let panel: Vec<_> = panel.filter(|&node| !self.is_retired(node)).take(WITNESSES).collect();
+        let panel = self.first_panel(panel.collect());
         (panel.len() == WITNESSES).then_some(panel)
     }
 
@@ -108,48 +106,115 @@ impl Node {
     /// The same on every node: landers, then archives, then rovers, in the fleet file's order.
     /// Nodes that were added come last, since some nodes have yet to hear of them.
     fn fleet_panel(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<NodeId> =
-            self.fleet.ids().filter(|&node| !self.is_retired(node)).collect();
+        let mut nodes: Vec<NodeId> = self.fleet.ids().collect();
         nodes.sort_by_key(|&node| match self.fleet.role(node) {
             _ if !self.fleet.is_founder(node) => 3,
             Role::Lander => 0,
             Role::Archive => 1,
             Role::Rover => 2,
         });
+        self.first_panel(nodes)
+    }
+
+    /// The first of these nodes. A panel that has had a term replaces its own retired members, so it
+    /// stays the same for nodes that have heard of a retirement and for those that have not.
+    fn first_panel(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        if self.voters_of(&nodes[..nodes.len().min(WITNESSES)]).is_none() {
+            nodes.retain(|&node| !self.is_retired(node));
+        }
         nodes.truncate(WITNESSES);
         nodes
     }
 
-    fn can_rely_on(&self, panel: &[NodeId], waits: &BTreeMap<NodeId, Millis>) -> bool {
-        let is_lander = |node: &NodeId| self.is_lander(*node);
-        let landers = panel.iter().copied().filter(is_lander).count();
-        let at_hand = |node: &&NodeId| {
-            **node == self.me || waits.get(node).is_some_and(|&wait| wait <= AT_HAND)
-        };
-        // Landers are not cut off, so where they are a majority it is enough to reach one.
-        let anchored = landers >= WITNESSES - 1 && panel.iter().filter(at_hand).any(is_lander);
-        anchored || waits.len() < 2 || panel.iter().filter(at_hand).count() > panel.len() / 2
+    /// Who votes for these witnesses now, if they have opened a term.
+    fn voters_of(&self, witnesses: &[NodeId]) -> Option<Vec<NodeId>> {
+        let mut witnesses = witnesses.to_vec();
+        witnesses.sort_unstable();
+        let terms = self.ledger.terms(PanelId::of(&witnesses))?;
+        terms.opened().map(|_| terms.voters())
     }
 
-    /// This node and the three that it reaches most reliably. Nodes of one role tend to be cut off
-    /// together or not at all, so the wait for one counts as a third.
+    fn can_rely_on(&self, witnesses: &[NodeId], waits: &BTreeMap<NodeId, Millis>) -> bool {
+        let opened = self.voters_of(witnesses);
+        let voters = opened.as_deref().unwrap_or(witnesses);
+        let most_are = |test: &dyn Fn(NodeId) -> bool| {
+            voters.iter().filter(|&&node| test(node)).count() > voters.len() / 2
+        };
+        let is_at_hand = |node| node == self.me || waits.get(&node).is_some_and(|&w| w <= AT_HAND);
+        let is_rover = |node| self.fleet.role(node) == Role::Rover;
+        if !most_are(&|node| self.clocks.silence(node, self.now) < self.fleet.silence) {
+            return false;
+        }
+        // Landers are not cut off, and a term follows them, so it is enough to reach one.
+        let anchored = (opened.is_some() || most_are(&|node| self.is_lander(node)))
+            && witnesses.iter().any(|&node| self.is_lander(node) && is_at_hand(node));
+        // Knowing nothing of the contacts, a rover trusts its team, if the fleet has room for teams.
+        let has_teams = self.fleet.ids().filter(|&node| is_rover(node)).count() >= 2 * WITNESSES;
+        let is_blind = waits.len() < 2 && !(is_rover(self.me) && has_teams);
+        anchored || is_blind || most_are(&is_at_hand)
+    }
+
+    /// A panel of this node's that has a term already. Its other witnesses choose it too.
+    fn own_panel(&self, waits: &BTreeMap<NodeId, Millis>) -> Option<Vec<NodeId>> {
+        let nearest = self.nearest(waits);
+        let all = self.panels.ids().filter_map(|panel| self.ledger.terms(panel));
+        let mut own =
+            all.filter(|it| it.witnesses.len() == WITNESSES && it.witnesses.contains(&self.me));
+        let is_near = |witnesses: &[NodeId]| {
+            let near = witnesses.iter().filter(|node| nearest.contains(node)).count();
+            near > WITNESSES / 2
+        };
+        let found = own.find(|terms| terms.opened().is_some() && is_near(&terms.witnesses))?;
+        Some(found.witnesses.clone())
+    }
+
+    /// This node and the three that it reaches most reliably.
     fn nearest(&self, waits: &BTreeMap<NodeId, Millis>) -> Vec<NodeId> {
+        self.by_nearness(waits).into_iter().take(WITNESSES - 1).chain([self.me]).collect()
+    }
+
+    /// The other nodes. Those of one role tend to be cut off together or not at all, so the wait for
+    /// one of this node's role counts as a third.
+    fn by_nearness(&self, waits: &BTreeMap<NodeId, Millis>) -> Vec<NodeId> {
         let mut others: Vec<NodeId> =
             self.fleet.ids().filter(|&node| node != self.me && !self.is_retired(node)).collect();
         others.sort_by_key(|&node| {
             let role = self.fleet.role(node);
-            let weight = if role == self.spec().role { 1 } else { 3 };
-            let wait = waits.get(&node).map_or(Millis::MAX, |wait| wait * weight);
-            (wait, Reverse(role), node.0.abs_diff(self.me.0))
+            let is_alike = role == self.spec().role;
+            let wait = waits.get(&node).map(|wait| wait * if is_alike { 1 } else { 3 });
+            let is_unknown = wait.is_none() && !is_alike;
+            (wait.unwrap_or(Millis::MAX), is_unknown, Reverse(role), node.0.abs_diff(self.me.0))
         });
-        others.into_iter().take(WITNESSES - 1).chain([self.me]).collect()
+        others
+    }
+
+    /// The nodes that could fill a seat, best first. A rover is best served by its own team. Any
+    /// other node spreads its seats over teams, so that no one cut takes two of them.
+    pub(super) fn candidates(&self) -> Vec<Candidate> {
+        let is_rover = |node: &NodeId| self.fleet.role(*node) == Role::Rover;
+        let waits = self.expected_waits();
+        let mut fellows: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+        for contact in self.forecast.contacts.iter().filter(|_| !is_rover(&self.me)) {
+            for (node, other) in [(contact.a, contact.b), (contact.b, contact.a)] {
+                fellows.entry(node).or_default().insert(other);
+            }
+        }
+        let candidate = |node| {
+            let profile = self.ledger.profile(node).into_iter();
+            let met = profile.flat_map(|it| &it.value.neighbours).map(|&(other, _)| other);
+            let all = met.chain(fellows.remove(&node).unwrap_or_default());
+            let is_fellow =
+                |other: &NodeId| !is_rover(&self.me) && is_rover(&node) && is_rover(other);
+            Candidate { node, seen: self.sighting(node), fellows: all.filter(is_fellow).collect() }
+        };
+        self.by_nearness(&waits).into_iter().map(candidate).collect()
     }
 
     /// The mean wait for each neighbour, by the forecast or else so far. A long silence is added
     /// in full, whatever the forecast says.
     fn expected_waits(&self) -> BTreeMap<NodeId, Millis> {
         let mut waits = self.forecast_waits();
-        if waits.is_empty() && self.now >= ENOUGH_HISTORY {
+        if waits.is_empty() {
             waits.extend(self.contacts.waits(self.now));
         }
         for (&node, wait) in &mut waits {

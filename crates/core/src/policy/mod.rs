@@ -59,6 +59,15 @@ pub struct Habits {
     pub flood: bool,
     /// A pack of raw data is sealed at this size. A larger item has a pack to itself.
     pub raw_pack_bytes: u64,
+    pub quorum: Quorum,
+}
+
+/// The shape of the terms that a node proposes. A plan's home is given as many seats as it needs to
+/// make a majority with the votes of `notes` of the other members, its `deputies`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quorum {
+    pub deputies: usize,
+    pub notes: usize,
 }
 
 /// What a node knows when it chooses.
@@ -93,8 +102,9 @@ impl View<'_> {
         self.ledger.retired_at(node).map(|at| self.now.saturating_sub(at))
     }
 
-    pub fn witnesses(&self, plan: PlanId) -> &[NodeId] {
-        self.ledger.header(plan).map_or(&[], |header| &header.witnesses)
+    /// The nodes that vote on the plan's results now.
+    pub fn witnesses(&self, plan: PlanId) -> Vec<NodeId> {
+        self.ledger.voters(plan)
     }
 
     pub fn uptime(&self) -> Millis {

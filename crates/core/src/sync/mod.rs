@@ -172,6 +172,11 @@ impl Sync {
         self.sessions.get(&peer)?.scope.as_deref()
     }
 
+    /// The start that the peer has opened this session with.
+    pub fn start_of(&self, peer: NodeId) -> Option<StartId> {
+        self.sessions.get(&peer)?.start
+    }
+
     fn growth(&self) -> usize {
         self.interest.as_ref().map_or(0, Interest::growth)
     }

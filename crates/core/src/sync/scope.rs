@@ -82,6 +82,7 @@ impl Scope {
                 self.crossing.is_some() || self.around.contains(node)
             }
             ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
+            ShardKey::Terms(_) | ShardKey::Answer(..) => self.crossing.is_some(),
             _ => true,
         }
     }
@@ -89,7 +90,17 @@ impl Scope {
     /// Tokens that the node or a neighbour holds are sent unasked. It then takes their whole plan.
     pub fn covers(&self, key: ShardKey, shard: &Shard) -> bool {
         let is_near = |holder| self.near.contains(holder);
+        let is_around = |&node: &NodeId| self.around.contains(node);
         self.names(key)
-            || matches!(shard, Shard::Tasks(runs) if runs.iter().any(|(_, cell)| cell.holder().is_some_and(is_near)))
+            || match shard {
+                Shard::Tasks(runs) => {
+                    runs.iter().any(|(_, cell)| cell.holder().is_some_and(is_near))
+                }
+                Shard::Terms(terms) => {
+                    terms.witnesses.iter().chain(&terms.parties()).any(is_around)
+                }
+                Shard::Answer(answer) => answer.parties.iter().any(is_around),
+                _ => false,
+            }
     }
 }

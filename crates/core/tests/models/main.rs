@@ -7,7 +7,7 @@
 mod copies;
 mod explore;
 mod leases;
-mod votes;
+mod terms;
 
 use corvid_core::ids::{NodeId, StartId};
 

@@ -7,11 +7,10 @@ use corvid_core::ids::{NameKey, NodeId, PlanId, RunId, StartId};
 use corvid_core::io::Lease;
 use corvid_core::ledger::cards::{Header, Part, Pins, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
-use corvid_core::ledger::panel::{Answer, Panel, Seat};
-use corvid_core::ledger::runs::{Lattice, Shared};
-use corvid_core::ledger::task::{
-    Marks, Orders, Site, Skip, Stamp, TaskCell, Token, Vote, Withdrawal,
-};
+use corvid_core::ledger::findings::{Finding, Findings};
+use corvid_core::ledger::runs::{Lattice, Runs, Shared};
+use corvid_core::ledger::task::{Marks, Orders, Site, Skip, TaskCell, Token, Vote, Withdrawal};
+use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -62,9 +61,12 @@ fn token() -> impl Strategy<Value = Token> {
     )
 }
 
+fn term_id() -> impl Strategy<Value = TermId> {
+    (0..3u32, 0..2u8).prop_map(|(number, byte)| TermId { number, proposer: [byte; 6] })
+}
+
 fn vote() -> impl Strategy<Value = Vote> {
-    let stamp = (0..2u32, 0..2u8).prop_map(|(starts, byte)| Stamp { starts, digest: [byte; 6] });
-    (node(), run(), stamp).prop_map(|(witness, run, stamp)| Vote { witness, run, stamp })
+    (node(), run(), term_id()).prop_map(|(voter, run, term)| Vote { voter, run, term })
 }
 
 fn orders() -> impl Strategy<Value = Orders> {
@@ -134,14 +136,29 @@ fn pack_cells() {
 }
 
 #[test]
-fn panels() {
-    let answer = header().prop_map(|header| {
-        let headers = vec![(PlanId([0; 8]), Shared::new(header))];
-        Shared::new(Answer { headers, batches: Vec::new() })
-    });
-    let answers = proptest::collection::btree_map(node(), answer, 0..3);
-    let seat = prop_oneof![1 => Just(Seat::Done), 4 => answers.prop_map(Seat::CatchingUp)];
-    is_lattice((start(), seat).prop_map(|(start, seat)| Panel::seat(start, seat)));
+fn terms() {
+    let term = |id: TermId| {
+        let proposer = StartId { node: NodeId(0), nonce: id.proposer };
+        Term { id, proposer, seats: vec![proposer] }
+    };
+    is_lattice((term_id(), any::<bool>()).prop_map(move |(id, is_open)| match is_open {
+        true => {
+            let base = Base { term: term(id), findings: Shared::new(Findings::default()) };
+            Terms { base: Some(base), ..Terms::default() }
+        }
+        false => Terms { proposed: vec![term(id)], ..Terms::default() },
+    }));
+    let answer = (0..2u32, start(), term_id());
+    is_lattice(answer.prop_map(|(revision, by, to)| Answer {
+        revision,
+        by,
+        to: Some(to),
+        ..Answer::default()
+    }));
+    is_lattice((0..3u32, any::<bool>(), run()).prop_map(|(task, closed, run)| {
+        let finding = Finding { closed, suspects: (!closed).then_some(run).into_iter().collect() };
+        Findings([(PlanId([0; 8]), Runs::single(task..task + 2, finding))].into())
+    }));
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -
         flagged: progress.flagged + plan.built_on_flagged(taint),
         withdrawn: progress.withdrawn,
         due_in_s: progress.due.map(|due| view::seconds(due) - as_of.mission_s),
-        witnesses: header.witnesses.iter().map(|&witness| peers.peer(witness)).collect(),
+        witnesses: plan.voters.iter().map(|&witness| peers.peer(witness)).collect(),
         holders,
     }
 }

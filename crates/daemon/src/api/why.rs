@@ -133,7 +133,13 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
         Wait::FinalInputs => {
             "is saved, and waits for the results it was built on to be accepted".to_owned()
         }
-        Wait::Votes(0, _) => "is saved, but its witnesses' votes are split between runs".to_owned(),
+        Wait::Comparison => {
+            "is saved, but its votes are split between runs that are not known to be the same".into()
+        }
+        Wait::Term(nodes) => {
+            let nodes = list(nodes.into_iter().map(|id| who(node, id)));
+            format!("is saved, and voting resumes once most of these are in touch: {nodes}")
+        }
         Wait::Votes(needed, witnesses) => {
             let witnesses = list(witnesses.into_iter().map(|id| who(node, id)));
             format!("is saved, and needs {} from among {witnesses}", count(needed, "more vote"))

@@ -19,6 +19,8 @@ use crate::time::Millis;
 pub struct PlanState {
     pub id: PlanId,
     pub header: Shared<Header>,
+    /// The nodes that vote on its results now.
+    pub voters: Vec<NodeId>,
     /// It can come later than the header.
     pub definition: Option<Arc<Plan>>,
     /// By number.
@@ -64,7 +66,8 @@ impl Inspector<'_> {
         let batches = BatchId::covering(id, 0..header.tasks)
             .filter_map(|(batch, _)| Some((batch.number, ledger.batch(batch)?.clone())))
             .collect();
-        Some(PlanState { id, header, definition: None, batches, chances: self.chances })
+        let voters = ledger.voters(id);
+        Some(PlanState { id, header, voters, definition: None, batches, chances: self.chances })
     }
 
     fn defined(&self, state: PlanState) -> PlanState {

@@ -3,8 +3,8 @@
 use super::stage::standing_runs;
 use super::{Dataset, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
-use crate::ledger::panel::majority;
 use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::terms::majority;
 use crate::node::agenda::State;
 use crate::plan::Plan;
 
@@ -43,7 +43,11 @@ pub enum Wait {
     SecondRun,
     /// The acceptance of the results that it was built on.
     FinalInputs,
-    /// This many more votes, from among these witnesses.
+    /// Answers from enough of these nodes for a new term to open.
+    Term(Vec<NodeId>),
+    /// A node that has both of two runs that got votes, and finds them the same.
+    Comparison,
+    /// This many more votes, from among these members of the open term.
     Votes(usize, Vec<NodeId>),
 }
 
@@ -77,7 +81,7 @@ impl Inspector<'_> {
             Stage::Local => standing_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
-            Stage::Saved => wait_to_accept(cell, verify, &known.header.witnesses),
+            Stage::Saved => self.wait_to_accept(task, cell, verify),
         }
     }
 
@@ -146,16 +150,29 @@ impl Inspector<'_> {
     }
 }
 
-fn wait_to_accept(cell: &TaskCell, verify: bool, witnesses: &[NodeId]) -> Wait {
-    if (verify || cell.flagged()) && !cell.results().any(|run| cell.confirmed(run.id)) {
-        return Wait::SecondRun;
+impl Inspector<'_> {
+    fn wait_to_accept(&self, task: TaskId, cell: &TaskCell, verify: bool) -> Wait {
+        if (verify || cell.flagged()) && !cell.results().any(|run| cell.confirmed(run.id)) {
+            return Wait::SecondRun;
+        }
+        if !cell.results().any(|run| run.marks.has(Marks::GROUNDED)) {
+            return Wait::FinalInputs;
+        }
+        let (ledger, mut voters) = (&self.node.ledger, self.node.ledger.voters(task.plan));
+        let Some(terms) = ledger.terms_of(task.plan) else { return Wait::Term(voters) };
+        let Some(base) = terms.base.as_ref().filter(|_| terms.proposed.is_empty()) else {
+            return Wait::Term(terms.parties().into_iter().collect());
+        };
+        let votes = || cell.votes.iter().filter(|vote| vote.term == base.term.id);
+        let has_voted = |node| votes().any(|vote| vote.voter == node);
+        let cast = base.term.seats.iter().filter(|seat| has_voted(seat.node)).count();
+        let needed = majority(base.term.seats.len()).saturating_sub(cast);
+        let finding = base.findings.0.get(&task.plan).and_then(|runs| runs.get(task.index));
+        let may_pass = |run| cell.respects(run, finding.map(|it| &**it).filter(|it| !it.closed));
+        if needed == 0 || !cell.results().any(|run| may_pass(run.id)) {
+            return Wait::Comparison;
+        }
+        voters.retain(|&node| !has_voted(node));
+        Wait::Votes(needed, voters)
     }
-    if !cell.results().any(|run| run.marks.has(Marks::GROUNDED)) {
-        return Wait::FinalInputs;
-    }
-    // Only votes under one stamp count together, and all move towards the greatest.
-    let stamp = cell.votes.iter().map(|vote| vote.stamp).max();
-    let voted = |witness| cell.votes.iter().any(|v| v.witness == witness && Some(v.stamp) == stamp);
-    let silent: Vec<_> = witnesses.iter().copied().filter(|&witness| !voted(witness)).collect();
-    Wait::Votes(majority(witnesses.len()).saturating_sub(witnesses.len() - silent.len()), silent)
 }

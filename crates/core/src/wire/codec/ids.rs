@@ -17,7 +17,7 @@ const FIRST: u64 = 4;
 
 /// Whether a type's values recur in a message, and are long and random.
 pub fn recurs(type_name: &str) -> bool {
-    matches!(type_name, "StartId" | "PlanId" | "Stamp")
+    matches!(type_name, "StartId" | "PlanId" | "TermId")
 }
 
 /// An id is known by its place in the order of spelling.

@@ -1,0 +1,96 @@
+//! What earlier terms may have accepted, and so what a new term must not contradict.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Ledger;
+use super::runs::{Lattice, Runs, Shared, join_sorted};
+use super::task::TaskCell;
+use crate::ids::{PlanId, RunId};
+
+/// What is found of one task.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    /// It has an accepted result.
+    pub closed: bool,
+    /// The runs that got a vote. Any of them may have been accepted by a node that has forgotten.
+    pub suspects: SmallVec<[RunId; 1]>,
+}
+
+impl Lattice for Finding {
+    fn join(&mut self, other: &Self) {
+        self.closed |= other.closed;
+        join_sorted(&mut self.suspects, &other.suspects, |run| *run, |_, _| ());
+        if self.closed {
+            self.suspects.clear();
+        }
+    }
+}
+
+impl Finding {
+    pub fn of(cell: &TaskCell) -> Self {
+        let mut suspects: SmallVec<_> = cell.votes.iter().map(|vote| vote.run).collect();
+        suspects.retain(|_| !cell.closed);
+        suspects.sort_unstable();
+        suspects.dedup();
+        Self { closed: cell.closed, suspects }
+    }
+}
+
+/// The findings for all plans of a panel. They are self-contained, so no carrier can bring a part
+/// of them. A plan that is accepted whole takes one run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings(pub BTreeMap<PlanId, Runs<Finding>>);
+
+impl Lattice for Findings {
+    fn join(&mut self, other: &Self) {
+        for (plan, theirs) in &other.0 {
+            let mine = self.0.entry(*plan).or_default();
+            mine.overlay(&mine.news_in(theirs));
+        }
+    }
+}
+
+impl Findings {
+    /// What this ledger knows of these plans.
+    pub fn of(ledger: &Ledger, plans: impl Iterator<Item = PlanId>) -> Self {
+        let closed = Shared::new(Finding { closed: true, ..Finding::default() });
+        let of_plan = |plan| {
+            let mut runs = Runs::default();
+            for (tasks, cell) in ledger.tasks(plan, 0..ledger.header(plan)?.tasks) {
+                if cell.closed {
+                    runs.push(tasks, closed.clone());
+                } else if !cell.votes.is_empty() {
+                    runs.push(tasks, Shared::new(Finding::of(cell)));
+                }
+            }
+            (!runs.is_empty()).then_some((plan, runs))
+        };
+        Self(plans.filter_map(of_plan).collect())
+    }
+
+    /// Cuts tasks into pieces that each have one finding, or none.
+    pub fn pieces(
+        &self,
+        plan: PlanId,
+        tasks: Range<u32>,
+    ) -> SmallVec<[(Range<u32>, Option<&Finding>); 2]> {
+        let (mut pieces, mut at) = (SmallVec::new(), tasks.start);
+        let found = self.0.get(&plan).into_iter().flat_map(|runs| runs.within(tasks.clone()));
+        for (range, finding) in found {
+            pieces.extend((at < range.start).then_some((at..range.start, None)));
+            at = range.end;
+            pieces.push((range, Some(&**finding)));
+        }
+        pieces.extend((at < tasks.end).then_some((at..tasks.end, None)));
+        pieces
+    }
+
+    /// An estimate of its encoded size.
+    pub fn most_bytes(&self) -> usize {
+        self.0.values().map(|runs| size_of::<PlanId>() + 4 * runs.len()).sum()
+    }
+}

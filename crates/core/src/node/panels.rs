@@ -1,0 +1,259 @@
+//! Taking part in a panel's terms: answering proposals, making them, and opening one's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Node;
+use super::seating::{Outlook, Sighting};
+use crate::ids::{NodeId, PlanId, StartId};
+use crate::ledger::findings::Findings;
+use crate::ledger::runs::Shared;
+use crate::ledger::terms::{Answer, Bid, PanelId, Terms};
+use crate::ledger::{Header, Ledger, Shard, ShardKey};
+use crate::time::{Millis, SECOND};
+
+/// How long each member leaves the one before it to end a stall, when enough are linked to do so.
+const TURN: Millis = 2 * SECOND;
+/// Votes wait while a term is changed. So a term that works stays for this many times as long as
+/// it took to open.
+const LEAST_STAY: u64 = 3;
+
+#[derive(Debug, Default)]
+pub struct Panels {
+    all: BTreeMap<PanelId, Panel>,
+    /// Those to be reviewed, each with when on the local clock.
+    due: BTreeMap<PanelId, Millis>,
+}
+
+#[derive(Debug, Default)]
+struct Panel {
+    plans: BTreeSet<PlanId>,
+    /// The latest of them to be submitted, and when in mission time.
+    latest: Option<(Millis, PlanId)>,
+    /// The nodes of which an answer is known.
+    answered: BTreeSet<NodeId>,
+    /// This start's proposal, and when it was made.
+    bid: Option<(Bid, Millis)>,
+    /// Until then, a term that works is left as it is.
+    stays_until: Millis,
+    /// Since when the members that are linked here could open a term, but not accept in this one.
+    stalled_since: Option<Millis>,
+}
+
+impl Panels {
+    fn touch(&mut self, id: PanelId) -> &mut Panel {
+        self.due.insert(id, 0);
+        self.all.entry(id).or_default()
+    }
+
+    pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
+        let panel = self.touch(PanelId::of(&header.witnesses));
+        panel.plans.insert(plan);
+        panel.latest = panel.latest.max(Some((header.submitted, plan)));
+    }
+
+    pub fn add_answer(&mut self, id: PanelId, by: NodeId) {
+        self.touch(id).answered.insert(by);
+    }
+
+    /// Call when nodes may have come or gone.
+    pub fn review_all(&mut self) {
+        self.due = self.all.keys().map(|&id| (id, 0)).collect();
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = PanelId> {
+        self.all.keys().copied()
+    }
+}
+
+impl Panel {
+    fn findings(&self, ledger: &Ledger) -> Findings {
+        Findings::of(ledger, self.plans.iter().copied())
+    }
+
+    fn header<'a>(&self, ledger: &'a Ledger) -> Option<&'a Shared<Header>> {
+        ledger.header(self.latest?.1)
+    }
+
+    fn answers<'a>(&'a self, id: PanelId, ledger: &'a Ledger) -> impl Iterator<Item = &'a Answer> {
+        self.answered.iter().filter_map(move |&node| ledger.answer(id, node))
+    }
+}
+
+impl Node {
+    pub(super) fn terms_changed(&mut self, id: PanelId) {
+        let plans = Vec::from_iter(self.panels.touch(id).plans.iter().copied());
+        for plan in plans {
+            self.follow_if_seated(plan);
+            if let Some(known) = self.plans.get(&plan).filter(|it| !it.open_batches.is_empty()) {
+                self.count_votes(plan, 0..known.header.tasks);
+            }
+        }
+    }
+
+    pub(super) fn join_panel(&mut self, plan: PlanId) {
+        self.ledger.header(plan).inspect(|header| self.panels.add_plan(plan, header));
+        self.follow_if_seated(plan);
+    }
+
+    fn follow_if_seated(&mut self, plan: PlanId) {
+        if self.ledger.terms_of(plan).is_some_and(|terms| terms.seat_of(self.start).is_some()) {
+            self.sync.take_plan(plan);
+        }
+    }
+
+    /// Every change of the ledger must have been reacted to, or an answer could leave out a plan.
+    pub(super) fn review_panels(&mut self) {
+        let due = self.panels.due.extract_if(.., |_, at| *at <= self.now);
+        for id in Vec::from_iter(due.map(|(id, _)| id)) {
+            let Some(mut panel) = self.panels.all.remove(&id) else { continue };
+            self.review_panel(id, &mut panel);
+            self.panels.all.insert(id, panel);
+        }
+        self.settle();
+        if let Some(&next) = self.panels.due.values().min()
+            && self.is_due(next)
+        {
+            self.review_panels();
+        }
+    }
+
+    fn review_panel(&mut self, id: PanelId, panel: &mut Panel) {
+        let founding =
+            || Some(Shared::new(Terms::of(panel.header(&self.ledger)?.witnesses.clone())));
+        let Some(terms) = self.ledger.terms(id).cloned().or_else(founding) else { return };
+        self.drop_spent_testimony(id, panel, &terms);
+        // What an old disk says before its node has met anyone would only unsettle the others.
+        if !self.caught_up() || !terms.parties().contains(&self.me) {
+            return;
+        }
+        panel.bid.take_if(|(bid, _)| !bid.stands(&terms));
+        if let Some((bid, since)) = &panel.bid
+            && let Some(opened) =
+                bid.open(&terms, panel.answers(id, &self.ledger), || panel.findings(&self.ledger))
+        {
+            let stay = (LEAST_STAY * (self.now - since)).min(self.fleet.silence / 4);
+            (panel.stays_until, panel.stalled_since) = (self.now + stay, None);
+            return self.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
+        }
+        let outlook = self.outlook(id, panel, &terms);
+        let (proposal, again) = self.weigh_proposal(panel, &terms, &outlook);
+        self.panels.due.extend(again.map(|at| (id, at)));
+        match proposal {
+            Some((terms, bid)) => {
+                panel.bid = Some((bid, self.now));
+                self.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(terms)));
+            }
+            None => self.answer(id, panel, &terms),
+        }
+    }
+
+    /// A term to propose now, if any, and when to look again though nothing has happened.
+    fn weigh_proposal(
+        &self,
+        panel: &mut Panel,
+        terms: &Terms,
+        outlook: &Outlook,
+    ) -> (Option<(Terms, Bid)>, Option<Millis>) {
+        let turn = outlook.turn_to_end_stall(terms);
+        panel.stalled_since = turn.map(|_| panel.stalled_since.unwrap_or(self.now));
+        let turn_at = panel.stalled_since.zip(turn).map(|(since, turn)| since + turn * TURN);
+        let may_convene = outlook.convener(terms) == Some(self.me) && outlook.can_settle(terms);
+        let seats = || {
+            let homes = panel.header(&self.ledger).map_or(&[][..], |header| &header.homes);
+            outlook.choose_seats(terms, homes, self.habits.quorum, &|| self.candidates())
+        };
+        let is_called_for = match (&panel.bid, terms.highest()) {
+            (Some((bid, _)), _) => !outlook.can_open(terms, bid) && outlook.can_settle(terms),
+            _ if turn_at.is_some_and(|at| at <= self.now) => true,
+            _ if !may_convene => false,
+            (None, Some(term)) if terms.proposed.is_empty() => {
+                outlook.has_restarted_member(term)
+                    || self.now >= panel.stays_until && !is_same(&term.seats, &seats())
+            }
+            _ => true,
+        };
+        let propose = || terms.propose(self.start, seats(), outlook.starts(), outlook.retired());
+        let again =
+            [turn_at, outlook.changes_in.map(|span| self.now + span), Some(panel.stays_until)];
+        let again = again.into_iter().flatten().filter(|&at| at > self.now).min();
+        (is_called_for.then(propose).flatten(), again)
+    }
+
+    /// Answers the highest proposal, or else makes this start known if the highest term lacks it.
+    fn answer(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
+        let (highest, last) = (terms.highest(), self.ledger.answer(id, self.me));
+        let to = highest.map(|term| term.id);
+        let is_asked = !terms.proposed.is_empty();
+        let is_known = |seated: StartId| seated == self.start;
+        let is_owed = match highest {
+            Some(term) if is_asked => term.proposer != self.start,
+            Some(term) => !term.start_of(self.me).is_none_or(is_known),
+            None => true,
+        };
+        if !is_owed || last.is_some_and(|last| (last.by, last.to) == (self.start, to)) {
+            return;
+        }
+        let answer = Answer {
+            revision: last.map_or(0, |last| last.revision.saturating_add(1)),
+            by: self.start,
+            to,
+            parties: terms.parties().into_iter().collect(),
+            testimony: is_asked.then(|| terms.testify(panel.findings(&self.ledger))),
+        };
+        self.ledger.add(ShardKey::Answer(id, self.me), Shard::Answer(Shared::new(answer)));
+    }
+
+    /// Testimony is large, and of no use once the term that asked for it is open or moot.
+    fn drop_spent_testimony(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
+        let opened = terms.opened().map(|term| term.id);
+        let answers = panel.answers(id, &self.ledger);
+        let spent = answers.filter(|answer| answer.testimony.is_some() && answer.to <= opened);
+        for answer in Vec::from_iter(spent.map(|it| Answer { testimony: None, ..it.clone() })) {
+            let key = ShardKey::Answer(id, answer.by.node);
+            self.ledger.add(key, Shard::Answer(Shared::new(answer)));
+        }
+    }
+
+    /// What this node knows of the panel's parties and witnesses.
+    fn outlook(&self, id: PanelId, panel: &Panel, terms: &Terms) -> Outlook {
+        let highest = terms.highest();
+        let sight = |node| {
+            let answer = self.ledger.answer(id, node);
+            let answered = answer.filter(|it| it.to == highest.map(|term| term.id)).map(|it| it.by);
+            let asked = panel.bid.as_ref().and_then(|(bid, _)| bid.asked.get(&node).copied());
+            let mut seen = self.sighting(node);
+            // A neighbour's start is certain. Of any other, the clocks tell least reliably.
+            if !seen.is_linked {
+                let seated = highest.and_then(|term| term.start_of(node));
+                let seated = seated.filter(|&start| start != Sighting::unknown_start(node));
+                let known = answered.or(asked).or(seated).or(seen.start);
+                seen.start = known.or(answer.map(|it| it.by));
+            }
+            (node, seen)
+        };
+        let nodes = terms.parties().into_iter().chain(terms.witnesses.iter().copied());
+        Outlook::new(self.me, nodes.map(sight).collect(), terms, self.contacts.well_connected)
+    }
+
+    pub(super) fn sighting(&self, node: NodeId) -> Sighting {
+        let linked = if node == self.me { Some(self.start) } else { self.sync.start_of(node) };
+        let parted = self.contacts.meetings.get(&node).map_or(Some(0), |meetings| meetings.parted);
+        Sighting {
+            role: self.fleet.role(node),
+            start: linked.or(self.clocks.last_heard(node, self.now).map(|(start, _)| start)),
+            is_linked: linked.is_some(),
+            unlinked_for: self.now - parted.unwrap_or(self.now),
+            silence: if linked.is_some() { 0 } else { self.clocks.silence(node, self.now) },
+            is_retired: self.is_retired(node),
+        }
+    }
+}
+
+fn is_same(seats: &[StartId], others: &[StartId]) -> bool {
+    let sorted = |seats: &[StartId]| {
+        let mut seats = seats.to_vec();
+        seats.sort_unstable();
+        seats
+    };
+    sorted(seats) == sorted(others)
+}

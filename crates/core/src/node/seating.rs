@@ -1,0 +1,187 @@
+//! Who should propose a panel's next term, and whom it should seat.
+//!
+//! These are guesses from who was heard of lately. A wrong one costs time, and never a promise.
+
+use std::collections::BTreeMap;
+
+use crate::fleet::Role;
+use crate::ids::{NodeId, StartId};
+use crate::ledger::terms::{Bid, Term, Terms};
+use crate::policy::Quorum;
+use crate::time::{HOUR, MINUTE, Millis};
+
+/// Four members go on when one is destroyed and another restarts. Three cannot.
+pub const LEAST_MEMBERS: usize = 4;
+/// A silence up to this long is an ordinary gap between contacts.
+pub const ORDINARY_GAP: Millis = 2 * HOUR;
+/// The same where links are steady.
+const STEADY_GAP: Millis = MINUTE;
+
+/// The latest news of a node.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub role: Role,
+    pub start: Option<StartId>,
+    pub is_linked: bool,
+    pub unlinked_for: Millis,
+    pub silence: Millis,
+    pub is_retired: bool,
+}
+
+impl Sighting {
+    /// Holds the seat of a node that was never heard of, until it makes itself known.
+    pub fn unknown_start(node: NodeId) -> StartId {
+        StartId { node, ..StartId::default() }
+    }
+}
+
+/// A node that could be given a seat.
+pub struct Candidate {
+    pub node: NodeId,
+    pub seen: Sighting,
+    /// The rovers that are likely to be cut off with it, where that would cut them off from here.
+    pub fellows: Vec<NodeId>,
+}
+
+/// One member's view of a panel's parties and witnesses.
+pub struct Outlook {
+    me: NodeId,
+    nodes: BTreeMap<NodeId, Sighting>,
+    /// A longer silence makes a node absent. `None` where links are steady, and only they count.
+    patience: Option<Millis>,
+    /// How soon a node becomes absent by a lost link alone.
+    pub changes_in: Option<Millis>,
+}
+
+impl Outlook {
+    pub fn new(me: NodeId, nodes: BTreeMap<NodeId, Sighting>, terms: &Terms, steady: bool) -> Self {
+        let mut outlook = Self { me, nodes, patience: None, changes_in: None };
+        if steady && outlook.can_settle(terms) {
+            let unlinked = outlook.nodes.values().filter(|seen| !seen.is_linked);
+            let left = unlinked.filter_map(|seen| STEADY_GAP.checked_sub(seen.unlinked_for));
+            outlook.changes_in = left.filter(|&left| left > 0).min();
+            return outlook;
+        }
+        // Silence is measured against that of a quorum. So a node that is itself cut off misses
+        // nobody, and neither does one in a fleet where all news is slow.
+        let is_enough = |&age: &Millis| outlook.are_enough(terms, |seen| seen.silence <= age);
+        let horizon = outlook.nodes.values().map(|seen| seen.silence).filter(is_enough).min();
+        outlook.patience = Some(ORDINARY_GAP + 2 * horizon.unwrap_or(0));
+        outlook
+    }
+
+    fn is_present(&self, seen: &Sighting) -> bool {
+        let is_recent = match self.patience {
+            Some(patience) => seen.silence < patience,
+            None => seen.unlinked_for < STEADY_GAP,
+        };
+        seen.start.is_some() && !seen.is_retired && (seen.is_linked || is_recent)
+    }
+
+    fn present(&self, node: NodeId) -> Option<StartId> {
+        self.nodes.get(&node).filter(|seen| self.is_present(seen))?.start
+    }
+
+    fn is_retired(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|seen| seen.is_retired)
+    }
+
+    pub fn starts(&self) -> impl Iterator<Item = StartId> {
+        self.nodes.values().filter_map(|seen| seen.start)
+    }
+
+    pub fn retired(&self) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|&node| self.is_retired(node)).collect()
+    }
+
+    /// Whether the nodes that pass the test could let a new term open.
+    fn are_enough(&self, terms: &Terms, test: impl Fn(&Sighting) -> bool) -> bool {
+        let start = |node| self.nodes.get(&node).filter(|it| !it.is_retired && test(it))?.start;
+        terms.are_settled_by(start, |node| self.is_retired(node))
+    }
+
+    pub fn can_settle(&self, terms: &Terms) -> bool {
+        self.are_enough(terms, |seen| self.is_present(seen))
+    }
+
+    /// Whether enough of the starts that the bid asked are still there to answer it.
+    pub fn can_open(&self, terms: &Terms, bid: &Bid) -> bool {
+        let asked = |node| self.present(node).filter(|start| bid.asked.get(&node) == Some(start));
+        terms.are_settled_by(asked, |node| bid.retired.contains(&node))
+    }
+
+    pub fn has_restarted_member(&self, term: &Term) -> bool {
+        term.seats.iter().any(|seat| self.present(seat.node).is_some_and(|start| start != *seat))
+    }
+
+    /// The order in which nodes see to the terms. Whoever made a proposal sees it through.
+    fn line(&self, terms: &Terms) -> Vec<NodeId> {
+        let mut voters = terms.voters();
+        if terms.highest().is_none() {
+            voters.sort_by_key(|node| self.nodes.get(node).map(|it| it.role) != Some(Role::Lander));
+        }
+        terms.proposed.last().map(|term| term.proposer.node).into_iter().chain(voters).collect()
+    }
+
+    /// The one node that proposes when there is no hurry, so that proposals seldom collide.
+    pub fn convener(&self, terms: &Terms) -> Option<NodeId> {
+        self.line(terms).into_iter().find(|&node| self.present(node).is_some())
+    }
+
+    /// How many go before this node, if those linked to it cannot accept as things stand, but could
+    /// open a term at once. They need not wait to find out whether the convener is gone.
+    pub fn turn_to_end_stall(&self, terms: &Terms) -> Option<u64> {
+        let linked = |node| self.nodes.get(&node).filter(|seen| seen.is_linked)?.start;
+        let term = terms.opened().filter(|_| terms.proposed.is_empty());
+        let works = term.is_some_and(|it| it.has_majority(|seat| linked(seat.node) == Some(seat)));
+        let mut line = self.line(terms).into_iter().filter(|&node| linked(node).is_some());
+        let place = line.position(|node| node == self.me).filter(|_| !works)?;
+        // A proposer that is linked here can still be waiting for answers from far away.
+        let is_in_hand = terms.proposed.last().is_some_and(|it| linked(it.proposer.node).is_some());
+        (!is_in_hand && self.are_enough(terms, |seen| seen.is_linked)).then_some(place as u64)
+    }
+
+    /// The witnesses that are present, then the members that are, then the best of the
+    /// `candidates`. Absent nodes only make up the least number. One of the `homes` comes first.
+    pub fn choose_seats(
+        &self,
+        terms: &Terms,
+        homes: &[NodeId],
+        quorum: Quorum,
+        candidates: &dyn Fn() -> Vec<Candidate>,
+    ) -> Vec<StartId> {
+        let (witnesses, voters) = (&terms.witnesses, terms.voters());
+        let named = if witnesses.len() > LEAST_MEMBERS { witnesses.len() } else { 0 };
+        let size = named.max(quorum.deputies + 1);
+        let mut known = Vec::from_iter(self.nodes.iter().filter(|(node, seen)| {
+            !seen.is_retired && (witnesses.contains(node) || voters.contains(node))
+        }));
+        known.sort_by_key(|&(node, seen)| {
+            let is_witness = witnesses.contains(node);
+            (!is_witness, !homes.contains(node), seen.role != Role::Lander, !voters.contains(node))
+        });
+        let mut members = Vec::from_iter(known.iter().filter_map(|&(&node, _)| self.present(node)));
+        members.truncate(size);
+        let mut others = if members.len() < size { candidates() } else { Vec::new() };
+        while members.len() < size {
+            let is_seated = |node: &NodeId| members.iter().any(|start| start.node == *node);
+            others.retain(|it| !is_seated(&it.node) && self.is_present(&it.seen));
+            let shares_fate = |it: &&Candidate| it.fellows.iter().any(is_seated);
+            let Some(best) = others.iter().min_by_key(shares_fate) else { break };
+            members.extend(best.seen.start);
+        }
+        known.retain(|(node, _)| members.iter().all(|start| start.node != **node));
+        known.sort_by_key(|(node, seen)| (!voters.contains(node), seen.silence));
+        let start_of = |node, seen: &Sighting| seen.start.unwrap_or(Sighting::unknown_start(node));
+        let absent = known.iter().map(|&(&node, seen)| start_of(node, seen));
+        // Two witnesses that are alone would lose more by a third than they could gain.
+        others.retain(|it| members.len() > 2 && !it.seen.is_retired);
+        others.retain(|it| known.iter().all(|(node, _)| **node != it.node));
+        let strangers = others.iter().filter_map(|it| it.seen.start);
+        let least = LEAST_MEMBERS.min(size).min((2 * members.len()).saturating_sub(1));
+        let spare = Vec::from_iter(absent.chain(strangers).filter(|it| !members.contains(it)));
+        members.extend(spare.into_iter().take(least.saturating_sub(members.len())));
+        let extra = if named == 0 { members.len().saturating_sub(2 * quorum.notes + 1) } else { 0 };
+        members.iter().take(1).cycle().take(extra).chain(&members).copied().collect()
+    }
+}
