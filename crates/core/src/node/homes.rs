@@ -174,8 +174,8 @@ impl Node {
 
     pub(super) fn header_changed(&mut self, plan: PlanId) {
         let before = self.plans.get(&plan).map(|known| known.header.clone());
-        self.open_plan(plan);
         self.follow_leader(plan);
+        self.open_plan(plan);
         if let (Some(before), Some(header)) = (before, self.ledger.header(plan)) {
             let joined = header.homes.iter().filter(|home| !before.homes.contains(home));
             self.homes_joined(plan, &Nodes::from_iter(joined.copied()));

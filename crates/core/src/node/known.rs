@@ -144,12 +144,6 @@ impl Known {
         self.open_batches.iter().filter(move |number| inputless || has_lead(number)).copied()
     }
 
-    /// Of several homes, the one of the highest role is the least often cut off.
-    pub fn choose_home(&mut self, fleet: &Fleet) {
-        let best = self.header.homes.iter().max_by_key(|&&home| fleet.role(home));
-        self.home = best.copied().unwrap_or(self.home);
-    }
-
     pub fn is_void(&self, index: u32, position: u32) -> bool {
         self.voids.get(&index).is_some_and(|voids| voids.contains(&position))
     }

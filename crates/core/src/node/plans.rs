@@ -27,7 +27,6 @@ impl Node {
         let Some(header) = self.ledger.header(id).cloned() else { return };
         if let Some(known) = self.plans.get_mut(&id) {
             if std::mem::replace(&mut known.header, header.clone()) != header {
-                known.choose_home(&self.fleet);
                 self.tasks_changed(id, 0..header.tasks);
             }
             return;
@@ -40,7 +39,7 @@ impl Node {
     }
 
     pub(super) fn adopt(&mut self, id: PlanId, mut known: Known) {
-        known.choose_home(&self.fleet);
+        known.home = self.acting_home(id).unwrap_or(known.home);
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
         self.plans.insert(id, known);
         self.close_batches(id);

@@ -270,7 +270,6 @@ impl Node {
     }
 
     pub(super) fn review_results(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.call_for_results(plan, tasks.clone());
         let (mut accepted, mut refused): (SmallVec<[_; 2]>, Vec<_>) = Default::default();
         for (tasks, cell) in self.ledger.tasks(plan, tasks) {
             if cell.runs.iter().any(|run| run.marks.has(Marks::REFUSED)) {
@@ -286,20 +285,6 @@ impl Node {
             }
         }
         accepted.into_iter().for_each(|tasks| self.wake_watchers(plan, tasks));
-    }
-
-    /// A plan that was submitted at two nodes has two homes, but a result is bound only for those
-    /// that its maker knew of. So each home asks for the accepted results that it lacks.
-    fn call_for_results(&mut self, id: PlanId, tasks: Range<u32>) {
-        let shared = |homes: &[_]| homes.len() > 1 && homes.contains(&self.me);
-        let Some(known) = self.plans.get(&id).filter(|known| shared(&known.header.homes)) else {
-            return;
-        };
-        let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        let accepted = self.ledger.tasks(id, tasks).filter(|(_, cell)| cell.closed);
-        let names =
-            accepted.flat_map(|(tasks, _)| tasks).map(|index| NameKey::of(&known.plan.name(index)));
-        names.collect::<Vec<_>>().into_iter().for_each(|name| self.request(name));
     }
 
     fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
