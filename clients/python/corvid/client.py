@@ -177,6 +177,10 @@ class Client:
         body = {"tasks": "all" if names is None else {"names": names}, "name": new}
         return cast(Submitted, self.call("POST", "redo", {"plan": plan}, body))
 
+    def take_over(self, plan: str) -> None:
+        """Makes this node the plan's home, so that all its results are brought here."""
+        self.call("POST", "takeovers", {"plan": plan})
+
     def seal(
         self, prefix: str, *, empty: bool = False, partial: bool = False
     ) -> Sealed:

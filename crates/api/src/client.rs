@@ -139,6 +139,11 @@ impl Client {
         json(self.request(Method::POST, &["redo"]).query(&query).json(redo)).await
     }
 
+    pub async fn take_over(&self, plan: &str) -> Result<Done> {
+        let query = OrderQuery { plan: plan.to_owned() };
+        json(self.request(Method::POST, &["takeovers"]).query(&query)).await
+    }
+
     pub async fn throttle(&self, throttle: &Throttle) -> Result<Done> {
         self.post(&["throttle"], throttle).await
     }

@@ -114,7 +114,7 @@ pub struct FeedEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedKind {
-    /// It is accepted, and this node submitted the task or is one of its `deliver` nodes.
+    /// It is accepted, and this node is one of the task's homes or `deliver` nodes.
     Final,
     /// It may not be accepted yet, and this node is one of its `deliver` nodes.
     Delivered,

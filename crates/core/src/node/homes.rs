@@ -39,11 +39,6 @@ impl Homes {
         self.absent.contains(&node)
     }
 
-    /// With every home absent, the plan stays with the first.
-    fn leader(&self, precedence: &[NodeId]) -> NodeId {
-        precedence.iter().copied().find(|&home| !self.is_absent(home)).unwrap_or(precedence[0])
-    }
-
     /// How many nodes are before `me` in line to take the plan over. The order follows from
     /// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
     /// in their basin. Of these, landers have the room and the links, and witnesses the votes.
@@ -64,10 +59,17 @@ impl Homes {
 }
 
 impl Node {
+    /// The plan's homes in order of precedence, with the absent ones last.
+    pub fn homes_of(&self, plan: PlanId) -> Vec<NodeId> {
+        let Some(header) = self.ledger.header(plan) else { return Vec::new() };
+        let mut homes = self.ledger.takeovers(plan).precedence(header, &self.fleet);
+        homes.sort_by_key(|&home| self.homes.is_absent(home));
+        homes
+    }
+
     /// The home that leads the plan now, as far as this node can tell.
-    pub fn acting_home(&self, plan: PlanId) -> Option<NodeId> {
-        let header = self.ledger.header(plan)?;
-        Some(self.homes.leader(&self.ledger.takeovers(plan).precedence(header, &self.fleet)))
+    pub(super) fn acting_home(&self, plan: PlanId) -> Option<NodeId> {
+        self.homes_of(plan).first().copied()
     }
 
     /// Every node that is to have the pack, absent or not: those on its label, and the present

@@ -36,6 +36,7 @@ mod sim;
 mod status;
 mod submit;
 mod swarm;
+mod takeover;
 mod tasks;
 mod throttle;
 mod unpin;
@@ -91,6 +92,7 @@ commands! {
     Amend => amend,
     Withdraw => withdraw,
     Redo => redo,
+    Takeover => takeover,
 
     // Data.
     Put => put,

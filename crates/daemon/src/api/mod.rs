@@ -11,6 +11,7 @@ mod extract;
 mod feed;
 mod fleet;
 mod history;
+mod homes;
 mod lineage;
 mod linger;
 mod metrics;
@@ -145,6 +146,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(plans::flags))
         .routes(routes!(orders::order))
         .routes(routes!(orders::redo))
+        .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))
         .routes(routes!(decrees::seal))
         .routes(routes!(decrees::publish, decrees::forecast))

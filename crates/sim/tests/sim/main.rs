@@ -6,6 +6,7 @@ mod collapse;
 mod decrees;
 mod draining;
 mod full;
+mod homes;
 mod overdue;
 mod physics;
 #[cfg(debug_assertions)]
