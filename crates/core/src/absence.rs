@@ -185,6 +185,7 @@ mod tests {
                 storage_bytes: 0,
                 slots: 1,
                 speed: 1.0,
+                memory_bytes: None,
                 radio_bps: None,
                 produces_bytes: 0,
             };

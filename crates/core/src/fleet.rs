@@ -1,10 +1,12 @@
 //! What every node is told about the fleet and its expected contacts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeId;
+use crate::needs::Needs;
 use crate::time::{Millis, SECOND};
 
 /// Ordered by where copies drain to: from rovers to landers, and from landers to archives.
@@ -22,6 +24,8 @@ pub struct NodeSpec {
     pub role: Role,
     pub storage_bytes: u64,
     pub slots: u32,
+    /// What its tasks may use together.
+    pub memory_bytes: Option<u64>,
     /// A task takes its runtime divided by this.
     pub speed: f64,
     /// The cap on all its links together, each way.
@@ -38,6 +42,11 @@ pub struct Kind {
     /// `None` is the synthetic stand-in.
     pub command: Option<Vec<String>>,
     pub limits: Limits,
+    pub needs: Needs,
+    /// What the program may read besides the system's folders.
+    pub readable: Vec<PathBuf>,
+    /// Added to the program's environment, or put in place of the usual values.
+    pub environment: BTreeMap<String, String>,
     /// This node lacks the program. It takes plans that use the kind, and leaves their tasks to
     /// others.
     pub absent: bool,

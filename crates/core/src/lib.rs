@@ -9,6 +9,7 @@ pub mod fleet;
 pub mod ids;
 pub mod io;
 pub mod ledger;
+pub mod needs;
 pub mod node;
 pub mod pack;
 pub mod packed;

@@ -362,6 +362,7 @@ fn fleet_of_one() -> Fleet {
         storage_bytes: 1,
         slots: 1,
         speed: 1.0,
+        memory_bytes: None,
         radio_bps: None,
         produces_bytes: 0,
     };

@@ -9,14 +9,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use corvid_core::fleet::Kind;
+pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
 
 use crate::charter::Charter;
-
-/// Where the kind's program is, or should be.
-pub fn path(kind: &Kind) -> Option<PathBuf> {
-    corvid_runner::find_program(kind.command.as_ref()?.first()?)
-}
 
 /// As a charter gives it.
 fn hash(kind: &Kind) -> Option<String> {

@@ -1,7 +1,7 @@
 //! `fleet.toml`.
 
 use std::collections::BTreeMap;
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use corvid_core::fleet::{Fleet, Kind, Limits, NodeSpec, Role};
 use corvid_core::plan::Each;
@@ -54,6 +54,10 @@ struct KindTable {
     version: Option<Word>,
     #[serde(default)]
     limits: LimitsTable,
+    #[serde(default)]
+    readable: Vec<String>,
+    #[serde(default)]
+    environment: BTreeMap<String, Word>,
 }
 
 #[derive(Default, Deserialize)]
@@ -136,6 +140,7 @@ impl NodeBlock {
             role: self.role,
             storage_bytes: filler.value("storage", &self.storage, positive(parse_size))?,
             slots,
+            memory_bytes: None,
             speed,
             radio_bps: filler.optional("radio", &self.radio, positive(parse_rate))?,
             produces_bytes: filler.optional("produces", &self.produces, parse_size)?.unwrap_or(0),
@@ -159,8 +164,39 @@ impl KindTable {
         }
         let limits = self.limits.limits(plain).map_err(|flaw| flaw.within("limits"))?;
         let version = self.version.map(|Word(version)| version).unwrap_or_default();
-        Ok(Kind { version, command: self.command, limits, absent: false })
+        let readable = self.readable.iter().map(|path| readable_path(path, source));
+        let readable = readable.collect::<Result<_, _>>()?;
+        let environment =
+            self.environment.into_iter().map(|(key, Word(value))| variable(key, value));
+        let environment =
+            environment.collect::<Result<_, _>>().map_err(|f| f.within("environment"))?;
+        let (command, needs) = (self.command, Default::default());
+        Ok(Kind { version, command, limits, needs, readable, environment, absent: false })
     }
+}
+
+fn readable_path(path: &str, source: &Source) -> Result<PathBuf, Flaw> {
+    if path.is_empty() || path.contains('\0') || path.starts_with(['~', '$']) {
+        return Err(Flaw::at("readable", format!("{path:?} is not a path; no shell expands it")));
+    }
+    path::absolute(source.beside(path)).map_err(|error| Flaw::at("readable", error))
+}
+
+fn variable(key: String, value: String) -> Result<(String, String), Flaw> {
+    let is_name = key.starts_with(|c: char| !c.is_ascii_digit())
+        && key.chars().all(|c| c.is_ascii_alphanumeric() || c == '_');
+    let cause = match key.as_str() {
+        _ if !is_name => "a variable's name is letters, digits and `_`",
+        _ if value.contains('\0') => "the value holds a NUL character",
+        _ if key.starts_with("CORVID_") || key == "HOME" || key == "TMPDIR" => {
+            "this variable is set for each run"
+        }
+        "PATH" if !value.split(':').all(|folder| folder.starts_with('/')) => {
+            "list every folder in full, as in \"/opt/venv/bin:/usr/bin:/bin\"; no shell expands it"
+        }
+        _ => return Ok((key, value)),
+    };
+    Err(Flaw::new(cause).within(&key))
 }
 
 impl LimitsTable {

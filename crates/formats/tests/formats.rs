@@ -265,6 +265,9 @@ fn errors_name_the_file_the_line_and_the_cause() {
         ("fleet.toml", "{1..3}", "{1..1000000000}", "more than 20000000 values"),
         ("fleet.toml", "8 TB", "8 TX", "not a size"),
         ("fleet.toml", "10m", "10 mins", "not a duration"),
+        ("fleet.toml", "/opt/venv", "~/venv", "no shell expands it"),
+        ("fleet.toml", ":/usr/bin", ":$PATH", "list every folder in full"),
+        ("fleet.toml", "THREADS", "HOME", "is set for each run"),
         ("contacts.csv", "rover-1,lander-1", "rover-1,lander-9", "unknown node \"lander-9\""),
         ("contacts.csv", "50,70", "71,70", "ends before it starts"),
         ("contacts.csv", "50,70", "#N/A,70", "not a number"),
@@ -400,6 +403,8 @@ fn unix_times_count_from_the_epoch_in_every_format() {
         assert_eq!(times(None), [(0, 100_000)], "{text}");
         assert!(read(Some(1_000_000_000)).warnings()[0].contains("trace_epoch"), "{text}");
     }
+    let in_milliseconds = format!("start,end,a,b,rate\n{start}000,{end}000,2,3,1");
+    assert!(trace(&Source::new("t", &in_milliseconds)).unwrap_err().cause.contains("milliseconds"));
     let mixed = format!("start,end,a,b,rate\n5,9,2,3,1\n{start},{end},2,3,1");
     assert_eq!(
         listing(&Source::new("t", &mixed)),

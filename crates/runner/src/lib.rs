@@ -24,10 +24,10 @@ use corvid_core::io::Job;
 use corvid_core::pack::Blob;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tempfile::TempPath;
+use tokio::sync::watch;
 
 use crate::protocol::Verdict;
 use crate::slot::Slot;
-pub use crate::warden::find_program;
 
 /// The environment variable that names the folder of a scenario's world, for synthetic tasks.
 pub const WORLD_VARIABLE: &str = "CORVID_WORLD";
@@ -147,6 +147,19 @@ impl Runner {
         inputs: Vec<Input>,
         stop: impl Future<Output = ()>,
     ) -> Outcome {
+        self.run_suspendably(job, kind, inputs, stop, watch::channel(false).1).await
+    }
+
+    /// As [`run`](Self::run), but the job's processes and its time limit stand still while
+    /// `suspended` has been changed to true.
+    pub async fn run_suspendably(
+        &self,
+        job: &Job,
+        kind: &Kind,
+        inputs: Vec<Input>,
+        stop: impl Future<Output = ()>,
+        suspended: watch::Receiver<bool>,
+    ) -> Outcome {
         assert_eq!(inputs.len(), job.inputs.len(), "inputs of {}", job.name);
         let mut slot = match self.take_slot() {
             Ok(slot) => slot,
@@ -156,7 +169,7 @@ impl Runner {
         let spool = self.settings.dir.join(spool);
         let order = order::for_job(job, kind, &self.settings, spool.clone());
         let ended = tokio::select! {
-            verdict = slot.run(&order, job, inputs) => verdict.map_err(Outcome::Aborted),
+            verdict = slot.run(&order, job, inputs, suspended) => verdict.map_err(Outcome::Aborted),
             () = stop => Err(Outcome::Stopped),
         };
         match ended {
@@ -206,6 +219,11 @@ fn outcome(verdict: Verdict, spool: PathBuf) -> Outcome {
         Verdict::Failed(text) => Outcome::Failed(text),
         Verdict::Aborted(cause) => Outcome::Aborted(Error::Host(cause)),
     }
+}
+
+/// Where the kind's program is, or should be.
+pub fn find_program(kind: &Kind) -> Option<PathBuf> {
+    warden::find_program(kind.command.as_ref()?.first()?, order::search_path(kind))
 }
 
 /// If this process was started as a warden, serves as one and returns its exit code.

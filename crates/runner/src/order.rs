@@ -20,20 +20,17 @@ const LOG_BYTES: u64 = 64_000;
 /// Leaves room for the position within the 255 bytes of a file name.
 const NAME_BYTES: usize = 200;
 
-pub const SEARCH_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+const SEARCH_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+
+pub fn search_path(kind: &Kind) -> &str {
+    kind.environment.get("PATH").map_or(SEARCH_PATH, String::as_str)
+}
 
 pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: PathBuf) -> Order {
     let inputs = input_files(job, kind);
-    let mut environment = vec![
-        format!("PATH={SEARCH_PATH}"),
-        "LANG=C.UTF-8".to_owned(),
-        "TZ=UTC".to_owned(),
-        // Python would otherwise order sets differently in every run.
-        "PYTHONHASHSEED=0".to_owned(),
-        format!("CORVID_TASK={}", job.name),
-    ];
+    let mut environment = environment(job, kind);
     let mut access = Access {
-        readable: settings.readable.clone(),
+        readable: [&settings.readable[..], &kind.readable].concat(),
         writable: Vec::new(),
         private: settings.private.clone(),
     };
@@ -54,7 +51,18 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: PathBuf) -> O
     };
     let limits = limits(job, kind, settings);
     let access = settings.sandbox.then_some(access);
-    Order { program, environment, inputs, output, limits, access, spool }
+    let search_path = search_path(kind).to_owned();
+    Order { program, search_path, environment, inputs, output, limits, access, spool }
+}
+
+fn environment(job: &Job, kind: &Kind) -> Vec<String> {
+    // Without the last, Python would order sets differently in every run.
+    let usual =
+        [("PATH", SEARCH_PATH), ("LANG", "C.UTF-8"), ("TZ", "UTC"), ("PYTHONHASHSEED", "0")];
+    let usual = usual.into_iter().filter(|(key, _)| !kind.environment.contains_key(*key));
+    let stated = kind.environment.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+    let all = usual.chain(stated).chain([("CORVID_TASK", job.name.as_str())]);
+    all.map(|(key, value)| format!("{key}={value}")).collect()
 }
 
 /// Each input is one entry of the input folder. Its position keeps names apart and in order, and

@@ -1,8 +1,9 @@
 //! What a node and its wardens say to each other. Both run the same executable, even if it has
 //! been replaced on disk since, so the format needs no version.
 //!
-//! The node sends an [`Order`], the bytes of its inputs end to end, and [`GO`]. The warden answers
-//! with a [`Verdict`]. Orders and verdicts are postcard, after a little-endian `u32` length.
+//! The node sends [`ORDER`], an [`Order`], the bytes of its inputs end to end, and [`GO`]. It may
+//! then send [`SUSPEND`] and [`RESUME`], until the warden answers with a [`Verdict`].
+//! Orders and verdicts are postcard, after a little-endian `u32` length.
 
 use std::io;
 use std::path::PathBuf;
@@ -14,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 pub const SUBCOMMAND: &str = "warden";
 pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
+pub const ORDER: u8 = b'>';
+pub const SUSPEND: u8 = b'S';
+pub const RESUME: u8 = b'R';
 /// Says that every input was read to its end without error, and so is verified.
 pub const GO: u8 = b'!';
 
@@ -25,6 +29,8 @@ pub const OUTPUT: &str = "output";
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Order {
     pub program: Program,
+    /// Where a program is looked up by a bare name.
+    pub search_path: String,
     pub environment: Vec<String>,
     pub inputs: Vec<InputFile>,
     pub output: OutputForm,

@@ -7,11 +7,14 @@ use std::path::Path;
 use std::process::Stdio;
 
 use corvid_core::io::Job;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
+use tokio::sync::watch;
 
-use crate::protocol::{self, GO, OWN_EXECUTABLE, Order, SUBCOMMAND, Verdict};
+use crate::protocol::{
+    self, GO, ORDER, OWN_EXECUTABLE, Order, RESUME, SUBCOMMAND, SUSPEND, Verdict,
+};
 use crate::{Error, Input};
 
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -59,13 +62,15 @@ impl Slot {
         order: &Order,
         job: &Job,
         inputs: Vec<Input>,
+        suspended: watch::Receiver<bool>,
     ) -> Result<Verdict, Error> {
+        self.send(&[ORDER]).await?;
         self.send(&protocol::encode(order).map_err(Error::Warden)?).await?;
         for (input, (name, extent)) in inputs.into_iter().zip(&job.inputs) {
             self.send_input(input, name, extent.blob.size).await?;
         }
         self.send(&[GO]).await?;
-        self.await_verdict().await.map_err(Error::Warden)
+        self.await_verdict(suspended).await.map_err(Error::Warden)
     }
 
     async fn send_input(&mut self, input: Input, name: &str, size: u64) -> Result<(), Error> {
@@ -92,8 +97,17 @@ impl Slot {
         self.socket.write_all(bytes).await.map_err(Error::Warden)
     }
 
-    async fn await_verdict(&mut self) -> io::Result<Verdict> {
-        self.socket.flush().await?;
+    async fn await_verdict(&mut self, mut suspended: watch::Receiver<bool>) -> io::Result<Verdict> {
+        loop {
+            self.socket.flush().await?;
+            tokio::select! {
+                answer = self.socket.fill_buf() => break answer.map(drop)?,
+                Ok(()) = suspended.changed() => {
+                    let word = if *suspended.borrow_and_update() { SUSPEND } else { RESUME };
+                    self.socket.write_u8(word).await?;
+                }
+            }
+        }
         let mut body = vec![0; self.socket.read_u32_le().await? as usize];
         self.socket.read_exact(&mut body).await?;
         protocol::decode(&body)

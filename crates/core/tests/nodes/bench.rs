@@ -67,6 +67,7 @@ impl Bench {
             storage_bytes: 10_000_000_000,
             slots: 2,
             speed: 1.0,
+            memory_bytes: None,
             radio_bps: None,
             produces_bytes: 0,
         };

@@ -63,7 +63,9 @@ impl<'f> Links<'f> {
     }
 
     pub fn add(&mut self, span: Span) -> Result<(), String> {
-        if span.rate_bps < 0.0 {
+        if span.start_s >= 100.0 * LEAST_UNIX_S {
+            return Err("the start is over 3,000 years away; give seconds, not milliseconds".into());
+        } else if span.rate_bps < 0.0 {
             return Err("the rate is negative".into());
         } else if !(0.0..=1.0).contains(&span.loss) {
             return Err("the loss must be from 0 to 1".into());

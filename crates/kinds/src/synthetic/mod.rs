@@ -3,6 +3,7 @@
 
 mod world;
 
+use std::env;
 use std::f64::consts::TAU;
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -10,7 +11,6 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
-use std::{env, thread};
 
 use anyhow::Context;
 use blake3::{Hasher, OutputReader};
@@ -138,7 +138,14 @@ fn run(mut args: impl Iterator<Item = OsString>) -> anyhow::Result<()> {
     // Reading and writing are part of the runtime.
     let factor = runtime_factor(world.seed, &run.task, world.runtime_noise);
     let runtime = Duration::try_from_secs_f64(seconds * factor).context("the runtime")?;
-    thread::sleep(runtime.saturating_sub(Duration::from_nanos(boot_ns() - start_ns)));
+    work_for(runtime.saturating_sub(Duration::from_nanos(boot_ns() - start_ns)))?;
     run.end = Some(End { at_ns: boot_ns(), output, wrong });
     record(&run).context("recording the run")
+}
+
+/// Like real work, and unlike a sleep, this makes no progress while the process is suspended: the
+/// kernel starts the call again with the time that was left.
+fn work_for(time: Duration) -> anyhow::Result<()> {
+    rustix::event::poll(&mut [], Some(&time.try_into()?))?;
+    Ok(())
 }

@@ -1,10 +1,11 @@
-//! Finds and ends a task's descendants.
+//! Finds, suspends and ends a task's descendants.
 //!
 //! The warden is a subreaper, so a process whose parent dies becomes the warden's child, whatever
 //! session or group it has moved to. The task is therefore gone exactly when the warden has no
-//! children. Only children are signalled: their ids cannot be reused until the warden reaps them.
+//! children. Only children are killed: their ids cannot be reused until the warden reaps them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::{fs, io};
 
 use rustix::io::Errno;
@@ -15,36 +16,75 @@ use rustix::process::{
 pub struct Process {
     pub pid: Pid,
     pub parent: Pid,
-    pub resident_bytes: u64,
 }
 
-/// All that descend from the warden.
+/// All that descend from the warden, parents first.
 pub fn descendants() -> io::Result<Vec<Process>> {
-    // Not every kernel has /proc/PID/task/TID/children.
-    let mut by_parent: HashMap<Pid, Vec<Process>> = HashMap::new();
-    for entry in fs::read_dir("/proc")? {
-        let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
-        if let Some(process) = pid.and_then(Pid::from_raw).and_then(describe) {
-            by_parent.entry(process.parent).or_default().push(process);
-        }
-    }
-    let mut found = by_parent.remove(&getpid()).unwrap_or_default();
+    // Not every kernel lists children, and the others make us read about every process there is.
+    let listed = Path::new("/proc/thread-self/children").exists();
+    let mut by_parent = if listed { HashMap::new() } else { all_by_parent()? };
+    let mut children_of = |parent| {
+        let children = if listed { listed_children(parent) } else { by_parent.remove(&parent) };
+        children.into_iter().flatten().map(move |pid| Process { pid, parent })
+    };
+    let mut found: Vec<_> = children_of(getpid()).collect();
     let mut next = 0;
     while let Some(process) = found.get(next) {
-        found.extend(by_parent.remove(&process.pid).unwrap_or_default());
+        found.extend(children_of(process.pid));
         next += 1;
     }
     Ok(found)
 }
 
-fn describe(pid: Pid) -> Option<Process> {
+fn listed_children(parent: Pid) -> Option<Vec<Pid>> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task")).ok()?.flatten();
+    let lists: String =
+        threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
+    Some(lists.split_ascii_whitespace().filter_map(parse_pid).collect())
+}
+
+fn all_by_parent() -> io::Result<HashMap<Pid, Vec<Pid>>> {
+    let mut by_parent: HashMap<Pid, Vec<Pid>> = HashMap::new();
+    for entry in fs::read_dir("/proc")? {
+        let pid = entry?.file_name().to_str().and_then(parse_pid);
+        if let Some((pid, parent)) = pid.zip(pid.and_then(parent_of)) {
+            by_parent.entry(parent).or_default().push(pid);
+        }
+    }
+    Ok(by_parent)
+}
+
+fn parent_of(pid: Pid) -> Option<Pid> {
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
     // The fields of proc_pid_stat(5) from the third on. The name before them can hold any bytes.
     let after_name = stat.rsplit(|&byte| byte == b')').next()?;
-    let mut fields = str::from_utf8(after_name).ok()?.split_ascii_whitespace();
-    let parent = Pid::from_raw(fields.nth(1)?.parse().ok()?)?;
-    let pages: u64 = fields.nth(19)?.parse().ok()?;
-    Some(Process { pid, parent, resident_bytes: pages * rustix::param::page_size() as u64 })
+    parse_pid(str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(1)?)
+}
+
+fn parse_pid(text: &str) -> Option<Pid> {
+    Pid::from_raw(text.parse().ok()?)
+}
+
+/// Stops every process of the task, including those that are forked meanwhile.
+pub fn suspend(leader: Pid) -> io::Result<()> {
+    let _ = kill_process_group(leader, Signal::STOP);
+    let mut stopped = HashSet::new();
+    loop {
+        let before = stopped.len();
+        for process in descendants()?.iter().filter(|process| stopped.insert(process.pid)) {
+            // It may be gone already.
+            let _ = kill_process(process.pid, Signal::STOP);
+        }
+        if stopped.len() == before {
+            return Ok(());
+        }
+    }
+}
+
+/// Wakes children before their parents, so that no shell takes a job for stopped.
+pub fn resume() -> io::Result<()> {
+    descendants()?.iter().rev().for_each(|process| _ = kill_process(process.pid, Signal::CONT));
+    Ok(())
 }
 
 /// Reaps the orphans that have ended, so that a long task does not pile them up.

@@ -3,7 +3,10 @@
 mod family;
 mod folder;
 mod log;
+mod memory;
+mod program;
 mod sandbox;
+mod shared;
 mod sys;
 mod watch;
 
@@ -13,16 +16,17 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use corvid_kinds::synthetic;
-use rustix::fs::Access;
 
 use self::folder::Folder;
 pub use self::folder::empty as empty_folder;
 use self::log::Log;
+pub use self::program::find as find_program;
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
+use self::shared::SharedMemory;
 use self::sys::Launch;
-use crate::order::SEARCH_PATH;
-use crate::protocol::{self, GO, OWN_EXECUTABLE, Order, Program, Verdict};
+use self::watch::Watch;
+use crate::protocol::{self, GO, ORDER, Order, Program, Verdict};
 
 /// Why a run gave no output.
 enum Fault {
@@ -50,6 +54,7 @@ struct Warden {
     node: BufReader<File>,
     folder: Folder,
     sandbox: Sandbox,
+    shared: SharedMemory,
     null: File,
 }
 
@@ -60,6 +65,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         node: BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
         folder: Folder::enter(folder)?,
         sandbox: Sandbox::default(),
+        shared: SharedMemory::default(),
         null: File::open("/dev/null")?,
     };
     loop {
@@ -78,6 +84,8 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
 
 impl Warden {
     fn take_order(&mut self) -> io::Result<()> {
+        // The node may have suspended or resumed the last task just as that ended.
+        while self.receive()? != [ORDER] {}
         let mut body = vec![0; u32::from_le_bytes(self.receive()?) as usize];
         self.node.read_exact(&mut body)?;
         let order: Order = protocol::decode(&body)?;
@@ -101,6 +109,7 @@ impl Warden {
         };
         // Answering first lets the node store this output while the folder is cleared.
         self.node.get_mut().write_all(&protocol::encode(&verdict)?)?;
+        self.shared.clear()?;
         self.folder.clear(&order.inputs)
     }
 
@@ -115,11 +124,42 @@ impl Warden {
             Program::Command(command) => command.first().map_or("", String::as_str),
             Program::Synthetic(_) => "corvid",
         };
-        let program = find_program(name).ok_or_else(|| {
-            Fault::Task(format!("the program {name:?} is not installed in {SEARCH_PATH}"))
+        let search_path = &order.search_path;
+        let program = find_program(name, search_path).ok_or_else(|| {
+            Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
+        self.provide_shared_memory(order, name)?;
+        match self.supervise(order, &program, log) {
+            Ok(()) => self.folder.collect(&order.spool),
+            Err(Fault::Task(reason)) => {
+                let cause =
+                    program::interpreter_fault(&program, search_path, order.access.as_ref());
+                Err(Fault::Task(
+                    cause.into_iter().fold(reason, |all, cause| format!("{all}: {cause}")),
+                ))
+            }
+            Err(fault) => Err(fault),
+        }
+    }
+
+    /// The synthetic program needs none, and a private folder would hide whatever the node or the
+    /// task keeps in the machine's own.
+    fn provide_shared_memory(&mut self, order: &Order, program: &str) -> io::Result<()> {
+        let (Some(access), Program::Command(_)) = (&order.access, &order.program) else {
+            return self.shared.provide(None);
+        };
+        let paths = access.readable.iter().chain(&access.writable).map(PathBuf::as_path);
+        let hidden = paths
+            .chain([program.as_ref(), &*self.folder.work()])
+            .any(|it| it.starts_with(shared::FOLDER));
+        self.shared.provide((!hidden).then_some(order.limits.memory_bytes))
+    }
+
+    fn supervise(&mut self, order: &Order, program: &Path, log: &mut Log) -> Result<(), Fault> {
         let ruleset = match &order.access {
-            Some(access) => Some(self.sandbox.ruleset(&program, access)?),
+            Some(access) => {
+                Some(self.sandbox.ruleset(program, access, self.shared.is_private())?)
+            }
             None => None,
         };
         let (printed, printer) = io::pipe()?;
@@ -133,34 +173,21 @@ impl Warden {
             stdin: self.null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
-            memory_bytes: order.limits.memory_bytes,
             // One byte over, so that a program that ignores the failed write is still found out.
             file_bytes: order.limits.patrol.then(|| order.limits.output_bytes.saturating_add(1)),
             ruleset,
         };
         let started = match &order.program {
-            Program::Command(command) => sys::spawn(&launch, &program, command),
+            Program::Command(command) => sys::spawn(&launch, program, command),
             Program::Synthetic(args) => {
                 sys::fork(&launch, || synthetic::main(args.iter().map(Into::into)))
             }
         };
         let leader = started.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
-            _ => Fault::Task(format!("cannot start {name:?}: {error}")),
+            _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
-        watch::until_over(leader, printed, self.node.get_ref().as_fd(), &order.limits, log)?;
-        self.folder.collect(&order.spool)
+        let (node, limits, shared) = (&mut self.node, &order.limits, &self.shared);
+        Watch { leader, printed, node, limits, shared, log }.until_over()
     }
-}
-
-/// `corvid` always means the node's own executable, wherever that is installed.
-pub fn find_program(name: &str) -> Option<PathBuf> {
-    if name == "corvid" {
-        return Some(OWN_EXECUTABLE.into());
-    }
-    if name.starts_with('/') {
-        return Some(name.into());
-    }
-    let mut candidates = SEARCH_PATH.split(':').map(|folder| Path::new(folder).join(name));
-    candidates.find(|path| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok())
 }

@@ -1,4 +1,4 @@
-//! What a task may touch. Landlock confines its files and signals, and seccomp denies it sockets.
+//! What a task may touch. Landlock confines its files and signals, and seccomp denies it a network.
 //!
 //! Both are costly to build and cheap to inherit. So the warden installs the seccomp filter on
 //! itself once, and keeps the Landlock ruleset for as long as its tasks need the same one.
@@ -19,12 +19,13 @@ use seccompiler::{
     SeccompRule,
 };
 
+use super::shared;
 use crate::protocol::{Access, INPUTS};
 
 /// The first version that stops a task from truncating the node's files.
 const LEAST_ABI: ABI = ABI::V3;
-/// Adds device ioctls, and signals to processes outside the task.
-const WANTED_ABI: ABI = ABI::V6;
+/// Adds device ioctls, and signals and Unix connections to processes outside the task.
+const WANTED_ABI: ABI = ABI::V9;
 
 /// Installed programs, and what loaders and language runtimes read on starting.
 const SYSTEM: &[&str] = &[
@@ -58,10 +59,9 @@ const RUNTIME_SETTINGS: &[&str] = &[
 /// Settings of other programs, which lie among the installed ones.
 const SYSTEM_PRIVATE: &str = "/usr/local/etc";
 
-/// Sockets, the other way to open them, and kernel objects that the node shares or that would
+/// The other way to open sockets, and kernel objects that the node shares or that would
 /// outlive the task.
 const DENIED_CALLS: &[i64] = &[
-    libc::SYS_socket,
     libc::SYS_io_uring_setup,
     libc::SYS_add_key,
     libc::SYS_keyctl,
@@ -99,13 +99,20 @@ pub struct Sandbox {
 struct Grants {
     program: PathBuf,
     access: Access,
+    /// Whether `/dev/shm` is the run's own.
+    shared_memory: bool,
     /// Rules bind to inodes, so a program that is installed anew needs new ones.
     inodes: Vec<Option<u64>>,
 }
 
 impl Sandbox {
     /// The ruleset that a task must put itself under before it runs `program`.
-    pub fn ruleset(&mut self, program: &Path, access: &Access) -> io::Result<BorrowedFd<'_>> {
+    pub fn ruleset(
+        &mut self,
+        program: &Path,
+        access: &Access,
+        shared_memory: bool,
+    ) -> io::Result<BorrowedFd<'_>> {
         if !self.filtered {
             install_filter().map_err(io::Error::other)?;
             self.filtered = true;
@@ -113,7 +120,8 @@ impl Sandbox {
         let paths = access.readable.iter().chain(&access.writable).map(PathBuf::as_path);
         let inode = |path| fs::metadata(path).ok().map(|metadata| metadata.ino());
         let inodes = iter::once(program).chain(paths).map(inode).collect();
-        let grants = Grants { program: program.to_owned(), access: access.clone(), inodes };
+        let grants =
+            Grants { program: program.to_owned(), access: access.clone(), shared_memory, inodes };
         let current = match self.last.take() {
             Some(last) if last.0 == grants => last,
             _ => {
@@ -135,12 +143,12 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
         .create()
 }
 
-fn build_ruleset(Grants { program, access, .. }: &Grants) -> Result<OwnedFd, Failure> {
+fn build_ruleset(
+    Grants { program, access, shared_memory, .. }: &Grants,
+) -> Result<OwnedFd, Failure> {
     let read = AccessFs::from_read(WANTED_ABI);
-    let private = access.private.iter().map(PathBuf::as_path).chain([Path::new(SYSTEM_PRIVATE)]);
-    let private: Vec<_> = private.flat_map(fs::canonicalize).collect();
-    let readable = system_paths().chain(access.readable.iter().cloned());
     let writable = access.writable.iter().cloned().chain([".".into(), "/dev/null".into()]);
+    let writable = writable.chain(shared_memory.then(|| shared::FOLDER.into()));
 
     let mut ruleset = empty_ruleset()?;
     let mut allow = |path: &Path, rights: BitFlags<AccessFs>| {
@@ -150,13 +158,25 @@ fn build_ruleset(Grants { program, access, .. }: &Grants) -> Result<OwnedFd, Fai
     };
     allow(program, read)?;
     allow(Path::new(INPUTS), read)?;
-    for path in readable.flat_map(|path| without(&path, &private)) {
+    for path in readable(access) {
         allow(&path, read)?;
     }
     for path in writable {
         allow(&path, AccessFs::from_all(WANTED_ABI))?;
     }
     Option::from(ruleset).ok_or_else(|| "Landlock is not available".into())
+}
+
+/// Whether a task may read what lies at this path, which has no links before its last part.
+pub fn can_read(path: &Path, access: Option<&Access>) -> bool {
+    access.is_none_or(|access| readable(access).any(|open| path.starts_with(open)))
+}
+
+fn readable(access: &Access) -> impl Iterator<Item = PathBuf> {
+    let private = access.private.iter().map(PathBuf::as_path).chain([Path::new(SYSTEM_PRIVATE)]);
+    let private: Vec<_> = private.flat_map(fs::canonicalize).collect();
+    let granted = system_paths().chain(access.readable.iter().cloned());
+    granted.flat_map(move |path| without(&path, &private))
 }
 
 fn system_paths() -> impl Iterator<Item = PathBuf> {
@@ -196,7 +216,14 @@ fn install_filter() -> Result<(), Failure> {
     let of_type = |kind: i32| when(1, SeccompCmpOp::MaskedEq(0xf), kind as u64);
     let mut denied: BTreeMap<_, _> = DENIED_CALLS.iter().map(|&call| (call, Vec::new())).collect();
     // Runtimes use socket pairs as pipes, but a datagram pair can also send to any named socket.
-    denied.insert(libc::SYS_socketpair, vec![of_type(libc::SOCK_DGRAM)?, of_type(libc::SOCK_RAW)?]);
+    let mut unconnected = vec![of_type(libc::SOCK_DGRAM)?, of_type(libc::SOCK_RAW)?];
+    denied.insert(libc::SYS_socketpair, unconnected.clone());
+    // Process managers and fork servers listen on Unix sockets. That is safe only where Landlock
+    // can keep a task from those of other programs. No rules at all deny every call.
+    unconnected.push(when(0, SeccompCmpOp::Ne, libc::AF_UNIX as u64)?);
+    let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    let confined = strict.handle_access(AccessFs::ResolveUnix).is_ok();
+    denied.insert(libc::SYS_socket, if confined { unconnected } else { Vec::new() });
     // The limits of another process, such as the node.
     denied.insert(libc::SYS_prlimit64, vec![when(0, SeccompCmpOp::Ne, 0)?]);
     if cfg!(target_arch = "x86_64") {

@@ -1,4 +1,4 @@
-//! The only unsafe code of the runner: signal set-up, and starting a confined process.
+//! The only unsafe code of the runner: signal set-up, namespaces, and starting a confined process.
 //!
 //! `std::process::Command` can confine a child only in a `pre_exec` hook, which makes it `fork`
 //! and copy the page tables. This does what `posix_spawn` does instead: the child borrows the
@@ -11,10 +11,10 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::{env, io, panic, ptr};
+use std::{env, fs, io, panic, ptr};
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
-use rustix::thread::{self, CapabilitySet, CapabilitySets};
+use rustix::thread::{self, CapabilitySet, CapabilitySets, UnshareFlags};
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
@@ -24,7 +24,6 @@ pub struct Launch<'a> {
     pub stdin: BorrowedFd<'a>,
     pub stdout: BorrowedFd<'a>,
     pub stderr: BorrowedFd<'a>,
-    pub memory_bytes: u64,
     pub file_bytes: Option<u64>,
     pub ruleset: Option<BorrowedFd<'a>>,
 }
@@ -45,6 +44,9 @@ pub fn become_warden() -> io::Result<()> {
     thread::set_name(c"corvid-warden")?;
     thread::set_no_new_privs(true)?;
     process::set_child_subreaper(Some(process::getpid()))?;
+    // If the machine runs out of memory between two checks, the kernel must kill a task and not the
+    // node. Tasks inherit this, and are larger than their warden. Not every container allows it.
+    let _ = fs::write("/proc/self/oom_score_adj", "1000");
     // A core dump would count as output, and take its time.
     Ok(limit(Resource::Core, 0)?)
 }
@@ -104,6 +106,24 @@ pub fn fork(launch: &Launch, main: impl FnOnce() -> u8 + panic::UnwindSafe) -> i
     unsafe { libc::_exit(code.into()) }
 }
 
+/// Tries something that cannot be undone in a copy of this process.
+pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
+    // SAFETY: the warden has one thread, so the child finds no lock held.
+    match check(unsafe { libc::fork() }).map(Pid::from_raw) {
+        // SAFETY: this ends the process, before any destructor can remove the warden's folder.
+        Ok(None) => unsafe { libc::_exit((!attempt()).into()) },
+        Ok(child) => process::waitpid(child, WaitOptions::empty())
+            .is_ok_and(|ended| ended.is_some_and(|(_, status)| status.exit_status() == Some(0))),
+        Err(_) => false,
+    }
+}
+
+/// Enters new mount or user namespaces.
+pub fn unshare(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: only unsharing the table of descriptors from another thread is unsafe, and there is none.
+    Ok(unsafe { thread::unshare_unsafe(flags) }?)
+}
+
 struct Child<'a> {
     launch: &'a Launch<'a>,
     program: &'a CStr,
@@ -137,7 +157,6 @@ impl Launch<'_> {
         rustix::stdio::dup2_stdin(self.stdin)?;
         rustix::stdio::dup2_stdout(self.stdout)?;
         rustix::stdio::dup2_stderr(self.stderr)?;
-        limit(Resource::Data, self.memory_bytes)?;
         if let Some(bytes) = self.file_bytes {
             limit(Resource::Fsize, bytes)?;
         }

@@ -1,119 +1,165 @@
-//! Holds a running task to its limits.
+//! Holds a running task to its limits, and suspends it when the node says so.
 
-use std::io::{self, ErrorKind, PipeReader, Read};
-use std::os::fd::BorrowedFd;
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind, PipeReader, Read};
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
-use rustix::process::{Pid, PidfdFlags, WaitStatus, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use super::log::Log;
-use super::{Fault, family, folder};
-use crate::protocol::Limits;
+use super::shared::SharedMemory;
+use super::{Fault, family, folder, memory};
+use crate::protocol::{Limits, RESUME, SUSPEND};
 
-const LEAST_PATROL_GAP: Duration = Duration::from_millis(100);
-/// Patrols are spaced to take at most one part in this many of a core.
+const PATROL_GAP: Duration = Duration::from_millis(100);
+/// Memory is checked sooner if a task that fills this many bytes a second could pass its limit by then.
+const FILL_RATE: f64 = 2e9;
+const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
+/// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
 
-/// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
-pub fn until_over(
-    leader: Pid,
-    mut printed: PipeReader,
-    node: BorrowedFd,
-    limits: &Limits,
-    log: &mut Log,
-) -> Result<(), Fault> {
-    let watched = watch(leader, &mut printed, node, limits, log);
-    let status = family::end(leader)?;
-    watched?;
-    while read_log(&mut printed, log)? {}
-    check_folder(limits)?;
-    check_status(status, limits)
+pub struct Watch<'a> {
+    pub leader: Pid,
+    pub printed: PipeReader,
+    pub node: &'a mut BufReader<File>,
+    pub limits: &'a Limits,
+    pub shared: &'a SharedMemory,
+    pub log: &'a mut Log,
 }
 
-fn watch(
-    leader: Pid,
-    printed: &mut PipeReader,
-    node: BorrowedFd,
-    limits: &Limits,
-    log: &mut Log,
-) -> Result<(), Fault> {
-    ioctl_fionbio(&*printed, true)?;
-    let exit = pidfd_open(leader, PidfdFlags::empty())?;
-    let started = Instant::now();
-    let mut patrol_at = if limits.patrol { LEAST_PATROL_GAP } else { Duration::MAX };
-    loop {
-        let timeout = limits.time.min(patrol_at).saturating_sub(started.elapsed());
-        let mut events = [
-            PollFd::new(&node, PollFlags::IN),
-            PollFd::new(&exit, PollFlags::IN),
-            PollFd::new(printed, PollFlags::IN),
-        ];
-        match poll(&mut events, Timespec::try_from(timeout).ok().as_ref()) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(errno) => return Err(errno.into()),
+impl Watch<'_> {
+    /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
+    pub fn until_over(mut self) -> Result<(), Fault> {
+        let watched = self.watch();
+        let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
+        watched?;
+        while self.read_log()? {}
+        self.check_folder()?;
+        if !status.success() {
+            self.check_memory(self.shared.used_bytes())?;
         }
-        let [dismissed, exited, has_printed] = events.map(|event| !event.revents().is_empty());
-        if dismissed {
-            return Err(Fault::Dismissed);
+        refuse_if(!status.success(), || format!("ended with {status}"))
+    }
+
+    fn watch(&mut self) -> Result<(), Fault> {
+        ioctl_fionbio(&self.printed, true)?;
+        let exit = pidfd_open(self.leader, PidfdFlags::empty())?;
+        let (limits, mut started) = (self.limits, Instant::now());
+        let first = |gap| if limits.patrol { gap } else { Duration::MAX };
+        let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0)));
+        loop {
+            let told = !self.node.buffer().is_empty();
+            let next =
+                if told { Duration::ZERO } else { limits.time.min(folder_at).min(memory_at) };
+            let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
+            let mut events = [
+                PollFd::new(self.node.get_ref(), PollFlags::IN),
+                PollFd::new(&exit, PollFlags::IN),
+                PollFd::new(&self.printed, PollFlags::IN),
+            ];
+            match poll(&mut events, timeout.as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+            let [spoke, exited, has_printed] = events.map(|event| !event.revents().is_empty());
+            if exited {
+                return Ok(());
+            }
+            if told || spoke {
+                started += self.obey()?;
+            }
+            if has_printed && self.read_log()? {
+                let most = MAX_PRINTED_BYTES.max(limits.log_bytes);
+                let printed = self.log.printed_bytes();
+                refuse_if(printed > most, || format!("printed more than {most} bytes"))?;
+            }
+            let time = limits.time;
+            refuse_if(started.elapsed() >= time, || {
+                format!("exceeded the time limit of {time:?}")
+            })?;
+            when_due(started, &mut folder_at, || self.check_folder().map(|()| PATROL_GAP))?;
+            when_due(started, &mut memory_at, || self.check_processes())?;
         }
-        if exited {
-            return Ok(());
+    }
+
+    /// Does what the node has said, and returns for how long that kept the task suspended.
+    fn obey(&mut self) -> Result<Duration, Fault> {
+        if self.hear()? != SUSPEND {
+            return Ok(Duration::ZERO);
         }
-        if has_printed && read_log(printed, log)? {
-            let most = MAX_PRINTED_BYTES.max(limits.log_bytes);
-            refuse_if(log.printed_bytes() > most, || format!("printed more than {most} bytes"))?;
-        }
-        let now = started.elapsed();
-        refuse_if(now >= limits.time, || format!("exceeded the time limit of {:?}", limits.time))?;
-        if now >= patrol_at {
-            patrol(leader, limits)?;
-            patrol_at = now + LEAST_PATROL_GAP.max((started.elapsed() - now) * PATROL_SHARE);
-        }
+        let since = Instant::now();
+        family::suspend(self.leader)?;
+        while self.hear()? != RESUME {}
+        family::resume()?;
+        Ok(since.elapsed())
+    }
+
+    fn hear(&mut self) -> Result<u8, Fault> {
+        self.node.bytes().next().and_then(Result::ok).ok_or(Fault::Dismissed)
+    }
+
+    /// Returns whether there was anything to read.
+    fn read_log(&mut self) -> io::Result<bool> {
+        let mut buffer = [0; 16 << 10];
+        let length = match self.printed.read(&mut buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        self.log.push(&buffer[..length]);
+        Ok(length > 0)
+    }
+
+    /// Returns how soon to check again.
+    fn check_processes(&self) -> Result<Duration, Fault> {
+        let family = family::descendants()?;
+        family::reap_orphans(&family, self.leader);
+        refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
+        let used_bytes = memory::used_bytes(&family, self.shared, self.limits.memory_bytes);
+        self.check_memory(used_bytes).map(|()| self.memory_gap(used_bytes))
+    }
+
+    fn check_memory(&self, used_bytes: u64) -> Result<(), Fault> {
+        let most = self.limits.memory_bytes;
+        refuse_if(used_bytes > most, || format!("exceeded the memory limit of {most} bytes"))
+    }
+
+    fn memory_gap(&self, used_bytes: u64) -> Duration {
+        let free_bytes = self.limits.memory_bytes.saturating_sub(used_bytes);
+        Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
+    }
+
+    /// The kernel limits each file. This checks their sum.
+    fn check_folder(&self) -> Result<(), Fault> {
+        let most = self.limits.output_bytes;
+        refuse_if(folder::exceeds(most), || format!("exceeded the output limit of {most} bytes"))
     }
 }
 
-/// Returns whether there was anything to read.
-fn read_log(printed: &mut PipeReader, log: &mut Log) -> io::Result<bool> {
-    let mut buffer = [0; 16 << 10];
-    let length = match printed.read(&mut buffer) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-        result => result?,
-    };
-    log.push(&buffer[..length]);
-    Ok(length > 0)
+/// Makes a check if the task has run until `at`, and moves that on by the gap that the check gives.
+fn when_due(
+    started: Instant,
+    at: &mut Duration,
+    check: impl FnOnce() -> Result<Duration, Fault>,
+) -> Result<(), Fault> {
+    let now = started.elapsed();
+    if now >= *at {
+        // On a busy machine a check can wait long for a core, which is no reason to skip the next.
+        let before = processor_time();
+        *at = now + check()?.max((processor_time() - before) * PATROL_SHARE);
+    }
+    Ok(())
 }
 
-/// The kernel limits each file and each process. This checks their sums.
-fn patrol(leader: Pid, limits: &Limits) -> Result<(), Fault> {
-    check_folder(limits)?;
-    let family = family::descendants()?;
-    family::reap_orphans(&family, leader);
-    refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
-    let resident_bytes: u64 = family.iter().map(|process| process.resident_bytes).sum();
-    refuse_if(resident_bytes > limits.memory_bytes, || {
-        format!("exceeded the memory limit of {} bytes", limits.memory_bytes)
-    })
-}
-
-fn check_folder(limits: &Limits) -> Result<(), Fault> {
-    refuse_if(folder::exceeds(limits.output_bytes), || {
-        format!("exceeded the output limit of {} bytes", limits.output_bytes)
-    })
-}
-
-fn check_status(status: WaitStatus, limits: &Limits) -> Result<(), Fault> {
-    let status = ExitStatus::from_raw(status.as_raw());
-    // A refused allocation looks like any other crash from here, so the limit is always named.
-    refuse_if(!status.success(), || {
-        format!("ended with {status} (its memory limit was {} bytes)", limits.memory_bytes)
-    })
+fn processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
 }
 
 fn refuse_if(broken: bool, reason: impl FnOnce() -> String) -> Result<(), Fault> {

@@ -1,10 +1,15 @@
 //! Limits on logs, output and memory.
 
 use std::fs;
+use std::future::pending;
+use std::path::PathBuf;
+use std::time::Duration;
 
-use corvid_core::fleet::Limits;
+use corvid_core::fleet::{Kind, Limits};
+use tokio::sync::watch;
 
-use crate::rig::{Rig, bytes, fails, is_named, limited, processes_under, sh, text};
+use crate::job::job;
+use crate::rig::{Rig, bytes, fails, is_named, kind, limited, processes_under, sh, text, until};
 
 fn output_limit(bytes: u64) -> Limits {
     Limits { output_bytes: Some(bytes), ..Limits::default() }
@@ -51,14 +56,69 @@ pub async fn an_output_at_the_limit_is_kept() {
     fails(rig.run(&write(9_000), &[]).await, "output limit");
 }
 
+fn memory_limit(bytes: u64) -> Limits {
+    Limits { memory_bytes: Some(bytes), ..Limits::default() }
+}
+
 pub async fn memory_is_limited_for_one_process_and_for_all() {
-    let rig = Rig::new();
-    let limits = Limits { memory_bytes: Some(50_000_000), ..Limits::default() };
+    let (rig, limits) = (Rig::new(), memory_limit(50_000_000));
     let hold = |megabytes| format!("dd if=/dev/zero bs={megabytes}M count=1");
     bytes(rig.run(&limited(&format!("{} of=/dev/null && touch $0", hold(20)), limits), &[]).await);
-    let one = limited(&format!("{} of=/dev/null && touch $0", hold(80)), limits);
-    fails(rig.run(&one, &[]).await, "memory limit was 50000000 bytes");
-    let four =
-        limited(&format!("for k in 1 2 3 4; do {} | sleep 600 & done; wait", hold(20)), limits);
-    fails(rig.run(&four, &[]).await, "exceeded the memory limit of 50000000 bytes");
+    let over = [
+        format!("{} | sleep 600", hold(80)),
+        format!("for k in 1 2 3 4; do {} | sleep 600 & done; wait", hold(20)),
+        "head -c 80000000 /dev/zero > /dev/shm/table".to_owned(),
+        format!("head -c 35000000 /dev/zero > /dev/shm/table; {} | sleep 600", hold(20)),
+    ];
+    for script in over {
+        let outcome = rig.run(&limited(&script, limits), &[]).await;
+        fails(outcome, "exceeded the memory limit of 50000000 bytes");
+    }
+}
+
+pub async fn only_memory_that_is_really_used_counts() {
+    let stacks = "threading.stack_size(8 << 20)
+for _ in range(40): threading.Thread(target=time.sleep, args=[0.5]).start()";
+    let forks = "table = b'1' * 40_000_000
+os.fork(); os.fork(); os.fork(); time.sleep(0.5)";
+    let mapped_file = "file = open('big', 'w+b'); file.truncate(200_000_000)
+table = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); table.find(b'1'); time.sleep(0.5)";
+    let mapped_twice = "file = open('/dev/shm/table', 'w+b'); file.truncate(60_000_000)
+table = mmap.mmap(file.fileno(), 0); os.fork(); table.find(b'1'); time.sleep(0.5)";
+    let rig = Rig::new();
+    let in_memory = rustix::fs::statfs(rig.root.path()).unwrap().f_type == libc::TMPFS_MAGIC;
+    for code in [stacks, forks, mapped_twice].into_iter().chain((!in_memory).then_some(mapped_file))
+    {
+        let program =
+            kind(&["python3", "-c", &format!("import mmap, os, threading, time\n{code}")]);
+        bytes(rig.run(&Kind { limits: memory_limit(100_000_000), ..program }, &[]).await);
+    }
+}
+
+pub async fn a_suspended_task_stands_still_and_so_does_its_time_limit() {
+    let rig = Rig::new();
+    let script =
+        "setsid sh -c 'while :; do echo >> ticks; done' & until [ -e go ]; do :; done; touch $0";
+    let kind = limited(script, Limits { time: Some(3_000), ..Limits::default() });
+    let (suspend, suspended) = watch::channel(false);
+    let job = job("task", &[]);
+    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended);
+    let steer = async {
+        let shells =
+            || processes_under(rig.root.path()).into_iter().filter(|it| is_named(it, "sh"));
+        until("it ticks", || shells().any(|it| it.join("cwd/ticks").exists())).await;
+        suspend.send_replace(true);
+        let is_stopped =
+            |it: PathBuf| fs::read_to_string(it.join("stat")).unwrap().contains(") T ");
+        until("all have stopped", || shells().all(is_stopped)).await;
+        let work = shells().next().unwrap().join("cwd");
+        let ticks = || work.join("ticks").metadata().unwrap().len();
+        let before = ticks();
+        tokio::time::sleep(Duration::from_millis(3_200)).await;
+        assert_eq!(ticks(), before);
+        suspend.send_replace(false);
+        until("it ticks again", || ticks() > before).await;
+        fs::write(work.join("go"), "").unwrap();
+    };
+    bytes(tokio::join!(run, steer).0);
 }

@@ -53,6 +53,8 @@ fn main() -> ExitCode {
             many_files_count_together,
             an_output_at_the_limit_is_kept,
             memory_is_limited_for_one_process_and_for_all,
+            only_memory_that_is_really_used_counts,
+            a_suspended_task_stands_still_and_so_does_its_time_limit,
         ],
         sandbox: [
             only_inputs_and_programs_are_readable,
@@ -60,12 +62,15 @@ fn main() -> ExitCode {
             an_output_cannot_link_to_a_secret,
             there_is_no_network,
             system_v_objects_of_others_are_closed,
+            process_pools_work_on_shared_memory_of_their_own,
+            a_kind_states_what_its_interpreter_needs,
             the_environment_is_clean,
             a_replaced_script_stays_readable,
             a_kernel_without_landlock_is_refused,
         ],
         synthetic: [
             the_output_is_the_answer,
+            it_makes_no_progress_while_suspended,
             the_world_spoils_results_and_records_runs,
         ],
     };

@@ -1,11 +1,12 @@
 //! What a task can reach. Each refusal is paired with the same attempt succeeding unconfined.
 
 use std::net::{TcpListener, TcpStream, UdpSocket};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::process::ExitCode;
 use std::{env, fs, thread};
 
+use corvid_core::fleet::Kind;
 use corvid_runner::{Error, Runner, Settings};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
@@ -108,6 +109,50 @@ pub async fn system_v_objects_of_others_are_closed() {
     let user = kind(&["perl", "-e", &format!("($m, $q, $s) = ({numbers}); {uses}")]);
     let (inside, outside) = (rig.run(&user, &[]).await, unconfined.run(&user, &[]).await);
     assert_eq!([text(inside), text(outside)], ["0000000", "1111111"]);
+}
+
+pub async fn process_pools_work_on_shared_memory_of_their_own() {
+    let rig = Rig::new();
+    let pool =
+        "import multiprocessing as m; print(m.get_context('fork').Pool(2).map(abs, [-1, -2]))";
+    assert_eq!(text(rig.run(&kind(&["python3", "-c", pool]), &[]).await), "[1, 2]\n");
+
+    let outside = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+    let left = format!("{}-left", outside.path().display());
+    let script = format!("ls -A /dev/shm > $0; mkdir {left}; touch {left}/file; chmod 0 {left}");
+    for _ in 0..2 {
+        assert_eq!(text(rig.sh(&script).await), "");
+    }
+    assert!(!fs::exists(left).unwrap());
+}
+
+pub async fn a_kind_states_what_its_interpreter_needs() {
+    let rig = Rig::new();
+    let (folder, script) = (rig.path("science/bin"), rig.path("script"));
+    fs::create_dir_all(&folder).unwrap();
+    // A copy made by this process could still be open for writing in another thread's child.
+    bytes(unconfined().sh(&format!("cp /bin/sh {}/lingo; touch $0", folder.display())).await);
+    let run = async |interpreter: &str, kind: &Kind| {
+        let write =
+            format!("printf '#!{interpreter}\\necho $BAND' > {}; touch $0", script.display());
+        bytes(unconfined().sh(&write).await);
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+        rig.run(kind, &[]).await
+    };
+    let (lingo, mut kind) =
+        (format!("{}/lingo", folder.display()), kind(&[script.to_str().unwrap()]));
+    fails(
+        run("/no/such/lingo", &kind).await,
+        "its interpreter \"/no/such/lingo\" is not installed",
+    );
+    fails(run("/usr/bin/env lingo", &kind).await, "its interpreter \"lingo\" is not installed");
+    kind.environment.insert("PATH".into(), folder.display().to_string());
+    kind.environment.insert("BAND".into(), "nir".into());
+    for interpreter in [&lingo, "/usr/bin/env lingo"] {
+        fails(run(interpreter, &kind).await, "lingo\" is not readable in the sandbox");
+        let kind = Kind { readable: vec![rig.path("science")], ..kind.clone() };
+        assert_eq!(text(run(interpreter, &kind).await), "nir\n");
+    }
 }
 
 pub async fn the_environment_is_clean() {

@@ -1,5 +1,8 @@
 //! The synthetic program as the runner starts it.
 
+use std::future::pending;
+use std::time::{Duration, Instant};
+
 use corvid_core::fleet::Kind;
 use corvid_core::ids::{Hash, NodeId};
 use corvid_kinds::synthetic::{World, WrongResults, answer, read_runs, runtime_factor};
@@ -19,6 +22,23 @@ pub async fn the_output_is_the_answer() {
         let output = bytes(rig.run_job(&job, &Kind::default(), &inputs).await);
         assert!(output == answer("mesh/1", &hashes, stored));
     }
+}
+
+pub async fn it_makes_no_progress_while_suspended() {
+    let (rig, mut job, kind) = (Rig::new(), job("mesh/1", &[]), Kind::default());
+    job.runtime = 2_000;
+    let (suspend, suspended) = tokio::sync::watch::channel(false);
+    let steer = async {
+        for (wait_ms, state) in [(500, true), (2_000, false)] {
+            tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+            suspend.send_replace(state);
+        }
+        Instant::now()
+    };
+    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended);
+    let (outcome, resumed) = tokio::join!(run, steer);
+    bytes(outcome);
+    assert!(resumed.elapsed() > Duration::from_millis(500));
 }
 
 pub async fn the_world_spoils_results_and_records_runs() {

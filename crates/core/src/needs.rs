@@ -1,0 +1,137 @@
+//! What a task needs of the node that runs it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::Fleet;
+use crate::ids::NodeId;
+use crate::plan::{BlockKey, BlockKeys};
+
+/// The needs that a kind, or a block of tasks, states.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    pub cores: Option<u32>,
+    pub memory_bytes: Option<u64>,
+    /// The only nodes that may run it, sorted.
+    pub nodes: Option<Vec<NodeId>>,
+}
+
+impl Needs {
+    /// As a block stores them.
+    pub fn into_keys(self) -> BlockKeys {
+        let (cores, memory) =
+            (self.cores.map(BlockKey::Cores), self.memory_bytes.map(BlockKey::Memory));
+        [cores, memory, self.nodes.map(BlockKey::Nodes)].into_iter().flatten().collect()
+    }
+}
+
+/// What one run takes of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// A core is one of the node's slots.
+    pub cores: u32,
+    /// Set aside for the run, which is held to it. `None` if neither it nor the node states any.
+    pub memory_bytes: Option<u64>,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self { cores: 1, memory_bytes: None }
+    }
+}
+
+/// The needs of a block together with those of its kind. The block's figures replace the kind's, and
+/// its nodes narrow the kind's.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand<'a> {
+    fleet: &'a Fleet,
+    share: Share,
+    /// The operator's limit, which no plan can raise.
+    most_memory_bytes: Option<u64>,
+    nodes: [Option<&'a [NodeId]>; 2],
+}
+
+impl<'a> Demand<'a> {
+    pub fn new(fleet: &'a Fleet, kind: &str, keys: &'a BlockKeys) -> Self {
+        let mut demand =
+            Self { fleet, share: Share::default(), most_memory_bytes: None, nodes: [None; 2] };
+        if let Some(kind) = fleet.kinds.get(kind) {
+            let memory_bytes = kind.needs.memory_bytes.or(kind.limits.memory_bytes);
+            demand.share = Share { cores: kind.needs.cores.unwrap_or(1), memory_bytes };
+            demand.most_memory_bytes = kind.limits.memory_bytes;
+            demand.nodes[0] = kind.needs.nodes.as_deref();
+        }
+        for key in keys {
+            match key {
+                BlockKey::Cores(cores) => demand.share.cores = (*cores).max(1),
+                BlockKey::Memory(bytes) => demand.share.memory_bytes = Some(*bytes),
+                BlockKey::Nodes(nodes) => demand.nodes[1] = Some(nodes),
+            }
+        }
+        demand
+    }
+
+    pub fn cores(&self) -> u32 {
+        self.share.cores
+    }
+
+    /// Whether the node could run such a task if it ran nothing else.
+    pub fn fits(&self, node: NodeId) -> bool {
+        self.fleet.nodes.get(node.index()).is_some_and(|spec| {
+            let memory = self.share.memory_bytes.zip(spec.memory_bytes);
+            self.share.cores <= spec.slots
+                && memory.is_none_or(|(needed, has)| needed <= has)
+                && self.allows(node)
+        })
+    }
+
+    fn allows(&self, node: NodeId) -> bool {
+        self.nodes.iter().flatten().all(|nodes| nodes.binary_search(&node).is_ok())
+    }
+
+    /// The nodes that it [`fits`](Self::fits).
+    pub fn hosts(self) -> impl Iterator<Item = NodeId> + use<'a> {
+        self.fleet.ids().filter(move |&node| self.fits(node))
+    }
+
+    /// A task that states no memory gets its slots' part of the node's, so that any such tasks fit.
+    pub fn share_of(&self, node: NodeId) -> Share {
+        let spec = self.fleet.node(node);
+        let a_slot = spec.memory_bytes.map(|bytes| bytes / u64::from(spec.slots.max(1)));
+        let even = a_slot.map(|bytes| bytes.saturating_mul(self.share.cores.into()));
+        let most = self.most_memory_bytes.unwrap_or(u64::MAX);
+        Share { memory_bytes: self.share.memory_bytes.or(even).map(|b| b.min(most)), ..self.share }
+    }
+
+    /// Refuses tasks that could never run, with the key at fault. `verify` takes two nodes.
+    pub fn check(&self, verify: bool) -> Result<(), (&'static str, String)> {
+        let Share { cores, memory_bytes } = self.share;
+        if let Some((bytes, most)) = memory_bytes.zip(self.most_memory_bytes).filter(|m| m.0 > m.1)
+        {
+            return Err(("memory", format!("{bytes} bytes is over the kind's limit of {most}")));
+        }
+        let is_plain = self.share == Share::default() && self.nodes == [None; 2];
+        let wanted = if verify { 2 } else { 1 };
+        // A fleet with too few slots for any task at all may be waiting for more nodes.
+        if is_plain || self.hosts().nth(wanted - 1).is_some() {
+            return Ok(());
+        }
+        if self.hosts().next().is_some() {
+            return Err(("verify", "it takes two nodes, but only one can run these tasks".into()));
+        }
+        let allowed =
+            || self.fleet.ids().filter(|&id| self.allows(id)).map(|id| self.fleet.node(id));
+        let widest = allowed().map(|spec| spec.slots).max().unwrap_or(0);
+        let largest =
+            allowed().filter(|spec| spec.slots >= cores).filter_map(|s| s.memory_bytes).max();
+        let (key, cause) = match (widest, memory_bytes.zip(largest)) {
+            (0, _) => ("nodes", "none that both they and their kind allow has a slot".into()),
+            (_, None) => {
+                ("cores", format!("they need {cores} cores, and the widest has {widest} slots"))
+            }
+            (_, Some((bytes, most))) => {
+                ("memory", format!("they need {bytes} bytes of memory, and the largest has {most}"))
+            }
+        };
+        Err((key, format!("no node can run these tasks: {cause}")))
+    }
+}
