@@ -17,11 +17,13 @@ mod tuning;
 
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
+use corvid_core::pack::Label;
 use corvid_core::policy::{
-    Cargo, Carry, Claim, Habits, LaneId, Load, Lot, Orphan, Policy, Usage, View,
+    Cargo, Carry, Claim, Habits, LaneId, Load, Lot, Orphan, Packing, Policy, Usage, View,
 };
 use corvid_core::time::Millis;
 
+use crate::hauling::Hauler;
 use crate::placing::Dealer;
 use crate::prices::Prices;
 use crate::routes::Routes;
@@ -34,6 +36,7 @@ pub fn by_name(name: &str) -> Option<Box<dyn Policy>> {
     Some(Box::new(Scheduler {
         routes: Routes::new(tuning.forecast),
         dealer: Dealer::default(),
+        hauler: Hauler::default(),
         prices: Prices::new(tuning.forecast),
         tuning,
     }))
@@ -43,6 +46,7 @@ struct Scheduler {
     tuning: Tuning,
     routes: Routes,
     dealer: Dealer,
+    hauler: Hauler,
     prices: Prices,
 }
 
@@ -77,6 +81,10 @@ impl Policy for Scheduler {
         }
     }
 
+    fn pack(&mut self, view: &View<'_>, label: &Label, bytes: u64) -> Packing {
+        hauling::packing(&self.tuning, view, label, bytes)
+    }
+
     fn carry(
         &mut self,
         view: &View<'_>,
@@ -84,7 +92,7 @@ impl Policy for Scheduler {
         load: &Load,
         cargo: &Cargo<'_>,
     ) -> Option<Carry> {
-        hauling::carry(&self.tuning, &mut self.routes, view, peer, load, cargo)
+        self.hauler.carry(&self.tuning, &mut self.routes, view, (peer, load), cargo)
     }
 
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim> {

@@ -39,6 +39,26 @@ pub enum Claims {
     Everyone,
 }
 
+/// How a contact's bytes are chosen and ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haul {
+    /// By the on-time results that each byte is expected to add.
+    Worth,
+    /// By a fixed order of reasons, as a baseline. It sends more copies of results, and has fewer
+    /// tasks on time when links are short: see journal/hauling.md. Use it only to compare.
+    Ladder,
+}
+
+/// How readily the duty to keep a saved pack moves on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keep {
+    /// When it has waited long, or room is short.
+    Patiently,
+    /// At every chance. Raw data then reaches its second lander sooner, for far more bytes on the
+    /// links: see journal/hauling.md. Use it where links cost nothing.
+    Eagerly,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cache {
     Oldest,
@@ -53,6 +73,12 @@ pub struct Tuning {
     pub share: Choice,
     pub claims: Claims,
     pub cache: Cache,
+    pub haul: Haul,
+    pub keep: Keep,
+    /// Whether packs are smaller where contacts carry little.
+    pub fit_packs: bool,
+    /// Whether a forecast contact counts for less if it cannot carry the whole backlog.
+    pub volumes: bool,
     /// Whether to use the forecast, or only what contacts have taught.
     pub forecast: bool,
     /// A first lease's length, as a share of the time to the deadline.
@@ -69,6 +95,10 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    pub fn floods(&self) -> bool {
+        self.work == Work::Flood
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let mut words = text.split(',');
         let escrow = Self {
@@ -77,6 +107,10 @@ impl Tuning {
             share: Choice::Ladder,
             claims: Claims::LastMoment,
             cache: Cache::Frequent,
+            haul: Haul::Ladder,
+            keep: Keep::Eagerly,
+            fit_packs: false,
+            volumes: true,
             forecast: true,
             lease: 0.125,
             foresight: true,
@@ -108,6 +142,12 @@ impl Tuning {
                 ("claims", "last-moment") => tuning.claims = Claims::LastMoment,
                 ("claims", "on-expiry") => tuning.claims = Claims::OnExpiry,
                 ("claims", "everyone") => tuning.claims = Claims::Everyone,
+                ("haul", "worth") => tuning.haul = Haul::Worth,
+                ("haul", "ladder") => tuning.haul = Haul::Ladder,
+                ("keep", "patiently") => tuning.keep = Keep::Patiently,
+                ("keep", "eagerly") => tuning.keep = Keep::Eagerly,
+                ("fit-packs", value) => tuning.fit_packs = value.parse().ok()?,
+                ("volumes", value) => tuning.volumes = value.parse().ok()?,
                 ("cache", "fifo") => tuning.cache = Cache::Oldest,
                 ("cache", "lru") => tuning.cache = Cache::LeastRecent,
                 ("cache", "frequent") => tuning.cache = Cache::Frequent,

@@ -42,7 +42,7 @@ impl Node {
         self.publish_profile(
             last.is_none_or(|last| last / PROFILE_LIFE != self.now / PROFILE_LIFE),
         );
-        self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
+        self.renew_couriers();
         self.requests.stale = true;
         self.save_clocks();
         self.is_due(self.pace.next_chores());

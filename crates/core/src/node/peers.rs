@@ -80,7 +80,7 @@ impl Node {
         if let Some(gone) = self.peers.remove(&peer) {
             self.contacts.part(peer, gone.since..self.now);
             let rate = gone.courier.window.measured_bytes_per_s();
-            self.contacts.links.learn(peer, self.now - gone.since, rate);
+            self.contacts.links.learn(peer, self.mission_time(), self.now - gone.since, rate);
             self.sync.close(peer);
             self.panels.review_all();
             self.suspend_fetches(peer);

@@ -1,6 +1,6 @@
 //! Packs, as a policy sees them.
 
-use super::Urgency;
+use super::Link;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::pack::Label;
@@ -32,7 +32,37 @@ pub struct Cargo<'a> {
     /// Many open tasks share something in it.
     pub popular: bool,
     /// Work that is promised to this peer needs it.
-    pub promised: Option<Urgency>,
+    pub promised: Option<Stake>,
+    /// The results in it.
+    pub results: &'a [Stake],
+    /// If it is popular or asked for, the tasks that have yet to read it.
+    pub readers: &'a [Stake],
+    /// Other nodes that are believed to have it, or to be about to.
+    pub holders: &'a [NodeId],
+    pub link: Link,
+}
+
+/// Tasks of one urgency that a pack serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stake {
+    /// Where they run.
+    pub node: NodeId,
+    /// In mission time.
+    pub due: Millis,
+    pub priority: u8,
+    pub tasks: u32,
+    /// The slot time that they still need at speed 1, where that is known.
+    pub work: Millis,
+}
+
+/// Where a new item is put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packing {
+    /// Items share a pack only if this is equal. So must their destinations be, and for raw data
+    /// their priority.
+    pub grade: u64,
+    /// The pack is sealed at this size. A larger item has a pack to itself.
+    pub limit: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -33,6 +33,12 @@ pub trait Links {
 
     /// What one contact can carry on average, if anything tells.
     fn usual_contact_bytes(&self) -> Option<u64>;
+
+    /// The share of its latest contacts that the forecast foretold, from 0 to 1.
+    fn forecast_share(&self) -> f64;
+
+    /// The results here that other nodes await. It takes time to count them.
+    fn awaited_bytes(&self) -> u64;
 }
 
 impl View<'_> {

@@ -20,6 +20,7 @@ use crate::ids::{NodeId, PlanId};
 use crate::ledger::Ledger;
 use crate::ledger::cards::Profile;
 use crate::ledger::clocks::Clocks;
+use crate::pack::Label;
 use crate::time::Millis;
 
 pub trait Policy: Send {
@@ -33,6 +34,9 @@ pub trait Policy: Send {
 
     /// How much ready work of each lane to hand to a peer, from the back of the lane.
     fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)>;
+
+    /// Which new items share a pack. `label` and `bytes` are those of one item.
+    fn pack(&mut self, view: &View<'_>, label: &Label, bytes: u64) -> Packing;
 
     /// Whether to send a pack to a peer that may lack it.
     fn carry(

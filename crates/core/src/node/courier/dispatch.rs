@@ -3,12 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::waybills::Waybills;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::Node;
 use crate::node::peers::Peer;
 use crate::pack::{Item, Label, Lineage, Manifest};
-use crate::policy::{Cargo, Carry, Link, Links, View};
+use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
 use crate::time::{Millis, SECOND};
 use crate::wire::{Message, Outcome};
 
@@ -20,6 +21,7 @@ const PATIENCE: u64 = 4;
 #[derive(Debug, Default)]
 pub struct Shipping {
     withheld: Withheld,
+    pub(super) waybills: Waybills,
 }
 
 /// The packs that are kept from some peer because another is about to have them, each with when
@@ -64,6 +66,19 @@ impl Links for Node {
     fn usual_contact_bytes(&self) -> Option<u64> {
         self.contacts.links.usual_bytes()
     }
+
+    fn forecast_share(&self) -> f64 {
+        self.contacts.links.forecast_share()
+    }
+
+    fn awaited_bytes(&self) -> u64 {
+        let awaited_bytes = |&pack: &PackId| {
+            let (stored, cell) = (self.shelf.in_memory(pack)?, self.ledger.pack(pack)?);
+            let mut to = stored.manifest.label.to.iter();
+            to.any(|&to| cell.awaited_by(to)).then_some(stored.usage.bytes)
+        };
+        self.custody.outbound.iter().filter_map(awaited_bytes).sum()
+    }
 }
 
 impl Node {
@@ -72,9 +87,9 @@ impl Node {
     }
 
     pub(in crate::node) fn dispatch(&mut self) {
-        for pack in
-            [self.requests.take_newly_wanted(), self.shipping.withheld.take_due(self.now)].concat()
-        {
+        let wanted = self.requests.take_newly_wanted();
+        wanted.iter().for_each(|&pack| self.shipping.waybills.forget_readers(pack));
+        for pack in wanted.into_iter().chain(self.shipping.withheld.take_due(self.now)) {
             self.reconsider(pack);
         }
         // What only one peer need have goes to the first, so those that are likely to be quick lead.
@@ -125,9 +140,23 @@ impl Node {
         let end_of_patience = |since: Millis| {
             Some(since.saturating_add(self.patience(to, bytes))).filter(|&end| self.now < end)
         };
-        let consigned = self.peers.values().filter_map(|peer| peer.courier.window.since(pack));
-        let leaving_until = consigned.max().and_then(end_of_patience);
+        let takers = self.peers.iter();
+        let takers = takers.filter_map(|(&id, peer)| Some((id, peer.courier.window.since(pack)?)));
+        let leaving_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
         let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
+        let mut holders = self.shipping.waybills.holders(pack);
+        holders
+            .extend(takers.filter(|&(_, since)| end_of_patience(since).is_some()).map(|it| it.0));
+        let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
+        let is_live = is_awaited || !cell.saved();
+        let results = if is_live { self.results_in(&stored.manifest) } else { Default::default() };
+        let promised = peer.promises.urgency_of(pack).map(|it| Stake {
+            node: to,
+            due: it.due,
+            priority: it.priority,
+            tasks: stored.manifest.items.len() as u32,
+            work: 0,
+        });
         let cargo = Cargo {
             pack,
             label,
@@ -142,7 +171,11 @@ impl Node {
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
             popular: self.custody.popular.contains(&pack),
-            promised: peer.promises.urgency_of(pack),
+            promised,
+            results: &results,
+            readers: &self.readers_in(&stored.manifest),
+            holders: &holders,
+            link: self.link(to)?,
         };
         let carry = self.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
         let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
@@ -210,14 +243,40 @@ impl Node {
             };
             let (manifest, cell) = (stored.manifest.clone(), PackCell::clone(cell));
             peer.courier.window.send(pack, stored.usage.bytes, rank, self.now);
-            self.send(to, Message::Consign { manifest, cell, custody, rank, holders: Vec::new() });
+            let mut holders = self.shipping.waybills.holders(pack).into_vec();
+            holders.retain(|&node| !cell.kept_by(node));
+            self.send(to, Message::Consign { manifest, cell, custody, rank, holders });
         }
     }
 
-    pub(in crate::node) fn hear_of_holders(&mut self, _: PackId, _: NodeId, _: &[NodeId]) {}
+    pub(in crate::node) fn hear_of_holders(
+        &mut self,
+        pack: PackId,
+        from: NodeId,
+        others: &[NodeId],
+    ) {
+        for &node in others.iter().chain([&from]).filter(|&&node| self.fleet.contains(node)) {
+            self.shipping.waybills.add_holder(pack, node);
+        }
+    }
+
+    /// Has every peer's courier start over, on fresh knowledge of the packs.
+    pub(in crate::node) fn renew_couriers(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
+        let (outbound, incoming) = (&self.custody.outbound, &self.incoming);
+        self.shipping
+            .waybills
+            .renew(|pack| outbound.contains(&pack) || incoming.contains_key(&pack));
+    }
 
     pub(in crate::node) fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
-        self.peers.get_mut(&from).into_iter().for_each(|peer| peer.courier.answered(lacks));
+        let Some(Peer { courier, .. }) = self.peers.get_mut(&from) else { return };
+        for (pack, &lacks) in courier.answered(lacks).into_iter().zip(lacks) {
+            match lacks {
+                true => self.shipping.waybills.remove_holder(pack, from),
+                false => self.shipping.waybills.add_holder(pack, from),
+            }
+        }
         self.keep_promises(from);
     }
 
@@ -236,6 +295,7 @@ impl Node {
             self.reconsider(pack);
         }
         if let Outcome::Stored { cell, .. } = outcome {
+            self.shipping.waybills.add_holder(pack, from);
             self.ledger.add_to_pack(pack, cell);
             self.keep_promises(from);
         }

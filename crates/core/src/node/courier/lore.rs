@@ -21,6 +21,8 @@ pub struct LinkLore {
     any: Usual,
     forecast_bytes: Mean,
     receipt_time: Mean,
+    /// The share of the contacts that the forecast did not foretell.
+    surprises: f64,
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +66,7 @@ impl Mean {
 impl LinkLore {
     pub fn expect(&mut self, me: NodeId, fleet: &Fleet, forecast: &Forecast) {
         self.neighbours.values_mut().for_each(|neighbour| neighbour.forecast.clear());
-        self.forecast_bytes = Mean::default();
+        (self.forecast_bytes, self.surprises) = Default::default();
         for contact in forecast.contacts.iter().filter(|it| it.a == me || it.b == me) {
             let (peer, bps) = match contact.a == me {
                 true => (contact.b, contact.a_to_b_bps),
@@ -79,8 +81,10 @@ impl LinkLore {
         }
     }
 
-    /// Learns from a contact that has ended.
-    pub fn learn(&mut self, peer: NodeId, length: Millis, bytes_per_s: Option<u64>) {
+    /// Learns from a contact that has ended at this mission time.
+    pub fn learn(&mut self, peer: NodeId, end: Millis, length: Millis, bytes_per_s: Option<u64>) {
+        let is_surprise = self.expected(peer, end.saturating_sub(length / 2)).is_none();
+        self.surprises += (f64::from(u8::from(is_surprise)) - self.surprises) / MEMORY;
         for usual in [&mut self.any, &mut self.neighbours.entry(peer).or_default().usual] {
             usual.length.add(length as f64, MEMORY);
             if let Some(rate) = bytes_per_s {
@@ -93,6 +97,10 @@ impl LinkLore {
     /// Notes how long a small pack can take from its consignment to its receipt.
     pub fn time_receipt(&mut self, time: Millis) {
         self.receipt_time.add(time as f64, MEMORY);
+    }
+
+    pub fn forecast_share(&self) -> f64 {
+        self.forecast_bytes.get().map_or(0.0, |_| 1.0 - self.surprises)
     }
 
     pub fn receipt_time(&self) -> Millis {

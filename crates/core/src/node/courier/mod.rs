@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod lore;
+mod waybills;
 mod window;
 
 use std::collections::hash_map::Entry;
@@ -172,12 +173,14 @@ impl Courier {
         self.can_consign().then(|| self.queue.pop_first())?.map(|(_, pack)| pack)
     }
 
-    pub fn answered(&mut self, lacks: &[bool]) {
-        let Some((_, packs)) = self.offers.pop_front() else { return };
-        for (pack, &lacks) in packs.into_iter().zip(lacks) {
+    /// Gives the packs that were asked about.
+    pub fn answered(&mut self, lacks: &[bool]) -> Vec<PackId> {
+        let (_, packs) = self.offers.pop_front().unwrap_or_default();
+        for (&pack, &lacks) in packs.iter().zip(lacks) {
             self.stock.insert(pack, if lacks { Stock::Lacks } else { Stock::Has });
             self.consider(pack);
         }
+        packs
     }
 
     /// Tells whether the pack was on its way to `peer`.

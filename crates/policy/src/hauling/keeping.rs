@@ -1,0 +1,215 @@
+//! Which peers are asked to keep a pack.
+
+use corvid_core::fleet::Role;
+use corvid_core::ids::NodeId;
+use corvid_core::plan::MAX_PRIORITY;
+use corvid_core::policy::{Cargo, Load, View};
+use corvid_core::time::{MINUTE, Millis};
+
+use crate::repairing::wants_further_copy;
+use crate::routes::{FAR, Routes, Target};
+use crate::tuning::{Keep, Tuning};
+
+/// A backlog of this many bytes is taken to double a node's time to drain.
+const BACKLOG_BYTES: f64 = 1e9;
+/// An equal takes over a duty if it would drain this many times sooner.
+const MUCH_SOONER: f64 = 1.3;
+/// Or if it has this many times the room.
+const MUCH_ROOMIER: u64 = 8;
+/// A node with less than one part in this many of its disk to offer is nearly full.
+const NEARLY_FULL: u64 = 16;
+/// A node has a backlog once over one part in this many of its disk is waiting to drain.
+const BACKLOGGED: u64 = 8;
+/// Another node is counted on to move a pack for this share of the fleet's `silence`.
+const WAIT_SHARE: u64 = 4;
+/// A pack looks for a better placed keeper once it has waited for this share of it.
+const SOONER_SHARE: u64 = 12;
+/// Its maker has a third copy made after this share, and may then delete its own.
+const THIRD_SHARE: u64 = 4;
+/// The usual way out is evidently closed to a pack that has waited for this share of the `silence`.
+const STUCK_SHARE: u64 = 24;
+
+/// Why a peer should take a copy token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    SecondCopy,
+    FurtherCopy,
+    /// It is the first of its role to keep the pack.
+    Drain,
+    Relay,
+}
+
+pub fn room(load: &Load, cargo: &Cargo<'_>) -> u64 {
+    if cargo.label.is_results() { load.result_room_bytes } else { load.room_bytes }
+}
+
+fn is_stuck(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
+    cargo.waited > view.fleet.silence / STUCK_SHARE
+}
+
+fn is_backlogged(view: &View<'_>) -> bool {
+    view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / BACKLOGGED
+}
+
+/// Raw data first, since it cannot be made again, and then by priority. A backlog then goes by how
+/// far its other keepers are from a higher role, so that short links are not spent on what a better
+/// placed keeper will deliver anyway. Without one, packs stay in the order that tasks read them in.
+pub fn order(routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> u64 {
+    let lowness = MAX_PRIORITY.saturating_sub(cargo.label.priority);
+    let order = u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32;
+    if !is_backlogged(view) {
+        return order;
+    }
+    let above = Target::Above(view.role(view.me));
+    let others = cargo.cell.keepers().filter(|&keeper| keeper != view.me);
+    let delay = others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min);
+    order | ((FAR - delay) / MINUTE)
+}
+
+/// Why the peer should take a copy token, if it should.
+pub fn duty(
+    tuning: &Tuning,
+    routes: &mut Routes,
+    view: &View<'_>,
+    peer: NodeId,
+    load: &Load,
+    cargo: &Cargo<'_>,
+) -> Option<Duty> {
+    if room(load, cargo) < cargo.bytes {
+        return None;
+    }
+    let (mine, theirs) = (view.role(view.me), view.role(peer));
+    let keeper = cargo.cell.kept_by(view.me);
+    if !cargo.sound && keeper && (!cargo.leaving || theirs > mine) {
+        return Some(Duty::SecondCopy);
+    }
+    // A cached copy cannot be deleted while a keeper is silent. If such copies fill the only way
+    // between two landers, the other keeper can never send its own.
+    let is_silent = |keeper| view.silence(keeper) > view.fleet.silence;
+    if !cargo.sound && cargo.cell.keepers().any(is_silent) {
+        // With both keepers silent, an equal's token would not free this copy.
+        let would_free = is_nearly_full(view) && !cargo.cell.keepers().all(is_silent);
+        if theirs > mine || would_free && !cargo.leaving {
+            return Some(Duty::SecondCopy);
+        }
+    }
+    if wants_further_copy(view, peer, load, cargo) {
+        return Some(Duty::FurtherCopy);
+    }
+    if cargo.cell.keepers().any(|keeper| view.role(keeper) < theirs) {
+        return match cargo.cell.keepers().find(|&keeper| view.role(keeper) >= theirs) {
+            None if tuning.keep == Keep::Eagerly => Some(Duty::Drain),
+            None => (keeper || !cargo.label.is_results() || is_stuck(view, cargo))
+                .then_some(Duty::Drain),
+            Some(_) if tuning.keep == Keep::Eagerly => Some(Duty::Relay),
+            Some(landed) => sends_last_copy(view, landed, peer, cargo).then_some(Duty::Relay),
+        };
+    }
+    if keeper && !cargo.leaving && is_stuck(view, cargo) && leads_to_archive(routes, view, peer) {
+        return Some(Duty::Relay);
+    }
+    let may_pass_on = keeper
+        && !cargo.leaving
+        && theirs == mine
+        && (!cargo.label.is_results() || view.load.room_bytes == 0);
+    (may_pass_on && is_better_keeper(tuning, routes, view, peer, load, cargo))
+        .then_some(Duty::Relay)
+}
+
+/// A pack that has `landed` needs one more copy of that role. If every holder sent one, it would get
+/// several, so that is left to the node where it landed, for as long as that one can be counted on.
+fn sends_last_copy(view: &View<'_>, landed: NodeId, peer: NodeId, cargo: &Cargo<'_>) -> bool {
+    let meets_equal = || {
+        let mut met = view.profile(landed).into_iter().flat_map(|profile| &profile.neighbours);
+        met.any(|&(node, wait_min)| {
+            view.role(node) >= view.role(peer)
+                && Millis::from(wait_min) * MINUTE < view.fleet.silence / WAIT_SHARE
+                && !view.absences.is_overdue(node)
+        })
+    };
+    !cargo.leaving
+        && (landed == view.me
+            || is_nearly_full(view)
+            || cargo.cell.kept_by(view.me) && cargo.waited > view.fleet.silence / WAIT_SHARE
+            || view.absences.is_overdue(landed)
+            || !meets_equal())
+}
+
+/// Whether this is a lander that meets no archive, and the peer a lander that is nearer to one.
+fn leads_to_archive(routes: &mut Routes, view: &View<'_>, peer: NodeId) -> bool {
+    let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
+    let mut delay = |node| routes.delay(view, node, Target::Above(Role::Lander));
+    [view.me, peer].map(|node| view.role(node)) == [Role::Lander; 2]
+        && met.all(|&(node, _)| view.role(node) != Role::Archive)
+        && delay(peer) < delay(view.me)
+}
+
+fn is_nearly_full(view: &View<'_>) -> bool {
+    view.load.room_bytes < view.fleet.node(view.me).storage_bytes / NEARLY_FULL
+}
+
+/// Back-pressure: the duty passes to an equal that will be rid of it much sooner, or that has room
+/// when this node has none.
+fn is_better_keeper(
+    tuning: &Tuning,
+    routes: &mut Routes,
+    view: &View<'_>,
+    peer: NodeId,
+    load: &Load,
+    cargo: &Cargo<'_>,
+) -> bool {
+    let (mine, my_room) = (view.role(view.me), view.load.room_bytes);
+    let mut drain_time = |node: NodeId, load: &Load| {
+        let delay = routes.delay(view, node, Target::Above(mine)) as f64;
+        delay * (1.0 + load.undrained_bytes as f64 / BACKLOG_BYTES)
+    };
+    let landed = cargo.cell.keepers().any(|keeper| view.role(keeper) > mine);
+    let eagerly = tuning.keep == Keep::Eagerly;
+    let is_pressed =
+        eagerly || is_backlogged(view) || cargo.waited > view.fleet.silence / SOONER_SHARE;
+    let sooner = is_pressed
+        && !landed
+        && drain_time(peer, load) * MUCH_SOONER < drain_time(view.me, &view.load);
+    // Along a chain of nearly full nodes none has much more room than the next, and all would wait.
+    let jammed = is_nearly_full(view) && my_room + cargo.bytes <= load.room_bytes;
+
+    let roomier =
+        my_room < load.room_bytes / MUCH_ROOMIER || jammed && is_way_out(routes, view, peer, cargo);
+    // In a cut the team's links are idle, and a third copy frees the rover that made the data.
+    let first_copy = cargo.cell.top.iter().any(|token| token.node == view.me && token.number == 0);
+    let stranded = first_copy
+        && load.room_bytes > my_room / 2
+        && if eagerly {
+            routes.stranded(view)
+        } else {
+            cargo.waited > view.fleet.silence / THIRD_SHARE
+        };
+    sooner || roomier || stranded
+}
+
+/// Full rovers between two landers can each need the other's room. But a saved pack needs no room
+/// to be kept on its way: it can cross them as cache, and its keepers are freed when it lands.
+pub fn breaks_jam(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> bool {
+    let is_rover = |node| view.role(node) == Role::Rover;
+    let is_stuck = !cargo.cell.kept_by(view.me) || is_stuck(view, cargo);
+    is_rover(view.me)
+        // A lander would have to keep it, and one with room for that has been asked to.
+        && is_rover(peer)
+        // If the peer has lost it again, then to others that wait for the same way out.
+        && !cargo.lately_cached
+        && is_nearly_full(view)
+        && cargo.sound
+        && !cargo.leaving
+        && is_stuck
+        && cargo.cell.keepers().any(is_rover)
+        && !routes.stranded(view)
+        && is_way_out(routes, view, peer, cargo)
+}
+
+/// Whether the peer is nearer than this node to one of a higher role that lacks the pack.
+fn is_way_out(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> bool {
+    let mine = view.role(view.me);
+    let landed = cargo.cell.keepers().find(|&keeper| view.role(keeper) > mine);
+    let exit = landed.map_or(Target::Above(mine), |keeper| Target::AboveBut(mine, keeper));
+    routes.delay(view, peer, exit) < routes.delay(view, view.me, exit)
+}

@@ -1,0 +1,313 @@
+//! Ordering a contact's bytes by the on-time results that each is expected to add.
+//!
+//! A pack serves tasks as their result or as their input. Sending it now gains each of them a share
+//! of a result: its chance of being on time where it would have been late, or else a part of the
+//! time that it has left, which is as good against the cuts that nobody foresees.
+
+use std::hash::BuildHasher;
+
+use corvid_core::ids::NodeId;
+use corvid_core::plan::MAX_PRIORITY;
+use corvid_core::policy::{Cargo, Carry, Link, Load, Stake, View};
+use corvid_core::time::{MINUTE, Millis, SECOND};
+use rustc_hash::FxBuildHasher;
+
+use super::futures::{FUTURES, Futures, Times, earliest};
+use super::keeping::{self, Duty};
+use super::ladder::is_on_the_way;
+use crate::routes::{FAR, Routes, Target};
+use crate::tuning::Tuning;
+
+/// A pack is at stake if it gains each task this much: as much as one future's rescue.
+const AT_STAKE: f64 = 1.0 / FUTURES as f64;
+/// Where no deadline is at stake, one step of priority is worth this many times the gain.
+const PRIORITY_STEP: f64 = 1.25;
+/// A copy that rescues no result must save this share of its delay, and this share of its time.
+const HASTE: f64 = 0.1;
+const THRIFT: f64 = 0.004;
+/// A pack has been left to better placed holders for too long after this many times their delay.
+const STUCK_DELAYS: f64 = 3.0;
+/// A node's need counts for this much when the pack only gets closer to it.
+const RELAYED_SHARE: f64 = 0.5;
+/// Nothing is relayed towards a node that asked for it and is unheard of for this share of the
+/// fleet's `silence`.
+const WANT_SHARE: u64 = 8;
+/// A popular pack is spread only to peers with room for this many of its size.
+const POPULAR_ROOM: u64 = 20;
+
+/// What a pack buys, most valuable first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    /// A deadline may depend on it. Priority is strict here.
+    AtStake,
+    /// It saves time for tasks that have enough.
+    Helpful,
+    SecondCopy,
+    /// It serves tasks that cannot be on time, or a planner who asked for it.
+    Late,
+    FurtherCopy,
+    Popular,
+    Drain,
+    Relay,
+    Transit,
+    Flood,
+}
+
+/// A place in a contact's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    tier: Tier,
+    /// Of [`ORDER_BITS`].
+    order: u64,
+}
+
+const ORDER_BITS: u32 = 56;
+
+/// One pack on one link.
+pub struct Question<'a> {
+    pub tuning: &'a Tuning,
+    pub routes: &'a mut Routes,
+    pub view: &'a View<'a>,
+    pub peer: NodeId,
+    pub load: &'a Load,
+    pub link: Link,
+    pub cargo: &'a Cargo<'a>,
+}
+
+/// What one more copy does for a result, over all futures. Times are in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Effect {
+    /// The share of the futures in which it is on time only with that copy.
+    rescued: f64,
+    /// How much sooner it arrives in the mean, as far as that is before its deadline.
+    saved: f64,
+    /// The mean delay without the copy, up to the deadline.
+    delay: f64,
+}
+
+impl Effect {
+    fn of(without: &Times, copy: &Times, left: f32) -> Self {
+        let (mut rescued, mut saved, mut delay) = (0.0, 0.0, 0.0);
+        for (&without, &copy) in without.iter().zip(copy) {
+            let without = without.min(left);
+            rescued += f32::from(u8::from(without >= left && copy < left));
+            saved += (without - copy).max(0.0);
+            delay += without;
+        }
+        let mean = |sum: f32| f64::from(sum) / FUTURES as f64;
+        Self { rescued: mean(rescued), saved: mean(saved), delay: mean(delay) }
+    }
+}
+
+fn seconds(time: Millis) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+impl Question<'_> {
+    /// `futures` is called for only if the pack is awaited.
+    pub fn answer<'f>(
+        mut self,
+        futures: impl FnOnce(&mut Routes) -> &'f mut Futures,
+    ) -> Option<Carry> {
+        let Self { view, peer, load, cargo, .. } = self;
+        let duty = keeping::duty(self.tuning, self.routes, view, peer, load, cargo);
+        let as_result = self.awaiting().next().and_then(|_| {
+            let futures = futures(self.routes);
+            self.awaiting().filter_map(|to| self.as_result(futures, to)).min()
+        });
+        let ranks = [as_result, self.as_input(), self.as_promised(), self.as_copy(duty)];
+        let Rank { tier, order } = ranks.into_iter().flatten().min().or_else(|| self.as_spare())?;
+        let custody = duty.is_some() || self.lands();
+        Some(Carry { rank: (tier as u64) << ORDER_BITS | order, custody })
+    }
+
+    /// A node of a higher role than a keeper's takes a token for whatever it is sent.
+    fn lands(&self) -> bool {
+        let Self { view, peer, cargo, .. } = *self;
+        cargo.cell.keepers().any(|keeper| view.role(keeper) < view.role(peer))
+            && cargo.bytes <= keeping::room(self.load, cargo)
+    }
+
+    fn awaiting<'c>(&self) -> impl Iterator<Item = NodeId> + use<'c>
+    where
+        Self: 'c,
+    {
+        let (me, cargo) = (self.view.me, self.cargo);
+        let awaits = |to: &NodeId| *to != me && cargo.cell.awaited_by(*to);
+        cargo.label.to.iter().copied().filter(awaits).collect::<Vec<_>>().into_iter()
+    }
+
+    fn as_result(&mut self, futures: &mut Futures, to: NodeId) -> Option<Rank> {
+        let Self { view, peer, cargo, link, .. } = *self;
+        let is_relay = to != peer;
+        if is_relay && view.silence(to) >= view.fleet.silence {
+            return None;
+        }
+        // Results that went to every peer of every peer would cross the whole fleet.
+        if is_relay && cargo.bystander && !is_on_the_way(self.routes, view, peer, to) {
+            return None;
+        }
+        let others = || {
+            let holders = cargo.cell.keepers().chain(cargo.holders.iter().copied());
+            holders.filter(|&node| node != view.me && node != to)
+        };
+        let mut delays = |node| futures.delays(node, to, view.now);
+        let mine = delays(view.me);
+        let without = others().fold(mine, |best, node| earliest(&best, &delays(node)));
+        let crossing = seconds(link.time_for(cargo.bytes)) as f32;
+        let copy = delays(peer).map(|delay| delay + if is_relay { crossing } else { 0.0 });
+
+        let typical = Effect::of(&without, &copy, seconds(view.fleet.silence) as f32);
+        let is_stuck = seconds(cargo.waited) > STUCK_DELAYS * typical.delay;
+        let mut mean_delay = |node| self.routes.delay(view, node, Target::Node(to));
+        let (my_delay, their_delay) = (mean_delay(view.me), mean_delay(peer));
+        let leads = their_delay < my_delay
+            && (is_stuck || typical.saved > 0.0 && others().all(|it| their_delay < mean_delay(it)));
+        let is_only_way = !is_relay || leads || cargo.bystander;
+
+        let worth = |stake: &Stake| {
+            let left = seconds(stake.due.checked_sub(view.now).filter(|&left| left > 0)?);
+            let Effect { rescued, saved, delay } = Effect::of(&without, &copy, left as f32);
+            let enough = HASTE * delay.min(left / 4.0) + THRIFT * left;
+            let is_worth_it = rescued > 0.0 || saved > enough;
+            let can_be_on_time = copy.iter().any(|&delay| f64::from(delay) < left);
+            let gain = (rescued + saved / left).max(f64::MIN_POSITIVE);
+            (is_worth_it || is_only_way && can_be_on_time).then_some((*stake, gain))
+        };
+        let timely = self.timely(cargo.results.iter().filter_map(worth), !is_relay);
+        // With no known way to that node, any peer may be one.
+        let is_lost = my_delay >= FAR && mine.iter().all(|delay| delay.is_infinite());
+        timely.or_else(|| (is_only_way || is_lost).then(|| self.late(cargo.label.priority)))
+    }
+
+    /// The worth of the pack to the tasks that wait for it on the peer, or beyond it.
+    fn as_input(&mut self) -> Option<Rank> {
+        let Self { view, peer, cargo, load, .. } = *self;
+        let (mut gains, mut is_asked) = (Vec::new(), false);
+        let has_room = cargo.popular && cargo.bytes < load.room_bytes / POPULAR_ROOM;
+        let unasked = Some(&peer).filter(|_| has_room && !cargo.wanted_by.contains(&peer));
+        for &node in cargo.wanted_by.iter().chain(unasked).filter(|&&node| node != view.me) {
+            if node != peer && view.silence(node) >= view.fleet.silence / WANT_SHARE {
+                continue;
+            }
+            let [mine, theirs] =
+                [view.me, peer].map(|from| self.routes.delay(view, from, Target::Node(node)));
+            // Every node gets a popular pack in the end, so a detour wastes nothing.
+            let detour = if has_room { mine } else { 0 };
+            if node != peer && mine < FAR && theirs >= mine + detour {
+                continue;
+            }
+            is_asked |= cargo.wanted_by.contains(&node);
+            let share = if node == peer { 1.0 } else { RELAYED_SHARE };
+            let slots = view.fleet.nodes.get(node.index()).map_or(1, |spec| spec.slots.max(1));
+            for stake in cargo.readers.iter().filter(|it| it.node == node && view.now < it.due) {
+                let slack = (stake.due - view.now).saturating_sub(stake.work / u64::from(slots));
+                gains.push((*stake, share * (mine as f64 / slack.max(1) as f64).min(1.0)));
+            }
+        }
+        let timely = self.timely(gains.into_iter(), false);
+        // A planner's request has no deadline, but somebody waits for it.
+        let is_for_tasks = || cargo.readers.iter().any(|it| cargo.wanted_by.contains(&it.node));
+        timely.or_else(|| {
+            is_asked.then(|| match is_for_tasks() {
+                true => self.late(cargo.label.priority),
+                false => Rank { tier: Tier::Helpful, order: self.by_worth(1.0) },
+            })
+        })
+    }
+
+    /// Work that is promised to the peer loses the time until the two meet again, if it stays.
+    fn as_promised(&mut self) -> Option<Rank> {
+        let stake = self.cargo.promised?;
+        let Some(left) = stake.due.checked_sub(self.view.now).filter(|&left| left > 0) else {
+            return Some(self.late(stake.priority));
+        };
+        let wait = self.routes.delay(self.view, self.view.me, Target::Node(self.peer));
+        self.timely([(stake, (wait as f64 / left as f64).min(1.0))].into_iter(), false)
+    }
+
+    fn as_copy(&mut self, duty: Option<Duty>) -> Option<Rank> {
+        let Self { view, cargo, .. } = *self;
+        let tier = match duty? {
+            _ if cargo.label.is_urgent_raw() => {
+                let order = lowness(cargo.label.priority) << 52 | ((1 << 52) - 1);
+                return Some(Rank { tier: Tier::AtStake, order });
+            }
+            Duty::SecondCopy => {
+                // A result that is home but has one copy waits for nothing else to be accepted.
+                let timely = cargo.results.iter().filter(|stake| view.now < stake.due);
+                let is_home = self.awaiting().next().is_none();
+                let gains = timely.filter(|_| is_home).map(|&stake| (stake, AT_STAKE));
+                if let Some(rank) = self.timely(gains, true) {
+                    return Some(rank);
+                }
+                Tier::SecondCopy
+            }
+            Duty::FurtherCopy => Tier::FurtherCopy,
+            Duty::Drain => Tier::Drain,
+            Duty::Relay => Tier::Relay,
+        };
+        let rank = Rank { tier, order: keeping::order(self.routes, view, cargo) };
+        Some(self.as_popular().map_or(rank, |popular| popular.min(rank)))
+    }
+
+    fn as_popular(&self) -> Option<Rank> {
+        let Self { cargo, load, .. } = self;
+        let tasks: u32 = cargo.readers.iter().map(|stake| stake.tasks).sum();
+        (cargo.popular && cargo.bytes < load.room_bytes / POPULAR_ROOM)
+            .then(|| Rank { tier: Tier::Popular, order: self.by_worth(f64::from(tasks)) })
+    }
+
+    fn as_spare(&mut self) -> Option<Rank> {
+        let Self { view, peer, cargo, .. } = *self;
+        self.as_popular().or_else(|| {
+            let order = lowness(cargo.label.priority);
+            match keeping::breaks_jam(self.routes, view, peer, cargo) {
+                true => Some(Rank { tier: Tier::Transit, order }),
+                false => self.tuning.floods().then_some(Rank { tier: Tier::Flood, order }),
+            }
+        })
+    }
+
+    /// Ranks a pack by what each task of each stake gains. On its `last_hop` all is at stake.
+    fn timely(&self, gains: impl Iterator<Item = (Stake, f64)>, last_hop: bool) -> Option<Rank> {
+        let (now, link) = (self.view.now, self.link);
+        let (mut worth, mut first) = (None, None);
+        for (stake, gain) in gains {
+            let weight = PRIORITY_STEP.powi(stake.priority.into());
+            *worth.get_or_insert(0.0) += gain * f64::from(stake.tasks) * weight;
+            // In a long contact, what is passed over can wait for a large part of its time.
+            let left = stake.due - now;
+            if last_hop || gain.max(link.left as f64 / left as f64) >= AT_STAKE {
+                // What is due after the contact has ended may have other ways, so it goes by worth.
+                let due = if left <= link.left { stake.due / MINUTE } else { u64::MAX };
+                let key = (lowness(stake.priority), due.min((1 << 26) - 2));
+                first = Some(first.map_or(key, |first| key.min(first)));
+            }
+        }
+        let order = self.by_worth(worth?);
+        Some(match first {
+            Some((low, due)) => Rank { tier: Tier::AtStake, order: low << 52 | due << 26 | order },
+            None => Rank { tier: Tier::Helpful, order },
+        })
+    }
+
+    fn late(&self, priority: u8) -> Rank {
+        let order = lowness(priority) << 52 | self.by_worth(self.cargo.items as f64);
+        Rank { tier: Tier::Late, order }
+    }
+
+    /// Twenty-six bits: the most for each byte first, in steps of a half, and then in an order
+    /// peculiar to this link. A team that comes back from a cut has the same backlog on every rover,
+    /// and its links must not all carry the same packs.
+    fn by_worth(&self, worth: f64) -> u64 {
+        let density = (worth / self.cargo.bytes.max(1) as f64) as f32;
+        let step = u64::from(!density.to_bits() >> 22) & 0x1ff;
+        let shuffle = FxBuildHasher.hash_one((self.view.me, self.peer, self.cargo.pack));
+        step << 16 | shuffle >> 8 & 0xffff
+    }
+}
+
+fn lowness(priority: u8) -> u64 {
+    MAX_PRIORITY.saturating_sub(priority).into()
+}
