@@ -4,12 +4,13 @@
 //! carries out the [`Step`]. One rule keeps every fact on disk before anyone hears of it:
 //!
 //! > A step's writes become durable atomically, and in the order of the steps. No
-//! > [`Effect::Send`] or [`Effect::Notice`] of that step or a later one, and no answer to a client
-//! > that was computed after the events behind it, leaves before then.
+//! > [`Effect::Send`] or [`Effect::Notice`], and no answer to a client, leaves before the steps
+//! > that it could reveal are durable.
 //!
-//! A message for which [`Message::reveals_facts`] is false may leave at once, ahead of those that
-//! wait. Steps may share one fsync. A driver that cannot make a step durable must drop the node
-//! and start a new one from its disk.
+//! The [`gate`] applies that rule for every driver. Steps may share one fsync. A driver that cannot
+//! make a step durable must drop the node and start a new one from its disk.
+
+pub mod gate;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -279,6 +280,8 @@ pub struct Job {
     /// Every slot is in use. The driver starts it in the next that comes free, or aborts it if none
     /// does within moments.
     pub ahead: bool,
+    /// It must not start until its step's writes are durable.
+    pub after_sync: bool,
 }
 
 /// Something that this node now tells its clients.

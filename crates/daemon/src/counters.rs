@@ -38,6 +38,8 @@ macro_rules! counters {
 counters! {
     counter commits: "Commits to the store.",
     counter commit_microseconds: "Time spent in commits.",
+    counter payload_syncs: "Syncs of datasets' bytes, ahead of the commits that claim them.",
+    counter payload_sync_microseconds: "Time spent in those syncs.",
     counter sessions: "Sessions begun.",
     gauge links: "Peers with a session now.",
     counter message_bytes_sent: "Bytes of the core's messages sent, before encryption.",

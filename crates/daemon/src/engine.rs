@@ -1,20 +1,20 @@
 //! The thread that owns the node: inputs in, steps out.
 
 use std::collections::HashMap;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use corvid_core::Node;
 use corvid_core::ids::{NodeId, PackId};
-use corvid_core::io::{Effect, Event, Write};
-use corvid_core::record::Record;
+use corvid_core::io::{Effect, Event};
 use corvid_core::time::Millis;
 
 use crate::event_log;
-use crate::handle::{Handle, Input, Query};
+use crate::handle::{Answer, Handle, Input, Query};
+use crate::holding::{Held, Holding};
 use crate::jobs::Jobs;
 use crate::session::Link;
-use crate::writer::Held;
 
 /// Timeouts do not count while the machine sleeps and the local clock does, so no wait is long.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -25,18 +25,20 @@ pub struct Engine {
     node: Node,
     handle: Handle,
     jobs: Jobs,
-    writer: Sender<Held>,
+    holding: Arc<Holding>,
     links: HashMap<NodeId, Link>,
-    /// What the step in the making will reveal.
-    held: Held,
+    /// To the commands of the step in the making.
+    answers: Vec<Answer>,
+    /// Whether that step must commit the fetched bytes that the store has been given.
+    checkpoints: bool,
     queries: Vec<Query>,
     wake_at: Millis,
 }
 
 impl Engine {
-    pub fn new(node: Node, handle: Handle, jobs: Jobs, writer: Sender<Held>) -> Self {
-        let (links, held, queries) = Default::default();
-        Self { node, handle, jobs, writer, links, held, queries, wake_at: 0 }
+    pub fn new(node: Node, handle: Handle, jobs: Jobs, holding: Arc<Holding>) -> Self {
+        let (links, answers, checkpoints, queries) = Default::default();
+        Self { node, handle, jobs, holding, links, answers, checkpoints, queries, wake_at: 0 }
     }
 
     /// Returns on [`Input::Stop`].
@@ -84,7 +86,11 @@ impl Engine {
                 self.step();
             }
             Input::Change(change) => {
-                self.held.answers.push(change(&mut self.node, self.handle.now()));
+                self.answers.push(change(&mut self.node, self.handle.now()));
+            }
+            Input::Checkpoint(answer) => {
+                self.answers.push(answer);
+                self.checkpoints = true;
             }
             Input::Query(query) => self.queries.push(query),
             Input::Peek(query) => query(&self.node, self.handle.now())(),
@@ -105,7 +111,7 @@ impl Engine {
     }
 
     /// The node deletes a rotten pack whole, so if no other node has it, its good items are moved
-    /// out first. This alone makes the engine wait for the disk: an open pack must not take more
+    /// out first. The engine waits for the disk meanwhile, since an open pack must not take more
     /// items in between.
     fn rotten(&mut self, pack: PackId) {
         if self.node.is_last_copy(pack) {
@@ -137,32 +143,24 @@ impl Engine {
         let now = self.handle.now();
         let step = self.node.poll(now);
         self.wake_at = step.wake_at;
-        self.held.has_writes = !step.writes.is_empty();
-        if self.handle.0.event_log.is_some() {
-            self.held.disk_events.extend(step.writes.iter().filter_map(disk_event));
-        }
-        self.handle.store().apply(step.writes);
-        for effect in step.effects {
-            self.carry_out(effect);
-        }
+        self.holding.clone().step(step.writes, step.effects, |effect| self.carry_out(effect));
         // Queries run last, so that all that they can see is in a step that their answers follow.
-        let answers = self.queries.drain(..).map(|query| query(&self.node, now));
-        self.held.answers.extend(answers);
-        if !self.held.is_empty() {
-            // If the writer has failed, this start is about to be stopped.
-            self.writer.send(std::mem::take(&mut self.held)).ok();
+        let mut answers = std::mem::take(&mut self.answers);
+        answers.extend(self.queries.drain(..).map(|query| query(&self.node, now)));
+        if !answers.is_empty() {
+            self.holding.answer(answers, std::mem::take(&mut self.checkpoints));
         }
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    /// Does what reveals nothing, and gives the rest for the gate to let out.
+    fn carry_out(&mut self, effect: Effect) -> Held {
         match effect {
             Effect::Send(peer, message) => {
-                let Some(link) = self.links.get(&peer) else { return };
-                match message.reveals_facts() {
-                    true => self.held.sends.push(link.prepare(&message)),
-                    false => link.prepare(&message).send(self.handle.counters()),
-                }
+                let link = self.links.get(&peer);
+                return link.map_or(Held::Done, |link| Held::Send(link.prepare(&message)));
             }
+            Effect::Notice(notice) => return Held::Notice(notice),
+            Effect::Run(job) => return Held::Answer(self.jobs.prepare(job)),
             Effect::Fetch(peer, manifest, rank) => {
                 if let Some(link) = self.links.get(&peer) {
                     link.fetcher.fetch(self.handle.store().receive(manifest), rank);
@@ -171,20 +169,15 @@ impl Engine {
             Effect::StopFetch(peer, pack) => {
                 self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
-            Effect::Run(job) => self.jobs.start(job),
             Effect::Stop(job) => self.jobs.stop(job),
             Effect::Discard(bytes) => self.handle.store().discard(bytes),
-            Effect::Notice(notice) => self.held.notices.push(notice),
         }
+        Held::Done
     }
 }
 
-fn disk_event(write: &Write) -> Option<event_log::Event> {
-    match write {
-        Write::Put(Record::Pack(manifest)) => Some(event_log::Event::Stored(manifest.clone())),
-        Write::DropPack(pack) | Write::Rename { from: pack, .. } => {
-            Some(event_log::Event::Dropped(*pack))
-        }
-        _ => None,
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.holding.close();
     }
 }

@@ -12,7 +12,7 @@ use corvid_core::pack::Extent;
 use corvid_core::time::Millis;
 use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Store};
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, broadcast, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 use crate::clock::Clock;
 use crate::counters::Counters;
@@ -20,6 +20,7 @@ use crate::event_log::{self, EventLog};
 use crate::programs;
 use crate::session::Link;
 use crate::settings::Settings;
+use crate::syncing::Syncing;
 
 /// Up to this many bytes are read or written on the runtime's own thread. That takes microseconds,
 /// which is less than a trip to another thread.
@@ -42,7 +43,22 @@ pub(crate) struct Shared {
     pub counters: Counters,
     pub event_log: Option<EventLog>,
     pub inputs: mpsc::Sender<Input>,
+    pub places: Places,
+    pub syncing: Syncing,
     pub notices: broadcast::Sender<Arc<[Notice]>>,
+}
+
+/// Bounds the calls that wait for the engine or the disk. Others wait in their connections.
+pub(crate) struct Places {
+    calls: Arc<Semaphore>,
+    /// Fewer, so that puts are held back first, and never crowd out questions and orders.
+    puts: Semaphore,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        Self { calls: Arc::new(Semaphore::new(1024)), puts: Semaphore::new(256) }
+    }
 }
 
 /// Lets an answer out. It is called once all that the answer could reveal is durable.
@@ -61,6 +77,8 @@ pub(crate) enum Input {
     LinkDown(NodeId),
     Change(Change),
     Query(Query),
+    /// Asks for a commit of the fetched bytes that are durable.
+    Checkpoint(Answer),
     /// A query whose answer stays in the node, and so need not wait for the disk.
     Peek(Query),
     Stop,
@@ -144,6 +162,9 @@ impl Handle {
 
     /// Gives each put's outcome, in order, once those that were taken are durable.
     pub async fn put(&self, puts: Vec<Put>) -> Result<Vec<Result<Reply, Refusal>>, Stopped> {
+        let _place = self.0.places.puts.acquire().await.expect("it is never closed");
+        let written: Vec<_> = puts.iter().map(|put| put.bytes.written()).collect();
+        self.synced(written).await.map_err(|_| Stopped)?;
         let store = self.store().clone();
         self.change(move |node, now| {
             let put = |Put { name, bytes, priority, attributes }| {
@@ -165,7 +186,7 @@ impl Handle {
         &self,
         change: impl FnOnce(&mut Node, Millis) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let (reply, answer) = oneshot::channel();
+        let (reply, answer) = self.call().await;
         self.send(Input::Change(Box::new(|node, now| held(reply, change(node, now)))));
         answer.await.map_err(|_| Stopped)
     }
@@ -176,7 +197,9 @@ impl Handle {
         &self,
         query: impl FnOnce(&Node, Millis) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        self.ask(query).await.map_err(|_| Stopped)
+        let (reply, answer) = self.call().await;
+        self.send(Input::Query(Box::new(|node, now| held(reply, query(node, now)))));
+        answer.await.map_err(|_| Stopped)
     }
 
     /// Does not wait for the disk, so the answer may reach a client only through a later query.
@@ -184,19 +207,22 @@ impl Handle {
         &self,
         query: impl FnOnce(&Node, Millis) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let (reply, answer) = oneshot::channel();
+        let (reply, answer) = self.call().await;
         self.send(Input::Peek(Box::new(|node, now| held(reply, query(node, now)))));
         answer.await.map_err(|_| Stopped)
     }
 
-    /// Starts a query at once, whether or not its answer is awaited.
-    pub(crate) fn ask<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&Node, Millis) -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
+    async fn call<T>(&self) -> (Caller<T>, oneshot::Receiver<T>) {
+        let place = self.0.places.calls.clone().acquire_owned().await.expect("it is never closed");
         let (reply, answer) = oneshot::channel();
-        self.send(Input::Query(Box::new(|node, now| held(reply, query(node, now)))));
-        answer
+        ((reply, place), answer)
+    }
+
+    /// Has the fetched bytes that are durable recorded at once, whether or not the news is awaited.
+    pub(crate) fn checkpoint(&self) -> oneshot::Receiver<()> {
+        let (reply, recorded) = oneshot::channel();
+        self.send(Input::Checkpoint(Box::new(|| _ = reply.send(()))));
+        recorded
     }
 
     /// A dataset's bytes. If they do not match their hash, the stream fails before its last chunk,
@@ -247,8 +273,11 @@ impl Handle {
     }
 }
 
-fn held<T: Send + 'static>(reply: oneshot::Sender<T>, value: T) -> Answer {
-    Box::new(|| drop(reply.send(value)))
+/// The way back to a caller, and its place among the calls.
+type Caller<T> = (oneshot::Sender<T>, OwnedSemaphorePermit);
+
+fn held<T: Send + 'static>((reply, place): Caller<T>, value: T) -> Answer {
+    Box::new(|| drop((reply.send(value), place)))
 }
 
 /// Does file work on this many bytes without holding up the runtime.

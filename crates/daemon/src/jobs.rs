@@ -12,7 +12,7 @@ use corvid_runner::{Content, Input, Outcome, Output, Runner};
 use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::handle::{Handle, INLINE_BYTES, on_disk};
+use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
 /// such as a full disk, does not become a busy loop.
@@ -51,7 +51,8 @@ impl Jobs {
         Self { handle, runner: Arc::new(runner), runtime, slots, running: HashMap::new() }
     }
 
-    pub fn start(&mut self, job: Job) {
+    /// The job starts when what this returns is called.
+    pub fn prepare(&mut self, job: Job) -> Answer {
         let (stop, mut stopped) = oneshot::channel();
         self.running.insert(job.id, stop);
         // Opened before the node's next step, so that no eviction can take an input away.
@@ -60,7 +61,7 @@ impl Jobs {
         let (handle, runner) = (self.handle.clone(), self.runner.clone());
         // Taken here, so that no later job can get to a free slot first.
         let (free, slots) = (self.slots.clone().try_acquire_owned(), self.slots.clone());
-        self.runtime.spawn(async move {
+        let task = async move {
             let slot = match free {
                 Ok(slot) => slot,
                 Err(_) => tokio::select! {
@@ -84,7 +85,9 @@ impl Jobs {
                 }
             }
             handle.tell(ended.unwrap_or(Event::Aborted(job.id)));
-        });
+        };
+        let runtime = self.runtime.clone();
+        Box::new(move || drop(runtime.spawn(task)))
     }
 
     /// Does nothing to a job that has ended.

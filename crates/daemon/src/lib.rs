@@ -14,6 +14,7 @@ mod engine;
 mod error;
 pub mod event_log;
 mod handle;
+mod holding;
 mod jobs;
 mod process;
 mod programs;
@@ -24,6 +25,7 @@ pub mod settings;
 mod setup;
 mod start;
 mod succession;
+mod syncing;
 mod transfer;
 mod writer;
 

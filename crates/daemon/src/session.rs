@@ -35,6 +35,10 @@ impl Link {
 }
 
 impl Outgoing {
+    pub fn bytes(&self) -> usize {
+        self.1.len()
+    }
+
     pub fn send(self, counters: &Counters) {
         counters.message_bytes_sent.add(self.1.len() as u64);
         self.0.send(self.1);

@@ -23,20 +23,22 @@ use crate::counters::Counters;
 use crate::engine::Engine;
 use crate::error::Error;
 use crate::event_log::{self, EventLog};
-use crate::handle::{Handle, Input, Shared};
+use crate::handle::{Handle, Input, Places, Shared};
+use crate::holding::Holding;
 use crate::jobs::Jobs;
 use crate::process::Signals;
 use crate::settings::{SettingsError, replace_file};
 use crate::setup::Setup;
 use crate::succession::Succession;
+use crate::syncing::Syncing;
 use crate::writer::Writer;
-use crate::{allocator, programs, retirement, scrub, session};
+use crate::{allocator, programs, retirement, scrub, session, syncing};
 
 const DEFAULT_THREADS: usize = 2;
 /// Threads for large reads and writes. They exist only while there is such work, and are few
 /// because the allocator keeps memory for each.
 const DISK_THREADS: usize = 4;
-/// How many commits' notices a client may fall behind by.
+/// How many batches of notices a client may fall behind by.
 const NOTICE_BACKLOG: usize = 256;
 
 /// Returns `Ok` once all that it had taken on is durable: with the setup for the next start, or
@@ -68,19 +70,20 @@ pub fn run(
         Succession::new(setup.clone(), handle.clone(), roster.clone(), links.introductions());
     // Before the engine's first step, so that the API misses no notice.
     let serving = serve(&runtime, api, &handle)?;
-    let (to_writer, steps) = mpsc::channel();
+    let holding = Arc::new(Holding::new(handle.clone()));
     let jobs = Jobs::new(handle.clone(), runner, runtime.handle().clone());
-    let engine = Engine::new(node, handle.clone(), jobs, to_writer);
-    let writer = Writer::new(committer, handle.clone());
+    let engine = Engine::new(node, handle.clone(), jobs, holding.clone());
+    let writer = Writer::new(committer, handle.clone(), holding);
 
     // The writer ends on a failed commit, or after the engine, so its end stands for both.
     let (writing, written) = tokio::sync::oneshot::channel::<()>();
     let engine = thread::Builder::new().name("engine".into()).spawn(move || engine.run(&inputs))?;
     let writer = thread::Builder::new().name("writer".into()).spawn(move || {
         let _writing = writing;
-        writer.run(&steps)
+        writer.run()
     })?;
     runtime.spawn(session::accept(links, handle.clone()));
+    runtime.spawn(syncing::tidy(handle.clone()));
     runtime.spawn(scrub::run(handle.clone()));
     runtime.spawn(allocator::trim_now_and_then());
     let signed = setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string());
@@ -122,7 +125,9 @@ fn runtime(setup: &Setup) -> io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(setup.settings.threads.unwrap_or(DEFAULT_THREADS))
         // Each slot can hold one for as long as it takes to copy a task's inputs.
-        .max_blocking_threads(DISK_THREADS + setup.fleet.node(setup.me).slots as usize)
+        .max_blocking_threads(
+            DISK_THREADS + syncing::THREADS + setup.fleet.node(setup.me).slots as usize,
+        )
         .enable_all()
         .build()
 }
@@ -176,6 +181,8 @@ fn open(
         counters,
         event_log: log_path.map(open_log).transpose()?,
         inputs,
+        places: Places::default(),
+        syncing: Syncing::default(),
         notices: broadcast::Sender::new(NOTICE_BACKLOG),
     };
     shared.clock.set_drift(setup.clock_fault.drift_ppm);

@@ -165,6 +165,10 @@ impl Heap {
         self.state.lock().garbage.extend(spans.into_iter().filter(|span| span.len > 0));
     }
 
+    pub fn has_garbage(&self) -> bool {
+        !self.state.lock().garbage.is_empty()
+    }
+
     /// Returns freed spans to the file system. What fails here is tried again by the next start.
     pub fn sweep(&self) -> Result<()> {
         let mut holes: BTreeMap<u64, RangeSet<u64>> = BTreeMap::new();

@@ -273,6 +273,20 @@ impl Store {
         state.arriving.values().flatten().map(|(_, bytes)| bytes.clone()).chain(spares).collect()
     }
 
+    /// Whether fetched bytes are durable that no commit has claimed.
+    pub fn has_unrecorded_arrivals(&self) -> bool {
+        self.0.state.lock().arriving.values().flatten().any(|(_, bytes)| bytes.is_durable())
+    }
+
+    /// Whether a lookup has failed, so that nothing which the node says from now on can be trusted.
+    pub fn has_misled(&self) -> bool {
+        self.0.lookups.has_failed()
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        self.0.heap.has_garbage()
+    }
+
     /// Gives the room that [`Committer::retire`](crate::Committer::retire) has freed back to the
     /// file system. An error loses nothing.
     pub fn sweep(&self) -> Result<()> {

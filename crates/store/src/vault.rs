@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::mem::replace;
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::{NameKey, PackId};
@@ -102,7 +103,11 @@ impl Lookups {
     }
 
     pub fn check(&self) -> Result<()> {
-        self.failure.lock().take().map_or(Ok(()), Err)
+        self.failure.lock().as_mut().map_or(Ok(()), |it| Err(replace(it, Error::Poisoned)))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.lock().is_some()
     }
 
     fn ask<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Option<T> {

@@ -189,6 +189,7 @@ impl Node {
             output_bytes: block.output_bytes,
             verify: block.verify,
             ahead,
+            after_sync: false,
         }));
         Some(())
     }

@@ -117,13 +117,6 @@ impl Message {
         codec::decode(bytes)
     }
 
-    /// Whether it must wait until the writes before it are durable. Those that open a session need
-    /// not: they only settle who sends what, and that ends with the session.
-    pub fn reveals_facts(&self) -> bool {
-        use SyncMessage::{Choices, Open, Summary};
-        !matches!(self, Self::Hello { .. } | Self::Sync(Open { .. } | Summary(_) | Choices(_)))
-    }
-
     /// A name under which to count its bytes.
     pub fn kind(&self) -> &'static str {
         match self {

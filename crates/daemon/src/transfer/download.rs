@@ -8,8 +8,8 @@ use corvid_core::io::Event;
 use corvid_link::Outbox;
 use corvid_store::{Error, Incoming};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
 
 use super::frame::{Chunk, Control, Request};
 use super::{CHECKPOINT_BYTES, send};
@@ -128,11 +128,13 @@ async fn store(
 }
 
 async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Incoming, Error>) {
-    let finished = match incoming {
-        Ok(incoming) => on_disk(incoming.work_to_finish(), move || incoming.finish()).await,
-        Err(error) => Err(error),
+    let finished = async {
+        let incoming = incoming?;
+        // First, so that the node hears of the pack right after it is found to be still wanted.
+        handle.synced(incoming.written().filter(|_| incoming.remaining() == 0)).await?;
+        on_disk(incoming.work_to_finish(), move || incoming.finish()).await
     };
-    let Err(error) = finished else {
+    let Err(error) = finished.await else {
         handle.counters().packs_fetched.add(1);
         return handle.tell(Event::Fetched(peer, pack));
     };
@@ -153,7 +155,7 @@ struct Download<'a> {
     incoming: Incoming,
     /// The offset at the last checkpoint, and the news that it is durable.
     kept: u64,
-    durable: Option<oneshot::Receiver<()>>,
+    durable: Option<JoinHandle<()>>,
 }
 
 impl<'a> Download<'a> {
@@ -173,7 +175,14 @@ impl<'a> Download<'a> {
                 durable.await.ok();
             }
             self.incoming.keep()?;
-            (self.kept, self.durable) = (offset, Some(self.handle.ask(|_, _| ())));
+            let (handle, written) = (self.handle.clone(), self.incoming.written());
+            let durable = tokio::spawn(async move {
+                // Either fails only as the node stops.
+                if handle.synced(written).await.is_ok() {
+                    handle.checkpoint().await.ok();
+                }
+            });
+            (self.kept, self.durable) = (offset, Some(durable));
         }
         Ok(self)
     }

@@ -23,5 +23,6 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         output_bytes: 100,
         verify: false,
         ahead: false,
+        after_sync: false,
     }
 }

@@ -2,7 +2,6 @@
 
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
-use corvid_core::io::{Effect, Notice};
 use corvid_core::time::{MINUTE, Millis};
 use corvid_formats::scenario::FaultKind;
 use rand::Rng;
@@ -102,8 +101,7 @@ impl World {
         self.kill_jobs(id);
         let host = &mut self.hosts[id];
         let process = host.process.take().expect("checked above");
-        let unanswered = process.unsynced.into_iter().flat_map(|step| step.receipts);
-        for receipt in unanswered.chain(process.receipts) {
+        for receipt in process.writer.into_unanswered().into_iter().chain(process.receipts) {
             if let Receipt::Request(request, _) = receipt {
                 host.waiting.push(*request);
             }
@@ -111,35 +109,6 @@ impl World {
         host.disk.lose_power(&mut host.rng);
         self.trace(id, "fault", &"the power is cut");
         self.review_links_of(id);
-    }
-
-    /// Some of the waiting steps reach the disk, and some of their effects get out.
-    fn cut_steps_short(&mut self, id: NodeId) {
-        let waiting = self.process(id).unsynced.len();
-        let durable = self.hosts[id].rng.random_range(0..=waiting);
-        let steps: Vec<_> = self.process(id).unsynced.drain(..durable).collect();
-        let effects = steps.iter().map(|step| step.effects.len()).sum::<usize>();
-        let mut escaping =
-            if self.is_awake(id) { self.hosts[id].rng.random_range(0..=effects) } else { 0 };
-        for step in steps {
-            self.commit(id, step.writes, step.receipts);
-            for (effect, session) in step.effects {
-                // These facts are on the disk, so they count whether or not a client heard them.
-                let binds = matches!(
-                    effect,
-                    Effect::Notice(
-                        Notice::Leased { .. }
-                            | Notice::Accepted { .. }
-                            | Notice::Flagged(_)
-                            | Notice::Keeps { .. }
-                    )
-                );
-                if escaping > 0 || binds {
-                    self.carry_out(id, effect, session);
-                }
-                escaping = escaping.saturating_sub(1);
-            }
-        }
     }
 
     fn pause(&mut self, id: NodeId, lasting: Millis) {

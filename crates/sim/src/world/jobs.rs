@@ -8,6 +8,7 @@ use corvid_kinds::synthetic::runtime_factor;
 use rand::Rng;
 
 use super::World;
+use super::host::Host;
 use super::process::Stimulus;
 use crate::agenda::{Micros, micros};
 use crate::bytes::{answer, blob};
@@ -23,9 +24,11 @@ pub struct Running {
 
 impl World {
     pub(super) fn start_job(&mut self, id: NodeId, job: Job) {
-        let disk = &self.hosts[id].disk;
-        let unreadable =
-            job.inputs.iter().find(|(_, at)| !disk.can_read(at, self.setting.options.thorough));
+        let Host { disk, process, .. } = &self.hosts[id];
+        let unreadable = job.inputs.iter().find(|(_, at)| {
+            !disk.can_read(at, self.setting.options.thorough)
+                && !process.as_ref().is_some_and(|process| process.writer.is_writing(at))
+        });
         if let Some((name, extent)) = unreadable {
             if !disk.is_rotten(extent.pack) {
                 return self.breach(id, format!("ran {} without the bytes of {name}", job.name));

@@ -1,19 +1,22 @@
 //! One life of a node's process: events go in, steps come out, and effects wait for the disk.
 
-use std::collections::{BTreeMap, VecDeque};
+mod writer;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use corvid_audit::Clock;
 use corvid_audit::evidence::Evidence;
 use corvid_core::Node;
 use corvid_core::ids::{JobId, NodeId, PackId, StartId};
-use corvid_core::io::{Boot, Effect, Event, Staged, Write};
-use corvid_core::planted::Bug;
-use corvid_core::record::{Record, RecordKey};
+use corvid_core::io::gate::StepNumber;
+use corvid_core::io::{Boot, Effect, Event, Staged};
+use corvid_core::record::Record;
 use corvid_core::time::{HOUR, Millis};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::writer::Writer;
 use super::clients::Receipt;
 use super::jobs::Running;
 use super::sessions::Session;
@@ -32,7 +35,7 @@ const MOST_IDLE_POLLS: u32 = 10_000;
 
 pub struct Process {
     pub node: Node,
-    vault: Arc<Index>,
+    pub vault: Arc<Index>,
     pub start: StartId,
     pub clock: Clock,
     /// While it is frozen, what it will find on waking.
@@ -42,7 +45,7 @@ pub struct Process {
     pub staged: FxHashSet<Staged>,
     /// Answers to clients that leave with the next step.
     pub receipts: Vec<Receipt>,
-    pub unsynced: VecDeque<Unsynced>,
+    pub writer: Writer,
     /// On the local clock.
     pub wake_at: Millis,
     /// The earliest timer on the agenda.
@@ -51,21 +54,15 @@ pub struct Process {
     idle_polls: u32,
 }
 
-/// A step that waits for the disk.
-pub struct Unsynced {
-    pub writes: Vec<Write>,
-    /// Each with the session that it was meant for, if it concerns a peer.
-    pub effects: Vec<(Effect, Option<Session>)>,
-    pub receipts: Vec<Receipt>,
-}
-
 /// Something that a process acts on.
 #[derive(Debug)]
 pub enum Stimulus {
     Poll,
     Timer,
-    /// This many steps became durable.
-    Synced(usize),
+    /// Writes that nobody waits for may have lingered long enough.
+    Lingered,
+    /// The steps up to this one became durable.
+    Synced(StepNumber),
     /// An event that counts only while the process is in this session.
     FromPeer(NodeId, Session, Event),
     JobEnds(JobId),
@@ -101,7 +98,7 @@ impl World {
             jobs: BTreeMap::new(),
             staged: FxHashSet::default(),
             receipts: Vec::new(),
-            unsynced: VecDeque::new(),
+            writer: Writer::default(),
             wake_at: Millis::MAX,
             timer_at: Micros::MAX,
             poll_is_due: false,
@@ -132,6 +129,7 @@ impl World {
 
     pub(super) fn report_rot(&mut self, id: NodeId, pack: PackId) {
         if self.process(id).node.is_last_copy(pack) {
+            self.sync_now(id);
             for index in self.hosts[id].disk.intact_items(pack) {
                 let bytes = self.stage(id);
                 self.handle(id, Event::Salvaged { pack, index, bytes });
@@ -161,7 +159,8 @@ impl World {
         match stimulus {
             Stimulus::Poll => self.poll(id),
             Stimulus::Timer => self.timer(id),
-            Stimulus::Synced(steps) => self.synced(id, steps),
+            Stimulus::Lingered => self.lingered(id),
+            Stimulus::Synced(step) => self.synced(id, step),
             Stimulus::FromPeer(peer, session, event) => self.hear(id, peer, session, event),
             Stimulus::JobEnds(job) => self.end_job(id, job),
             Stimulus::Scrub => self.scrub(id),
@@ -240,89 +239,8 @@ impl World {
         if process.idle_polls > MOST_IDLE_POLLS {
             return self.breach(id, "keeps asking to be polled at once, and does nothing".into());
         }
-        if !is_idle || !process.receipts.is_empty() {
-            let address = |effect| match effect {
-                Effect::Send(peer, _) | Effect::Fetch(peer, ..) | Effect::StopFetch(peer, _) => {
-                    (effect, process.sessions.get(&peer).copied())
-                }
-                _ => (effect, None),
-            };
-            let mut effects: Vec<_> = step.effects.into_iter().map(address).collect();
-            let is_early = |(effect, _): &mut (Effect, _)| {
-                let Effect::Send(_, message) = effect else { return false };
-                !message.reveals_facts() || Bug::AcknowledgeBeforeSync.is_planted()
-            };
-            let early: Vec<_> = effects.extract_if(.., is_early).collect();
-            let receipts = std::mem::take(&mut process.receipts);
-            process.unsynced.push_back(Unsynced { writes: step.writes, effects, receipts });
-            let is_first = process.unsynced.len() == 1;
-            early.into_iter().for_each(|(effect, session)| self.carry_out(id, effect, session));
-            if is_first {
-                self.sync(id);
-            }
-        }
-        if self.hosts[id].process.is_some() {
-            self.set_timer(id);
-        }
-    }
-
-    /// Starts one sync for all the steps that wait.
-    fn sync(&mut self, id: NodeId) {
-        let waiting = &self.process(id).unsynced;
-        let steps = waiting.len();
-        if waiting.iter().all(|step| step.writes.is_empty()) {
-            return self.synced(id, steps);
-        }
-        let longest = micros(self.setting.options.fsync);
-        let latency = self.hosts[id].rng.random_range(longest / 5..=longest);
-        self.later(id, latency, Stimulus::Synced(steps));
-    }
-
-    fn synced(&mut self, id: NodeId, steps: usize) {
-        if self.aimed_crash_strikes(id) {
-            return;
-        }
-        for _ in 0..steps {
-            let step = self.process(id).unsynced.pop_front().expect("these steps were waiting");
-            self.commit(id, step.writes, step.receipts);
-            for (effect, session) in step.effects {
-                self.carry_out(id, effect, session);
-            }
-        }
-        if !self.process(id).unsynced.is_empty() {
-            self.sync(id);
-        }
-    }
-
-    /// Makes a step durable.
-    pub(super) fn commit(&mut self, id: NodeId, writes: Vec<Write>, receipts: Vec<Receipt>) {
-        let vault = self.process(id).vault.clone();
-        for write in &writes {
-            match *write {
-                Write::Append { bytes, .. } => self.unstage(id, bytes),
-                Write::Stow(pack) => {
-                    self.hosts[id].disk.manifest(pack).into_iter().for_each(|pack| vault.add(pack))
-                }
-                Write::Delete(RecordKey::Pack(pack)) => vault.remove(pack),
-                _ => {}
-            }
-        }
-        receipts.into_iter().for_each(|receipt| self.answer(id, receipt));
-        if writes.is_empty() {
-            return;
-        }
-        match self.hosts[id].disk.apply(writes) {
-            Ok(changes) => {
-                let stored = changes.stored.into_iter().map(Evidence::Stored);
-                let rotten = changes.rotten.into_iter().map(Evidence::Rotted);
-                let dropped = changes.dropped.into_iter().map(Evidence::Dropped);
-                for change in stored.chain(rotten).chain(dropped) {
-                    self.trace(id, "disk", &change);
-                    self.observe(id, change);
-                }
-            }
-            Err(cause) => self.breach(id, cause),
-        }
+        self.pass_step(id, step);
+        self.set_timer(id);
     }
 
     pub(super) fn stage(&mut self, id: NodeId) -> Staged {
@@ -331,7 +249,7 @@ impl World {
         staged
     }
 
-    fn unstage(&mut self, id: NodeId, staged: Staged) {
+    pub(super) fn unstage(&mut self, id: NodeId, staged: Staged) {
         if !self.process(id).staged.remove(&staged) {
             self.breach(id, format!("used {staged:?} twice"));
         }
@@ -343,7 +261,12 @@ impl World {
         let session = session.filter(|session| self.hosts[id].contacts.contains(&session.link));
         match effect {
             Effect::Send(_, message) => self.send(id, session, message),
-            Effect::Fetch(_, manifest, rank) => self.fetch(id, session, manifest, rank),
+            Effect::Fetch(_, manifest, rank) => {
+                if self.process(id).writer.is_dropping(manifest.id) {
+                    self.sync_now(id);
+                }
+                self.fetch(id, session, manifest, rank);
+            }
             Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
             Effect::Run(job) => self.start_job(id, job),
             Effect::Stop(job) => self.stop_job(id, job),
