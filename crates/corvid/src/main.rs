@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+#[cfg(feature = "tools")]
 mod interrupt;
 mod planner;
 

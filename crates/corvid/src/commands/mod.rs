@@ -2,20 +2,28 @@
 //! `pub fn run(args: Args) -> Outcome`.
 
 mod amend;
+#[cfg(feature = "tools")]
 mod bench;
 mod cancel;
+#[cfg(feature = "tools")]
 mod ceiling;
+#[cfg(feature = "tools")]
 mod check;
+#[cfg(feature = "tools")]
 mod check_history;
 mod completions;
 mod console;
+#[cfg(feature = "tools")]
 mod demo;
+#[cfg(feature = "tools")]
 mod emulate;
 mod flags;
 mod forecast;
 mod fsck;
+#[cfg(feature = "tools")]
 mod generate;
 mod get;
+#[cfg(feature = "tools")]
 mod host;
 mod init;
 mod kind;
@@ -30,11 +38,14 @@ mod redo;
 mod release;
 mod retire;
 mod retry;
+#[cfg(feature = "tools")]
 mod run;
 mod seal;
+#[cfg(feature = "tools")]
 mod sim;
 mod status;
 mod submit;
+#[cfg(feature = "tools")]
 mod swarm;
 mod takeover;
 mod tasks;
@@ -48,16 +59,16 @@ mod withdraw;
 use crate::exit::Outcome;
 
 macro_rules! commands {
-    ($($variant:ident => $module:ident,)*) => {
+    ($($(#[$only:meta])? $variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($variant($module::Args),)*
+            $($(#[$only])? $variant($module::Args),)*
         }
 
         impl Command {
             pub fn run(self) -> Outcome {
                 match self {
-                    $(Self::$variant(args) => $module::run(args),)*
+                    $($(#[$only])? Self::$variant(args) => $module::run(args),)*
                 }
             }
         }
@@ -67,18 +78,27 @@ macro_rules! commands {
 // In the order of `corvid --help`.
 commands! {
     // Trying a fleet out.
+    #[cfg(feature = "tools")]
     Bench => bench,
+    #[cfg(feature = "tools")]
     Demo => demo,
+    #[cfg(feature = "tools")]
     Run => run,
+    #[cfg(feature = "tools")]
     Sim => sim,
+    #[cfg(feature = "tools")]
     Swarm => swarm,
+    #[cfg(feature = "tools")]
     CheckHistory => check_history,
+    #[cfg(feature = "tools")]
     Gen => generate,
+    #[cfg(feature = "tools")]
     Ceiling => ceiling,
     Kind => kind,
 
     // Plans.
     Console => console,
+    #[cfg(feature = "tools")]
     Check => check,
     Submit => submit,
     Status => status,
@@ -107,7 +127,9 @@ commands! {
 
     // Operating a fleet.
     Init => init,
+    #[cfg(feature = "tools")]
     Host => host,
+    #[cfg(feature = "tools")]
     Emulate => emulate,
     Nodes => nodes,
     Throttle => throttle,
