@@ -28,6 +28,7 @@ impl Node {
     }
 
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.ask_for_new_results(plan, tasks.clone());
         let Some(known) = self.plans.get(&plan) else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();

@@ -20,6 +20,8 @@ const RESULT_PACK_BYTES: u64 = 6_000_000;
 /// Results for a node that is unheard of for this long are a backlog, and are sorted by [`Grade`].
 const BACKLOG_AFTER: Millis = 2 * HOUR;
 pub const PACK_ITEMS: usize = 512;
+/// A manifest travels in one message, ahead of which nothing can pass, and lists each result's inputs.
+const PACK_INPUTS: usize = 8_192;
 
 #[derive(Debug, Default)]
 pub struct Packing {
@@ -110,7 +112,10 @@ impl Node {
                 (Stream::Results { to: label.to.clone(), grade }, RESULT_PACK_BYTES)
             }
         };
-        if size >= limit {
+        let inputs = |item: &Item| item.lineage().map_or(0, |lineage| lineage.inputs.len());
+        // No result has enough for the others' to matter, unless it has more than its share.
+        let is_wide = inputs(&item) > PACK_INPUTS / PACK_ITEMS;
+        if size >= limit || inputs(&item) >= PACK_INPUTS {
             self.seal(&stream);
         }
         let pack = self.open_pack(&stream, &label);
@@ -118,7 +123,9 @@ impl Node {
         let (index, offset) = self.shelf.append(pack, item.clone(), size);
         let stored = self.shelf.get_mut(pack).expect("an open pack is on the shelf");
         Arc::make_mut(&mut stored.manifest).label.hasten(&label);
-        let full = stored.usage.bytes >= limit || index + 1 == PACK_ITEMS;
+        let full = stored.usage.bytes >= limit
+            || index + 1 == PACK_ITEMS
+            || is_wide && stored.manifest.items.iter().map(inputs).sum::<usize>() >= PACK_INPUTS;
         let urgent = label.is_urgent_raw() && !self.peers.is_empty();
 
         self.write(Write::Append { pack, offset, bytes, blob });
@@ -174,7 +181,10 @@ impl Node {
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub(super) fn seal_in_time(&mut self) {
         let waiting = !self.packing.open.is_empty() && !self.peers.is_empty();
-        if waiting && self.is_due(self.pace.seal.ready_at(self.is_busy())) {
+        // A node that has asked for a dataset may be idle until it comes.
+        let is_wanted = |&pack: &PackId| self.requests.wanters(pack).iter().any(|&n| n != self.me);
+        let wanted = self.packing.open.values().any(is_wanted);
+        if waiting && (wanted || self.is_due(self.pace.seal.ready_at(self.is_busy()))) {
             self.pace.seal.spend(self.now);
             self.seal_all();
         }

@@ -18,6 +18,9 @@ use crate::wire::Message;
 /// The most tasks that one round promises to one peer.
 const ROUND_TASKS: usize = 4096;
 
+/// About the most inputs that it looks up for them.
+const ROUND_INPUTS: u32 = 16 * ROUND_TASKS as u32;
+
 type Packs = SmallVec<[PackId; 4]>;
 
 /// Work that a peer will get as soon as it has the inputs.
@@ -96,7 +99,7 @@ impl Node {
         if load.slots > 0 {
             let fits =
                 |pack: TooLarge| pack.offered_by == to || pack.bytes <= load.result_room_bytes;
-            let stuck = self.agenda.misfits.iter().copied().chain(self.requests.blocked(fits));
+            let stuck = self.agenda.misfits.iter().copied().chain(self.blocked_tasks(fits));
             self.promise(&mut promises, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         if load.slots > 0 && self.agenda.has_ready() {
@@ -122,9 +125,12 @@ impl Node {
         mut work: Millis,
     ) {
         let mut runnable_block = None;
+        let mut inputs = 0;
         for task in tasks {
             let Some(duty) = self.agenda.get(task) else { continue };
-            let Some(left) = work.checked_sub(duty.work) else { return };
+            let Some(left) = work.checked_sub(duty.work).filter(|_| inputs < ROUND_INPUTS) else {
+                return;
+            };
             let block = self.plans[&task.plan].plan.block(task.index);
             if runnable_block != Some((task.plan, block.tasks.start)) {
                 if !self.peers[&to].kinds.contains(&kind_digest(&block.kind, &block.kind_version)) {
@@ -133,7 +139,7 @@ impl Node {
                 runnable_block = Some((task.plan, block.tasks.start));
             }
             if self.ledger.task(task).is_some_and(|cell| !cell.tried_on(to))
-                && let Some(packs) = self.input_packs(task)
+                && let Some(packs) = self.input_packs(task, &mut inputs)
             {
                 promises.add(task, packs, duty.urgency);
                 work = left;
@@ -142,8 +148,9 @@ impl Node {
     }
 
     /// The packs with those of the task's inputs that are here, if all of them are sealed.
-    fn input_packs(&self, task: TaskId) -> Option<Packs> {
+    fn input_packs(&self, task: TaskId, looked_up: &mut u32) -> Option<Packs> {
         let mut packs = Packs::new();
+        *looked_up += self.plans[&task.plan].plan.block(task.index).input_count;
         for (name, _) in self.plans[&task.plan].real_inputs(task.index) {
             let Ok(place) = self.input_copy(task.plan, &name) else { continue };
             let stored = self.shelf.pack_at(place);

@@ -1,17 +1,20 @@
 //! Asking the fleet for datasets by name, and noticing what others ask for.
 
+mod missing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use self::missing::{Missing, Reader};
 use super::Node;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Refusal;
 use crate::ledger::cards::{Pins, Wants};
 use crate::ledger::runs::Shared;
-use crate::ledger::{Shard, ShardKey};
+use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::plan::check_name;
 use crate::time::{HOUR, Millis};
 
@@ -22,8 +25,11 @@ const PINS: usize = 100_000;
 const REQUEST_LIFE: Millis = 24 * HOUR;
 /// When there are too many names to ask for at once, each share is asked for this many beats.
 const TURN_BEATS: u64 = 90;
-/// The most tasks whose missing inputs are worked out in one step.
+/// The most tasks whose missing inputs are worked out in one step, and about the most inputs.
 const TASKS_A_STEP: usize = 4 * WANTS;
+const INPUTS_A_STEP: u32 = 50_000;
+/// So few names cost next to nothing to ask for.
+const FEW_WANTS: usize = 8;
 
 type Nodes = SmallVec<[NodeId; 2]>;
 
@@ -32,8 +38,9 @@ pub struct Requests {
     /// What this node's clients asked for, and until when.
     fetches: BTreeMap<NameKey, Millis>,
     pinned: FxHashSet<NameKey>,
-    /// The inputs that each short task lacked when first looked at, with the task that makes each.
-    missing: BTreeMap<TaskId, Vec<(NameKey, Option<TaskId>)>>,
+    missing: Missing,
+    /// An input has been made elsewhere since the wants were published.
+    newly_made: bool,
     /// The wanted names that there was no room for.
     too_large: FxHashMap<NameKey, TooLarge>,
     /// This node's published wants may be out of date.
@@ -88,17 +95,9 @@ impl Requests {
         self.too_large.insert(name, pack);
     }
 
-    /// The short tasks that lack an input which was turned away, and which `fits` elsewhere.
-    pub fn blocked(&self, fits: impl Fn(TooLarge) -> bool) -> impl Iterator<Item = TaskId> {
-        let fits =
-            move |(name, _): &(NameKey, _)| self.too_large.get(name).is_some_and(|&p| fits(p));
-        let tasks = self.missing.iter().take_while(|_| !self.too_large.is_empty());
-        tasks.filter(move |(_, inputs)| inputs.iter().any(&fits)).map(|(&task, _)| task)
-    }
-
     /// Drops what was noted about these tasks' inputs, because one has gone.
     pub fn forget(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.missing.extract_if(TaskId::range(plan, tasks), |_, _| true).for_each(drop);
+        self.missing.forget(plan, tasks);
     }
 
     fn link(&mut self, node: NodeId, pack: PackId) {
@@ -183,14 +182,17 @@ impl Node {
 
     pub(super) fn publish_wants(&mut self) {
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
-        if !self.requests.stale
-            || self.peers.is_empty()
-            || !self.caught_up()
-            || !self.is_due(self.pace.wants.ready_at(false))
-        {
+        if !self.requests.stale || self.peers.is_empty() || !self.caught_up() {
             return;
         }
-        self.requests.stale = false;
+        // A node that is idle for want of a result asks at once, or each link of a chain would wait.
+        let is_held_up = self.requests.newly_made
+            && self.slots.running() == 0
+            && self.ledger.wants(self.me).is_none_or(|wants| wants.value.len() <= FEW_WANTS);
+        if !is_held_up && !self.is_due(self.pace.wants.ready_at(false)) {
+            return;
+        }
+        (self.requests.stale, self.requests.newly_made) = (false, false);
         self.pace.wants.spend(self.now);
         let value = self.current_wants();
         self.requests.too_large.retain(|name, _| value.binary_search(name).is_ok());
@@ -205,24 +207,22 @@ impl Node {
     fn current_wants(&mut self) -> Vec<NameKey> {
         self.note_missing_inputs();
         self.requests.fetches.retain(|_, until| self.now < *until);
-        let exists = |producer: Option<TaskId>| {
-            let done = |task| {
-                self.ledger.task(task).is_some_and(|c| c.closed || c.results().next().is_some())
-            };
-            producer.is_none_or(done)
-        };
-        let inputs =
-            self.requests.missing.values().flatten().filter(|(_, producer)| exists(*producer));
-        let asked = inputs.map(|(name, _)| name).chain(self.requests.fetches.keys());
-        let unmet = asked.filter(|&&name| !self.has_final_copies(name));
+        let turn = self.now / (TURN_BEATS * self.pace.tempo());
+        let mut missing = std::mem::take(&mut self.requests.missing);
+        let inputs = missing.pick(WANTS, turn, |name, reader| {
+            !self.has_final_copies(name)
+                && (self.agenda.short.contains(&reader.task)
+                    || self.short_readers(reader).next().is_some())
+        });
+        self.requests.missing = missing;
+        let unmet = self.requests.fetches.keys().filter(|&&name| !self.has_final_copies(name));
         let lacking = self.requests.pinned.iter().filter(|&&name| !self.shelf.holds(name));
-        let mut names: Vec<NameKey> = lacking.chain(unmet).copied().collect();
+        let mut names: Vec<NameKey> = lacking.chain(unmet).chain(&inputs).copied().collect();
         names.sort_unstable();
         names.dedup();
         if names.len() > WANTS {
             // Taking turns keeps names that will never exist from crowding out the rest.
-            let turn = (self.now / (TURN_BEATS * self.pace.tempo())) as usize;
-            let first = turn.wrapping_mul(WANTS) % names.len();
+            let first = (turn as usize).wrapping_mul(WANTS) % names.len();
             names.rotate_left(first);
             names.truncate(WANTS);
             names.sort_unstable();
@@ -231,16 +231,49 @@ impl Node {
     }
 
     fn note_missing_inputs(&mut self) {
-        self.requests.missing.retain(|task, _| self.agenda.short.contains(task));
-        let unseen =
-            self.agenda.short.iter().filter(|task| !self.requests.missing.contains_key(task));
-        for task in unseen.take(TASKS_A_STEP).copied().collect::<Vec<_>>() {
-            let inputs = self.plans[&task.plan].real_inputs(task.index);
-            let absent = inputs.filter(|(name, _)| self.input_copy(task.plan, name).is_err());
-            let missing = absent
-                .map(|(name, _)| (NameKey::of(&name), self.supplier(task.plan, &name)))
-                .collect();
-            self.requests.missing.insert(task, missing);
+        let mut inputs = 0;
+        for task in self.requests.missing.unnoted(&self.agenda.short, TASKS_A_STEP) {
+            if inputs >= INPUTS_A_STEP {
+                self.requests.stale = true;
+                return;
+            }
+            let known = &self.plans[&task.plan];
+            inputs += known.plan.block(task.index).input_count;
+            for (name, position) in known.real_inputs(task.index) {
+                if self.input_copy(task.plan, &name).is_err() {
+                    let maker = self.supplier(task.plan, &name);
+                    let maker = maker.filter(|&maker| !has_result(&self.ledger, maker));
+                    self.requests.missing.add(NameKey::of(&name), Reader { task, position }, maker);
+                }
+            }
+            self.requests.missing.note(task);
         }
     }
+
+    /// Asks for those of these tasks' results that short tasks have been waiting to exist.
+    pub(super) fn ask_for_new_results(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let is_made = |task| has_result(&self.ledger, task);
+        if self.requests.missing.made(TaskId::range(plan, tasks), is_made) {
+            (self.requests.stale, self.requests.newly_made) = (true, true);
+        }
+    }
+
+    /// The short tasks that read the same name as this one.
+    fn short_readers(&self, Reader { task, position }: Reader) -> impl Iterator<Item = TaskId> {
+        let name = self.plans[&task.plan].plan.input(task.index, position);
+        let uses = self.uses_of(&name, None).into_iter();
+        uses.flat_map(|(plan, tasks, _)| self.agenda.short.range(TaskId::range(plan, tasks)))
+            .copied()
+    }
+
+    /// The short tasks that lack an input which was turned away, and which `fits` elsewhere.
+    pub(super) fn blocked_tasks(&self, fits: impl Fn(TooLarge) -> bool) -> BTreeSet<TaskId> {
+        let names = self.requests.too_large.iter().filter(|&(_, &pack)| fits(pack));
+        let readers = names.filter_map(|(&name, _)| self.requests.missing.reader(name));
+        readers.flat_map(|reader| self.short_readers(reader).take(TASKS_A_STEP)).collect()
+    }
+}
+
+fn has_result(ledger: &Ledger, task: TaskId) -> bool {
+    ledger.task(task).is_some_and(|cell| cell.closed || cell.results().next().is_some())
 }

@@ -3,7 +3,10 @@
 
 use super::graph::Budget;
 use super::index::ByHead;
-use super::{BlockDef, MAX_NAME_BYTES, MAX_PLAN_BYTES, Plan, PlanError, Templates, same_version};
+use super::{
+    BlockDef, MAX_LISTED_INPUTS, MAX_NAME_BYTES, MAX_PLAN_BYTES, MAX_WIDE_INPUTS, NARROW_INPUTS,
+    Plan, PlanError, Templates, same_version,
+};
 use crate::fleet::Fleet;
 
 /// How many tasks of a cycle an error names.
@@ -44,7 +47,34 @@ impl Plan {
         for (k, (def, templates)) in self.def.blocks.iter().zip(&self.templates).enumerate() {
             self.check_block(def, templates, fleet).map_err(|error| error.in_block(k))?;
         }
+        self.check_width(self)?;
         self.check_graph()
+    }
+
+    /// Refuses a plan whose results no node could hold or send.
+    pub(super) fn check_width(&self, written: &impl Written) -> Result<(), PlanError> {
+        let mut total = 0;
+        for block in self.blocks.iter().filter(|block| block.input_count > NARROW_INPUTS) {
+            total += block.tasks.len() as u64 * u64::from(block.input_count);
+            let cause = if block.input_count > MAX_LISTED_INPUTS {
+                format!(
+                    "a task has {} inputs, over the limit of {MAX_LISTED_INPUTS}",
+                    block.input_count
+                )
+            } else if total > MAX_WIDE_INPUTS {
+                format!(
+                    "the tasks with over {NARROW_INPUTS} inputs have more than {MAX_WIDE_INPUTS} in all"
+                )
+            } else {
+                continue;
+            };
+            let cause =
+                format!("{cause}; let other tasks gather them into a few trees, and read those");
+            return Err(
+                PlanError::of_key("inputs", cause).in_block(written.block_of(block.tasks.start))
+            );
+        }
+        Ok(())
     }
 
     /// Refuses names used twice, and cycles.

@@ -127,6 +127,7 @@ impl Draft {
         let repeated = table.repeated_name();
         // The checks ask the plan, which answers from its table.
         plan.table = Some(table);
+        plan.check_width(&written)?;
         repeated.map_or(Ok(()), |task| plan.check_sole_producer(task, &written))?;
         plan.check_acyclic(&needs.looping(self.block_count()), &written)?;
 

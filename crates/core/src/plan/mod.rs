@@ -47,6 +47,13 @@ use crate::time::Millis;
 pub const MAX_TASKS: u32 = 20_000_000;
 /// The most inputs of one task.
 pub const MAX_INPUTS: u32 = 1_000_000;
+/// The most inputs of a task that is submitted now. Its result lists them all, in one message.
+pub const MAX_LISTED_INPUTS: u32 = 200_000;
+/// A task with more inputs than this is wide.
+pub const NARROW_INPUTS: u32 = 256;
+/// The most inputs of all a plan's wide tasks together. Their results can come far faster than a
+/// node can put their lists out of memory, and each input takes about 60 bytes.
+pub const MAX_WIDE_INPUTS: u64 = 5_000_000;
 /// The most inputs and deliveries of all a plan's tasks together.
 pub const MAX_PLAN_EDGES: u64 = 200_000_000;
 /// The most `deliver` nodes of one task.

@@ -117,9 +117,7 @@ impl Inspector<'_> {
         }
         match self.node.agenda.get(task).map(|duty| duty.state) {
             None => Wait::Holder,
-            Some(State::Short) if self.node.requests.blocked(|_| true).any(|t| t == task) => {
-                Wait::Room
-            }
+            Some(State::Short) if self.node.blocked_tasks(|_| true).contains(&task) => Wait::Room,
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
