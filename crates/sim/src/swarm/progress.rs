@@ -3,7 +3,8 @@
 use corvid_core::Node;
 use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::plan::Plan;
-use corvid_formats::scenario::{Ask, FaultKind};
+use corvid_core::time::Millis;
+use corvid_formats::scenario::{Ask, FaultKind, RawItem};
 
 use super::Case;
 use super::fleet::{BROKEN, FLAKY};
@@ -16,8 +17,8 @@ pub fn check_repair(world: &Simulation) -> Result<(), String> {
     Err(format!("after the calm, saved pack {pack} is on {holders:?} only"))
 }
 
-/// No disk is over its size, and raw data is gone only if a fault hit its producer before it was
-/// saved. The audit cannot see this, because such data may never have been in a whole pack.
+/// No disk is over its size, and raw data is gone only if it was released, or a fault hit its
+/// producer before it was saved. The audit cannot see this, because such data may never have been in a whole pack.
 pub fn check_disks(world: &Simulation) -> Result<(), String> {
     let scenario = world.scenario();
     let nodes = || scenario.fleet.ids().filter_map(|id| world.node(id));
@@ -27,18 +28,22 @@ pub fn check_disks(world: &Simulation) -> Result<(), String> {
             return Err(format!("{} wrote {} bytes", spec.name, world.disk(id).used_bytes()));
         }
         let is_kept = |name: &str| nodes().any(|node| node.locate(name).is_some());
-        let is_lost = |name: &String| world.audit().was_produced(name) && !is_kept(name);
-        let mut items = scenario.production.items(id).map(|item| item.name);
-        if let Some(name) = items.find(is_lost).filter(|_| !lost_data(world, id)) {
+        let is_lost = |item: &RawItem| {
+            world.audit().was_produced(&item.name)
+                && !is_kept(&item.name)
+                && !world.audit().was_released(&item.name)
+                && !lost_data_since(world, id, item.at)
+        };
+        if let Some(RawItem { name, .. }) = scenario.production.items(id).find(is_lost) {
             return Err(format!("{name} is on no node"));
         }
     }
     Ok(())
 }
 
-fn lost_data(world: &Simulation, id: NodeId) -> bool {
+fn lost_data_since(world: &Simulation, id: NodeId, since: Millis) -> bool {
     use FaultKind::{Destroy, Rollback, Rot, Wipe};
-    let mut faults = world.scenario().faults.iter().filter(|fault| fault.node == id);
+    let mut faults = world.scenario().faults.iter().filter(|it| it.node == id && it.at >= since);
     faults.any(|fault| matches!(fault.kind, Destroy | Wipe { .. } | Rollback { .. } | Rot { .. }))
 }
 
@@ -74,8 +79,10 @@ impl Group<'_> {
                 continue;
             };
             let is_missing = |name: &&String| self.has(name) && node.locate(name).is_none();
-            if let Some(name) =
-                pinned.iter().find(is_missing).filter(|_| !lost_data(self.world, request.node))
+            if let Some(name) = pinned
+                .iter()
+                .find(is_missing)
+                .filter(|_| !lost_data_since(self.world, request.node, request.at))
             {
                 return Err(format!("{name} has not come to the node that pinned it"));
             }
@@ -136,7 +143,12 @@ impl Group<'_> {
     }
 
     fn has(&self, name: &str) -> bool {
-        self.members().any(|node| node.locate(name).is_some())
+        // A copy that is marked as released is about to go, and no other node will take it.
+        let has_live_copy = |node: &Node| {
+            let cell = |pack| node.ledger().pack(pack);
+            node.locate(name).is_some_and(|(_, at)| !cell(at.pack).is_some_and(|it| it.released))
+        };
+        self.members().any(has_live_copy)
     }
 
     /// It is on two disks, or it was when the group last had word of it.

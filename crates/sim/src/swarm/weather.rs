@@ -14,7 +14,7 @@ const HEADER: &str = "start,end,a,b,rate,delay,loss\n";
 pub struct Weather {
     /// The nodes that have not been destroyed.
     pub alive: Vec<NodeId>,
-    /// `[[fault]]` blocks.
+    /// `[[fault]]` and `[[retire]]` blocks.
     pub faults: String,
     names: Vec<String>,
     /// Each contact's span, and the rest of its row.
@@ -86,7 +86,8 @@ impl Weather {
         }
     }
 
-    /// One `destroy`, `wipe`, `rollback` or `rot`. A fleet loses one node for good at most.
+    /// One `destroy`, `wipe`, `rollback` or `rot`. A fleet loses one node for good at most, and may
+    /// then retire it.
     pub fn lose_data(&mut self, dice: &mut Dice, roster: &Roster, storm: &Range<Millis>) {
         let (at, node) = (dice.moment(storm), dice.pick(&self.alive));
         let lasting = outage(dice, at, storm);
@@ -94,6 +95,13 @@ impl Weather {
             0 if self.alive.len() == roster.names.len() => {
                 self.fault(at, node, "destroy", "");
                 self.alive.retain(|&other| other != node);
+                if dice.chance(0.5) {
+                    let at = quoted(dice.moment(&(at..storm.end)));
+                    let [asked, lost] = [dice.pick(&self.alive), node].map(|it| roster.name(it));
+                    self.faults += &format!(
+                        "\n[[retire]]\nat = {at}\nnode = \"{asked}\"\nlost = \"{lost}\"\n"
+                    );
+                }
             }
             0 | 1 => self.fault(at, node, "wipe", &format!("for = {lasting}")),
             2 | 3 => {

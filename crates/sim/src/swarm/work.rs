@@ -16,6 +16,14 @@ pub struct Work {
     pub plans: Vec<(String, String)>,
 }
 
+/// The raw data of one `[[produce]]` block.
+struct Stream<'a> {
+    name: &'a str,
+    each: &'a str,
+    size: &'a str,
+    priority: u64,
+}
+
 impl Work {
     /// Adds one storm's raw data, and a plan over it.
     pub fn add(
@@ -34,9 +42,20 @@ impl Work {
         let sizes: &[_] =
             if roster.is_tight { &["15 MB", "40 MB"] } else { &["1 kB", "1 MB", "20 MB"] };
         let (raw, map) = (format!("raw/{round}/{{r}}/{{g}}/{{i}}"), format!("map/{round}"));
-        self.produce("rover-{r}", &raw, &by_item, dice.pick(sizes), storm);
+        let frames = Stream { name: &raw, each: &by_item, size: dice.pick(sizes), priority: 5 };
+        self.produce("rover-{r}", &frames, storm);
         let at = dice.moment(storm);
-        self.produce(anyone(dice), &map, "", "30 MB", &(at..at));
+        let stream = Stream { name: &map, each: "", size: "30 MB", priority: dice.between(0, 9) };
+        self.produce(anyone(dice), &stream, &(at..at));
+        // Small items of several priorities keep several packs open at once.
+        let by_note = format!("r = \"1..{producers}\", i = \"1..6\"");
+        for number in 0..dice.pick(&[0, 1, 3]) {
+            let name = &format!("raw/{round}/{{r}}/note-{number}/{{i}}");
+            let (size, priority) = (dice.pick(&["1 kB", "1 MB"]), dice.pick(&[0, 5, 7, 8, 9]));
+            let from = if dice.chance(0.5) { storm.start } else { dice.moment(storm) };
+            let notes = Stream { name, each: &by_note, size, priority };
+            self.produce("rover-{r}", &notes, &(from..storm.end));
+        }
 
         let mut plan = format!("name = \"plan-{round}\"\n");
         if alive.len() >= 4 && dice.chance(0.2) {
@@ -72,6 +91,12 @@ impl Work {
         if dice.chance(0.2) {
             stages.push((format!("never/{round}"), "", vec!["raw/never".into()]));
         }
+        let by_wait = format!("r = \"1..{producers}\", i = \"1..40\"");
+        if dice.chance(0.2) {
+            // A rover with many tasks in hand is slow to seal its packs and to tell its news.
+            let inputs = vec!["raw/never/{r}/{i}".into()];
+            stages.push((format!("later/{round}/{{r}}/{{i}}"), &by_wait, inputs));
+        }
         for (name, each, mut inputs) in stages {
             if dice.chance(0.25) {
                 inputs.push(map.clone());
@@ -88,6 +113,9 @@ impl Work {
                 dice.between(0, 9),
                 dice.chance(0.15),
             );
+            if name.starts_with("gather") && dice.chance(0.5) {
+                plan += "gather = true\n";
+            }
             for (key, chance, [open, close]) in
                 [("near", 0.7, ["", ""]), ("deliver", 0.25, ["[", "]"])]
             {
@@ -115,12 +143,41 @@ impl Work {
                 self.request(block, dice.moment(&(submitted..storm.end)), anyone(dice), &keys);
             }
         }
+        self.add_decrees(dice, roster, alive, storm, producers);
     }
 
-    fn produce(&mut self, node: &str, name: &str, each: &str, size: &str, span: &Range<Millis>) {
+    /// Releases and seals, at any moment, so also while the data that they concern is being put.
+    fn add_decrees(
+        &mut self,
+        dice: &mut Dice,
+        roster: &Roster,
+        alive: &[NodeId],
+        storm: &Range<Millis>,
+        producers: u64,
+    ) {
+        let round = self.plans.len() - 1;
+        let own = |rover| format!("raw/{round}/{rover}/");
+        for _ in 0..dice.pick(&[0, 0, 1, 4]) {
+            let of_a_rover = own(dice.between(1, producers));
+            let prefix = dice.pick(&["raw/", "raw/", &of_a_rover, "map/", "first/", "free/"]);
+            let (at, node) = (dice.moment(storm), roster.name(dice.pick(alive)));
+            self.request("release", at, node, &format!("prefix = \"{prefix}\""));
+        }
+        let share = dice.pick(&[0.0, 0.0, 0.5, 1.0]);
+        for rover in 1..=producers {
+            if dice.chance(share) {
+                let at = if dice.chance(0.3) { storm.end } else { dice.moment(storm) };
+                let prefix = format!("prefix = \"{}\"", own(rover));
+                self.request("seal", at, &format!("rover-{rover}"), &prefix);
+            }
+        }
+    }
+
+    fn produce(&mut self, node: &str, stream: &Stream<'_>, span: &Range<Millis>) {
+        let Stream { name, each, size, priority } = stream;
         self.blocks += &format!(
             "\n[[produce]]\nnode = \"{node}\"\nname = \"{name}\"\neach = {{ {each} }}\n\
-             size = \"{size}\"\nfrom = {}\nto = {}\n",
+             size = \"{size}\"\npriority = {priority}\nfrom = {}\nto = {}\n",
             quoted(span.start),
             quoted(span.end),
         );
