@@ -29,7 +29,7 @@ use crate::homes::Homes;
 use crate::progress::Progress;
 use crate::releases::Releases;
 use crate::report::Refusals;
-use crate::tasks::{Raw, Task, Tasks};
+use crate::tasks::{Task, Tasks};
 
 pub struct Auditor {
     pub(crate) fleet: Arc<Fleet>,
@@ -99,9 +99,7 @@ impl Auditor {
             }
             Evidence::ReleaseAsked(prefixes) => self.releases.ask(node, &prefixes),
             Evidence::ReleaseAnswered => self.releases.end_asking(at, node),
-            Evidence::Produced { name, hash } => {
-                self.tasks.raw.entry(NameKey::of(&name)).or_insert(Raw { hash, node, at });
-            }
+            Evidence::Produced { name, hash } => self.tasks.produced(at, node, &name, hash),
             Evidence::Refused => self.refusals.entry(node).or_default().add(at),
             Evidence::Submitted { submission, plan } => {
                 self.tasks.submitted(at, node, submission, plan);
@@ -175,15 +173,17 @@ impl Auditor {
         for item in &manifest.items {
             match &item.origin {
                 Origin::Raw { .. } if is_new => {
-                    let (name, hash) = (NameKey::of(&item.name), item.blob.hash);
-                    self.raw_packs.entry(name).or_default().push(manifest.id);
+                    self.raw_packs.entry(NameKey::of(&item.name)).or_default().push(manifest.id);
                     // A kill can swallow the answer to a put that was stored.
-                    self.tasks.raw.entry(name).or_insert(Raw { hash, node, at });
+                    self.tasks.produced(at, node, &item.name, item.blob.hash);
                 }
                 Origin::Result(lineage) => {
                     let Some(task) = self.tasks.find(lineage.task) else { continue };
                     if is_new {
                         self.accepted.learn(task, lineage, item.blob.hash, manifest.id);
+                        if self.tasks.block(task).gather && !self.tasks.seals.is_empty() {
+                            self.accepted.learn_gathered(task, lineage);
+                        }
                     }
                     self.note_stored(at, node, task);
                 }

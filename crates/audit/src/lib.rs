@@ -23,6 +23,7 @@ mod queries;
 mod releases;
 pub mod report;
 mod score;
+mod seals;
 mod tasks;
 
 pub use auditor::Auditor;

@@ -47,13 +47,13 @@ impl Auditor {
     }
 
     fn check_the_end(&mut self) {
-        let Self { tasks, copies, accepted, answers, findings, .. } = self;
+        let Self { tasks, copies, accepted, answers, findings, disk_losses, .. } = self;
         findings.scene = (self.end, None);
         self.agreement.finish(findings);
         tasks.in_dependency_order(|task, inputs| {
             accepted.finish(task, self.end, copies, tasks, findings);
             accepted.check_release(task, copies, tasks, findings);
-            answers.judge(task, inputs, tasks, accepted, findings);
+            answers.judge(task, inputs, tasks, disk_losses, accepted, findings);
         });
     }
 

@@ -10,6 +10,8 @@ use corvid_core::time::Millis;
 use corvid_formats::scenario::{Ask, Scenario, Submission};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::seals::{Seal, Seals};
+
 /// A task, by its plan's place among the scenario's submissions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Task {
@@ -32,6 +34,8 @@ pub struct Raw {
     pub hash: Hash,
     pub node: NodeId,
     pub at: Millis,
+    /// The seal of a prefix of its name.
+    pub seal: Option<Seal>,
 }
 
 /// What makes a dataset.
@@ -47,8 +51,7 @@ pub struct Tasks {
     pub plans: Vec<Submitted>,
     pub raw: FxHashMap<NameKey, Raw>,
     pub cancelled: FxHashSet<Task>,
-    /// The scenario seals a prefix, so tasks may be skipped.
-    pub has_seals: bool,
+    pub seals: Seals,
     /// The last deadline that a planner gave a task after submitting it.
     amended: FxHashMap<Task, Millis>,
     ids: FxHashMap<PlanId, usize>,
@@ -57,7 +60,7 @@ pub struct Tasks {
 
 impl Tasks {
     pub fn of(scenario: &Scenario) -> Self {
-        let mut tasks = Self::default();
+        let mut tasks = Self { seals: Seals::of(scenario), ..Self::default() };
         for (place, Submission { plan, node, at, .. }) in scenario.submissions.iter().enumerate() {
             let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
             tasks.outputs.extend((0..plan.task_count()).map(output));
@@ -65,7 +68,6 @@ impl Tasks {
             tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
         }
         for request in &scenario.requests {
-            tasks.has_seals |= matches!(request.ask, Ask::Seal { .. });
             let Ask::Order { submission, tasks: ranges, order } = &request.ask else { continue };
             for task in
                 ranges.iter().cloned().flatten().map(|index| Task { plan: *submission, index })
@@ -84,6 +86,12 @@ impl Tasks {
         if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
             self.plans[place].at = at;
         }
+    }
+
+    /// Notes raw data, unless the name is known.
+    pub fn produced(&mut self, at: Millis, node: NodeId, name: &str, hash: Hash) {
+        let raw = || Raw { hash, node, at, seal: self.seals.over(name) };
+        self.raw.entry(NameKey::of(name)).or_insert_with(raw);
     }
 
     pub fn plan(&self, id: PlanId) -> Option<usize> {

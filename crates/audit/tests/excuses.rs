@@ -12,6 +12,7 @@ use support::*;
 
 const LANDERS: [u16; 2] = [3, 4];
 const RELEASE: &str = "[[release]]\nat = '0s'\nnode = 'lander-1'\nprefix = 'old/'";
+const SEAL: &str = "[[seal]]\nat = '5m'\nnode = 'rover-3'\nprefix = 'sol/'";
 
 /// Three rovers and two landers. The first rover submits `old/t`, which reads `inputs`.
 fn play(inputs: &str, entries: impl IntoIterator<Item = Entry>) -> Violations {
@@ -141,7 +142,7 @@ fn only_its_own_late_copy_excuses_a_home_for_not_flagging_a_mismatch() {
 #[test]
 fn a_result_whose_input_never_existed_is_a_wrong_answer() {
     let broken = |input: Vec<Entry>| {
-        let result = vec![stored(0, named_result(1, "old/t", "old/t")), is_final(0, 0, "old/t")];
+        let result = vec![stored(0, named_result(1, "old/t", "old/t+")), is_final(0, 0, "old/t+")];
         play("['old/raw']", [input, result].concat()).wrong_answer
     };
     assert_eq!([broken(vec![stored(0, old_raw())]), broken(Vec::new())], [0, 1]);
@@ -155,4 +156,25 @@ fn of_rival_leases_one_must_have_ended_and_so_must_the_claimant_s_own() {
         play("[]", [leased(0, 0, 0, 600)].into_iter().chain(rivals).chain([claim])).lease
     };
     assert_eq!([broken(0, 1_600), broken(0, 1_599), broken(2, 1_600)], [0, 1, 1]);
+}
+
+#[test]
+fn a_gather_may_lack_only_an_input_that_its_node_forgot_before_sealing() {
+    let broken = |loser: u16, lost_at| {
+        let put = |node, name: &str| {
+            let (name, hash) = (name.into(), Hash::of(name.as_bytes()));
+            (2 * MINUTE, node, Evidence::Produced { name, hash })
+        };
+        let mut story = [
+            put(2, "sol/0"),
+            put(0, "map"),
+            (lost_at * MINUTE, loser, Evidence::DiskReplaced(Vec::new())),
+            (9 * MINUTE, 0, Evidence::Stored(named_result(0, "t", "t+"))),
+            is_final(9 * MINUTE, 0, "t+"),
+        ];
+        story.sort_by_key(|&(at, ..)| at);
+        let task = "name = 't'\ninputs = ['sol/0', 'map']\ngather = true";
+        audit_of(&Setting { blocks: SEAL, nodes: "", task }, story).violations.wrong_answer
+    };
+    assert_eq!([broken(2, 3), broken(2, 1), broken(1, 3)], [0, 1, 1]);
 }

@@ -4,7 +4,7 @@
 use corvid_core::ids::{Hash, NodeId, PackId, RunId};
 use corvid_core::pack::Lineage;
 use corvid_core::time::{MINUTE, Millis};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::copies::Copies;
@@ -19,6 +19,8 @@ pub struct AcceptedCheck {
     tasks: PerTask<Results>,
     /// The flags that each node has raised on its present disk.
     flags: FxHashSet<(NodeId, Task)>,
+    /// The inputs of each run of a gathering task.
+    gathered: FxHashMap<(Task, RunId), Box<[Hash]>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -43,12 +45,27 @@ struct Stored {
 
 impl AcceptedCheck {
     pub fn new(tasks: &Tasks) -> Self {
-        Self { tasks: PerTask::new(tasks), flags: FxHashSet::default() }
+        Self {
+            tasks: PerTask::new(tasks),
+            flags: FxHashSet::default(),
+            gathered: FxHashMap::default(),
+        }
     }
 
     pub fn learn(&mut self, task: Task, lineage: &Lineage, hash: Hash, pack: PackId) {
         let inputs = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, &lineage.inputs);
         self.tasks[task].stored.push(Stored { run: lineage.run, hash, pack, inputs });
+    }
+
+    pub fn learn_gathered(&mut self, task: Task, lineage: &Lineage) {
+        self.gathered.insert((task, lineage.run), lineage.inputs.clone());
+    }
+
+    /// What the accepted result of a gathering task was made from.
+    pub fn accepted_inputs(&self, task: Task) -> &[Hash] {
+        let results = &self.tasks[task];
+        let run = results.accepted.map(|place| results.stored[usize::from(place)].run);
+        run.and_then(|run| self.gathered.get(&(task, run))).map_or(&[], |inputs| inputs)
     }
 
     pub fn accepted_run(
@@ -142,7 +159,7 @@ impl AcceptedCheck {
         let let_go = |pack| {
             copies.of(pack).is_some_and(|it| it.holders.is_empty() && !it.discharged.is_empty())
         };
-        if is_open && !tasks.has_seals && self.packs(task, None).any(let_go) {
+        if is_open && tasks.seals.is_empty() && self.packs(task, None).any(let_go) {
             findings.broke(Promise::Saved, |_| {
                 format!("a release deleted a result of {} that was not accepted", tasks.name(task))
             });

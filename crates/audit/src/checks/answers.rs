@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::checks::accepted::AcceptedCheck;
 use crate::evidence::{Answer, Question, Run};
 use crate::findings::{Findings, Promise};
-use crate::tasks::{PerTask, Source, Task, Tasks};
+use crate::tasks::{PerTask, Raw, Source, Task, Tasks};
 
 pub struct AnswerCheck {
     answer: Answer,
@@ -28,6 +28,8 @@ struct Verdict {
     /// The accepted hash, or failing that the right one.
     hash: Option<Hash>,
     taint: Taint,
+    /// A seal's list may have left out what it is built on.
+    may_be_void: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,29 +73,43 @@ impl AnswerCheck {
         task: Task,
         inputs: &[Source],
         tasks: &Tasks,
+        disk_losses: &[(NodeId, Millis)],
         results: &AcceptedCheck,
         findings: &mut Findings,
     ) {
         let accepted = results.accepted(task);
-        let mut taint = Taint::None;
         let (name, block) = (tasks.name(task), tasks.block(task));
-        let hashes: Option<Vec<Hash>> = (inputs.iter())
-            .map(|input| match *input {
-                Source::Raw(raw) => Some(raw.hash),
-                Source::Task(input) => {
-                    taint = taint.max(self.verdicts[input].taint);
-                    self.verdicts[input].hash
-                }
-                Source::Missing => None,
-            })
-            .filter(|hash| hash.is_some() || !block.gather)
-            .collect();
-        // A gathering task with nothing to gather is skipped, and so has no right answer.
-        let hashes = hashes.filter(|hashes| !hashes.is_empty() || inputs.is_empty());
-        let right = hashes.and_then(|inputs| {
+        let verdict = |input: &Source| match *input {
+            Source::Raw(Raw { hash, node, at, seal }) => Verdict {
+                hash: Some(hash),
+                taint: Taint::None,
+                may_be_void: seal.is_some_and(|seal| seal.may_leave_out(node, at, disk_losses)),
+            },
+            Source::Task(input) => self.verdicts[input],
+            Source::Missing => Verdict::default(),
+        };
+        let mut given: Vec<_> = inputs.iter().map(verdict).collect();
+        let mut taint = given.iter().map(|input| input.taint).max().unwrap_or_default();
+        given.retain(|input| input.hash.is_some() || !block.gather);
+        let doubtful: Vec<_> = (0..given.len()).filter(|&at| given[at].may_be_void).collect();
+        let may_be_void =
+            if block.gather { doubtful.len() == given.len() } else { !doubtful.is_empty() };
+        let answer_without = |left_out: &[usize]| {
+            let kept = given.iter().enumerate().filter(|(at, _)| !left_out.contains(at));
+            let hashes: Vec<_> = kept.map(|(_, input)| input.hash).collect::<Option<_>>()?;
             let (kind, output_bytes) = (&block.kind, block.output_bytes);
-            (self.answer)(Question { name: &name, kind, inputs: &inputs, output_bytes })
-        });
+            // A gathering task with nothing to gather is skipped, and so has no right answer.
+            let question = Question { name: &name, kind, inputs: &hashes, output_bytes };
+            (!hashes.is_empty() || inputs.is_empty()).then(|| (self.answer)(question))?
+        };
+        let mut right = answer_without(&[]);
+        if block.gather && accepted.is_some() && accepted != right {
+            // The result says which inputs it had, and may lack only those that a seal may.
+            let had = results.accepted_inputs(task);
+            let lacked = |&at: &usize| !given[at].hash.is_some_and(|hash| had.contains(&hash));
+            right =
+                answer_without(&Vec::from_iter(doubtful.iter().copied().filter(lacked))).or(right);
+        }
 
         let lacks_input = inputs.iter().any(|input| matches!(input, Source::Missing));
         if accepted.is_some() && lacks_input && !block.gather {
@@ -119,6 +135,6 @@ impl AnswerCheck {
         }
         // With no acceptance on record, a suspect run leaves it open what dependents were built on.
         let assumed = right.filter(|_| !self.suspects.contains_key(&task));
-        self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint };
+        self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint, may_be_void };
     }
 }

@@ -50,7 +50,9 @@ pub fn audit_of(
         ("plan.toml", &plan),
     ])
     .unwrap();
-    let answer = Box::new(|question: Question<'_>| Some(Hash::of(question.name.as_bytes())));
+    let answer = Box::new(|Question { name, inputs, .. }: Question<'_>| {
+        Some(Hash::of(format!("{name}{}", "+".repeat(inputs.len())).as_bytes()))
+    });
     let mut auditor = Auditor::new(&scenario, answer, 0);
     (0..3).for_each(|node| auditor.observe(0, NodeId(node), Evidence::Started(start(node))));
     auditor.observe(0, NodeId(0), Evidence::Submitted { submission: 0, plan: PLAN });
@@ -73,7 +75,7 @@ pub fn pack(maker: u16, name: &str, bytes: &str, origin: Origin) -> SharedManife
     })
 }
 
-/// The right bytes are the name.
+/// The right bytes are the name, and a `+` for each input.
 pub fn named_result(maker: u16, name: &str, bytes: &str) -> SharedManifest {
     let run = RunId { start: start(maker), attempt: 0 };
     let lineage = Lineage { task: TASK, run, inputs: [].into(), provisional: [].into() };

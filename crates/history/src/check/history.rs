@@ -48,8 +48,8 @@ pub struct History<'a> {
     pub orders: Vec<(Order, usize, &'a Call, &'a String)>,
     /// When the retry of each task was sent.
     retried: BTreeMap<&'a str, Ms>,
-    /// When the release of each name was sent. From then on the fleet need not keep it.
-    released: BTreeMap<&'a str, Ms>,
+    /// The release of each name that was put by then. Once it is sent, the fleet need not keep that.
+    pub released: BTreeMap<&'a str, &'a Call>,
     /// The first answer that called each item saved, or accepted.
     pub saved: BTreeMap<&'a Item, &'a Call>,
     pub accepted: BTreeMap<&'a Item, &'a Call>,
@@ -125,6 +125,12 @@ impl<'a> History<'a> {
             | Exchange::Submit { outcome: Outcome::Refused(code), .. }
                 if *code != corvid_api::Code::Unavailable => {}
             Exchange::Put { item, .. } => {
+                let name = item.name();
+                let came_first = |release: &&Call| release.got < call.sent;
+                if !self.puts.contains_key(name) && self.released.get(name).is_some_and(came_first)
+                {
+                    self.released.remove(name);
+                }
                 self.rivals.extend(self.puts.insert(item.name(), (node, call)));
                 if call.is_done() {
                     self.glimpse(item, node, call);
@@ -140,7 +146,7 @@ impl<'a> History<'a> {
                 self.glimpse(item, node, call);
             }
             Exchange::Look { name, found } => {
-                if self.released.get(&**name).is_none_or(|&released| call.sent <= released) {
+                if self.released.get(&**name).is_none_or(|release| call.sent <= release.sent) {
                     self.looks.insert((name, node), call.sent);
                 }
                 found.iter().for_each(|item| self.glimpse(item, node, call));
@@ -159,14 +165,14 @@ impl<'a> History<'a> {
                 self.polls[node].push((call, poll));
                 self.end = self.end.max(call.got);
             }
-            Exchange::Order { order, name, .. } => {
+            Exchange::Order { order, name, outcome } => {
                 self.orders.push((*order, node, call, name));
-                let times = match order {
-                    Order::Release => &mut self.released,
-                    Order::Retry => &mut self.retried,
-                    _ => return,
-                };
-                times.entry(name).or_insert(call.sent);
+                let is_refused = matches!(outcome, Outcome::Refused(code) if *code != corvid_api::Code::Unavailable);
+                match order {
+                    Order::Release if !is_refused => _ = self.released.entry(name).or_insert(call),
+                    Order::Retry => _ = self.retried.entry(name).or_insert(call.sent),
+                    _ => {}
+                }
             }
             Exchange::Read { .. }
             | Exchange::Disk { .. }
@@ -225,7 +231,7 @@ impl<'a> History<'a> {
 
     /// Until when the fleet must keep an item.
     pub fn kept_until(&self, item: &Item) -> Ms {
-        self.released.get(item.name()).copied().unwrap_or(NEVER)
+        self.released.get(item.name()).map_or(NEVER, |release| release.sent)
     }
 
     /// The calls of these polls, as far as there are any.

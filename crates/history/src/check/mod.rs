@@ -103,7 +103,9 @@ pub fn check(entries: &[Entry]) -> Result<Report, Error> {
     history.faults.iter().for_each(|fault| *faults.entry(fault.kind).or_default() += 1);
     let mut verdicts =
         Vec::from(PROMISES.map(|(promise, checker)| judge(&history, promise, checker)));
-    verdicts.push(judge(&epilogue, "retired", retirement::retired));
+    let mut retired = judge(&epilogue, "retired", retirement::retired);
+    retirement::only_released_data_is_spared(&history, &epilogue, &mut retired);
+    verdicts.push(retired);
     Ok(Report {
         nodes: history.ids().len(),
         real_s: history.end.max(epilogue.end).saturating_sub(history.header.began) / 1000,

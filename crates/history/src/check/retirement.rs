@@ -25,11 +25,7 @@ pub fn retired(history: &History, verdict: &mut Verdict) {
         }
     }
 
-    let is_released = |pack| history.rows(&history.packs, pack).any(|pack| pack.released);
-    for &item in history.saved.keys() {
-        if history.rows(&history.copies, item).any(|copy| copy.packs.iter().any(is_released)) {
-            continue;
-        }
+    for &item in history.saved.keys().filter(|item| !is_marked_released(history, item)) {
         let nodes =
             history.copies.get(item).into_iter().flatten().filter(|&(&node, _)| node != retired);
         let copies: Vec<_> =
@@ -39,4 +35,18 @@ pub fn retired(history: &History, verdict: &mut Verdict) {
             || format!("{name} is retired, and in the end the others have {item} as {copies:?}"),
         );
     }
+}
+
+/// [`retired`] spares the packs that a node lists as released, so a planner must have released them.
+pub fn only_released_data_is_spared(main: &History, epilogue: &History, verdict: &mut Verdict) {
+    for &item in epilogue.saved.keys().filter(|item| is_marked_released(epilogue, item)) {
+        verdict.case(main.kept_until(item) < NEVER, || {
+            format!("{item} is in a pack that is listed as released, but nobody released it")
+        });
+    }
+}
+
+fn is_marked_released(history: &History, item: &Item) -> bool {
+    let is_released = |pack| history.rows(&history.packs, pack).any(|pack| pack.released);
+    history.rows(&history.copies, item).any(|copy| copy.packs.iter().any(is_released))
 }

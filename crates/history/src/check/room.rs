@@ -11,9 +11,11 @@ use crate::record::*;
 
 /// A put may not take the last part in so many of `storage`.
 const MARGIN_PARTS: u64 = 200;
+/// At most one part in so many holds what the record does not show: logs, and what tasks are reading.
+const IN_USE_PARTS: u64 = 5;
 
 /// A node refuses raw data as `full` only when it has no spare copy, the data would not fit without
-/// them either, or its file system is full. A copy with a silent keeper is not spare.
+/// them either, or its file system is full. A copy with a keeper that is gone is not spare.
 pub fn room(history: &History, verdict: &mut Verdict) {
     for &(node, call) in &history.calls {
         let Exchange::Put { item, size, outcome: Outcome::Refused(Code::Full) } = &call.exchange
@@ -29,9 +31,14 @@ pub fn room(history: &History, verdict: &mut Verdict) {
             continue;
         }
         let flaw = match history.header.nodes[node].rover {
-            true if cannot_fit(history, node, item, *size) => None,
+            true if usage_after(history, node, item)
+                .is_some_and(|it| *size as u64 > room_in(it)) =>
+            {
+                None
+            }
+            true if had_ample_room(history, node, call, item, *size) => Some("ample room".into()),
             true => {
-                let heard = |copy: &Copy| !copy.keepers.iter().any(|k| is_silent(history, call, k));
+                let heard = |copy: &Copy| !copy.keepers.iter().any(|k| is_gone(history, call, k));
                 spare(history, node, polls, |_, copy| heard(copy))
                     .map(|kept| format!("a spare copy of {kept}"))
             }
@@ -44,24 +51,49 @@ pub fn room(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whether one fault surely kept the keeper out of the called node's reach, for the fleet's whole
-/// `silence` before the call and until its answer.
-fn is_silent(history: &History, call: &Call, keeper: &str) -> bool {
+/// Whether one fault surely hid the keeper from most of the fleet, the called node included, for the
+/// fleet's whole `silence` before the call and until its answer. The node's own isolation or downtime
+/// says nothing against a keeper.
+fn is_gone(history: &History, call: &Call, keeper: &str) -> bool {
     let since = call.sent.saturating_sub(SILENCE_MINUTES * history.minute());
-    let hides = |fault: &Fault| fault.separates(&call.node, keeper) && fault.spans(since, call.got);
+    let hides = |fault: &Fault| {
+        let members = &history.header.nodes;
+        let with_it = || members.iter().filter(|it| !fault.separates(&call.node, &it.name));
+        let landers = with_it().filter(|member| !member.rover).count();
+        fault.separates(&call.node, keeper)
+            && fault.spans(since, call.got)
+            && (2 * with_it().count() > members.len() || landers >= 2)
+    };
     history.any_fault(since, call.got, hides)
 }
 
-/// Whether the record shows that a refused put was too large even if the node had deleted every copy
-/// that two others keep.
-fn cannot_fit(history: &History, node: usize, item: &Item, size: usize) -> bool {
-    history.calls.iter().any(|(at, call)| match &call.exchange {
-        Exchange::Disk { name, usage } if *at == node && name == item.name() => {
-            let room = usage.storage - usage.storage / MARGIN_PARTS;
-            size as u64 > room.saturating_sub(usage.records).saturating_sub(usage.duty)
-        }
-        _ => false,
+/// Whether the node was alone, so that no arriving pack held room, and could have deleted well more
+/// than the put needs. No copy need be [`spare`] for that: pins and inputs must go too.
+fn had_ample_room(history: &History, node: usize, call: &Call, item: &Item, size: usize) -> bool {
+    let since = call.sent.saturating_sub(history.minute());
+    let alone = |fault: &Fault| {
+        fault.kind == FaultKind::Cut
+            && fault.nodes.len() == 1
+            && fault.hits(&call.node)
+            && fault.spans(since, call.got)
+    };
+    let ample = |usage: Usage| size as u64 + usage.storage / IN_USE_PARTS <= room_in(usage);
+    history.any_fault(since, call.got, alone)
+        && !history.any_fault(0, call.got, |fault| fault.kind == FaultKind::Destroy)
+        && usage_after(history, node, item).is_some_and(ample)
+}
+
+fn usage_after(history: &History, node: usize, item: &Item) -> Option<Usage> {
+    history.calls.iter().find_map(|(at, call)| match &call.exchange {
+        Exchange::Disk { name, usage } if *at == node && name == item.name() => Some(*usage),
+        _ => None,
     })
+}
+
+/// What is left if the node deletes every copy that two others keep.
+fn room_in(usage: Usage) -> u64 {
+    let room = usage.storage - usage.storage / MARGIN_PARTS;
+    room.saturating_sub(usage.records).saturating_sub(usage.duty)
 }
 
 /// A lander has room for everything, unless its file system is full.

@@ -156,6 +156,25 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     ("failed", "it has a result", |s| s.copy(&[0], 30, Item::of("broken", b""), State::Local)),
     ("retired", "it is still a keeper", |s| s.epilogue().copy(&[0, 2], 20, raw(), State::Saved)),
     ("retired", "its copy is not made again", |s| s.epilogue().lose(&[2], 0, raw())),
+    ("retired", "its copy is called released instead", |s| {
+        s.epilogue().lose(&[2], 0, raw());
+        let pack = Pack { tokens: Vec::new(), released: true };
+        s.epilogue().edit(&[0], 0, |view| view.packs.extend([(raw().1, pack.clone())]));
+    }),
+    ("survives", "deleted under a release that was refused", |s| {
+        s.lose(&[0, 1], 28, raw());
+        let outcome = Outcome::Refused(Code::Invalid);
+        s.call(0, 26, Exchange::Order { order: Order::Release, name: "raw".into(), outcome });
+    }),
+    ("survives", "deleted under a release that came before its put", |s| {
+        s.call(0, 78, order(Order::Release, "late"));
+        s.call(0, 80, put("late", 1));
+        s.copy(&[0, 1], 80, bytes("late", 1), State::Saved);
+        s.lose(&[0, 1], 85, bytes("late", 1));
+    }),
+    ("room", "refused by a rover that is alone with no cache, and has ample room", |s| {
+        s.refuse_alone(401)
+    }),
     ("retired", "it is still talked to", |s| s.epilogue().task(&[1], 30, "after", waiting(0))),
     ("retired", "it is given a task", |s| {
         s.epilogue().task(&[2], 20, "after", held("lander-2", [0, 0]));
@@ -323,7 +342,8 @@ fn released_data_need_not_be_kept() {
 
 #[test]
 fn what_the_manual_allows_is_no_violation() {
-    let allowed: [(&str, Doctor); 11] = [
+    let allowed: [(&str, Doctor); 12] = [
+        ("what tasks read may hold the rest of the room", |s| s.refuse_alone(400)),
         ("made during the last reads, and then listed by two", |s| s.save_at_the_end(&[0, 1])),
         ("cache stays if a put would not fit without it", |s| s.refuse_a_byte(2, 0)),
         ("a result goes after 10 minutes", |s| s.drop_a_result(90)),
@@ -354,7 +374,7 @@ fn what_the_manual_allows_is_no_violation() {
 }
 
 #[test]
-fn a_copy_is_spare_until_a_keeper_was_surely_out_of_reach_for_the_whole_silence() {
+fn a_copy_is_spare_until_the_fleet_has_surely_missed_a_keeper_for_the_whole_silence() {
     use FaultKind::*;
     // The landers keep rover-1's cache, and it refuses a put at 97 s. The silence is 90 s, and
     // each end of a fault is in doubt for 100 ms.
@@ -369,11 +389,11 @@ fn a_copy_is_spare_until_a_keeper_was_surely_out_of_reach_for_the_whole_silence(
         verdicts.iter().find(|verdict| verdict.promise == "room").unwrap().violations.len()
     };
     for (what, kind, node, from, to, expected) in [
-        ("alone for just over the silence", Cut, 2, 6_899, NEVER, 0),
-        ("alone for no longer than the silence", Cut, 2, 6_900, NEVER, 1),
-        ("the cut ends just after the refusal", Cut, 2, 1_000, 97_101, 0),
-        ("the cut may have ended", Cut, 2, 1_000, 97_100, 1),
-        ("one keeper is cut off", Cut, 1, 6_899, NEVER, 0),
+        ("the rover itself is alone", Cut, 2, 1_000, NEVER, 1),
+        ("a keeper is cut off for just over the silence", Cut, 1, 6_899, NEVER, 0),
+        ("and for no longer than the silence", Cut, 1, 6_900, NEVER, 1),
+        ("the cut ends just after the refusal", Cut, 1, 1_000, 97_101, 0),
+        ("the cut may have ended", Cut, 1, 1_000, 97_100, 1),
         ("one keeper was destroyed", Destroy, 1, 6_899, NEVER, 0),
         ("one keeper was destroyed too lately", Destroy, 1, 6_900, NEVER, 1),
         ("the absent node is no keeper", Cut, 3, 1_000, NEVER, 1),
@@ -386,8 +406,8 @@ fn a_copy_is_spare_until_a_keeper_was_surely_out_of_reach_for_the_whole_silence(
         s.kept_by(&[0, 2, 3], 80, bytes("other", 1), State::Saved, [0, 3]);
     };
     assert_eq!(violations(Cut, 1, 1_000, NEVER, other_cache), 1, "another copy is still spare");
-    let second_cut: Doctor = |s| s.fault(Cut, 2, 51, END);
-    assert_eq!(violations(Cut, 2, 1_000, 50_000, second_cut), 1, "a contact between two cuts");
+    let second_cut: Doctor = |s| s.fault(Cut, 1, 51, END);
+    assert_eq!(violations(Cut, 1, 1_000, 50_000, second_cut), 1, "a contact between two cuts");
 }
 
 #[test]

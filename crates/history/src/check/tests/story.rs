@@ -318,6 +318,14 @@ impl Story {
         self.call(node, 40, Exchange::Disk { name: "new".into(), usage });
     }
 
+    /// rover-1 is cut off and refuses a byte, though it could make room for so many of its 2,000.
+    pub fn refuse_alone(&mut self, room: u64) {
+        self.fault(FaultKind::Cut, 2, 80, 95);
+        self.call(2, 90, refused_put("new"));
+        let usage = Usage { storage: 2_000, records: 990, duty: 1_000 - room };
+        self.call(2, 90, Exchange::Disk { name: "new".into(), usage });
+    }
+
     /// rover-1 puts `brief` at 80 s, evicts it before its next poll, and releases it at 82 s.
     /// lander-1 lists it meanwhile. lander-2 is paused, and then says whether it has it.
     pub fn release_soon(&mut self, second_copy: bool) {
