@@ -48,12 +48,51 @@ pub struct Token {
     pub holder_end: Option<Lease>,
 }
 
-/// Where the task's lead input appeared, so that a token which waits elsewhere can go there.
+/// Where the task's inputs are, so that a token which waits elsewhere can go there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Site {
-    /// False for a guess from where a neighbouring task's input appeared.
-    pub sure: bool,
+    /// Twice a weight, and one more if it is sure. Up to disk format 1.3 this was a `bool`, which
+    /// encodes as 0 and 1 do.
+    pub rank: u8,
     pub node: NodeId,
+}
+
+impl Site {
+    /// The lead input is there or, if not `sure`, will be, going by a neighbouring task's.
+    pub fn of_lead(sure: bool, node: NodeId) -> Self {
+        Self { rank: sure.into(), node }
+    }
+
+    /// The node has that many bytes of the inputs. Its weight is their logarithm.
+    pub fn bid(bytes: u64, node: NodeId) -> Self {
+        Self { rank: 2 * bytes.max(1).ilog2() as u8, node }
+    }
+
+    /// The task is to run there, wherever its inputs are.
+    pub fn anchor(node: NodeId) -> Self {
+        Self { rank: u8::MAX, node }
+    }
+
+    pub fn won(self) -> Self {
+        Self { rank: self.rank | 1, ..self }
+    }
+
+    pub fn is_sure(self) -> bool {
+        self.rank % 2 == 1
+    }
+
+    /// Whether it was named for the bytes that are there.
+    pub fn is_weighed(self) -> bool {
+        (2..u8::MAX).contains(&self.rank)
+    }
+
+    pub fn is_bid(self) -> bool {
+        self.is_weighed() && !self.is_sure()
+    }
+
+    pub fn outweighs(self, other: Option<Self>) -> bool {
+        other.is_none_or(|other| self.rank / 2 > other.rank / 2)
+    }
 }
 
 /// A finished run.

@@ -28,7 +28,6 @@ impl Node {
     }
 
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.ask_for_new_results(plan, tasks.clone());
         let Some(known) = self.plans.get(&plan) else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
@@ -43,8 +42,8 @@ impl Node {
                 continue;
             }
             let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
-            let elsewhere =
-                cell.site.map(|site| site.node).filter(|&site| site != self.me && may_travel);
+            let site = cell.site.filter(|site| !site.is_bid()).map(|site| site.node);
+            let elsewhere = site.filter(|&site| site != self.me && may_travel);
             for (tasks, block) in known.plan.by_block(tasks) {
                 if !cell.needs_run(block.verify, self.attempts()) {
                     updates.extend(ended(tasks));
@@ -92,8 +91,8 @@ fn add_stray(strays: &mut Vec<(Range<u32>, NodeId)>, index: u32, site: NodeId) {
 
 /// Whether the token came here for its inputs, with them or by a claim, rather than to wait.
 fn lead_was_here(cell: &TaskCell) -> bool {
-    match cell.site {
-        Some(site) => site.sure,
+    match cell.site.filter(|site| !site.is_bid()) {
+        Some(site) => site.is_sure(),
         None => cell.token.is_some_and(|token| token.hop > 0 || token.epoch > 0),
     }
 }

@@ -1,6 +1,6 @@
 //! A plan that this node knows, and which of its tasks' inputs are here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
-use crate::ledger::runs::Shared;
+use crate::ledger::runs::{Shared, ranges_of};
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header};
@@ -33,6 +33,8 @@ pub struct Known {
     voids: FxHashMap<u32, BTreeSet<u32>>,
     /// Tasks that have an input here only from a source that they may not read.
     pub held_back: BTreeSet<u32>,
+    /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
+    pub side_bytes: BTreeMap<u32, u64>,
     round_deadlines: bool,
     has_inputless_tasks: bool,
 }
@@ -100,6 +102,7 @@ impl Known {
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
             held_back: BTreeSet::new(),
+            side_bytes: BTreeMap::new(),
             has_inputless_tasks: plan.blocks().iter().any(|block| block.input_count == 0),
             plan: Dozing::new(plan),
             header,
@@ -181,6 +184,23 @@ impl Known {
             priority: orders.and_then(|o| o.priority).map_or(block.urgent_priority, |(_, p)| p),
             home: self.home,
         }
+    }
+
+    /// Those of these tasks, all of one block, that have every input that will ever exist.
+    pub fn complete(&self, tasks: Range<u32>) -> Vec<Range<u32>> {
+        let block = self.plan.block(tasks.start);
+        let may_be_complete = |(batch, tasks): &(BatchId, Range<u32>)| {
+            let first = (tasks.start % BATCH_TASKS) as usize;
+            match self.presence.get(&batch.number).map(|presence| &presence.counts) {
+                Some(Counts::Each(counts)) if self.voids.is_empty() => {
+                    counts[first..first + tasks.len()].contains(&(LEAD | block.input_count))
+                }
+                counts => counts.is_some(),
+            }
+        };
+        let tasks = BatchId::covering(PlanId([0; 8]), tasks).filter(may_be_complete);
+        let tasks = tasks.flat_map(|(_, tasks)| tasks);
+        ranges_of(tasks.filter(|&index| self.inputs(index, block) == Inputs::All))
     }
 
     /// Counts an input of these tasks in or out. Tells whether it is their lead.

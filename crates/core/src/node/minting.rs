@@ -1,5 +1,7 @@
 //! Cutting a new plan into lots, and minting their run tokens.
 
+mod chains;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use super::known::Known;
 use crate::ids::{NameKey, NodeId, PlanId};
 use crate::io::Notice;
 use crate::ledger::runs::{Runs, Shared};
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{Site, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::plan::Plan;
 use crate::policy::Lot;
@@ -23,12 +25,16 @@ pub const LOT_TASKS: u32 = 256;
 const LOTS_A_NODE: u32 = 4;
 /// How far up a chain of tasks the site of a lead input is looked for.
 const SITE_DEPTH: usize = 8;
+/// The most tasks of one block whose sites are looked for.
+const SITES_A_BLOCK: usize = 1 << 20;
 
 /// The tasks behind a [`Lot`].
 struct Cut {
     lot: Lot,
     tasks: Range<u32>,
     longest_runtime: Millis,
+    /// Its tasks stay at the lot's site, and their inputs come to them.
+    anchored: bool,
 }
 
 impl Node {
@@ -40,11 +46,12 @@ impl Node {
         let (view, now) = (self.view(), self.now);
         let mut batches: BTreeMap<BatchId, Runs<TaskCell>> = BTreeMap::new();
         let mut notices = Vec::with_capacity(cuts.len());
-        for Cut { lot, tasks, longest_runtime } in cuts {
+        for Cut { lot, tasks, longest_runtime, anchored } in cuts {
             let (holder, length) = self.policy.borrow_mut().place(&view, &lot);
             let holder = if self.is_retired(holder) { self.me } else { holder };
             let lease = self.lease_for(holder, lot.work, longest_runtime, length);
-            let cell = Shared::new(self.clocks.mint(holder, lease, now));
+            let site = lot.site.filter(|_| anchored).map(Site::anchor);
+            let cell = Shared::new(TaskCell { site, ..self.clocks.mint(holder, lease, now) });
             for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {
                 batches.entry(batch).or_default().push(tasks, cell.clone());
             }
@@ -60,15 +67,24 @@ impl Node {
         let names = self.fleet.ids().map(|id| (self.fleet.node(id).name.as_str(), id)).collect();
         let lots_to_deal = LOTS_A_NODE * self.fleet.nodes.len() as u32;
         let dealt_tasks = (known.plan.task_count() / lots_to_deal).clamp(1, LOT_TASKS);
+        let can_work = |&node: &NodeId| self.fleet.node(node).slots > 0 && !self.is_retired(node);
+        let anchors = chains::anchors(&known.plan, |name| self.expected_home(name, &names));
         let mut cuts: Vec<Cut> = Vec::new();
         for block in known.plan.blocks() {
             let urgency = known.urgency(block, &TaskCell::default());
             let has_inputs = block.input_count > 0;
+            // In a block that would keep the node busy for seconds, neighbours share a guess.
+            let (stride, mut expected) = (block.tasks.len().div_ceil(SITES_A_BLOCK) as u32, None);
             for index in block.tasks.clone() {
-                let site = self.expected_site(&known.plan, index, &names);
+                if (index - block.tasks.start) % stride == 0 {
+                    expected = self.expected_site(&known.plan, index, &names);
+                }
+                let anchor = anchors.get(&index).copied().filter(can_work);
+                let (site, anchored) = (anchor.or(expected), anchor.is_some());
                 let most = if has_inputs || site.is_some() { LOT_TASKS } else { dealt_tasks };
-                let takes_it = |Cut { lot, tasks, .. }: &Cut| {
+                let takes_it = |cut @ Cut { lot, tasks, .. }: &Cut| {
                     (lot.site, lot.urgency, lot.has_inputs) == (site, urgency, has_inputs)
+                        && cut.anchored == anchored
                         && tasks.len() < most as usize
                 };
                 match cuts.last_mut() {
@@ -81,6 +97,7 @@ impl Node {
                         lot: Lot { urgency, work: block.runtime, site, has_inputs },
                         tasks: index..index + 1,
                         longest_runtime: block.runtime,
+                        anchored,
                     }),
                 }
             }
@@ -105,10 +122,15 @@ impl Node {
             let lead = plan.input(task, block.lead);
             match plan.producer(&lead) {
                 Some(producer) => task = producer,
-                None if self.shelf.holds(NameKey::of(&lead)) => return Some(self.me),
-                None => return lead.split('/').find_map(|part| names.get(part).copied()),
+                None => return self.expected_home(&lead, names),
             }
         }
         None
+    }
+
+    /// Where raw data of this name is, or will appear.
+    fn expected_home(&self, name: &str, names: &FxHashMap<&str, NodeId>) -> Option<NodeId> {
+        let here = self.shelf.holds(NameKey::of(name)).then_some(self.me);
+        here.or_else(|| name.split('/').find_map(|part| names.get(part).copied()))
     }
 }

@@ -12,6 +12,7 @@ use super::shelf::Place;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::BatchId;
+use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
 use crate::plan::Plan;
 
@@ -88,6 +89,7 @@ impl Node {
             !self.ledger.all_tasks(id, tasks.start..tasks.end.min(total), TaskCell::is_over)
         });
         known.presence.retain(|number, _| known.open_batches.contains(number));
+        known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
     }
 
     pub(super) fn uses_of(&self, name: &str, only: Option<PlanId>) -> Uses {
@@ -113,21 +115,33 @@ impl Node {
         let kept = || self.ledger.pack(extent.pack).is_some_and(|cell| cell.kept_by(self.me));
         let kept_before_plan = only.is_some() && !made_here && kept();
         let (mut sharers, is_raw) = (0, item.lineage().is_none());
-        for (plan, tasks, position) in self.uses_of(&item.name, only) {
+        let uses = self.uses_of(&item.name, only);
+        let readers = uses.iter().map(|(_, tasks, _)| tasks.len() as u64).sum();
+        for (plan, tasks, position) in uses {
             let Some(known) = self.plans.get_mut(&plan) else { continue };
             let is_lead = known.count_input(tasks.clone(), position, true);
             if !is_lead {
                 sharers += tasks.len();
+                if made_here || kept_before_plan {
+                    self.add_side_input(plan, tasks.clone(), place, readers);
+                }
             } else if made_here {
                 self.announce_birthplace(plan, tasks.clone());
             } else if kept_before_plan || self.habits.tokens_follow_data_to > Role::Rover {
                 self.announce_site(plan, tasks.clone(), true);
             }
+            if is_lead && only.is_none() {
+                self.review_bids(plan, tasks.clone());
+            }
             if is_lead && is_raw {
                 self.announce_from_afar(plan, tasks.clone(), place);
             }
-            if only.is_none() {
+            if only.is_none() && (is_lead || tasks.len() == 1) {
                 self.inputs_changed(plan, tasks);
+            } else if only.is_none() {
+                // Any other input changes what a task waits for only if it is the last to come.
+                let complete = self.plans[&plan].complete(tasks);
+                complete.into_iter().for_each(|tasks| self.inputs_changed(plan, tasks));
             }
         }
         if sharers >= POPULAR_TASKS && self.custody.popular.insert(extent.pack) {
@@ -182,6 +196,8 @@ impl Node {
         self.count_votes(plan, tasks.clone());
         self.void_skipped(plan, tasks.clone(), None);
         self.review_results(plan, tasks.clone());
+        self.ask_for_new_results(plan, tasks.clone());
+        self.review_bids(plan, tasks.clone());
         self.review_duties(plan, tasks);
     }
 }

@@ -243,7 +243,8 @@ impl Node {
 
     /// Marks a result as grounded once its inputs are accepted, or as refused if one of them lost.
     fn ground(&mut self, name: NameKey, lineage: Lineage, may_fetch: bool) {
-        for &Provisional { position, task, run } in &lineage.provisional {
+        // Inputs are mostly accepted in order, so once the last is, there is no more to wait for.
+        for &Provisional { position, task, run } in lineage.provisional.iter().rev() {
             self.sync.take_plan(task.plan);
             let cell = self.ledger.task(task).filter(|cell| !cell.accepted.is_empty());
             if cell.is_some_and(|cell| cell.accepts(run)) {

@@ -1,6 +1,8 @@
 //! Telling a token that waits in the wrong place where its lead input is. A holder that has the
 //! input takes no notice, and one that lacks it hands the token to the site.
 
+mod bids;
+
 use std::ops::Range;
 
 use super::Node;
@@ -14,14 +16,18 @@ use crate::ledger::task::{Site, TaskCell, Token};
 const GUESSED_TASKS: u32 = 512;
 
 impl Node {
+    fn tokens_follow_data_here(&self) -> bool {
+        self.spec().role >= self.habits.tokens_follow_data_to && !self.habits.flood
+    }
+
     /// Says that the lead input is here or, if not `sure`, will be. Tells whether that was news.
     pub(super) fn announce_site(&mut self, plan: PlanId, tasks: Range<u32>, sure: bool) -> bool {
         let (me, before) = (self.me, self.ledger.version());
-        if self.spec().role >= self.habits.tokens_follow_data_to && !self.habits.flood {
+        if self.tokens_follow_data_here() {
             self.ledger.apply(plan, tasks, |_, cell| {
-                let told = cell.site.is_some_and(|known| known.sure || !sure);
+                let told = cell.site.is_some_and(|known| known.is_sure() || !sure);
                 (cell.holder().is_some_and(|holder| holder != me) && !told).then(|| TaskCell {
-                    site: Some(Site { sure, node: me }),
+                    site: Some(Site::of_lead(sure, me)),
                     ..TaskCell::default()
                 })
             });
@@ -44,12 +50,12 @@ impl Node {
                 (token.epoch, token.hop) == (0, 0) && ![me, maker].contains(&token.holder)
             };
             let waits = |cell: &Shared<TaskCell>| {
-                cell.token.is_some_and(unmoved) && !cell.site.is_some_and(|site| site.sure)
+                cell.token.is_some_and(unmoved) && !cell.site.is_some_and(Site::is_sure)
             };
             !plan.near(index).map_or(is_named, |hint| hint == maker)
                 && self.ledger.task(TaskId { plan: id, index }).is_none_or(waits)
         };
-        let fact = TaskCell { site: Some(Site { sure: true, node: me }), ..TaskCell::default() };
+        let fact = TaskCell { site: Some(Site::of_lead(true, me)), ..TaskCell::default() };
         for tasks in ranges_of(tasks.filter(is_stray)) {
             self.ledger.add_to_tasks(id, tasks, fact.clone());
         }
@@ -62,7 +68,7 @@ impl Node {
             self.locate(&lead).is_some_and(|(_, extent)| extent.pack.start.node == self.me)
         };
         cell.token.is_some_and(|token| (token.epoch, token.hop) == (0, 0))
-            && cell.site == Some(Site { sure: true, node: self.me })
+            && cell.site == Some(Site::of_lead(true, self.me))
             && known.plan.block(task).input_count > 0
             && made_here()
     }

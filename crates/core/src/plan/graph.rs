@@ -111,6 +111,17 @@ impl Needs {
 }
 
 impl Plan {
+    /// `false` if it is certain that no so many tasks each need the next.
+    pub fn may_have_chain_of(&self, length: u32) -> bool {
+        let mut needed: Vec<usize> = (0..self.blocks.len()).collect();
+        for _ in 1..length {
+            needed = needed.iter().flat_map(|&block| self.needs.of(block)).collect();
+            needed.sort_unstable();
+            needed.dedup();
+        }
+        self.table.is_some() || !needed.is_empty()
+    }
+
     pub(super) fn spread_urgency(&mut self) {
         let deadlines = self.needs.least_downstream(self.blocks.iter().map(|b| b.deadline));
         let ranks = self.needs.least_downstream(self.blocks.iter().map(|b| Reverse(b.priority)));

@@ -96,7 +96,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         3 => (token(), lease())
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
         1 => (any::<bool>(), node())
-            .prop_map(move |(sure, node)| TaskCell { site: Some(Site { sure, node }), ..none() }),
+            .prop_map(move |(sure, node)| TaskCell { site: Some(Site::of_lead(sure, node)), ..none() }),
         4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: smallvec![(a, b)], mismatches, ..none() }),

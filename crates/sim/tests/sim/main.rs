@@ -9,6 +9,7 @@ mod full;
 mod homes;
 mod overdue;
 mod physics;
+mod placing;
 #[cfg(debug_assertions)]
 mod planted;
 mod relays;

@@ -5,7 +5,7 @@
 use super::stage::standing_runs;
 use super::{Inspector, Stage, Standing};
 use crate::ids::{NodeId, RunId, TaskId};
-use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::task::{Marks, Site, TaskCell};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trail {
@@ -36,7 +36,9 @@ impl Inspector<'_> {
                 // Hints and sites are about a task's lead input only.
                 if expected_on.is_none() && position == known.plan.block(index).lead {
                     let site = self.cell(TaskId { plan: id, index }).and_then(|cell| cell.site);
-                    let seen = site.filter(|site| site.sure).map(|site| site.node);
+                    let seen = site
+                        .filter(|&site| site == Site::of_lead(true, site.node))
+                        .map(|site| site.node);
                     expected_on = seen.or_else(|| known.plan.near(index));
                 }
             });
