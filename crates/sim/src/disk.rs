@@ -5,6 +5,7 @@ use corvid_core::io::Write;
 use corvid_core::pack::{Blob, Extent, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::PackSet;
+use postcard::experimental::serialized_size;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -18,7 +19,7 @@ const RECORD_OVERHEAD_BYTES: u64 = 32;
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     /// Each record, with its size once that has been measured.
-    records: FxHashMap<RecordKey, (Record, Option<u64>)>,
+    records: FxHashMap<RecordKey, (Box<Record>, Option<u64>)>,
     packs: FxHashMap<PackId, PackBytes>,
     stowed: PackSet,
     pack_bytes: u64,
@@ -87,7 +88,7 @@ impl Disk {
                     if let Record::Pack(manifest) = &record {
                         touched.push(manifest.id);
                     }
-                    self.records.insert(record.key(), (record, None));
+                    self.records.insert(record.key(), (record.into(), None));
                 }
                 Write::Delete(key) => {
                     if let RecordKey::Pack(pack) = key {
@@ -258,21 +259,22 @@ impl Disk {
     }
 
     pub(crate) fn manifest(&self, pack: PackId) -> Option<&SharedManifest> {
-        match self.records.get(&RecordKey::Pack(pack))? {
-            (Record::Pack(manifest), _) => Some(manifest),
+        match &*self.records.get(&RecordKey::Pack(pack))?.0 {
+            Record::Pack(manifest) => Some(manifest),
             _ => None,
         }
     }
 
     /// In no useful order, but the same one in every run.
     pub fn records(&self) -> impl Iterator<Item = &Record> {
-        self.records.values().map(|(record, _)| record)
+        self.records.values().map(|(record, _)| &**record)
     }
 
-    /// Encodes the records that changed since the last call, and returns the size of them all.
+    /// Measures the records that changed since the last call, and returns the size of them all.
     pub fn measure_metadata(&mut self) -> u64 {
-        let size = |(record, size): &mut (Record, Option<u64>)| {
-            *size.get_or_insert_with(|| encode(record).len() as u64 + RECORD_OVERHEAD_BYTES)
+        let size = |(record, size): &mut (Box<Record>, Option<u64>)| {
+            let encoded = || serialized_size(record).expect("every record has an encoding");
+            *size.get_or_insert_with(|| encoded() as u64 + RECORD_OVERHEAD_BYTES)
         };
         self.metadata_bytes = self.records.values_mut().map(size).sum();
         self.metadata_bytes

@@ -22,6 +22,17 @@ struct Tables {
     /// Each in the order of the packs' ids.
     by_key: FxHashMap<NameKey, SmallVec<[PackId; 1]>>,
     by_name: BTreeSet<Entry>,
+    /// Packs that are added to `by_name` when it is next read, which is seldom.
+    unsorted: Vec<PackId>,
+}
+
+impl Tables {
+    fn by_name(&mut self) -> &BTreeSet<Entry> {
+        for pack in self.unsorted.drain(..).filter_map(|pack| self.manifests.get(&pack)) {
+            self.by_name.extend(pack.items.iter().map(|item| (item.name.clone(), pack.id)));
+        }
+        &self.by_name
+    }
 }
 
 impl Index {
@@ -37,8 +48,8 @@ impl Index {
             if let Err(at) = packs.binary_search(&pack.id) {
                 packs.insert(at, pack.id);
             }
-            tables.by_name.insert((item.name.clone(), pack.id));
         }
+        tables.unsorted.push(pack.id);
     }
 
     pub fn remove(&self, pack: PackId) {
@@ -80,7 +91,7 @@ impl Vault for Index {
             None => Bound::Included((name.into(), PackId::default())),
         };
         self.tables()
-            .by_name
+            .by_name()
             .range::<Entry, _>((from, Bound::Unbounded))
             .take(PAGE)
             .cloned()

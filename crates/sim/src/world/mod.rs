@@ -5,6 +5,7 @@ mod faults;
 mod host;
 mod jobs;
 mod links;
+mod minute;
 mod process;
 mod sessions;
 mod transfers;

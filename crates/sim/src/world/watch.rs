@@ -1,13 +1,10 @@
 //! Evidence for promise 5: what two nodes knew as a contact began, and what they know later.
 
-use std::sync::Arc;
-
 use corvid_audit::comparisons::is_behind;
 use corvid_audit::evidence::{AGREEMENT_BPS, AGREEMENT_DELAY, AGREEMENT_TIME, Contact, Evidence};
-use corvid_core::ledger::ShardKey;
-use corvid_core::node::TokenSnapshot;
 use corvid_core::time::Millis;
 
+use super::minute::Minute;
 use super::{Happening, World};
 use crate::agenda::micros;
 use crate::network::{LinkId, Quality};
@@ -16,10 +13,8 @@ use crate::network::{LinkId, Quality};
 #[derive(Debug)]
 pub struct Watch {
     number: u64,
-    /// The tokens of both ends when the present minute began. `None` between checks.
-    before: Option<[Arc<TokenSnapshot>; 2]>,
-    /// The shards that those cover, unless they cover all.
-    keys: Option<Vec<ShardKey>>,
+    /// `None` between checks.
+    minute: Option<Minute>,
     rejoin: Option<Rejoin>,
 }
 
@@ -59,7 +54,7 @@ impl World {
                 compare_at_bytes: 0,
                 behind_at: [0; 2],
             });
-            self.link(link).watch = Some(Watch { number, before: None, keys: None, rejoin });
+            self.link(link).watch = Some(Watch { number, minute: None, rejoin });
             self.look(link, number);
         }
     }
@@ -74,15 +69,17 @@ impl World {
             return;
         }
         self.probe_rejoin(link, true);
-        let ([id, peer], after) = (link.0, self.tokens(link).map(Arc::new));
-        let watch = self.watch(link).expect("just found");
-        let wait = match watch.before.take() {
+        let begun = self.watch(link).expect("just found").minute.take();
+        let ledgers = link.0.map(|end| self.node(end).expect("a watched node runs").ledger());
+        let wait = match begun {
             None => {
-                watch.before = Some(after);
+                let minute = Minute::begin(ledgers, self.setting.options.thorough);
+                self.watch(link).expect("just found").minute = Some(minute);
                 AGREEMENT_TIME
             }
-            Some(before) => {
-                watch.rejoin = None;
+            Some(minute) => {
+                let ([id, peer], [before, after]) = (link.0, minute.end(ledgers));
+                self.watch(link).expect("just found").rejoin = None;
                 let contact = Contact { peer, before, after, stalled: false };
                 self.observe(id, contact.into_evidence(&self.setting.scenario.fleet));
                 self.setting.options.recheck
@@ -93,7 +90,7 @@ impl World {
 
     /// Sees whether a rejoin is over, if enough has arrived or nothing more is on its way.
     pub(super) fn probe_rejoin(&mut self, link: LinkId, is_quiet: bool) {
-        let Some(Watch { before: Some(before), rejoin: Some(rejoin), .. }) =
+        let Some(Watch { minute: Some(minute), rejoin: Some(rejoin), .. }) =
             self.hosts[link.owner()].links.get(&link).and_then(|link| link.watch.as_ref())
         else {
             return;
@@ -105,7 +102,7 @@ impl World {
             (self.now() - rejoin.began, rejoin.bytes, rejoin.behind_at);
         let agreed = (0..2).all(|own| {
             let ledger = self.node(link.0[own]).expect("a watched node runs").ledger();
-            let theirs = &before[1 - own].shards;
+            let theirs = minute.differing(1 - own);
             let mut places = (behind_at[own]..theirs.len()).chain(0..behind_at[own]);
             let first = places.find(|&place| {
                 let (key, theirs) = &theirs[place];
@@ -122,23 +119,5 @@ impl World {
         } else if let Some(rejoin) = rejoin {
             (rejoin.compare_at_bytes, rejoin.behind_at) = (bytes + bytes / 8, behind_at);
         }
-    }
-
-    /// Most of a long mission's shards are folded alike on both ends from the start of the minute,
-    /// so only a thorough run goes on to look at those.
-    fn tokens(&mut self, link: LinkId) -> [TokenSnapshot; 2] {
-        let keys = self.watch(link).and_then(|watch| watch.keys.take());
-        let [a, b] = link.0.map(|end| self.node(end).expect("a watched node runs").ledger());
-        if self.setting.options.thorough {
-            return [a.tokens(), b.tokens()];
-        } else if let Some(keys) = keys {
-            return [a.tokens_of(&keys), b.tokens_of(&keys)];
-        }
-        let mut keys: Vec<_> = a.tokens_beyond(b).chain(b.tokens_beyond(a)).collect();
-        keys.sort_unstable();
-        keys.dedup();
-        let tokens = [a.tokens_of(&keys), b.tokens_of(&keys)];
-        self.watch(link).expect("the link is watched").keys = Some(keys);
-        tokens
     }
 }
