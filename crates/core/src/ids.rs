@@ -20,7 +20,7 @@ impl NodeId {
 
 /// One life of a node's process. It names that life's clock, runs and packs, so a node that comes
 /// back on an old disk cannot reuse a name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartId {
     pub node: NodeId,
     /// Drawn at random by the driver for every start.
@@ -35,17 +35,32 @@ impl StartId {
 }
 
 /// The hash of a plan's content and witnesses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanId(pub [u8; 8]);
 
-/// The derived order would be the same, but it calls `memcmp`, and most maps are keyed by these.
+/// Most maps are keyed by these. The derived order would be the same, but it calls `memcmp`, and the
+/// derived hash takes several rounds.
 macro_rules! order_as_number {
-    ($type:ty, $number:expr) => {
+    ($type:ty, $wide:ty, $number:expr) => {
+        impl $type {
+            #[inline]
+            fn as_number(self) -> $wide {
+                let number: fn(Self) -> $wide = $number;
+                number(self)
+            }
+        }
+
+        impl std::hash::Hash for $type {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                self.as_number().hash(hasher);
+            }
+        }
+
         impl Ord for $type {
             #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
-                let number: fn(Self) -> u64 = $number;
-                number(*self).cmp(&number(*other))
+                self.as_number().cmp(&other.as_number())
             }
         }
 
@@ -58,8 +73,11 @@ macro_rules! order_as_number {
     };
 }
 
-order_as_number!(PlanId, |PlanId(bytes)| u64::from_be_bytes(bytes));
-order_as_number!(StartId, |StartId { node, nonce: [a, b, c, d, e, f] }| {
+order_as_number!(PlanId, u64, |PlanId(bytes)| u64::from_be_bytes(bytes));
+order_as_number!(NameKey, u128, |NameKey(bytes)| {
+    u128::from_be_bytes(std::array::from_fn(|k| bytes.get(k).copied().unwrap_or(0)))
+});
+order_as_number!(StartId, u64, |StartId { node, nonce: [a, b, c, d, e, f] }| {
     u64::from(node.0) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
 });
 
@@ -125,7 +143,7 @@ impl From<blake3::Hash> for Hash {
 }
 
 /// A short stand-in for a dataset's name in tables and requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameKey(pub [u8; 12]);
 
 impl NameKey {

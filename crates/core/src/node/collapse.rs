@@ -51,8 +51,9 @@ impl Node {
         self.collapse.swept = (self.now, self.ledger.version());
         if self.spec().role == Role::Rover {
             // Other nodes' results were only passing through, and each holds a cell unabridged.
-            let me = self.me;
-            self.evict_unused(OLD, |pack| pack.label.is_results() && pack.id.start.node != me);
+            let packs = self.shelf.packs().map(|stored| &stored.manifest);
+            let relayed = packs.filter(|it| it.label.is_results() && it.id.start.node != self.me);
+            self.evict_unused(OLD, relayed.map(|pack| pack.id).collect());
         }
         let mut batches: Vec<_> = self.ledger.quiet_batches(version).collect();
         batches.retain(|batch| self.is_past(batch.plan));

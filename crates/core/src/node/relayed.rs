@@ -14,27 +14,31 @@ use crate::time::{HOUR, Millis};
 /// Tasks that build on a result mostly run within this long of it.
 const KEPT_FOR: Millis = 4 * HOUR;
 
-/// Packs of results that came in this start, and that this node neither awaited nor asked for.
-pub type Relayed = BTreeSet<PackId>;
+/// One that still has a use is looked at again after this long.
+const LOOK_AGAIN: Millis = HOUR;
+
+/// Packs of results that came in this start, and that this node neither awaited nor asked for, each
+/// after the time at which it may next be deleted.
+pub type Relayed = BTreeSet<(Millis, PackId)>;
 
 impl Node {
     pub(super) fn note_relayed(&mut self, manifest: &Manifest) {
         // Under a flood, peers would only send them again.
         if self.spec().role == Role::Rover && manifest.label.is_results() && !self.habits.flood {
-            self.relayed.insert(manifest.id);
+            self.relayed.insert((self.now + KEPT_FOR, manifest.id));
         }
     }
 
     pub(super) fn drop_relayed(&mut self) {
-        self.relayed.retain(|&pack| self.shelf.has(pack));
+        let due = self.relayed.extract_if(..(self.now, PackId::default()), |_| true);
+        let due: BTreeSet<_> = due.map(|(_, pack)| pack).collect();
         let is_done = |pack: &PackId| {
             !self.custody.outbound.contains(pack)
                 && !self.custody.popular.contains(pack)
                 && self.requests.wanters(*pack).is_empty()
         };
-        let done: Relayed = self.relayed.iter().copied().filter(is_done).collect();
-        if !done.is_empty() {
-            self.evict_unused(KEPT_FOR, |manifest| done.contains(&manifest.id));
-        }
+        self.evict_unused(KEPT_FOR, due.iter().copied().filter(is_done).collect());
+        let left = due.into_iter().filter(|&pack| self.shelf.has(pack));
+        self.relayed.extend(left.map(|pack| (self.now + LOOK_AGAIN, pack)));
     }
 }

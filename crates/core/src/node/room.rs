@@ -11,7 +11,7 @@ use crate::io::Notice;
 use crate::ledger::BatchId;
 use crate::ledger::copies::Arrived;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::pack::{Lineage, Manifest};
+use crate::pack::Lineage;
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
 
@@ -252,13 +252,13 @@ impl Node {
     }
 
     /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
-    pub(super) fn evict_unused(&mut self, age: Millis, chosen: impl Fn(&Manifest) -> bool) {
-        let unused = self.shelf.packs().filter(|stored| {
+    pub(super) fn evict_unused(&mut self, age: Millis, chosen: Vec<PackId>) {
+        let stored = chosen.into_iter().filter_map(|pack| self.shelf.in_memory(pack));
+        let unused = stored.filter(|stored| {
             let Usage { arrived, last_read, .. } = stored.usage;
             stored.spare
                 && self.is_secure(stored)
                 && arrived.max(last_read) + age < self.now
-                && chosen(&stored.manifest)
                 && !self.slots.reads(stored.manifest.id)
                 && !self.needs(stored)
         });

@@ -17,7 +17,9 @@ use crate::vault::{PackSet, Vault};
 pub struct Shelf {
     slots: Vec<Option<Stored>>,
     vacant: Vec<u32>,
+    /// Each pack's slot, to go through them in order, and again to find one quickly.
     packs: BTreeMap<PackId, u32>,
+    slot_of: FxHashMap<PackId, u32>,
     names: FxHashMap<NameKey, SmallVec<[Place; 2]>>,
     pub stowed: Stowed,
     /// Packs that were woken, and are due for a review.
@@ -85,8 +87,8 @@ impl Shelf {
     pub fn new(vault: Arc<dyn Vault>, data_scale: u64) -> Self {
         let stowed = Stowed::new(vault, data_scale);
         let used_bytes = stowed.inventory.bytes.saturating_mul(data_scale);
-        let (slots, vacant, packs, names, stirred) = Default::default();
-        Self { slots, vacant, packs, names, stowed, stirred, used_bytes, item_count: 0 }
+        let (slots, vacant, packs, slot_of, names, stirred) = Default::default();
+        Self { slots, vacant, packs, slot_of, names, stowed, stirred, used_bytes, item_count: 0 }
     }
 
     pub fn get(&self, pack: PackId) -> Option<&Stored> {
@@ -95,15 +97,15 @@ impl Shelf {
 
     /// Gives no stowed pack.
     pub fn get_mut(&mut self, pack: PackId) -> Option<&mut Stored> {
-        self.slots[*self.packs.get(&pack)? as usize].as_mut()
+        self.slots[*self.slot_of.get(&pack)? as usize].as_mut()
     }
 
     pub fn in_memory(&self, pack: PackId) -> Option<&Stored> {
-        self.slots[*self.packs.get(&pack)? as usize].as_ref()
+        self.slots[*self.slot_of.get(&pack)? as usize].as_ref()
     }
 
     pub fn has(&self, pack: PackId) -> bool {
-        self.packs.contains_key(&pack) || self.stowed.has(pack)
+        self.slot_of.contains_key(&pack) || self.stowed.has(pack)
     }
 
     /// The packs in memory, in the order of their ids.
@@ -162,6 +164,7 @@ impl Shelf {
             self.slots.len() as u32 - 1
         });
         self.packs.insert(stored.manifest.id, slot);
+        self.slot_of.insert(stored.manifest.id, slot);
         self.slots[slot as usize] = Some(stored);
     }
 
@@ -187,7 +190,7 @@ impl Shelf {
     fn file(&mut self, pack: PackId, index: usize, name: NameKey) -> (Place, bool) {
         self.stowed.forget_copies();
         let place =
-            Place { slot: self.packs[&pack], index: index as u16, stowed: false, refused: false };
+            Place { slot: self.slot_of[&pack], index: index as u16, stowed: false, refused: false };
         let places = self.names.entry(name).or_default();
         let first = places.iter().all(|place| place.refused);
         places.push(place);
@@ -199,7 +202,7 @@ impl Shelf {
     pub fn refuse(&mut self, name: NameKey, place: Place) -> bool {
         self.wake_name(name);
         self.stowed.forget_copies();
-        let slot = self.packs.get(&self.pack_at(place).manifest.id).copied();
+        let slot = self.slot_of.get(&self.pack_at(place).manifest.id).copied();
         let is_it = |p: &&mut Place| (Some(p.slot), p.index) == (slot, place.index);
         let found = self.names.get_mut(&name).and_then(|all| all.iter_mut().find(is_it));
         found.is_some_and(|found| !std::mem::replace(&mut found.refused, true)) && !self.holds(name)
@@ -249,7 +252,8 @@ impl Shelf {
     /// Takes a pack out of memory, with the indices of the items that were their names' last
     /// usable copies there.
     fn take(&mut self, pack: PackId) -> Option<(Stored, Vec<usize>)> {
-        let slot = self.packs.remove(&pack)?;
+        let slot = self.slot_of.remove(&pack)?;
+        self.packs.remove(&pack);
         let stored = self.slots[slot as usize].take()?;
         self.stowed.forget_copies();
         self.vacant.push(slot);
