@@ -1,6 +1,7 @@
 //! What a node keeps on disk besides pack bytes.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,8 @@ pub enum Record {
     Number(NodeId),
     /// How long the other nodes are usually away.
     Patterns(Patterns),
+    /// What one step added to some shards, numbered in order. It is deleted once they are written whole.
+    News(u64, Arc<[(ShardKey, Shard)]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,9 +69,17 @@ pub enum RecordKey {
     Order,
     Number,
     Patterns,
+    News(u64),
 }
 
 impl Record {
+    /// The shards of which it holds facts that may be new.
+    pub fn shard_keys(&self) -> impl Iterator<Item = ShardKey> {
+        let whole = if let Self::Shard(key, _) = self { Some(*key) } else { None };
+        let news = if let Self::News(_, news) = self { &news[..] } else { &[] };
+        whole.into_iter().chain(news.iter().map(|(key, _)| *key))
+    }
+
     pub fn key(&self) -> RecordKey {
         match self {
             Self::Pack(manifest) => RecordKey::Pack(manifest.id),
@@ -85,6 +96,7 @@ impl Record {
             Self::Order(..) => RecordKey::Order,
             Self::Loss(_) => RecordKey::Loss,
             Self::Fold(key, _) => RecordKey::Fold(*key),
+            Self::News(number, _) => RecordKey::News(*number),
         }
     }
 }

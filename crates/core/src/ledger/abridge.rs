@@ -112,9 +112,7 @@ impl Ledger {
     fn rewrite(&mut self, key: ShardKey, cells: Runs<TaskCell>) {
         if let Some(entry) = self.shards.get_mut(&key).filter(|_| !cells.is_empty()) {
             entry.shard.overlay(&Shard::Tasks(Arc::new(cells)));
-            if std::mem::replace(&mut entry.written, false) {
-                self.unwritten.push(key);
-            }
+            self.writing.write_whole(key, entry);
         }
     }
 

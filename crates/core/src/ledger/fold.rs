@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::runs::Runs;
 use super::shard::{BATCH_TASKS, SERIES_PACKS};
-use super::{BatchId, Change, Entry, Ledger, SeriesId, Shard, ShardKey};
+use super::{BatchId, Change, Entry, Ledger, OnDisk, SeriesId, Shard, ShardKey};
 use crate::ids::{PlanId, StartId};
 use crate::io::Write;
 use crate::record::{Record, RecordKey};
@@ -116,6 +116,7 @@ impl Ledger {
             writes.push(Write::Put(Record::Fold(key, fold.runs.clone())));
         }
         self.share_cells(version);
+        self.writing.tidy_soon();
         writes
     }
 
@@ -195,7 +196,8 @@ impl Ledger {
         if shard.facts_new_in(facts).is_none() && !self.is_recalled(key) {
             return false;
         }
-        self.shards.insert(key, Entry { shard, version, written: true });
+        self.shards.insert(key, Entry::new(shard, version, OnDisk::Whole));
+        self.recount_change(key, version);
         if let Some((key, number)) = FoldKey::of(key)
             && let Some(fold) = self.folds.get_mut(&key)
         {

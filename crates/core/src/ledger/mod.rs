@@ -10,8 +10,10 @@ pub mod clocks;
 pub mod copies;
 pub mod decrees;
 pub mod definitions;
+mod entry;
 pub mod findings;
 pub mod fold;
+mod history;
 pub mod old_panel;
 pub mod rolls;
 pub mod runs;
@@ -20,6 +22,7 @@ pub mod takeovers;
 pub mod task;
 pub mod terms;
 pub mod voting;
+mod writing;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -32,12 +35,13 @@ use serde::{Deserialize, Serialize};
 pub use self::cards::Header;
 use self::cards::{Latest, Pins, Profile, Wants};
 use self::copies::PackCell;
+use self::entry::Entry;
 use self::runs::{Runs, Shared};
 pub use self::shard::{BatchId, SeriesId, Shard, ShardKey};
 use self::task::TaskCell;
 use self::terms::{Answer, PanelId, Terms};
+use self::writing::{OnDisk, Writing};
 use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
-use crate::planted::Bug;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
@@ -45,9 +49,11 @@ pub struct Ledger {
     folds: FxHashMap<fold::FoldKey, fold::Fold>,
     /// Counts this start's changes.
     version: u64,
+    /// The shards that are not folded, in the order of their versions, among earlier changes.
+    history: Vec<(u64, ShardKey)>,
     /// Changes that the node has yet to act on.
     changes: Vec<Change>,
-    unwritten: Vec<ShardKey>,
+    writing: Writing,
     /// The latest forecast that is here whole.
     pub(crate) edition: Option<decrees::Edition>,
     /// The encodings of plans of which any part is here.
@@ -55,14 +61,6 @@ pub struct Ledger {
     abridging: abridge::Abridging,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
-}
-
-#[derive(Debug)]
-struct Entry {
-    shard: Shard,
-    /// The ledger's version when this shard last changed.
-    version: u64,
-    written: bool,
 }
 
 /// Indices of one shard that changed.
@@ -75,15 +73,6 @@ pub struct Change {
 }
 
 impl Ledger {
-    /// Takes in a shard from disk. The node acts on it as on any other change.
-    pub fn load(&mut self, key: ShardKey, shard: &Shard) {
-        self.merge_as(key, shard, None, |_| true);
-        if let Some(entry) = self.shards.get_mut(&key) {
-            entry.written = true;
-            self.unwritten.pop();
-        }
-    }
-
     pub fn merge(&mut self, key: ShardKey, facts: &Shard, source: Option<NodeId>) {
         self.merge_as(key, facts, source, |ledger| ledger.may_abridge(key));
     }
@@ -101,27 +90,29 @@ impl Ledger {
         }
         self.notice_loss(key, facts);
         self.make_way_for_recalled(key, facts);
-        let (news, was_written) = if let Some(entry) = self.shards.get_mut(&key) {
-            let Some(news) = entry.shard.facts_new_in(facts) else { return };
-            entry.shard.overlay(&news);
-            entry.version = self.version + 1;
-            (news, std::mem::replace(&mut entry.written, false))
-        } else {
-            let shard = facts.unabridged().filter(|_| !may_abridge(self));
-            let shard = shard.unwrap_or_else(|| facts.clone());
-            let entry = Entry { shard: shard.clone(), version: self.version + 1, written: false };
-            self.shards.insert(key, entry);
-            if let ShardKey::Part(definition, _) = key {
-                self.definitions.insert(definition);
+        let version = self.version + 1;
+        let news = match self.shards.get_mut(&key) {
+            Some(entry) => {
+                let Some(news) = entry.shard.facts_new_in(facts) else { return };
+                entry.change(key, &news, version);
+                self.writing.write(key, entry, news.clone());
+                news
             }
-            (shard, true)
+            None => {
+                let shard = facts.unabridged().filter(|_| !may_abridge(self));
+                let shard = shard.unwrap_or_else(|| facts.clone());
+                let mut entry = Entry::new(shard.clone(), version, OnDisk::Whole);
+                self.writing.write_whole(key, &mut entry);
+                self.shards.insert(key, entry);
+                if let ShardKey::Part(definition, _) = key {
+                    self.definitions.insert(definition);
+                }
+                shard
+            }
         };
-        self.version += 1;
-        if was_written {
-            self.unwritten.push(key);
-        }
+        self.count_change(key);
         news.for_each_range(|range| match self.changes.last_mut() {
-            Some(last) if (last.key, last.source, last.range.end) == (key, source, range.start) => {
+            Some(last) if (last.range.end, last.source, last.key) == (range.start, source, key) => {
                 last.range.end = range.end;
             }
             _ => self.changes.push(Change { key, range, source }),
@@ -180,42 +171,6 @@ impl Ledger {
 
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
-    }
-
-    /// The shards that changed since the last call.
-    pub fn take_unwritten(&mut self) -> impl Iterator<Item = (ShardKey, Shard)> {
-        self.unwritten.drain(..).filter_map(|key| {
-            let entry = self.shards.get_mut(&key)?;
-            entry.written = true;
-            Some((key, entry.shard.clone()))
-        })
-    }
-
-    pub fn version(&self) -> u64 {
-        self.version
-    }
-
-    /// The digests of the shards that changed after `version`, sorted by key.
-    pub fn changed_since(&self, version: u64) -> Vec<(ShardKey, u64)> {
-        self.changed_among(version, |_, _| true)
-    }
-
-    /// The same, among the shards that `pick` picks.
-    pub fn changed_among(
-        &self,
-        version: u64,
-        pick: impl Fn(ShardKey, &Shard) -> bool,
-    ) -> Vec<(ShardKey, u64)> {
-        let unfolded = self.shards.iter().filter(|(_, entry)| entry.version > version);
-        let mut changed: Vec<_> = unfolded
-            .map(|(&key, entry)| (key, Cow::Borrowed(&entry.shard)))
-            .chain(self.folded_since(version).map(|(key, shard)| (key, Cow::Owned(shard))))
-            .filter(|(key, shard)| pick(*key, shard))
-            .filter(|(key, _)| !(Bug::SkipBatch.is_planted() && matches!(key, ShardKey::Tasks(_))))
-            .map(|(key, shard)| (key, shard.digest()))
-            .collect();
-        changed.sort_unstable();
-        changed
     }
 
     pub fn digest(&self, key: ShardKey) -> Option<u64> {

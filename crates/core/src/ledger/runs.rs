@@ -10,6 +10,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Up to this many runs are put in place one by one, which leaves those between them alone.
+const FEW_NEWS: usize = 32;
+
 /// State that merges by union: `join` is commutative, associative and idempotent, and the
 /// default value knows nothing.
 pub trait Lattice: Clone + Default + PartialEq + Serialize {
@@ -220,14 +223,11 @@ impl<C: Lattice> Runs<C> {
         if self.len() == other.len() && self.digest() == other.digest() {
             return news;
         }
-        let mut next = self.runs.partition_point(|run| run.end <= other.span().start);
-        let mut joins = Joins::default();
+        let (mut next, mut joins) = (0, Joins::default());
         for theirs in &other.runs {
             let mut at = theirs.start;
             while at < theirs.end {
-                while self.runs.get(next).is_some_and(|mine| mine.end <= at) {
-                    next += 1;
-                }
+                next = self.first_ending_after(at, next);
                 let (end, cell) = match self.runs.get(next) {
                     Some(mine) if mine.start <= at => {
                         (mine.end, joins.of(&mine.cell, &theirs.cell))
@@ -245,17 +245,33 @@ impl<C: Lattice> Runs<C> {
         news
     }
 
+    /// The place of the first run that ends after `index`. It is at `from` or later, and mostly near.
+    fn first_ending_after(&self, index: u32, from: usize) -> usize {
+        let (rest, is_before) = (&self.runs[from..], |run: &Run<C>| run.end <= index);
+        let near = rest.iter().take(2).position(|run| !is_before(run));
+        from + near.unwrap_or_else(|| rest.partition_point(is_before))
+    }
+
     /// Puts the runs of `news` in place of this map's own.
     pub fn overlay(&mut self, news: &Self) {
-        // The runs that touch the news are rebuilt with it, as they may join up.
-        let span = news.span();
+        if news.len() <= FEW_NEWS {
+            news.runs.chunk_by(|a, b| a.end == b.start).for_each(|runs| self.rebuild_with(runs));
+        } else {
+            self.rebuild_with(&news.runs);
+        }
+    }
+
+    /// Rebuilds all from the first of these runs to the last, and those that touch them, as they
+    /// may join up.
+    fn rebuild_with(&mut self, news: &[Run<C>]) {
+        let span = news[0].start..news[news.len() - 1].end;
         let first = self.runs.partition_point(|run| run.end < span.start);
         let touched =
             first..first + self.runs[first..].partition_point(|run| run.start <= span.end);
         let mut merged = Self::with_capacity(touched.len() + news.len() + 1);
         let mut at = self.runs.get(first).map_or(span.start, |run| run.start.min(span.start));
         let end = self.runs[touched.clone()].last().map_or(0, |run| run.end);
-        for run in &news.runs {
+        for run in news {
             self.within(at..run.start).for_each(|(range, cell)| merged.push(range, cell.clone()));
             merged.push(run.start..run.end, run.cell.clone());
             at = run.end;

@@ -171,7 +171,8 @@ impl Node {
     }
 
     fn recover(&mut self, mut records: Vec<Record>) {
-        records.sort_by_cached_key(Record::key);
+        // An order is finished once the ledger is whole.
+        records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
         let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
         let mut had_loss = false;
         for record in records {
@@ -180,6 +181,7 @@ impl Node {
                 Record::Shard(ShardKey::OldPanel(_), _) => self.write(Write::Delete(record.key())),
                 Record::Shard(key, shard) => self.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.ledger.load_fold(key, runs),
+                Record::News(number, news) => self.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.clocks.hear(*b, 0)),
                 Record::Departed(number, names) => self.seals.departed.load(number, names),
                 Record::DepartedBundle(number, count, names) => {
@@ -189,7 +191,6 @@ impl Node {
                 Record::Number(_) => {}
                 Record::Patterns(patterns) => self.absences = Absences::resume(patterns),
                 Record::Loss(_) => had_loss = true,
-                // Its key sorts after those of all shards and folds.
                 Record::Order(plan, tasks, order, at) => {
                     self.finish_order(plan, &tasks, &order, at)
                 }
@@ -288,8 +289,7 @@ impl Node {
         self.feed_archives();
         self.dispatch();
         self.push_in_time();
-        let shards = self.ledger.take_unwritten();
-        self.step.writes.extend(shards.map(|(key, shard)| Write::Put(Record::Shard(key, shard))));
+        self.ledger.write_changes(&mut self.step.writes);
         self.disk.untold.clear();
         std::mem::take(&mut self.step)
     }

@@ -28,8 +28,17 @@ pub enum Choice {
     Send,
 }
 
-/// `changed` are sorted, each with its digest.
-pub fn summarise(ledger: &Ledger, changed: &[(ShardKey, u64)]) -> Vec<Listing> {
+/// `changed` are sorted, each with its digest. Progress is measured only for the shards that
+/// `go_whole`, since it hardly matters who sends first when each side sends only its changes.
+pub fn summarise(
+    ledger: &Ledger,
+    changed: &[(ShardKey, u64)],
+    go_whole: impl Fn(ShardKey) -> bool,
+) -> Vec<Listing> {
+    let progress = |key| {
+        let shard = go_whole(key).then(|| ledger.shard(key)).flatten();
+        shard.as_deref().map_or(0, progress::of)
+    };
     let together = |&(a, _): &(ShardKey, u64), &(b, _): &(ShardKey, u64)| {
         ledger.is_folded(a) && ledger.is_folded(b) && next(&a) == Some(b)
     };
@@ -37,7 +46,7 @@ pub fn summarise(ledger: &Ledger, changed: &[(ShardKey, u64)]) -> Vec<Listing> {
         key: shards[0].0,
         more: (shards.len() - 1) as u8,
         digest: shorten(shards.iter().map(|&(_, digest)| digest)),
-        progress: ledger.shard(shards[0].0).as_deref().map_or(0, progress::of),
+        progress: progress(shards[0].0),
     };
     let most = usize::from(u8::MAX) + 1;
     changed.chunk_by(together).flat_map(|shards| shards.chunks(most)).map(listing).collect()
@@ -51,10 +60,12 @@ impl Listing {
     /// Decides who sends what the peer has listed: returns its duty, and amends this side's.
     pub fn choose(&self, ledger: &Ledger, duties: &mut BTreeMap<ShardKey, Choice>) -> Choice {
         let changed_here = self.keys().filter_map(|key| duties.remove(&key)).count() > 0;
-        let digests: Vec<_> = self.keys().filter_map(|key| ledger.digest(key)).collect();
-        let is_ahead =
-            || ledger.shard(self.key).is_some_and(|it| progress::of(&it) >= self.progress);
-        if digests.is_empty() {
+        let mut digests = self.keys().filter_map(|key| ledger.digest(key)).peekable();
+        let is_ahead = || {
+            self.progress == 0
+                || ledger.shard(self.key).is_some_and(|it| progress::of(&it) >= self.progress)
+        };
+        if digests.peek().is_none() {
             Choice::Send
         } else if shorten(digests) == self.digest {
             Choice::Skip

@@ -1,10 +1,11 @@
 //! Anti-entropy: bringing two ledgers level when a contact opens, and keeping them so.
 //!
-//! Each side considers only the shards that changed since the other was last level with it.
+//! Each side considers only the shards that changed since the other was last level with it, and
+//! sends only the slices of them that did.
 //!
 //! 1. The lower node lists its shards, each with a digest and a measure of progress.
-//! 2. For a shard that changed on both sides, the one with more progress sends its state, and the
-//!    other answers with just what that lacks, which is often nothing.
+//! 2. For a shard that changed on both sides, one sends its changes, and the other answers with
+//!    just what those lack. On a first meeting, the one with more progress sends.
 //! 3. Shards that changed on one side only follow.
 //!
 //! Every message stands alone, so a cut contact keeps all that arrived. From the listing on,
@@ -29,6 +30,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::listing::{Choice, Listing};
@@ -256,14 +258,29 @@ impl Sync {
     /// have been noted first.
     pub fn push(&mut self, ledger: &Ledger, send: &mut impl FnMut(NodeId, SyncMessage)) {
         self.unsent.sort_unstable_by_key(|change| (change.key, change.range.start));
-        for (&peer, session) in &self.sessions {
-            let news = self.unsent.chunk_by(|a, b| a.key == b.key).filter_map(|changes| {
-                let key = changes[0].key;
-                let shard = ledger.shard(key).filter(|shard| session.takes(key, shard))?;
+        let mut news = vec![Vec::new(); self.sessions.len()];
+        for changes in self.unsent.chunk_by(|a, b| a.key == b.key) {
+            let key = changes[0].key;
+            let Some(shard) = ledger.shard(key) else { continue };
+            let news_for = |peer| {
                 let ranges = union(changes.iter().filter(|change| change.source != Some(peer)));
-                (!ranges.is_empty()).then(|| (key, shard.slice(ranges)))
-            });
-            session.push(news.collect(), ledger.version(), &mut |message| send(peer, message));
+                (!ranges.is_empty()).then(|| shard.slice(ranges))
+            };
+            // The peers that told none of these changes share one copy of them.
+            let mut all = None;
+            for ((&peer, session), news) in self.sessions.iter().zip(&mut news) {
+                if !session.takes(key, &shard) {
+                    continue;
+                }
+                let part = match changes.iter().any(|change| change.source == Some(peer)) {
+                    true => news_for(peer),
+                    false => all.get_or_insert_with(|| news_for(peer)).clone(),
+                };
+                news.extend(part.map(|part| (key, part)));
+            }
+        }
+        for ((&peer, session), news) in self.sessions.iter().zip(news) {
+            session.push(news, ledger.version(), &mut |message| send(peer, message));
         }
         self.unsent.clear();
         if std::mem::take(&mut self.pulls_lost) {
@@ -272,9 +289,11 @@ impl Sync {
     }
 }
 
+type Ranges = SmallVec<[Range<u32>; 8]>;
+
 /// The ranges of changes that are sorted by start, merged.
-fn union<'a>(changes: impl Iterator<Item = &'a Change>) -> Vec<Range<u32>> {
-    let mut ranges: Vec<Range<u32>> = Vec::new();
+fn union<'a>(changes: impl Iterator<Item = &'a Change>) -> Ranges {
+    let mut ranges = Ranges::new();
     for Change { range, .. } in changes {
         match ranges.last_mut() {
             Some(last) if range.start <= last.end => last.end = last.end.max(range.end),

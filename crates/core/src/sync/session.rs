@@ -6,7 +6,7 @@ use std::iter::repeat;
 
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
-use super::scope::{Gain, Scope};
+use super::scope::Scope;
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -19,6 +19,7 @@ pub struct Session {
     stage: Stage,
     /// The peer's. `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
+    known: Known,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     /// The peer's version of which this node has everything but `pulls` and `widenings`.
@@ -28,6 +29,27 @@ pub struct Session {
     pub growth: usize,
     /// How many of those tellings are unanswered.
     pub widenings: u32,
+}
+
+/// What the peer had of this node's ledger when the session began.
+#[derive(Debug, Default)]
+struct Known {
+    version: u64,
+    /// It had only the shards that this names.
+    scope: Option<Box<Scope>>,
+}
+
+impl Known {
+    /// The version up to which the peer had all of this shard.
+    fn version_of(&self, key: ShardKey) -> u64 {
+        if self.scope.as_ref().is_none_or(|scope| scope.names(key)) { self.version } else { 0 }
+    }
+
+    /// The parts of these shards that the peer may lack.
+    fn news(&self, ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
+        let news = |&key: &ShardKey| Some((key, ledger.shard_since(key, self.version_of(key))?));
+        keys.iter().filter_map(news).collect()
+    }
 }
 
 #[derive(Debug)]
@@ -50,6 +72,7 @@ impl Session {
             start: None,
             stage,
             scope: None,
+            known: Known::default(),
             listed: 0,
             level: None,
             pulls,
@@ -92,13 +115,16 @@ impl Session {
             (SyncMessage::Open { start, level_with, scope, gained }, Stage::AwaitingOpen) => {
                 let since = level_with.filter(|(start, _)| *start == me);
                 let since = since.map_or(0, |(_, version)| version);
-                let mine = match (&scope, gained) {
-                    (Some(scope), Some(gain)) => changed_or_gained(ledger, since, scope, &gain),
-                    _ => ledger.changed_among(since, |key, shard| covers(&scope, key, shard)),
+                let before = scope.as_ref().zip(gained).map(|(scope, gain)| scope.before(&gain));
+                let mine = match scope.as_ref().zip(before.as_ref()) {
+                    Some((scope, before)) => changed_or_gained(ledger, since, scope, before),
+                    None => ledger.changed_among(since, |key, shard| covers(&scope, key, shard)),
                 };
+                let named = before.map(Box::new).or_else(|| scope.clone());
+                self.known = Known { version: since, scope: named };
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
                 self.stage = if me.node < self.peer {
-                    let summary = summarise(ledger, &mine);
+                    let summary = summarise(ledger, &mine, |key| self.known.version_of(key) == 0);
                     send(SyncMessage::Summary(summary.clone()));
                     Stage::AwaitingChoices(summary)
                 } else {
@@ -110,21 +136,25 @@ impl Session {
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
                 let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
                 send(SyncMessage::Choices(theirs.iter().map(choose).collect()));
-                self.stage = compare(ledger, duties, send);
+                self.stage = compare(ledger, &self.known, duties, send);
             }
             (SyncMessage::Choices(choices), Stage::AwaitingChoices(mine)) => {
                 let each = |(listing, choice): (&Listing, _)| listing.keys().zip(repeat(choice));
-                self.stage = compare(ledger, mine.iter().zip(choices).flat_map(each), send);
+                let duties = mine.iter().zip(choices).flat_map(each);
+                self.stage = compare(ledger, &self.known, duties, send);
             }
-            (SyncMessage::Compare(parcel), _) => {
+            (SyncMessage::Compare(parcel), stage) => {
+                // A peer that compares once it is level asks for detail that it has let go of.
+                let is_level = matches!(stage, Stage::Pushing);
                 let lacking = |(key, theirs): &(ShardKey, Shard)| {
-                    Some((*key, theirs.news_in(&*ledger.shard(*key)?)?))
+                    let since = if is_level { 0 } else { self.known.version_of(*key) };
+                    Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 send_facts(parcel.shards().iter().filter_map(lacking).collect(), None, send);
                 parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
-                send_facts(shards_of(ledger, owed), Some(self.listed), send);
+                send_facts(self.known.news(ledger, owed), Some(self.listed), send);
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
@@ -165,9 +195,8 @@ fn changed_or_gained(
     ledger: &Ledger,
     since: u64,
     scope: &Scope,
-    gain: &Gain,
+    before: &Scope,
 ) -> Vec<(ShardKey, u64)> {
-    let before = scope.before(gain);
     let mut shards = ledger.changed_among(since, |key, _| before.names(key));
     shards.extend(
         ledger.changed_among(0, |key, shard| !before.names(key) && scope.covers(key, shard)),
@@ -179,6 +208,7 @@ fn changed_or_gained(
 /// Sends the shards to compare, and keeps the others until the peer's have been answered.
 fn compare(
     ledger: &Ledger,
+    known: &Known,
     duties: impl IntoIterator<Item = (ShardKey, Choice)>,
     send: &mut impl FnMut(SyncMessage),
 ) -> Stage {
@@ -190,7 +220,8 @@ fn compare(
             Choice::Send => owed.push(key),
         }
     }
-    Parcel::cut(shards_of(ledger, &compared)).for_each(|parcel| send(SyncMessage::Compare(parcel)));
+    Parcel::cut(known.news(ledger, &compared))
+        .for_each(|parcel| send(SyncMessage::Compare(parcel)));
     send(SyncMessage::Compared);
     Stage::Answering(owed)
 }

@@ -411,3 +411,28 @@ fn folded_shards_are_listed_together_and_a_difference_among_them_still_crosses()
         assert_eq!(world.digests(0), world.digests(1));
     }
 }
+
+#[test]
+fn nodes_that_meet_again_send_only_the_slices_that_changed() {
+    let mut world = World::new();
+    world.scatter(0, 0..10);
+    // The second meeting tells each that the other has what the first one brought.
+    (0..2).for_each(|_| _ = world.meet_and_count_listings());
+    for (node, task) in [(0, 5), (1, 1500)] {
+        let flag = TaskCell { mismatches: 2, ..TaskCell::default() };
+        for task in (0..10).map(|batch| batch * BATCH_TASKS + task) {
+            world.change(node, |ledger| ledger.add_to_tasks(PLAN, task..task + 1, flag.clone()));
+        }
+    }
+    world.link(0, 1);
+    let mut runs = 0;
+    for (from, to) in [(0, 1), (1, 0)].repeat(20) {
+        if let Some(SyncMessage::Compare(parcel) | SyncMessage::Facts { parcel, .. }) =
+            world.deliver(from, to)
+        {
+            runs += parcel.shards().iter().map(|(_, shard)| shard.run_count()).sum::<usize>();
+        }
+    }
+    assert_eq!(world.digests(0), world.digests(1));
+    assert!(runs <= 2 * 10 * 64, "{runs} runs of {}", 10 * BATCH_TASKS);
+}

@@ -35,6 +35,7 @@ fn restart(disk: &BTreeMap<RecordKey, Record>) -> Ledger {
         match record {
             Record::Shard(key, shard) => ledger.load(key, &shard),
             Record::Fold(key, runs) => ledger.load_fold(key, runs),
+            Record::News(number, news) => ledger.load_news(number, &news),
             other => panic!("a ledger wrote {other:?}"),
         }
     }
@@ -61,15 +62,8 @@ fn folding_hides_nothing_from_the_node_or_its_peers() {
                     cursors = vec![(0, 0)];
                 }
             }
-            let shards = folding.take_unwritten();
-            writes.extend(shards.map(|(key, shard)| Write::Put(Record::Shard(key, shard))));
-            for write in writes {
-                match write {
-                    Write::Put(record) => disk.insert(record.key(), record),
-                    Write::Delete(key) => disk.remove(&key),
-                    other => panic!("a ledger wrote {other:?}"),
-                };
-            }
+            folding.write_changes(&mut writes);
+            apply(writes, &mut disk);
             prop_assert_eq!(plain.tokens(), folding.tokens());
             let beyond: Vec<_> = folding.tokens_beyond(&earlier).collect();
             for (key, shard) in folding.tokens().shards {
@@ -83,4 +77,48 @@ fn folding_hides_nothing_from_the_node_or_its_peers() {
             cursors.push((plain.version(), folding.version()));
         }
     });
+}
+
+#[test]
+fn what_is_written_follows_what_changes_and_a_restart_finds_it_all() {
+    let start = StartId { node: NodeId(0), nonce: [0; 6] };
+    let (mut ledger, mut disk) = (Ledger::default(), BTreeMap::new());
+    let (changes, mut runs_written, mut most_records) = (5_000, 0, 0);
+    for number in 0..changes {
+        let top = [CopyToken { number, node: NodeId(0), retracted: false }].into_iter().collect();
+        let pack = PackId { start, seq: number * 37 % 512 };
+        ledger.add_to_pack(pack, PackCell { top, ..PackCell::default() });
+        let mut writes = Vec::new();
+        ledger.write_changes(&mut writes);
+        runs_written += apply(writes, &mut disk);
+        most_records = most_records.max(disk.len());
+        if number % 701 == 700 {
+            let restarted = restart(&disk);
+            assert_eq!(restarted.tokens(), ledger.tokens());
+            ledger = restarted;
+        }
+    }
+    // Each of the four series comes to have 128 runs.
+    assert!(runs_written < 5 * changes as usize, "{runs_written} runs");
+    assert!(most_records < 300, "{most_records} records");
+}
+
+/// Gives the number of runs that were written.
+fn apply(writes: Vec<Write>, disk: &mut BTreeMap<RecordKey, Record>) -> usize {
+    let mut runs = 0;
+    for write in writes {
+        match write {
+            Write::Put(record) => {
+                runs += match &record {
+                    Record::Shard(_, shard) | Record::Fold(_, shard) => shard.run_count(),
+                    Record::News(_, news) => news.iter().map(|(_, shard)| shard.run_count()).sum(),
+                    other => panic!("a ledger wrote {other:?}"),
+                };
+                disk.insert(record.key(), record)
+            }
+            Write::Delete(key) => disk.remove(&key),
+            other => panic!("a ledger wrote {other:?}"),
+        };
+    }
+    runs
 }
