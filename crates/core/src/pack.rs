@@ -123,6 +123,12 @@ impl Manifest {
         self.items.iter().filter(|item| item.is_raw())
     }
 
+    /// The tasks whose results or logs it holds.
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        let items = if self.label.is_results() { &self.items[..] } else { &[] };
+        items.iter().filter_map(Item::task)
+    }
+
     pub fn size(&self) -> u64 {
         self.items.iter().fold(0, |sum, item| item.blob.size.saturating_add(sum))
     }

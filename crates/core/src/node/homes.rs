@@ -12,15 +12,16 @@ use super::known::Known;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::io::{Notice, Refusal};
-use crate::ledger::copies::Arrived;
+use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::Shared;
-use crate::ledger::{BatchId, Header, Ledger, Shard, ShardKey};
-use crate::pack::{Item, Manifest};
-use crate::time::{HOUR, Millis, SOL};
+use crate::ledger::{Header, Ledger, Shard, ShardKey};
+use crate::pack::Manifest;
+use crate::time::{Millis, SOL};
 use crate::vault::PackSet;
 
-/// How long each node in line leaves the one before it to take over, and to be heard of.
-const TURN: Millis = 2 * HOUR;
+/// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
+/// over, and to be heard of. By default that is two hours.
+const TURNS_A_SILENCE: u64 = 24;
 /// Planners still come for the results of a plan of this age, however short its deadlines were.
 const RECENT: Millis = 2 * SOL;
 
@@ -77,8 +78,7 @@ impl Node {
     pub(super) fn addressees(&self, manifest: &Manifest) -> Nodes {
         let mut nodes = Nodes::from_slice(&manifest.label.to);
         let mut last = None;
-        let items = manifest.items.iter().take_while(|_| manifest.label.is_results());
-        for task in items.filter_map(Item::task) {
+        for task in manifest.tasks() {
             if last.replace(task.plan) != Some(task.plan) {
                 for &home in self.ledger.header(task.plan).iter().flat_map(|header| &header.homes) {
                     nodes.extend((!nodes.contains(&home)).then_some(home));
@@ -129,18 +129,24 @@ impl Node {
         // An old disk may not show that another node has taken over.
         self.caught_up()
             && self.sync.takes_plan(plan)
+            && vacant_for >= place() * (self.fleet.silence / TURNS_A_SILENCE)
             && self.needs_a_home(plan, known)
-            && vacant_for >= place() * TURN
     }
 
-    /// The results of an old plan stay where they have come to rest, until a planner asks.
+    /// The results of a plan that was old when its homes were last heard of stay where they have come
+    /// to rest, until a planner asks or one turns up that no home got.
     fn needs_a_home(&self, plan: PlanId, known: &Known) -> bool {
-        let now = self.mission_time();
-        let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
-        let mut cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
-        now < known.header.submitted.saturating_add(RECENT)
-            || known.live_blocks(now).next().is_some()
-            || cells.any(|(_, cell)| !cell.closed && cell.results().next().is_some())
+        let homes = &known.header.homes;
+        let unheard = homes.iter().map(|&home| self.clocks.silence(home, self.now)).min();
+        let last_heard = self.mission_time().saturating_sub(unheard.unwrap_or(0));
+        let is_stranded = |manifest: &Manifest| {
+            let awaited = |cell: &PackCell| homes.iter().all(|&home| cell.awaited_by(home));
+            manifest.tasks().any(|task| task.plan == plan)
+                && self.ledger.pack(manifest.id).is_some_and(|cell| awaited(cell))
+        };
+        last_heard < known.header.submitted.saturating_add(RECENT)
+            || known.live_blocks(last_heard).next().is_some()
+            || self.shelf.packs().any(|stored| is_stranded(&stored.manifest))
     }
 
     /// A planner's order to lead the plan from here.

@@ -17,6 +17,7 @@ mod results;
 mod retirement;
 mod room;
 mod seals;
+mod takeover;
 #[cfg(test)]
 mod tests;
 
@@ -106,6 +107,7 @@ pub fn check(entries: &[Entry]) -> Result<Report, Error> {
     let mut retired = judge(&epilogue, "retired", retirement::retired);
     retirement::only_released_data_is_spared(&history, &epilogue, &mut retired);
     verdicts.push(retired);
+    verdicts.push(judge(&epilogue, "takeover", takeover::taken_over));
     Ok(Report {
         nodes: history.ids().len(),
         real_s: history.end.max(epilogue.end).saturating_sub(history.header.began) / 1000,
@@ -153,7 +155,8 @@ pub fn is_settled(history: &History) -> bool {
 
 /// Whether an epilogue has nothing left to wait for.
 pub fn is_retired(epilogue: &History) -> bool {
-    judge(epilogue, "", retirement::retired).violations.is_empty()
+    let checkers: [Checker; 2] = [retirement::retired, takeover::taken_over];
+    checkers.into_iter().all(|checker| judge(epilogue, "", checker).violations.is_empty())
 }
 
 impl Report {

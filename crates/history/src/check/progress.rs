@@ -99,7 +99,9 @@ fn owed<'a>(history: &History<'a>) -> Vec<(&'a Task, usize)> {
     let stopped = stopped(history);
     let exists = |name| history.items(name).any(|item| history.last_copies(item) > 0);
     let (mut owed, mut possible) = (Vec::new(), BTreeSet::new());
-    for &(node, call) in history.calls.iter().filter(|(_, call)| call.is_done()) {
+    // What was submitted at a retired node is owed by the one that takes over.
+    let serves = |call: &Call| history.orders(Order::Retire).all(|(.., lost)| *lost != call.node);
+    for &(node, call) in history.calls.iter().filter(|(_, call)| call.is_done() && serves(call)) {
         let Exchange::Submit { job, .. } = &call.exchange else { continue };
         for task in &job.tasks {
             let fed = |input: &'a String| {

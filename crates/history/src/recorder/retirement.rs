@@ -1,4 +1,5 @@
-//! The epilogue: a lander that keeps much of the fleet's data is retired, while it still runs.
+//! The epilogue: a lander that keeps much of the fleet's data, and is a plan's home, is retired
+//! while it still runs.
 //!
 //! A retirement moves copies and tokens, and so could mend what the faults left broken. It
 //! therefore comes after the last reads, and is judged apart.
@@ -11,7 +12,7 @@ use tokio::task::JoinSet;
 
 use super::session::Session;
 use super::user::User;
-use super::watch::Poller;
+use super::watch::{Poller, follow_feed};
 use crate::record::{Entry, Fault, FaultKind, NEVER, Order};
 use crate::work::{Job, Kind};
 use crate::{Error, check};
@@ -36,6 +37,13 @@ pub async fn record(session: &Arc<Session>) -> Result<(), Error> {
         Job { witnesses: witnesses.clone(), ..Job::new(&user.part(name), tasks) }
     };
 
+    for node in session.ids() {
+        polls.spawn(follow_feed(session.clone(), node));
+    }
+    let tasks = [("done", "early"), ("undone", "late")];
+    let tasks = tasks.map(|(name, input)| user.task(name, Kind::Join, &[input], home));
+    user.put(home, &user.part("early"), 16).await;
+    user.submit(retired, &Job { tasks: tasks.into(), ..job("orphan") }).await;
     user.submit(home, &job("before")).await;
     session.sleep(MINUTE_S).await;
     let (name, from) = (session.name(retired).to_owned(), session.now());

@@ -154,6 +154,12 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("failed", "it waits for ever", |s| s.task(&[0], 30, "broken", waiting(0))),
     ("failed", "it has a result", |s| s.copy(&[0], 30, Item::of("broken", b""), State::Local)),
+    ("takeover", "two nodes take over", |s| {
+        s.epilogue().call(2, 60, Exchange::Final(Item::of("orphan", b"")))
+    }),
+    ("takeover", "a result is not announced", |s| {
+        s.epilogue().call(1, 1, submit(vec![task("forgotten", crate::work::Kind::Join, &["raw"])]))
+    }),
     ("retired", "it is still a keeper", |s| s.epilogue().copy(&[0, 2], 20, raw(), State::Saved)),
     ("retired", "its copy is not made again", |s| s.epilogue().lose(&[2], 0, raw())),
     ("retired", "its copy is called released instead", |s| {

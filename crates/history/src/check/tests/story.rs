@@ -112,7 +112,7 @@ pub fn waiting(priority: u8) -> Token {
     Token { priority, ..token(TaskState::Waiting) }
 }
 
-fn task(name: &str, kind: Kind, inputs: &[&str]) -> Task {
+pub fn task(name: &str, kind: Kind, inputs: &[&str]) -> Task {
     Task {
         name: name.into(),
         kind,
@@ -123,7 +123,7 @@ fn task(name: &str, kind: Kind, inputs: &[&str]) -> Task {
     }
 }
 
-fn submit(tasks: Vec<Task>) -> Exchange {
+pub fn submit(tasks: Vec<Task>) -> Exchange {
     Exchange::Submit { job: Job::new("plan", tasks), outcome: Outcome::Done(()) }
 }
 
@@ -247,6 +247,10 @@ impl Story {
             story.task(&[0], 55, name, self::token(TaskState::Accepted));
         }
         story.kept_by(&[0, 2], 20, raw(), State::Saved, [0, 2]);
+        story.call(1, 1, submit(vec![task("orphan", Kind::Join, &["raw"])]));
+        story.call(0, 60, Exchange::Final(Item::of("orphan", b"")));
+        story.call(0, 60, plain_read(Item::of("orphan", b""), None));
+        story.kept_by(&[0, 2], 55, Item::of("orphan", b""), State::Accepted, [0, 2]);
         story
     }
 
