@@ -63,6 +63,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.get("again/dug/ridge").data, b"1\n2\n")
         self.assertEqual(self.node.release(names=["dig/ridge"])["datasets"], 1)
 
+    def test_taking_over_a_plan_of_this_node_changes_nothing(self):
+        task = {**example.PLAN["tasks"][0], "name": "mine/{site}", "inputs": ["never"]}
+        self.node.submit({"name": "mine", "tasks": [task]})
+        self.node.take_over("mine")
+        status = self.node.status("mine")["answer"]
+        self.assertEqual([it["node"] for it in status["homes"]], status["submitters"])
+        with self.assertRaisesRegex(Refused, "knows no plan"):
+            self.node.take_over("nothing")
+
     def test_a_bad_forecast_or_retirement_is_refused(self):
         with self.assertRaisesRegex(Refused, "not a contact trace"):
             self.node.publish(__file__)

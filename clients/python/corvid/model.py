@@ -71,6 +71,7 @@ class PlanStatus(TypedDict):
     plan: str
     name: str
     submitters: list[str]
+    homes: list[Peer]
     submitted_s: float
     tasks: int
     counts: Counts

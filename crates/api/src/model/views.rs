@@ -185,8 +185,11 @@ pub struct Counts {
 pub struct PlanStatus {
     pub plan: String,
     pub name: String,
-    /// Where it was submitted, and so where its results go.
+    /// Where it was submitted.
     pub submitters: Vec<String>,
+    /// Where its results go: its submitters, and any node that took it over. The first leads it.
+    #[serde(default)]
+    pub homes: Vec<Peer>,
     /// Since the mission's start.
     pub submitted_s: f64,
     pub tasks: u32,

@@ -46,7 +46,8 @@ export async function planView(source, { id, prefix, state, cause, after }) {
   return [
     heading(
       named(plan.name),
-      `${count(plan.tasks, "task")}, submitted ${age} on ${plan.submitters.join(", ")}.`,
+      `${count(plan.tasks, "task")}, submitted ${age} on ${plan.submitters.join(", ")}.` +
+        (plan.homes?.length > 1 ? ` Results go to ${plan.homes.map((it) => it.node).join(", ")}.` : ""),
       source.live && counts.failed + counts.cancelled > 0 && orderButton(source, "retry", target),
       source.live &&
         counts.waiting + counts.local + counts.saved > 0 &&

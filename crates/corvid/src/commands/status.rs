@@ -68,6 +68,7 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     if let Some(due_in_s) = status.due_in_s {
         text.field("next due", output::due(due_in_s));
     }
+    text.field("results go to", words::list(&status.homes));
     text.field("witnesses", words::list(&status.witnesses));
     for holding in status.holders.iter().take(HOLDERS_SHOWN) {
         text.field(

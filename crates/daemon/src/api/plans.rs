@@ -66,7 +66,8 @@ fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -
     PlanStatus {
         plan: plan.id.to_string(),
         name: header.name.clone(),
-        submitters: header.homes.iter().map(|&home| peers.peer(home).node).collect(),
+        submitters: plan.submitters.iter().map(|&node| peers.peer(node).node).collect(),
+        homes: plan.homes.iter().map(|&home| peers.peer(home)).collect(),
         submitted_s: view::seconds(header.submitted),
         tasks: header.tasks,
         counts: counts(&progress),

@@ -21,6 +21,9 @@ pub struct PlanState {
     pub header: Shared<Header>,
     /// The nodes that vote on its results now.
     pub voters: Vec<NodeId>,
+    pub submitters: Vec<NodeId>,
+    /// The acting one first.
+    pub homes: Vec<NodeId>,
     /// It can come later than the header.
     pub definition: Option<Arc<Plan>>,
     /// By number.
@@ -67,7 +70,19 @@ impl Inspector<'_> {
             .filter_map(|(batch, _)| Some((batch.number, ledger.batch(batch)?.clone())))
             .collect();
         let voters = ledger.voters(id);
-        Some(PlanState { id, header, voters, definition: None, batches, chances: self.chances })
+        let (homes, mut submitters) = (self.node.homes_of(id), header.homes.to_vec());
+        submitters.retain(|&home| ledger.takeovers(id).is_submitter(&header, home));
+        let chances = self.chances;
+        Some(PlanState {
+            id,
+            header,
+            voters,
+            submitters,
+            homes,
+            definition: None,
+            batches,
+            chances,
+        })
     }
 
     fn defined(&self, state: PlanState) -> PlanState {
