@@ -56,7 +56,6 @@ impl Policy for Scheduler {
         Habits {
             tokens_follow_data_to: if work == Work::Central { Role::Lander } else { Role::Rover },
             flood: work == Work::Flood,
-            raw_pack_bytes: self.tuning.raw_pack_bytes,
             quorum: self.tuning.quorum,
         }
     }

@@ -9,16 +9,11 @@ use super::orders::check_priority;
 use super::room::Tenant;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
-use crate::pack::{Blob, Item, Label, Manifest, Origin, size_class};
+use crate::pack::{Blob, Item, Label, Manifest, Origin};
 use crate::plan::check_name;
-use crate::policy::Usage;
+use crate::policy::{self, Usage};
 use crate::record::{Record, RecordKey};
-use crate::time::{HOUR, Millis};
 
-/// Smaller than a pack of raw data: a result is of no use at home until its whole pack is there.
-const RESULT_PACK_BYTES: u64 = 6_000_000;
-/// Results for a node that is unheard of for this long are a backlog, and are sorted by [`Grade`].
-const BACKLOG_AFTER: Millis = 2 * HOUR;
 pub const PACK_ITEMS: usize = 512;
 /// A manifest travels in one message, ahead of which nothing can pass, and lists each result's inputs.
 const PACK_INPUTS: usize = 8_192;
@@ -34,14 +29,7 @@ pub struct Packing {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stream {
     Raw { priority: u8 },
-    Results { to: Vec<NodeId>, grade: Option<Grade> },
-}
-
-/// What a link that cannot carry all results chooses them by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Grade {
-    due: Millis,
-    size_class: u32,
+    Results { to: Vec<NodeId>, grade: u64 },
 }
 
 /// An item of a pack that an earlier start left open.
@@ -103,14 +91,11 @@ impl Node {
     /// Adds a dataset that was made here to the open pack of its stream.
     pub(super) fn append(&mut self, item: Item, label: Label, bytes: Staged) {
         let size = self.full_size(item.blob.size);
-        let (stream, limit) = match label.due {
-            None => (Stream::Raw { priority: label.priority }, self.habits.raw_pack_bytes),
-            Some(due) => {
-                let is_away = |&node: &NodeId| self.clocks.silence(node, self.now) > BACKLOG_AFTER;
-                let grade = Grade { due, size_class: size_class(size) };
-                let grade = label.to.iter().any(is_away).then_some(grade);
-                (Stream::Results { to: label.to.clone(), grade }, RESULT_PACK_BYTES)
-            }
+        let policy::Packing { grade, limit } =
+            self.policy.borrow_mut().pack(&self.view(), &label, size);
+        let stream = match label.is_results() {
+            true => Stream::Results { to: label.to.clone(), grade },
+            false => Stream::Raw { priority: label.priority },
         };
         let inputs = |item: &Item| item.lineage().map_or(0, |lineage| lineage.inputs.len());
         // No result has enough for the others' to matter, unless it has more than its share.

@@ -28,7 +28,8 @@ type Packs = SmallVec<[PackId; 4]>;
 pub struct Promises {
     /// Each group of tasks with the packs that it waits for.
     groups: Vec<(Packs, Vec<TaskId>)>,
-    packs: BTreeMap<PackId, Urgency>,
+    /// With the urgency of the first task that waits for each, and how many do.
+    packs: BTreeMap<PackId, (Urgency, u32)>,
     /// In order, what the peer may not have heard of yet.
     handed: Vec<Handoff>,
     /// All the work that was handed over in this session.
@@ -47,12 +48,12 @@ impl Promises {
         self.packs.keys().copied()
     }
 
-    pub fn urgency_of(&self, pack: PackId) -> Option<Urgency> {
+    pub fn waiting_for(&self, pack: PackId) -> Option<(Urgency, u32)> {
         self.packs.get(&pack).copied()
     }
 
     fn add(&mut self, task: TaskId, packs: Packs, urgency: Urgency) {
-        packs.iter().for_each(|&pack| _ = self.packs.entry(pack).or_insert(urgency));
+        packs.iter().for_each(|&pack| self.packs.entry(pack).or_insert((urgency, 0)).1 += 1);
         match self.groups.last_mut() {
             Some((last, tasks)) if *last == packs => tasks.push(task),
             _ => self.groups.push((packs, vec![task])),

@@ -58,8 +58,7 @@ pub struct Stake {
 /// Where a new item is put.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Packing {
-    /// Items share a pack only if this is equal. So must their destinations be, and for raw data
-    /// their priority.
+    /// Results share a pack if this and their destinations are equal. Raw data goes by priority.
     pub grade: u64,
     /// The pack is sealed at this size. A larger item has a pack to itself.
     pub limit: u64,

@@ -61,8 +61,6 @@ pub struct Habits {
     pub tokens_follow_data_to: Role,
     /// Every pack is offered to every peer, and a node runs whatever it has the inputs for.
     pub flood: bool,
-    /// A pack of raw data is sealed at this size. A larger item has a pack to itself.
-    pub raw_pack_bytes: u64,
     pub quorum: Quorum,
 }
 

@@ -150,11 +150,11 @@ impl Node {
         let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
         let is_live = is_awaited || !cell.saved();
         let results = if is_live { self.results_in(&stored.manifest) } else { Default::default() };
-        let promised = peer.promises.urgency_of(pack).map(|it| Stake {
+        let promised = peer.promises.waiting_for(pack).map(|(it, tasks)| Stake {
             node: to,
             due: it.due,
             priority: it.priority,
-            tasks: stored.manifest.items.len() as u32,
+            tasks,
             work: 0,
         });
         let cargo = Cargo {
