@@ -35,8 +35,8 @@ pub struct Gate<T> {
     now: Millis,
     /// The last step to write each shard and pack, unless that is durable.
     unsynced: FxHashMap<RecordKey, StepNumber>,
-    /// The last step to write a fold, which may hold any shard.
-    folded: StepNumber,
+    /// The last step to write another kind of record, such as a fold, which any fact may rest on.
+    opaque: StepNumber,
     /// What the last message to each peer waits for. Later ones stay behind it.
     last_message: FxHashMap<NodeId, StepNumber>,
     /// What the last job to be held waits for. The order to stop it stays behind it.
@@ -52,7 +52,7 @@ impl<T> Default for Gate<T> {
             commit_at: None,
             now: 0,
             unsynced: FxHashMap::default(),
-            folded: 0,
+            opaque: 0,
             last_message: FxHashMap::default(),
             last_job: 0,
         }
@@ -70,12 +70,15 @@ impl<T> Gate<T> {
         self.step_of_driver();
         let step = self.written();
         for write in writes {
-            match write {
-                Write::Put(record @ (Record::Shard(..) | Record::Pack(_))) => {
-                    self.unsynced.insert(record.key(), step);
+            let Write::Put(record) = write else { continue };
+            match record {
+                Record::Pack(_) => _ = self.unsynced.insert(record.key(), step),
+                Record::Shard(..) | Record::News(..) => {
+                    self.unsynced
+                        .extend(record.shard_keys().map(|it| (RecordKey::Shard(it), step)));
                 }
-                Write::Put(Record::Fold(..)) => self.folded = step,
-                _ => {}
+                Record::OpenItem { .. } | Record::Partial(_) | Record::Clocks(_) => {}
+                _ => self.opaque = step,
             }
         }
     }
@@ -183,7 +186,7 @@ impl<T> Gate<T> {
     }
 
     fn step_of_shard(&self, key: ShardKey) -> StepNumber {
-        self.step_of(RecordKey::Shard(key)).max(self.folded)
+        self.step_of(RecordKey::Shard(key)).max(self.opaque)
     }
 
     /// Its record claims its bytes, and its series holds its copy tokens.
@@ -237,7 +240,10 @@ mod tests {
 
     fn writing(plan: u8) -> [Write; 1] {
         let (key, shard) = batch(plan);
-        [Write::Put(Record::Shard(key, shard))]
+        [Write::Put(match plan % 2 {
+            0 => Record::Shard(key, shard),
+            _ => Record::News(0, [(key, shard)].into()),
+        })]
     }
 
     fn facts(plan: u8) -> Message {
