@@ -1,5 +1,7 @@
 //! The `corvid` program: a node, the planner's commands, and the tools that try a fleet out.
 
+#[cfg(feature = "tools")]
+mod allocator;
 mod commands;
 mod exit;
 #[cfg(feature = "tools")]

@@ -49,6 +49,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
+    crate::allocator::prefer_speed();
     let mut scenario = Scenario::read(&args.scenario).or_bad_input()?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));

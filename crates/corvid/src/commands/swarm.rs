@@ -47,6 +47,7 @@ fn parse_seeds(text: &str) -> anyhow::Result<RangeInclusive<u64>> {
 }
 
 pub fn run(args: Args) -> Outcome {
+    crate::allocator::prefer_speed();
     let count = (args.seeds.end() - args.seeds.start()).saturating_add(1);
     if count > 1 && (args.write.is_some() || !args.trace.is_empty()) {
         return Err(Exit::BadInput.because(anyhow!("--write and --trace take a single seed")));
