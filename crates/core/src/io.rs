@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{Hash, JobId, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
+use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
 use crate::plan::{NameError, PlanDef};
 use crate::record::{Record, RecordKey};
@@ -258,6 +259,9 @@ pub enum Effect {
     /// one of `Finished`, `Failed` and `Aborted` follows.
     Run(Job),
     Stop(JobId),
+    /// Makes a job stand still. It keeps its memory, its cores are free, and its time limit waits.
+    Suspend(JobId),
+    Resume(JobId),
     Discard(Staged),
     Notice(Notice),
 }
@@ -277,6 +281,7 @@ pub struct Job {
     /// The planner's estimate at full size.
     pub output_bytes: u64,
     pub verify: bool,
+    pub share: Share,
     /// Every slot is in use. The driver starts it in the next that comes free, or aborts it if none
     /// does within moments.
     pub ahead: bool,

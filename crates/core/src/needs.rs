@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, NodeSpec};
 use crate::ids::NodeId;
-use crate::plan::{BlockKey, BlockKeys};
+use crate::plan::{Block, BlockKey, BlockKeys};
 
 /// The needs that a kind, or a block of tasks, states.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,19 @@ impl Default for Share {
     }
 }
 
+impl Share {
+    /// How many of the node's slots it keeps from ordinary tasks, by its cores or by its memory.
+    pub fn width(self, node: &NodeSpec) -> u16 {
+        let memory = self.memory_bytes.zip(node.memory_bytes);
+        let by_memory = memory.map_or(0, |(needed, has)| needed.div_ceil(a_slot(has, node)));
+        by_memory.max(self.cores.into()).min(node.slots.max(1).into()) as u16
+    }
+}
+
+fn a_slot(memory_bytes: u64, node: &NodeSpec) -> u64 {
+    (memory_bytes / u64::from(node.slots.max(1))).max(1)
+}
+
 /// The needs of a block together with those of its kind. The block's figures replace the kind's, and
 /// its nodes narrow the kind's.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +61,12 @@ pub struct Demand<'a> {
     /// The operator's limit, which no plan can raise.
     most_memory_bytes: Option<u64>,
     nodes: [Option<&'a [NodeId]>; 2],
+}
+
+impl Block {
+    pub fn demand<'a>(&'a self, fleet: &'a Fleet) -> Demand<'a> {
+        Demand::new(fleet, &self.kind, &self.keys)
+    }
 }
 
 impl<'a> Demand<'a> {
@@ -84,6 +103,22 @@ impl<'a> Demand<'a> {
         })
     }
 
+    /// Whether its token must stay away from the node. That of a task which any slot can run may go
+    /// to a node without slots, since every neighbour can take it from there.
+    pub fn rules_out(&self, node: NodeId) -> bool {
+        !self.is_plain() && !self.fits(node) && self.is_choosy()
+    }
+
+    /// Whether some node that has slots cannot run it.
+    pub fn is_choosy(&self) -> bool {
+        let is_unfit = |node| self.fleet.node(node).slots > 0 && !self.fits(node);
+        !self.is_plain() && self.fleet.ids().any(is_unfit)
+    }
+
+    fn is_plain(&self) -> bool {
+        self.share == Share::default() && self.nodes == [None; 2]
+    }
+
     fn allows(&self, node: NodeId) -> bool {
         self.nodes.iter().flatten().all(|nodes| nodes.binary_search(&node).is_ok())
     }
@@ -96,8 +131,8 @@ impl<'a> Demand<'a> {
     /// A task that states no memory gets its slots' part of the node's, so that any such tasks fit.
     pub fn share_of(&self, node: NodeId) -> Share {
         let spec = self.fleet.node(node);
-        let a_slot = spec.memory_bytes.map(|bytes| bytes / u64::from(spec.slots.max(1)));
-        let even = a_slot.map(|bytes| bytes.saturating_mul(self.share.cores.into()));
+        let cores = self.share.cores.into();
+        let even = spec.memory_bytes.map(|bytes| a_slot(bytes, spec).saturating_mul(cores));
         let most = self.most_memory_bytes.unwrap_or(u64::MAX);
         Share { memory_bytes: self.share.memory_bytes.or(even).map(|b| b.min(most)), ..self.share }
     }
@@ -109,10 +144,9 @@ impl<'a> Demand<'a> {
         {
             return Err(("memory", format!("{bytes} bytes is over the kind's limit of {most}")));
         }
-        let is_plain = self.share == Share::default() && self.nodes == [None; 2];
         let wanted = if verify { 2 } else { 1 };
         // A fleet with too few slots for any task at all may be waiting for more nodes.
-        if is_plain || self.hosts().nth(wanted - 1).is_some() {
+        if self.is_plain() || self.hosts().nth(wanted - 1).is_some() {
             return Ok(());
         }
         if self.hosts().next().is_some() {

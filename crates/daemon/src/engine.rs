@@ -170,6 +170,8 @@ impl Engine {
                 self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
             Effect::Stop(job) => self.jobs.stop(job),
+            Effect::Suspend(job) => self.jobs.suspend(job),
+            Effect::Resume(job) => self.jobs.resume(job),
             Effect::Discard(bytes) => self.handle.store().discard(bytes),
         }
         Held::Done

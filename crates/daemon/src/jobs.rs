@@ -10,7 +10,8 @@ use corvid_core::ids::JobId;
 use corvid_core::io::{Event, Job};
 use corvid_runner::{Content, Input, Outcome, Output, Runner};
 use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
 
@@ -39,9 +40,27 @@ pub struct Jobs {
     handle: Handle,
     runner: Arc<Runner>,
     runtime: tokio::runtime::Handle,
+    /// The node counts slots itself. These only tell jobs that were handed over ahead when to start.
     slots: Arc<Semaphore>,
-    /// Dropping a sender stops its job.
-    running: HashMap<JobId, oneshot::Sender<()>>,
+    running: HashMap<JobId, Running>,
+}
+
+/// The slots that a job has for now.
+type Taken = Arc<Mutex<Option<OwnedSemaphorePermit>>>;
+
+/// Dropping it stops the job.
+struct Running {
+    _stop: oneshot::Sender<()>,
+    suspended: watch::Sender<bool>,
+    taken: Taken,
+    cores: u32,
+}
+
+/// The job's own end of a [`Running`].
+struct Reins {
+    stopped: oneshot::Receiver<()>,
+    suspended: watch::Receiver<bool>,
+    taken: Taken,
 }
 
 impl Jobs {
@@ -53,25 +72,28 @@ impl Jobs {
 
     /// The job starts when what this returns is called.
     pub fn prepare(&mut self, job: Job) -> Answer {
-        let (stop, mut stopped) = oneshot::channel();
-        self.running.insert(job.id, stop);
+        let (_stop, stopped) = oneshot::channel();
+        let (suspended, cores) = (watch::Sender::new(false), job.share.cores);
+        // Taken here, so that no later job can get to a free slot first.
+        let free = self.slots.clone().try_acquire_many_owned(cores).ok();
+        let (must_wait, taken) = (free.is_none() && job.ahead, Arc::new(Mutex::new(free)));
+        let mut reins = Reins { stopped, suspended: suspended.subscribe(), taken: taken.clone() };
+        self.running.insert(job.id, Running { _stop, suspended, taken, cores });
         // Opened before the node's next step, so that no eviction can take an input away.
         let readers: Result<Vec<_>, _> =
             job.inputs.iter().map(|(_, extent)| self.handle.store().read(*extent)).collect();
         let (handle, runner) = (self.handle.clone(), self.runner.clone());
-        // Taken here, so that no later job can get to a free slot first.
-        let (free, slots) = (self.slots.clone().try_acquire_owned(), self.slots.clone());
+        let slots = self.slots.clone();
         let task = async move {
-            let slot = match free {
-                Ok(slot) => slot,
-                Err(_) => tokio::select! {
+            if must_wait {
+                tokio::select! {
                     biased;
-                    _ = &mut stopped => return handle.tell(Event::Aborted(job.id)),
-                    slot = slots.acquire_owned() => slot.expect("it is never closed"),
+                    _ = &mut reins.stopped => return handle.tell(Event::Aborted(job.id)),
+                    slot = slots.acquire_owned() => *reins.taken.lock() = slot.ok(),
                     () = tokio::time::sleep(SLOT_PATIENCE) => return handle.tell(Event::Aborted(job.id)),
-                },
-            };
-            let ended = async { run(&handle, &runner, &job, readers?, slot, stopped).await }.await;
+                }
+            }
+            let ended = async { run(&handle, &runner, &job, readers?, reins).await }.await;
             let counters = handle.counters();
             match &ended {
                 Ok(Event::Finished { .. }) => counters.jobs_finished.add(1),
@@ -94,6 +116,20 @@ impl Jobs {
     pub fn stop(&mut self, job: JobId) {
         self.running.remove(&job);
     }
+
+    pub fn suspend(&self, job: JobId) {
+        if let Some(job) = self.running.get(&job) {
+            job.suspended.send_replace(true);
+            job.taken.lock().take();
+        }
+    }
+
+    pub fn resume(&self, job: JobId) {
+        if let Some(job) = self.running.get(&job) {
+            *job.taken.lock() = self.slots.clone().try_acquire_many_owned(job.cores).ok();
+            job.suspended.send_replace(false);
+        }
+    }
 }
 
 async fn run(
@@ -101,8 +137,7 @@ async fn run(
     runner: &Runner,
     job: &Job,
     readers: Vec<Reader>,
-    slot: OwnedSemaphorePermit,
-    stopped: oneshot::Receiver<()>,
+    Reins { stopped, suspended, taken }: Reins,
 ) -> Result<Event, JobError> {
     let kind = handle.fleet().kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
@@ -110,8 +145,9 @@ async fn run(
         return Err(JobError::Replaced(job.kind.clone()));
     }
     let store = handle.store();
-    let outcome = runner.run(job, kind, inputs(readers)?, async { drop(stopped.await) }).await;
-    drop(slot);
+    let stop = async { drop(stopped.await) };
+    let outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
+    taken.lock().take();
     match outcome {
         Outcome::Finished(output) => {
             let stage_in = store.clone();

@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 
 use corvid_core::fleet::{Fleet, Kind, Limits, NodeSpec, Role};
-use corvid_core::plan::Each;
+use corvid_core::needs::Demand;
+use corvid_core::plan::{BlockKeys, Each};
 use corvid_core::time::{HOUR, Millis};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
 use crate::block::{Filler, Variables, Word, each_block};
+use crate::needs::NeedsKeys;
 use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_rate, parse_size};
 
 pub const MAX_NODES: usize = 10_000;
-const MAX_SLOTS: u32 = 4_096;
+pub(crate) const MAX_SLOTS: u32 = 4_096;
 const MAX_DRIFT_PPM: u32 = 100_000;
 /// A node's name is also a host's and a folder's.
 const MAX_LABEL_BYTES: usize = 63;
@@ -40,6 +42,7 @@ struct NodeBlock {
     role: Role,
     storage: String,
     slots: Option<u32>,
+    memory: Option<String>,
     speed: Option<f64>,
     radio: Option<String>,
     produces: Option<String>,
@@ -52,6 +55,9 @@ struct KindTable {
     #[serde(default)]
     synthetic: bool,
     version: Option<Word>,
+    cores: Option<Word>,
+    memory: Option<String>,
+    nodes: Option<Vec<String>>,
     #[serde(default)]
     limits: LimitsTable,
     #[serde(default)]
@@ -110,15 +116,21 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
         return Err(Flaw::at("node", "the fleet has no nodes"));
     }
 
-    let mut kinds = BTreeMap::new();
-    for (name, table) in file.kind {
-        let kind = check_label(&name).map_err(Flaw::new).and_then(|()| table.kind(plain, source));
-        let kind = kind.map_err(|flaw| flaw.within(&name).within("kind"))?;
-        kinds.insert(name, kind);
-    }
     let silence = silence.unwrap_or(DEFAULT_SILENCE);
     let (name, max_drift_ppm, founders) = (file.name, file.max_drift_ppm, nodes.len());
-    Ok(Fleet { name, max_drift_ppm, silence, nodes, founders, kinds })
+    let mut fleet = Fleet { name, max_drift_ppm, silence, nodes, founders, kinds: BTreeMap::new() };
+    for (name, table) in file.kind {
+        let add = || {
+            check_label(&name).map_err(Flaw::new)?;
+            let kind = table.kind(plain, source, &fleet)?;
+            let is_stated = kind.needs != Default::default();
+            fleet.kinds.insert(name.clone(), kind);
+            let fits = Demand::new(&fleet, &name, &BlockKeys::new()).check(false);
+            fits.or_else(|(key, cause)| if is_stated { Err(Flaw::at(key, cause)) } else { Ok(()) })
+        };
+        add().map_err(|flaw| flaw.within(&name).within("kind"))?;
+    }
+    Ok(fleet)
 }
 
 impl NodeBlock {
@@ -140,7 +152,7 @@ impl NodeBlock {
             role: self.role,
             storage_bytes: filler.value("storage", &self.storage, positive(parse_size))?,
             slots,
-            memory_bytes: None,
+            memory_bytes: filler.optional("memory", &self.memory, positive(parse_size))?,
             speed,
             radio_bps: filler.optional("radio", &self.radio, positive(parse_rate))?,
             produces_bytes: filler.optional("produces", &self.produces, parse_size)?.unwrap_or(0),
@@ -149,7 +161,7 @@ impl NodeBlock {
 }
 
 impl KindTable {
-    fn kind(mut self, plain: Filler, source: &Source) -> Result<Kind, Flaw> {
+    fn kind(mut self, plain: Filler, source: &Source, fleet: &Fleet) -> Result<Kind, Flaw> {
         match (self.command.as_deref_mut(), self.synthetic) {
             (None, true) => {}
             (Some([program, ..]), false) if !program.is_empty() => {
@@ -170,7 +182,9 @@ impl KindTable {
             self.environment.into_iter().map(|(key, Word(value))| variable(key, value));
         let environment =
             environment.collect::<Result<_, _>>().map_err(|f| f.within("environment"))?;
-        let (command, needs) = (self.command, Default::default());
+        let cores = self.cores.map(|Word(cores)| cores);
+        let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
+        let (command, needs) = (self.command, needs.read(plain, fleet)?);
         Ok(Kind { version, command, limits, needs, readable, environment, absent: false })
     }
 }

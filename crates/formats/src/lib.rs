@@ -6,6 +6,7 @@
 
 mod block;
 mod fleet;
+mod needs;
 mod plan;
 pub mod scenario;
 mod source;

@@ -268,6 +268,14 @@ fn errors_name_the_file_the_line_and_the_cause() {
         ("fleet.toml", "/opt/venv", "~/venv", "no shell expands it"),
         ("fleet.toml", ":/usr/bin", ":$PATH", "list every folder in full"),
         ("fleet.toml", "THREADS", "HOME", "is set for each run"),
+        ("fleet.toml", "cores = 3", "cores = 5", "the widest has 4 slots"),
+        ("fleet.toml", "cores = 3", "cores = 0.5", "not a whole number"),
+        ("fleet.toml", "9 GB", "17 GB", "the largest has 16000000000"),
+        ("fleet.toml", "rover-{2..3}", "rover-4", "unknown node \"rover-4\""),
+        ("survey.toml", "near = \"rover-{r}\"", "memory = '2 GiB'", "over the kind's limit"),
+        ("survey.toml", "priority = 8", "cores = 3\nnodes = ['rover-{r}']", "widest has 2 slots"),
+        ("survey.toml", "priority = 8", "verify = true\ncores = 3", "it takes two nodes"),
+        ("survey.toml", "priority = 8", "nodes = []", "the list is empty"),
         ("contacts.csv", "rover-1,lander-1", "rover-1,lander-9", "unknown node \"lander-9\""),
         ("contacts.csv", "50,70", "71,70", "ends before it starts"),
         ("contacts.csv", "50,70", "#N/A,70", "not a number"),
@@ -420,4 +428,18 @@ fn a_header_may_end_in_a_comment() {
         let noted = clean.text().replacen(header, &format!("{header} # from 1 May,\"noon; UTC"), 1);
         assert_eq!(listing(&Source::new(name, &noted)), listing(&clean));
     }
+}
+
+#[test]
+fn a_block_or_a_row_states_its_needs() {
+    use corvid_core::plan::BlockKey::{Cores, Memory, Nodes};
+    let needs = "cores = 2\nmemory = '{n} MB'\nnodes = ['lander-1', 'rover-{r}']";
+    let text = sample("survey.toml").text().replace("priority = 8", needs);
+    let def = plan(&Source::new("p.toml", &text)).unwrap();
+    let last = [Cores(2), Memory(20_000_000), Nodes(vec![NodeId(2), NodeId(3)])];
+    assert_eq!((def.blocks.len(), &def.blocks[6].keys), (7, &last.clone().into()));
+    let sheet = "name,kind,runtime,output_size,deadline,cores,memory,nodes
+        a,classify,1s,1 B,1h,2.0,20 MB,lander-1; rover-3\nb,classify,1s,1 B,1h,,,";
+    let def = plan(&Source::new("p.csv", sheet)).unwrap();
+    assert_eq!([&def.blocks[0].keys, &def.blocks[1].keys], [&last.into(), &[].into()]);
 }

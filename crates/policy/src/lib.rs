@@ -7,8 +7,10 @@
 mod caching;
 mod claiming;
 mod hauling;
+mod hosting;
 mod lanes;
 mod placing;
+mod preempting;
 mod prices;
 mod repairing;
 mod routes;
@@ -19,11 +21,13 @@ use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::pack::Label;
 use corvid_core::policy::{
-    Cargo, Carry, Claim, Habits, LaneId, Load, Lot, Orphan, Packing, Policy, Usage, View,
+    Cargo, Carry, Claim, Habits, Lane, LaneId, Load, Lot, Occupant, Orphan, Packing, Policy, Usage,
+    View,
 };
 use corvid_core::time::Millis;
 
 use crate::hauling::Hauler;
+use crate::hosting::Hosting;
 use crate::placing::Dealer;
 use crate::prices::Prices;
 use crate::routes::Routes;
@@ -36,6 +40,7 @@ pub fn by_name(name: &str) -> Option<Box<dyn Policy>> {
     Some(Box::new(Scheduler {
         routes: Routes::new(tuning.forecast),
         dealer: Dealer::default(),
+        hosting: Hosting::default(),
         hauler: Hauler::default(),
         prices: Prices::new(tuning.forecast),
         tuning,
@@ -46,6 +51,7 @@ struct Scheduler {
     tuning: Tuning,
     routes: Routes,
     dealer: Dealer,
+    hosting: Hosting,
     hauler: Hauler,
     prices: Prices,
 }
@@ -62,6 +68,17 @@ impl Policy for Scheduler {
 
     fn place(&mut self, view: &View<'_>, lot: &Lot) -> (NodeId, Millis) {
         placing::place(&self.tuning, &mut self.routes, &mut self.dealer, view, lot)
+    }
+
+    fn host(&mut self, view: &View<'_>, lot: &Lot, hosts: &[NodeId]) -> NodeId {
+        self.hosting.place(&mut self.routes, view, lot, hosts)
+    }
+
+    fn preempt(&mut self, view: &View<'_>, lane: &Lane, jobs: &[Occupant]) -> Vec<usize> {
+        if !self.tuning.preempt {
+            return Vec::new();
+        }
+        preempting::victims(&mut self.routes, view, lane, jobs)
     }
 
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {

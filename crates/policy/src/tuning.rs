@@ -90,6 +90,8 @@ pub struct Tuning {
     pub trust: f64,
     /// Results are also copied to peers that are this much further from home, as spares.
     pub detour: Millis,
+    /// Whether endangered work suspends less urgent jobs. See journal/needs-and-preemption.md.
+    pub preempt: bool,
     pub raw_pack_bytes: u64,
     pub quorum: Quorum,
 }
@@ -116,6 +118,7 @@ impl Tuning {
             foresight: true,
             trust: 0.25,
             detour: 0,
+            preempt: true,
             raw_pack_bytes: 32_000_000,
             quorum: Quorum { deputies: 4, notes: 2 },
         };
@@ -134,6 +137,7 @@ impl Tuning {
         };
         for setting in words {
             match setting.split_once('=')? {
+                ("preempt", value) => tuning.preempt = value.parse().ok()?,
                 ("pick", "prices") => tuning.pick = Choice::Prices,
                 ("pick", "ladder") => tuning.pick = Choice::Ladder,
                 ("share", "prices") => tuning.share = Choice::Prices,

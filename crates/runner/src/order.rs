@@ -62,7 +62,8 @@ fn environment(job: &Job, kind: &Kind) -> Vec<String> {
     let usual = usual.into_iter().filter(|(key, _)| !kind.environment.contains_key(*key));
     let stated = kind.environment.iter().map(|(key, value)| (key.as_str(), value.as_str()));
     let all = usual.chain(stated).chain([("CORVID_TASK", job.name.as_str())]);
-    all.map(|(key, value)| format!("{key}={value}")).collect()
+    let cores = format!("CORVID_CORES={}", job.share.cores);
+    all.map(|(key, value)| format!("{key}={value}")).chain([cores]).collect()
 }
 
 /// Each input is one entry of the input folder. Its position keeps names apart and in order, and
@@ -124,7 +125,7 @@ fn limits(job: &Job, kind: &Kind, settings: &Settings) -> Limits {
     let set = kind.limits;
     Limits {
         time: Duration::from_millis(set.time.unwrap_or(generous(expected, LEAST_TIME))),
-        memory_bytes: set.memory_bytes.unwrap_or(MEMORY_BYTES),
+        memory_bytes: job.share.memory_bytes.or(set.memory_bytes).unwrap_or(MEMORY_BYTES),
         output_bytes: set.output_bytes.unwrap_or(generous(job.output_bytes, LEAST_OUTPUT_BYTES)),
         log_bytes: set.log_bytes.unwrap_or(LOG_BYTES),
         patrol: kind.command.is_some(),

@@ -41,6 +41,8 @@ pub struct Gate<T> {
     last_message: FxHashMap<NodeId, StepNumber>,
     /// What the last job to be held waits for. The order to stop it stays behind it.
     last_job: StepNumber,
+    /// What the last order to suspend or resume a job waits for. Later jobs may need its cores.
+    last_suspension: StepNumber,
 }
 
 impl<T> Default for Gate<T> {
@@ -55,6 +57,7 @@ impl<T> Default for Gate<T> {
             opaque: 0,
             last_message: FxHashMap::default(),
             last_job: 0,
+            last_suspension: 0,
         }
     }
 }
@@ -98,7 +101,12 @@ impl<T> Gate<T> {
                 self.last_job = self.written();
                 (self.last_job, true)
             }
+            Effect::Run(_) => (self.last_suspension, false),
             Effect::Stop(_) => (self.last_job, true),
+            Effect::Suspend(_) | Effect::Resume(_) => {
+                self.last_suspension = self.last_job;
+                (self.last_job, true)
+            }
             _ => (0, false),
         };
         self.hold(step, is_awaited, form(effect))

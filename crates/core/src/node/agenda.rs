@@ -25,12 +25,14 @@ pub struct Duty {
     pub urgency: Urgency,
     /// At least 1, so that a lane of instant tasks does not look empty.
     pub work: Millis,
+    /// How many slots it takes here. Its work is that many times its runtime.
+    pub width: u16,
     pub state: State,
 }
 
 impl Duty {
     pub fn lane(&self) -> LaneId {
-        LaneId::new(self.urgency, self.work)
+        LaneId { width: self.width, ..LaneId::new(self.urgency, self.work / u64::from(self.width)) }
     }
 }
 
@@ -75,10 +77,11 @@ impl Agenda {
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = Lane> {
-        let lane = |(&id, queue): (_, &Queue)| Lane {
+        let lane = |(&id, queue): (&LaneId, &Queue)| Lane {
             id,
             runtime: (queue.ready_work + queue.waiting_work)
-                / (queue.ready.len() as u64 + queue.waiting_tasks),
+                / (queue.ready.len() as u64 + queue.waiting_tasks)
+                / u64::from(id.width),
             ready: queue.ready_work,
             waiting: queue.waiting_work,
             fed: queue.fed,

@@ -103,7 +103,10 @@ impl Node {
                     continue;
                 };
                 for (tasks, block) in known.plan.by_block(tasks) {
-                    let (urgency, runtime) = (known.urgency(block, cell), block.runtime.max(1));
+                    let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
+                    // A wide task is claimed as one that takes a single slot for longer.
+                    let runtime = block.runtime.max(1) * u64::from(demand.cores());
+                    let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
                     let claimable = self.claimable(known, tasks, block, cell).into_iter();
                     let by_keepers = claimable.flat_map(|(tasks, inputs)| {
                         let parts = self.by_keepers(known, tasks, block).into_iter();
@@ -116,7 +119,7 @@ impl Node {
                             urgency,
                             work: runtime * tasks.len() as u64,
                             runtime,
-                            keepers,
+                            keepers: heirs.unwrap_or(keepers),
                             span: urgency.due.saturating_sub(known.header.submitted),
                             overdue,
                             misplaced: self.is_misplaced(known, tasks.start, cell),
@@ -199,7 +202,11 @@ impl Node {
             ranges_of(tasks.clone().filter(fit)).into_iter().map(move |tasks| (tasks, inputs))
         };
         // Only this node can know that its result is lost, so it claims even without the inputs.
-        let bare = (tried && self.debtor(cell) == Some(self.me)).then(|| having(Inputs::NoLead));
+        let is_own = tried && self.debtor(cell) == Some(self.me);
+        // The inputs of a choosy task may never come to one of its hosts unasked.
+        let is_choosy =
+            cell.site.is_some_and(|site| site.is_sure()) && block.demand(&self.fleet).is_choosy();
+        let bare = (is_own || is_choosy).then(|| having(Inputs::NoLead));
         having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
     }
 

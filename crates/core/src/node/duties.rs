@@ -24,7 +24,8 @@ impl Node {
 
     pub(super) fn can_run(&self, block: &Block) -> bool {
         let kind = self.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
-        self.spec().slots > 0 && kind.is_some_and(|kind| kind.version == block.kind_version)
+        kind.is_some_and(|kind| kind.version == block.kind_version)
+            && block.demand(&self.fleet).fits(self.me)
     }
 
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
@@ -49,8 +50,17 @@ impl Node {
                     updates.extend(ended(tasks));
                     continue;
                 }
-                let (urgency, work) = (known.urgency(block, cell), block.runtime.max(1));
-                let fits = self.can_run(block) && !cell.tried_on(self.me);
+                let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
+                let width = demand.share_of(self.me).width(self.spec());
+                let work = block.runtime.max(1) * u64::from(width);
+                let fits = self.can_run(block) && !self.has_had_turn(demand, cell);
+                // The input of a task that cannot run where it lies is fetched.
+                let is_choosy = demand.is_choosy();
+                let elsewhere = elsewhere
+                    .filter(|&site| !is_choosy || demand.fits(site) && !cell.tried_on(site));
+                if held && is_choosy && !fits {
+                    strays.extend(self.next_host(demand, cell).map(|host| (tasks.clone(), host)));
+                }
                 for index in tasks {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
@@ -66,7 +76,7 @@ impl Node {
                         Inputs::NoLead if lead_was_here(cell) => Some(State::Short),
                         Inputs::NoLead => Some(State::Waiting),
                     };
-                    updates.push((task, state.map(|state| Duty { urgency, work, state })));
+                    updates.push((task, state.map(|state| Duty { urgency, work, width, state })));
                 }
             }
         }

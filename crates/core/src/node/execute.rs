@@ -1,7 +1,13 @@
 //! Running tasks, and turning their outputs into results.
 
+mod hosts;
+mod occupancy;
+mod starting;
+
 use std::collections::BTreeMap;
 
+use self::occupancy::Occupancy;
+use self::starting::Waiting;
 use super::Node;
 use super::room::Tenant;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
@@ -9,7 +15,7 @@ use crate::io::{Effect, Job, Staged, Write};
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
-use crate::policy::{LaneId, Urgency};
+use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SECOND};
 
@@ -29,6 +35,8 @@ const STALL_BEATS: u64 = 90;
 #[derive(Debug, Default)]
 pub struct Slots {
     jobs: BTreeMap<JobId, Running>,
+    occupancy: Occupancy,
+    waiting: Waiting,
     started: u64,
     /// No job starts before this, because the last could not read or write.
     resting_until: Millis,
@@ -52,8 +60,9 @@ struct Running {
 }
 
 impl Slots {
+    /// The slots in use.
     pub fn running(&self) -> u32 {
-        self.jobs.len() as u32
+        self.occupancy.used().cores
     }
 
     pub fn runs(&self, task: TaskId) -> bool {
@@ -96,20 +105,7 @@ impl Node {
             self.write(Write::Delete(RecordKey::Throttle));
             self.slots.throttle = None;
         }
-        // The driver knows nothing of a throttle, so it would run the jobs that are ahead at once.
-        let brief = self.slots.last_was_brief && self.slots.throttle.is_none();
-        let most = self.slot_count().saturating_mul(if brief { BRIEF_JOBS_A_SLOT } else { 1 });
-        while self.slots.running() < most
-            && self.agenda.has_ready()
-            && self.is_due(self.slots.resting_until)
-        {
-            let Some(lane) = self.policy.borrow_mut().pick(&self.view()) else { return };
-            let Some(task) = self.next_in_lane(lane) else { return };
-            if self.start_job(task, lane.urgency).is_none() {
-                self.rest();
-            }
-            self.contacts.status_wanted |= !self.agenda.has_ready();
-        }
+        self.fill_slots();
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
@@ -159,6 +155,7 @@ impl Node {
         let run = RunId { start: self.start, attempt };
         let name = plan.name(task.index);
         let ahead = self.slots.running() >= self.slot_count();
+        let share = self.share_of(task);
         let running = Running {
             name: name.clone(),
             lineage: Lineage { task, run, inputs: hashes, provisional: provisional.into() },
@@ -176,6 +173,8 @@ impl Node {
         let id = JobId(self.slots.started);
         self.slots.started += 1;
         self.slots.jobs.insert(id, running);
+        let (width, left) = (share.width(self.spec()), self.local_runtime(block.runtime));
+        self.slots.occupancy.seat(id, share, Occupant { urgency, width, ran: 0, left }, self.now);
         self.review_duties(task.plan, task.alone());
         self.effect(Effect::Run(Job {
             id,
@@ -188,6 +187,7 @@ impl Node {
             runtime: block.runtime,
             output_bytes: block.output_bytes,
             verify: block.verify,
+            share,
             ahead,
             after_sync: false,
         }));
@@ -217,6 +217,7 @@ impl Node {
     pub(super) fn stop_job(&mut self, task: TaskId) {
         for (&id, job) in &mut self.slots.jobs {
             if job.lineage.task == task && !std::mem::replace(&mut job.stopping, true) {
+                self.slots.occupancy.stop(id);
                 self.step.effects.push(Effect::Stop(id));
             }
         }
@@ -224,6 +225,7 @@ impl Node {
 
     pub(super) fn job_aborted(&mut self, id: JobId) {
         let Some(job) = self.slots.jobs.remove(&id) else { return };
+        self.slots.occupancy.leave(id, self.now);
         self.slots.last_was_brief = false;
         if !job.stopping && !job.ahead {
             self.rest();
@@ -244,6 +246,7 @@ impl Node {
         else {
             return;
         };
+        self.slots.occupancy.leave(id, self.now);
         self.slots.last_was_brief = self.now - handed_over <= BRIEF_JOB;
         self.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);

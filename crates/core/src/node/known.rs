@@ -36,7 +36,8 @@ pub struct Known {
     /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
     pub side_bytes: BTreeMap<u32, u64>,
     round_deadlines: bool,
-    has_inputless_tasks: bool,
+    /// Some of its tasks have no inputs, or can run on only some nodes, which may lack them.
+    is_claimable_bare: bool,
 }
 
 /// For each task of a batch, how many of its inputs are here, and whether the lead is.
@@ -92,7 +93,7 @@ pub enum Inputs {
 }
 
 impl Known {
-    pub fn new(plan: Arc<Plan>, header: Shared<Header>) -> Self {
+    pub fn new(plan: Arc<Plan>, header: Shared<Header>, fleet: &Fleet) -> Self {
         let deadlines: BTreeSet<_> =
             plan.blocks().iter().map(|block| block.urgent_deadline).collect();
         Self {
@@ -103,7 +104,10 @@ impl Known {
             voids: FxHashMap::default(),
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
-            has_inputless_tasks: plan.blocks().iter().any(|block| block.input_count == 0),
+            is_claimable_bare: plan
+                .blocks()
+                .iter()
+                .any(|block| block.input_count == 0 || block.demand(fleet).is_choosy()),
             plan: Dozing::new(plan),
             header,
         }
@@ -142,7 +146,7 @@ impl Known {
 
     /// The open batches in which this node may have a task's lead input, or need none.
     pub fn runnable_batches(&self) -> impl Iterator<Item = u32> {
-        let inputless = self.has_inputless_tasks;
+        let inputless = self.is_claimable_bare;
         let has_lead = |number| self.presence.get(number).is_some_and(|batch| batch.leads > 0);
         self.open_batches.iter().filter(move |number| inputless || has_lead(number)).copied()
     }

@@ -35,6 +35,8 @@ struct Cut {
     longest_runtime: Millis,
     /// Its tasks stay at the lot's site, and their inputs come to them.
     anchored: bool,
+    /// The nodes that can run them, if some cannot.
+    hosts: Option<Vec<NodeId>>,
 }
 
 impl Node {
@@ -46,9 +48,13 @@ impl Node {
         let (view, now) = (self.view(), self.now);
         let mut batches: BTreeMap<BatchId, Runs<TaskCell>> = BTreeMap::new();
         let mut notices = Vec::with_capacity(cuts.len());
-        for Cut { lot, tasks, longest_runtime, anchored } in cuts {
+        for Cut { lot, tasks, longest_runtime, anchored, hosts } in cuts {
             let (holder, length) = self.policy.borrow_mut().place(&view, &lot);
             let holder = if self.is_retired(holder) { self.me } else { holder };
+            let holder = match hosts.filter(|hosts| !hosts.is_empty() && !hosts.contains(&holder)) {
+                Some(hosts) => self.policy.borrow_mut().host(&view, &lot, &hosts),
+                None => holder,
+            };
             let lease = self.lease_for(holder, lot.work, longest_runtime, length);
             let site = lot.site.filter(|_| anchored).map(Site::anchor);
             let cell = Shared::new(TaskCell { site, ..self.clocks.mint(holder, lease, now) });
@@ -75,29 +81,38 @@ impl Node {
             let has_inputs = block.input_count > 0;
             // In a block that would keep the node busy for seconds, neighbours share a guess.
             let (stride, mut expected) = (block.tasks.len().div_ceil(SITES_A_BLOCK) as u32, None);
+            let demand = block.demand(&self.fleet);
+            let hosts: Option<Vec<_>> = demand.is_choosy().then(|| self.hosts(demand).collect());
+            let work = block.runtime * u64::from(demand.cores());
             for index in block.tasks.clone() {
                 if (index - block.tasks.start) % stride == 0 {
                     expected = self.expected_site(&known.plan, index, &names);
                 }
-                let anchor = anchors.get(&index).copied().filter(can_work);
+                let anchor = anchors
+                    .get(&index)
+                    .copied()
+                    .filter(can_work)
+                    .filter(|&node| !demand.rules_out(node));
                 let (site, anchored) = (anchor.or(expected), anchor.is_some());
                 let most = if has_inputs || site.is_some() { LOT_TASKS } else { dealt_tasks };
                 let takes_it = |cut @ Cut { lot, tasks, .. }: &Cut| {
                     (lot.site, lot.urgency, lot.has_inputs) == (site, urgency, has_inputs)
                         && cut.anchored == anchored
                         && tasks.len() < most as usize
+                        && cut.hosts == hosts
                 };
                 match cuts.last_mut() {
                     Some(cut) if takes_it(cut) => {
                         cut.tasks.end += 1;
-                        cut.lot.work += block.runtime;
+                        cut.lot.work += work;
                         cut.longest_runtime = block.runtime.max(cut.longest_runtime);
                     }
                     _ => cuts.push(Cut {
-                        lot: Lot { urgency, work: block.runtime, site, has_inputs },
+                        lot: Lot { urgency, work, site, has_inputs },
                         tasks: index..index + 1,
                         longest_runtime: block.runtime,
                         anchored,
+                        hosts: hosts.clone(),
                     }),
                 }
             }

@@ -35,7 +35,7 @@ impl Node {
         let read = |bytes: Vec<u8>| Plan::from_bytes(&bytes, &self.fleet).ok();
         let plan = self.ledger.definitions(id).find_map(read);
         if let Some(plan) = plan {
-            self.adopt(id, Known::new(Arc::new(plan), header));
+            self.adopt(id, Known::new(Arc::new(plan), header, &self.fleet));
         }
     }
 
@@ -76,7 +76,7 @@ impl Node {
     /// Counts the plan's inputs again, and announces the results that are here.
     pub(super) fn adopt_afresh(&mut self, id: PlanId) {
         if let (Some(known), Some(header)) = (self.plans.get(&id), self.ledger.header(id)) {
-            self.adopt(id, Known::new(known.plan.clone(), header.clone()));
+            self.adopt(id, Known::new(known.plan.clone(), header.clone(), &self.fleet));
         }
     }
 

@@ -63,7 +63,7 @@ impl Promises {
     /// Notes duties that are handed over together, and gives their work.
     fn record(&mut self, duties: impl Iterator<Item = Duty>) -> Millis {
         let before = self.total;
-        for duty @ Duty { urgency, work, .. } in duties {
+        for duty @ Duty { urgency, work, width, .. } in duties {
             self.total += work;
             let total = self.total;
             match self.handed.last_mut() {
@@ -72,7 +72,8 @@ impl Promises {
                     last.total = total;
                 }
                 _ => {
-                    let lane = Lane::of_ready(urgency, work, work);
+                    let lane = Lane::of_ready(urgency, work / u64::from(width), work);
+                    let lane = Lane { id: duty.lane(), ..lane };
                     self.handed.push(Handoff { lane, total });
                 }
             }
@@ -134,7 +135,9 @@ impl Node {
             };
             let block = self.plans[&task.plan].plan.block(task.index);
             if runnable_block != Some((task.plan, block.tasks.start)) {
-                if !self.peers[&to].kinds.contains(&kind_digest(&block.kind, &block.kind_version)) {
+                if !self.peers[&to].kinds.contains(&kind_digest(&block.kind, &block.kind_version))
+                    || block.demand(&self.fleet).rules_out(to)
+                {
                     continue;
                 }
                 runnable_block = Some((task.plan, block.tasks.start));

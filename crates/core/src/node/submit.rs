@@ -90,7 +90,7 @@ impl Node {
             homes: smallvec![self.me],
         });
         self.ledger.add(ShardKey::Header(id), Shard::Header(header.clone()));
-        let known = Known::new(Arc::new(plan), header);
+        let known = Known::new(Arc::new(plan), header, &self.fleet);
         self.mint(id, &known);
         self.adopt(id, known);
         self.push();

@@ -8,6 +8,7 @@ use super::{
     Plan, PlanError, Templates, same_version,
 };
 use crate::fleet::Fleet;
+use crate::needs::Demand;
 
 /// How many tasks of a cycle an error names.
 const SHOWN_OF_CYCLE: usize = 6;
@@ -132,6 +133,8 @@ impl Plan {
             );
             return Err(PlanError::of_key("kind", cause));
         }
+        let demand = Demand::new(fleet, &def.kind, &def.keys);
+        demand.check(def.verify).map_err(|(key, cause)| PlanError::of_key(key, cause))?;
         templates.name.check_names().map_err(|error| PlanError::of_key("name", error))?;
         for (_, input) in &templates.inputs {
             input.check_names().map_err(|error| PlanError::of_key("inputs", error))?;

@@ -29,6 +29,12 @@ pub trait Policy: Send {
     /// Who gets a newly minted lot, and for how long.
     fn place(&mut self, view: &View<'_>, lot: &Lot) -> (NodeId, Millis);
 
+    /// Which of the `hosts` gets the lot instead, if its tasks cannot run where it was placed.
+    fn host(&mut self, view: &View<'_>, lot: &Lot, hosts: &[NodeId]) -> NodeId;
+
+    /// Which of the jobs may give way to a ready lane, by position and in order. None, if it can wait.
+    fn preempt(&mut self, view: &View<'_>, lane: &Lane, jobs: &[Occupant]) -> Vec<usize>;
+
     /// Which of this node's lanes the next task comes from. At least one has ready work.
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId>;
 

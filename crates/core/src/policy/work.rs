@@ -1,5 +1,7 @@
 //! Tasks, as a policy sees them.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, PlanId};
@@ -15,17 +17,27 @@ pub struct Urgency {
     pub home: NodeId,
 }
 
-/// Tasks of one urgency whose runtimes are alike.
+impl Urgency {
+    /// Higher for work that others should give way to: any that is not yet late, and then by priority
+    /// and by deadline.
+    pub fn rank(self, now: Millis) -> (bool, u8, Reverse<Millis>) {
+        (self.due > now, self.priority, Reverse(self.due))
+    }
+}
+
+/// Tasks of one urgency whose runtimes and needs are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LaneId {
     pub urgency: Urgency,
     /// The binary logarithm of a task's runtime, rounded down.
     pub length: u8,
+    /// How many slots each task takes. Its work is that many times its runtime.
+    pub width: u16,
 }
 
 impl LaneId {
     pub fn new(urgency: Urgency, runtime: Millis) -> Self {
-        Self { urgency, length: runtime.max(1).ilog2() as u8 }
+        Self { urgency, length: runtime.max(1).ilog2() as u8, width: 1 }
     }
 }
 
@@ -48,6 +60,17 @@ impl Lane {
     pub fn of_ready(urgency: Urgency, runtime: Millis, ready: Millis) -> Self {
         Self { id: LaneId::new(urgency, runtime), runtime, ready, waiting: 0, fed: 0, fed_since: 0 }
     }
+}
+
+/// A job that is running. Times are on this node, at its speed.
+#[derive(Clone, Copy, Debug)]
+pub struct Occupant {
+    pub urgency: Urgency,
+    /// How many slots it takes.
+    pub width: u16,
+    pub ran: Millis,
+    /// How much longer it is expected to take.
+    pub left: Millis,
 }
 
 /// Tasks that are about to be minted under one lease.

@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
 use crate::block::{Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
+use crate::needs::NeedsKeys;
 use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_size};
 
@@ -56,6 +57,9 @@ struct TaskBlock {
     verify: bool,
     #[serde(default)]
     gather: bool,
+    cores: Option<Word>,
+    memory: Option<String>,
+    nodes: Option<Vec<String>>,
 }
 
 /// Traces the blocks of a plan back to its text.
@@ -229,7 +233,10 @@ impl TaskBlock {
             &self.deadline,
             priority.as_deref().unwrap_or(""),
         ];
-        let parts = self.each.split(&shared)?;
+        let cores = self.cores.map(|Word(cores)| cores);
+        let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
+        let parts =
+            self.each.split(&shared.into_iter().chain(needs.texts()).collect::<Vec<_>>())?;
         let common = BlockDef {
             name: self.name,
             inputs: self.inputs,
@@ -253,6 +260,7 @@ impl TaskBlock {
                 priority: filler
                     .optional("priority", &priority, parse_priority)?
                     .unwrap_or(DEFAULT_PRIORITY),
+                keys: needs.read(filler, fleet)?.into_keys(),
                 each: part.0,
                 ..common
             });

@@ -6,8 +6,10 @@ use crate::source::{Error, Flaw, Source, json_cause};
 use crate::table::{Row, Table};
 
 const REQUIRED: &[&str] = &["name", "kind", "runtime", "output_size", "deadline"];
-const OPTIONAL: &[&str] =
-    &["inputs", "args", "priority", "near", "deliver", "verify", "gather", "notes"];
+const OPTIONAL: &[&str] = &[
+    "inputs", "args", "priority", "near", "deliver", "verify", "gather", "cores", "memory",
+    "nodes", "notes",
+];
 
 /// Passes on each row, and gives the line of each.
 pub(super) fn parse(
@@ -42,6 +44,9 @@ fn task(row: &Row) -> Result<TaskBlock, String> {
         deliver: list(row, "deliver", between_names)?,
         verify: flag(row, "verify")?,
         gather: flag(row, "gather")?,
+        cores: row.get("cores").map(|text| Word(text.into())),
+        memory: row.get("memory").map(Into::into),
+        nodes: row.get("nodes").map(|_| list(row, "nodes", between_names)).transpose()?,
     })
 }
 

@@ -22,6 +22,7 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         runtime: 0,
         output_bytes: 100,
         verify: false,
+        share: Default::default(),
         ahead: false,
         after_sync: false,
     }

@@ -158,7 +158,10 @@ pub async fn a_kind_states_what_its_interpreter_needs() {
 pub async fn the_environment_is_clean() {
     let listing = text(Rig::new().run(&kind(&["env"]), &[]).await);
     let keys: Vec<_> = listing.lines().map(|line| line.split_once('=').unwrap().0).collect();
-    assert_eq!(keys, ["PATH", "LANG", "TZ", "PYTHONHASHSEED", "CORVID_TASK", "HOME", "TMPDIR"]);
+    assert_eq!(
+        keys,
+        ["PATH", "LANG", "TZ", "PYTHONHASHSEED", "CORVID_TASK", "CORVID_CORES", "HOME", "TMPDIR"]
+    );
 
     let status = text(unconfined().run(&kind(&["cat", "/proc/self/status"]), &[]).await);
     for empty in ["SigBlk", "CapPrm"] {

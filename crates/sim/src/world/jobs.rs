@@ -1,8 +1,10 @@
 //! Task processes.
 
 use corvid_audit::evidence::{Evidence, Run};
+use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, JobId, NodeId};
 use corvid_core::io::{Event, Job};
+use corvid_core::needs::Share;
 use corvid_core::time::Millis;
 use corvid_kinds::synthetic::runtime_factor;
 use rand::Rng;
@@ -20,6 +22,8 @@ pub struct Running {
     began: Millis,
     /// A pause puts it back.
     pub ends: Micros,
+    /// While it is suspended, how long it has yet to run.
+    left: Option<Micros>,
 }
 
 impl World {
@@ -36,14 +40,13 @@ impl World {
             self.report_rot(id, extent.pack);
             return self.handle(id, Event::Aborted(job.id));
         }
-        let spec = self.setting.scenario.fleet.node(id);
-        let (speed, slots) = (spec.speed, spec.slots as usize);
-        if self.process(id).jobs.len() >= slots {
+        let speed = self.setting.scenario.fleet.node(id).speed;
+        if let Some(excess) = self.overcommitment(id, job.share) {
             // A step takes no time here, so a job gains nothing by waiting for a slot.
             if job.ahead {
                 return self.handle(id, Event::Aborted(job.id));
             }
-            return self.breach(id, format!("ran {} with all {slots} slots in use", job.name));
+            return self.breach(id, format!("ran {} with {excess}", job.name));
         }
         let factor = runtime_factor(
             self.setting.scenario.seed,
@@ -53,13 +56,45 @@ impl World {
         let runtime = (micros(job.runtime) as f64 * factor / speed) as Micros;
         let (began, ends) = (self.now(), self.time.saturating_add(runtime));
         self.later(id, runtime, Stimulus::JobEnds(job.id));
-        self.process(id).jobs.insert(job.id, Running { job, began, ends });
+        self.process(id).jobs.insert(job.id, Running { job, began, ends, left: None });
+    }
+
+    /// What the node would be short of with a further share in use.
+    fn overcommitment(&self, id: NodeId, more: Share) -> Option<String> {
+        let NodeSpec { slots, memory_bytes, .. } = *self.setting.scenario.fleet.node(id);
+        let jobs = || self.hosts[id].process.iter().flat_map(|process| process.jobs.values());
+        let cores: u32 = jobs().filter(|it| it.left.is_none()).map(|it| it.job.share.cores).sum();
+        let bytes = jobs().map(|it| it.job.share).chain([more]).flat_map(|it| it.memory_bytes);
+        if cores + more.cores > slots {
+            return Some(format!("{cores} of {slots} slots in use"));
+        }
+        let (used, has) = (bytes.fold(0, u64::saturating_add), memory_bytes?);
+        (used > has).then(|| format!("{used} of {has} bytes of memory set aside"))
+    }
+
+    pub(super) fn suspend_job(&mut self, id: NodeId, job: JobId) {
+        let time = self.time;
+        if let Some(running) = self.process(id).jobs.get_mut(&job) {
+            running.left = Some(running.ends.saturating_sub(time));
+        }
+    }
+
+    pub(super) fn resume_job(&mut self, id: NodeId, job: JobId) {
+        let time = self.time;
+        let Some(running) = self.process(id).jobs.get_mut(&job) else { return };
+        let Some(left) = running.left.take() else { return };
+        running.ends = time.saturating_add(left);
+        let name = running.job.name.clone();
+        self.later(id, left, Stimulus::JobEnds(job));
+        if let Some(excess) = self.overcommitment(id, Share { cores: 0, memory_bytes: None }) {
+            self.breach(id, format!("resumed {name} with {excess}"));
+        }
     }
 
     pub(super) fn end_job(&mut self, id: NodeId, job: JobId) {
         let time = self.time;
         let jobs = &mut self.process(id).jobs;
-        let Some(ends) = jobs.get(&job).map(|running| running.ends) else { return };
+        let Some(&Running { ends, left: None, .. }) = jobs.get(&job) else { return };
         if ends > time {
             return self.later(id, ends - time, Stimulus::JobEnds(job));
         }

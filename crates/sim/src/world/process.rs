@@ -270,6 +270,8 @@ impl World {
             Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
             Effect::Run(job) => self.start_job(id, job),
             Effect::Stop(job) => self.stop_job(id, job),
+            Effect::Suspend(job) => self.suspend_job(id, job),
+            Effect::Resume(job) => self.resume_job(id, job),
             Effect::Discard(staged) => self.unstage(id, staged),
             Effect::Notice(notice) => self.observe(id, Evidence::Told(notice)),
         }

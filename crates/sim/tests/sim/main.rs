@@ -7,6 +7,7 @@ mod decrees;
 mod draining;
 mod full;
 mod homes;
+mod needs;
 mod overdue;
 mod physics;
 mod placing;

@@ -130,7 +130,9 @@ impl World {
             for (effect, session) in self.commit_one(id) {
                 match effect {
                     // Last, since a job that meets rot brings on another release.
-                    Effect::Run(_) | Effect::Stop(_) => jobs.push(effect),
+                    Effect::Run(_) | Effect::Stop(_) | Effect::Suspend(_) | Effect::Resume(_) => {
+                        jobs.push(effect)
+                    }
                     _ => self.carry_out(id, effect, session),
                 }
             }

@@ -1,0 +1,162 @@
+//! Tasks get the cores, memory and nodes that they need, and urgent ones do not wait for long ones.
+//! The simulator fails any run in which a node has more in use than it has.
+
+use corvid_core::ids::NodeId;
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Options, Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+/// Tasks `NAME/1` and so on, with any other keys.
+fn tasks(name: &str, count: u32, runtime: &str, deadline: &str, keys: &str) -> String {
+    format!(
+        "[[tasks]]\nname = '{name}/{{i}}'\neach = {{ i = '1..{count}' }}\nkind = 'work'\n\
+         runtime = '{runtime}'\noutput_size = '1 kB'\ndeadline = '{deadline}'\n{keys}\n"
+    )
+}
+
+fn are_final(name: &str, count: u32) -> impl Fn(&Simulation) -> bool {
+    move |world| (1..=count).rev().all(|i| world.audit().is_final(&format!("{name}/{i}")))
+}
+
+fn runners(world: &Simulation, name: &str, count: u32) -> Vec<NodeId> {
+    (1..=count).flat_map(|i| world.audit().runners(&format!("{name}/{i}"))).collect()
+}
+
+/// A lander with these keys does all the work, beside archives that save and accept it. The plan's
+/// tasks that read `raw/go` can start once that is put.
+fn lone_lander(keys: &str, plan: &str, options: Options) -> Simulation {
+    let script = Script::new().nodes("lander", 1, &format!("storage = '1 TB'\n{keys}"));
+    let script = script.nodes("archive", 3, "storage = '1 TB'").submit("lander-1", plan);
+    let mut world = script.start_with(options);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world
+}
+
+/// Puts `raw/go` after a wait, and gives the time from then until these tasks are final.
+fn time_after_go(world: &mut Simulation, wait: Millis, name: &str, count: u32) -> Millis {
+    world.run_for(wait).unwrap();
+    world.put_now(NodeId(0), "raw/go", 10).unwrap();
+    let began = world.now();
+    assert!(world.wait_for(24 * HOUR, are_final(name, count)).unwrap());
+    world.now() - began
+}
+
+#[test]
+fn memory_and_cores_limit_what_runs_together() -> Outcome {
+    for (keys, rounds) in
+        [("", 3), ("cores = 2", 6), ("memory = '3 GB'", 6), ("memory = '5 GB'", 12)]
+    {
+        let plan = tasks("t", 12, "10m", "1d", &format!("inputs = ['raw/go']\n{keys}"));
+        let mut world = lone_lander("slots = 4\nmemory = '8 GB'", &plan, Options::default());
+        assert_eq!(time_after_go(&mut world, MINUTE, "t", 12) / (10 * MINUTE), rounds, "{keys}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn small_tasks_run_beside_a_large_one_that_leaves_room() -> Outcome {
+    let plan = tasks("large", 1, "30m", "1d", "memory = '7 GB'\npriority = 9")
+        + &tasks("small", 9, "9m", "1d", "memory = '100 MB'\ninputs = ['raw/go']");
+    let mut world = lone_lander("slots = 4\nmemory = '8 GB'", &plan, Options::default());
+    assert!(time_after_go(&mut world, MINUTE, "small", 9) < 29 * MINUTE);
+    Ok(())
+}
+
+#[test]
+fn a_wide_task_is_not_starved_by_narrow_ones() -> Outcome {
+    let plan = tasks("a", 200, "7m", "1d", "")
+        + &tasks("b", 200, "5m", "1d", "")
+        + &tasks("wide", 1, "1m", "10h", "cores = 4\ninputs = ['raw/go']\npriority = 6");
+    let mut world = lone_lander("slots = 4", &plan, Options::default());
+    assert!(time_after_go(&mut world, 32 * MINUTE, "wide", 1) < 10 * MINUTE);
+    assert_eq!(audited(world).most_runs, 1);
+    Ok(())
+}
+
+#[test]
+fn a_task_runs_only_on_its_nodes_however_far_its_input_is() -> Outcome {
+    let keys = "inputs = ['raw/{i}']\nnear = 'rover-1'\nnodes = ['rover-{4..5}']";
+    let plan = tasks("t", 10, "1m", "6h", keys)
+        + &tasks("twice", 2, "1m", "6h", &format!("{keys}\nverify = true"));
+    let mut world = Script::new().rovers(5, "64 GB").submit("rover-1", &plan).start();
+    let [first, second, hub, fourth, fifth] = [0, 1, 2, 3, 4].map(NodeId);
+    for (a, b) in [(first, second), (second, hub), (hub, fourth), (hub, fifth)] {
+        world.connect(a, b, FAST);
+    }
+    (1..=10).try_for_each(|i| world.put_now(first, &format!("raw/{i}"), MB))?;
+    assert!(
+        world.wait_for(HOUR, |world| are_final("t", 10)(world) && are_final("twice", 2)(world))?
+    );
+    let all = [runners(&world, "t", 10), runners(&world, "twice", 2)].concat();
+    assert!(all.len() == 14 && all.iter().all(|node| [fourth, fifth].contains(node)), "{all:?}");
+    assert_eq!(audited(world).leases.claimed, 0);
+    Ok(())
+}
+
+#[test]
+fn another_of_its_nodes_claims_a_task_from_a_lost_one() -> Outcome {
+    let keys = "inputs = ['raw/{i}']\nnear = 'rover-1'\nnodes = ['rover-{2..3}']";
+    let script = Script::new().rovers(3, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &tasks("t", 4, "1m", "12h", keys)).start();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(10 * MINUTE)?;
+    let task = corvid_core::ids::TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let lost = world.node(NodeId(3)).unwrap().ledger().task(task).unwrap().holder().unwrap();
+    world.inject(lost, FaultKind::Destroy);
+    (1..=4).try_for_each(|i| world.put_now(NodeId(0), &format!("raw/{i}"), MB))?;
+    assert!(world.wait_for(11 * HOUR, are_final("t", 4))?);
+    assert_eq!(runners(&world, "t", 4), [NodeId(3 - lost.0); 4]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_task_that_fails_on_its_only_node_has_its_attempts_there() -> Outcome {
+    let plan = tasks("t", 1, "1m", "1d", "nodes = ['rover-2']");
+    let options = Options { failing: [("work".into(), 1.0)].into(), ..Options::default() };
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &plan).start_with(options);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(HOUR)?;
+    assert_eq!(runners(&world, "t", 1), [NodeId(1); 3]);
+    Ok(())
+}
+
+/// Two slots run tasks of two hours. Gives the time that two urgent steps take, the time from the start
+/// until the long tasks are done, and the most runs of a task.
+fn urgent_among_long(node: &str, needs: &str, deadline: &str) -> (Millis, Millis, usize) {
+    let urgent = |name, input| {
+        tasks(name, 1, "200s", deadline, &format!("{needs}\npriority = 9\ninputs = ['{input}']"))
+    };
+    let plan = tasks("long", 2, "2h", "1d", &format!("{needs}\npriority = 0"))
+        + &urgent("first", "raw/go")
+        + &urgent("second", "first/1");
+    let mut world = lone_lander(&format!("slots = 2\n{node}"), &plan, Options::default());
+    let urgent = time_after_go(&mut world, 30 * MINUTE, "second", 1);
+    assert!(world.wait_for(24 * HOUR, are_final("long", 2)).unwrap());
+    (urgent, world.now(), audited(world).most_runs)
+}
+
+#[test]
+fn endangered_work_suspends_a_long_task_which_loses_nothing() {
+    for (node, needs) in [("", ""), ("memory = '3 GB'", "memory = '1 GB'")] {
+        let (urgent, long, most_runs) = urgent_among_long(node, needs, "1h");
+        assert!(urgent < 420 * SECOND, "{urgent}");
+        assert_eq!(((long - 2 * HOUR) / (100 * SECOND), most_runs), (4, 1));
+    }
+}
+
+#[test]
+fn a_long_task_is_run_again_if_its_memory_is_needed() {
+    let (urgent, long, most_runs) = urgent_among_long("memory = '2 GB'", "memory = '1 GB'", "1h");
+    assert!(urgent < 420 * SECOND, "{urgent}");
+    assert_eq!((long / (10 * MINUTE), most_runs), (15, 2));
+}
+
+#[test]
+fn urgent_work_that_can_wait_does() {
+    let (urgent, long, most_runs) = urgent_among_long("", "", "20h");
+    assert!(urgent > 90 * MINUTE && long < 2 * HOUR + 8 * MINUTE && most_runs == 1);
+}
