@@ -5,6 +5,7 @@
 //! socket, a file or a random source, and everything iterates in a repeatable order.
 
 pub mod absence;
+pub mod bias;
 pub mod fleet;
 pub mod ids;
 pub mod io;

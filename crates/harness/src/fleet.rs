@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
+use corvid_core::bias::Bias;
 use corvid_core::fleet::{Contact, Fleet, Forecast};
 use corvid_emulator::{Config, Emulator, UNTHROTTLED, always_up};
 use corvid_kinds::synthetic::World;
@@ -39,6 +40,7 @@ pub struct Options {
     /// For lost packets and the noise on runtimes.
     pub seed: u64,
     pub runtime_noise: f64,
+    pub bias: Bias,
 }
 
 impl Options {
@@ -53,6 +55,7 @@ impl Options {
             data_scale: 1,
             seed: 1,
             runtime_noise: 0.0,
+            bias: Bias::default(),
         }
     }
 }
@@ -95,8 +98,8 @@ impl LocalFleet {
         allow_many_files();
 
         let world = dir.join(WORLD);
-        let Options { seed, runtime_noise, time_scale, data_scale, .. } = options;
-        World { seed, runtime_noise, wrong: Vec::new() }.write(&world).at(&world)?;
+        let Options { seed, runtime_noise, bias, time_scale, data_scale, .. } = options;
+        World { seed, runtime_noise, bias, wrong: Vec::new() }.write(&world).at(&world)?;
 
         let contacts = match &options.links {
             Links::Direct => None,

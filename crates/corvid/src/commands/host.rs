@@ -48,6 +48,7 @@ pub fn run(args: Args) -> Outcome {
         let epoch = machine.nodes()[0].settings().mission_epoch;
         replay = Some(Replay::start(config, epoch, scenario.duration)?);
         (world.seed, world.runtime_noise) = (scenario.seed, scenario.runtime_noise);
+        world.bias = scenario.bias;
     }
     machine.start(&world)?;
     let (count, address) = (machine.nodes().len(), &args.address);

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use corvid_core::bias::Bias;
 use corvid_core::fleet::{Contact, Fleet, Forecast};
 use corvid_core::ids::NodeId;
 use corvid_core::plan::Plan;
@@ -33,6 +34,7 @@ pub struct Scenario {
     pub time_scale: f64,
     pub data_scale: u64,
     pub runtime_noise: f64,
+    pub bias: Bias,
     pub production: Production,
     /// Each distinct plan once, in the order of first submission.
     pub submissions: Vec<Submission>,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use corvid_core::bias::Bias;
 use corvid_core::fleet::{Fleet, Forecast};
 use corvid_core::plan::{Each, Plan, PlanDef, PlanError};
 use corvid_core::time::Millis;
@@ -37,6 +38,8 @@ struct ScenarioFile {
     time_scale: Option<f64>,
     data_scale: Option<u64>,
     runtime_noise: Option<f64>,
+    runtime_factor: Option<f64>,
+    output_factor: Option<f64>,
     default_rate: Option<String>,
     trace_epoch: Option<String>,
     #[serde(default)]
@@ -115,6 +118,11 @@ fn build(file: &ScenarioFile, files: &mut Files) -> Result<Scenario, Flaw> {
     let time_scale = within("time_scale", file.time_scale.unwrap_or(1.0), 0.001, 1e6)?;
     let data_scale = within("data_scale", file.data_scale.unwrap_or(1) as f64, 1.0, 1e9)? as u64;
     let runtime_noise = within("runtime_noise", file.runtime_noise.unwrap_or(0.0), 0.0, 5.0)?;
+    let factor = |key, value: Option<f64>| within(key, value.unwrap_or(1.0), 0.001, 1_000.0);
+    let bias = Bias {
+        runtime: factor("runtime_factor", file.runtime_factor)?,
+        output: factor("output_factor", file.output_factor)?,
+    };
 
     let fleet = parse_fleet(&files.open("fleet", &file.fleet)?)?;
     let nodes = Nodes::of(&fleet);
@@ -153,6 +161,7 @@ fn build(file: &ScenarioFile, files: &mut Files) -> Result<Scenario, Flaw> {
         time_scale,
         data_scale,
         runtime_noise,
+        bias,
         production: Production::read(&file.produce, &fleet, &all_tasks)?,
         submissions,
         requests: agenda.requests,

@@ -66,7 +66,9 @@ pub fn spoil_results(stage: &Stage) -> Result<()> {
     };
     let wrong = stage.scenario.faults.iter().filter_map(spell).collect();
     let (seed, runtime_noise) = (stage.scenario.seed, stage.scenario.runtime_noise);
-    World { seed, runtime_noise, wrong }.write(stage.fleet.world()).at(stage.fleet.world())
+    World { seed, runtime_noise, bias: stage.scenario.bias, wrong }
+        .write(stage.fleet.world())
+        .at(stage.fleet.world())
 }
 
 pub async fn play(stage: Arc<Stage>, node: NodeId) -> Result<()> {

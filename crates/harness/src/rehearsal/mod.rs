@@ -117,6 +117,7 @@ pub async fn rehearse(
         data_scale: scenario.data_scale,
         seed: scenario.seed,
         runtime_noise: scenario.runtime_noise,
+        bias: scenario.bias,
     };
     let fleet = block_in_place(|| LocalFleet::launch(dir, &scenario.fleet_path, options))?;
     let stage = Arc::new(Stage::new(scenario, fleet));

@@ -100,9 +100,10 @@ pub fn audit(stage: &Stage, totals: Totals) -> Result<(Report, Chronicle, Conduc
 
 fn right_answers(scenario: &Scenario) -> Answer {
     let (fleet, data_scale) = (scenario.fleet.clone(), scenario.data_scale);
+    let bias = scenario.bias;
     Box::new(move |task| {
         let synthetic = fleet.kinds.get(task.kind)?.command.is_none();
-        let size = stored_size(task.output_bytes, data_scale);
+        let size = stored_size(bias.output_bytes(task.output_bytes), data_scale);
         synthetic.then(|| answer_hash(task.name, task.inputs, size))
     })
 }
@@ -207,7 +208,8 @@ fn ran(stage: &Stage, run: Run, deaths: &[(NodeId, u64)], end_ns: u64) -> Sighti
         let scenario = &stage.scenario;
         let tasks = scenario.all_tasks();
         let estimate = tasks.producer(&name).map_or(0, |task| tasks.block(task).runtime) as f64;
-        let factor = runtime_factor(scenario.seed, &name, scenario.runtime_noise);
+        let factor =
+            runtime_factor(scenario.seed, &name, scenario.runtime_noise) * scenario.bias.runtime;
         let runtime = (estimate * factor / scenario.fleet.node(node).speed) as Millis;
         let deaths = deaths.iter().filter(|&&(dead, at_ns)| dead == node && at_ns >= start_ns);
         let due_ns = start_ns + stage.clock.real_ns(runtime);

@@ -113,12 +113,13 @@ fn run(mut args: impl Iterator<Item = OsString>) -> anyhow::Result<()> {
     let (inputs, output): (PathBuf, PathBuf) = (next(&mut args)?, next(&mut args)?);
     let (node, run) = (NodeId(next(&mut args)?), next(&mut args)?);
     let seconds: f64 = next(&mut args)?;
-    let size = stored_size(next(&mut args)?, next(&mut args)?);
+    let (estimate, data_scale) = (next(&mut args)?, next(&mut args)?);
     let task = env::var("CORVID_TASK").context("CORVID_TASK must name the task")?;
 
     let folder = env::var_os("CORVID_WORLD").map(PathBuf::from);
     let world = folder.as_deref().map(World::read).transpose().context("reading the world")?;
     let world = world.unwrap_or_default();
+    let size = stored_size(world.bias.output_bytes(estimate), data_scale);
     let mut run = Run { task, node, run, start_ns, end: None };
     let record = |run: &Run| folder.as_deref().map_or(Ok(()), |folder| run.append(folder));
     record(&run).context("recording the run")?;
@@ -136,7 +137,7 @@ fn run(mut args: impl Iterator<Item = OsString>) -> anyhow::Result<()> {
         .context("writing the output")?;
 
     // Reading and writing are part of the runtime.
-    let factor = runtime_factor(world.seed, &run.task, world.runtime_noise);
+    let factor = runtime_factor(world.seed, &run.task, world.runtime_noise) * world.bias.runtime;
     let runtime = Duration::try_from_secs_f64(seconds * factor).context("the runtime")?;
     work_for(runtime.saturating_sub(Duration::from_nanos(boot_ns() - start_ns)))?;
     run.end = Some(End { at_ns: boot_ns(), output, wrong });

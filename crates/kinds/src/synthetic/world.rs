@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 
+use corvid_core::bias::Bias;
 use corvid_core::ids::{Hash, NodeId};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ pub struct World {
     pub seed: u64,
     /// The sigma of the lognormal factor on each task's runtime.
     pub runtime_noise: f64,
+    pub bias: Bias,
     pub wrong: Vec<WrongResults>,
 }
 

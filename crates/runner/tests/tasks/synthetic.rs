@@ -43,8 +43,9 @@ pub async fn it_makes_no_progress_while_suspended() {
 
 pub async fn the_world_spoils_results_and_records_runs() {
     let wrong = vec![WrongResults { node: NodeId(1), from_ns: 0, to_ns: u64::MAX, share: 1.0 }];
+    let bias = corvid_core::bias::Bias { runtime: 2.0, output: 3.0 };
     let rig = Rig::with(|root, settings| {
-        World { seed: 7, runtime_noise: 0.3, wrong }.write(&root.join("world")).unwrap();
+        World { seed: 7, runtime_noise: 0.3, bias, wrong }.write(&root.join("world")).unwrap();
         (settings.speed, settings.time_scale) = (2.0, 100.0);
         settings.world = Some(root.join("world"));
     });
@@ -55,7 +56,7 @@ pub async fn the_world_spoils_results_and_records_runs() {
         job.run.start.node = NodeId(node);
         outputs.push(bytes(rig.run_job(&job, &kind, &[]).await));
     }
-    assert_eq!(outputs[0], answer("mesh/1", &[], 100));
+    assert_eq!(outputs[0], answer("mesh/1", &[], 300));
     assert!(outputs[0] != outputs[1] && outputs[1] != outputs[2]);
 
     job.runtime = 1 << 40;
@@ -66,7 +67,7 @@ pub async fn the_world_spoils_results_and_records_runs() {
     for (run, output) in runs.iter().zip(&outputs) {
         let end = run.end.unwrap();
         assert_eq!((end.output, end.wrong), (Hash::of(output), run.node == NodeId(1)));
-        assert!((end.at_ns - run.start_ns) as f64 >= 49e6 * runtime_factor(7, "mesh/1", 0.3));
+        assert!((end.at_ns - run.start_ns) as f64 >= 99e6 * runtime_factor(7, "mesh/1", 0.3));
     }
     assert_eq!((runs[3].end, &runs[3].run), (None, &job.run.to_string()));
 }

@@ -53,7 +53,8 @@ impl World {
             &job.name,
             self.setting.scenario.runtime_noise,
         );
-        let runtime = (micros(job.runtime) as f64 * factor / speed) as Micros;
+        let runtime = (micros(job.runtime) as f64 * factor * self.setting.scenario.bias.runtime
+            / speed) as Micros;
         let (began, ends) = (self.now(), self.time.saturating_add(runtime));
         self.later(id, runtime, Stimulus::JobEnds(job.id));
         self.process(id).jobs.insert(job.id, Running { job, began, ends, left: None });
@@ -100,13 +101,14 @@ impl World {
         }
         let running = jobs.remove(&job).expect("just found");
         let Job { name, kind, inputs, output_bytes, .. } = &running.job;
+        let output_bytes = self.setting.scenario.bias.output_bytes(*output_bytes);
 
         let failing = self.setting.options.failing.get(kind);
         let fails = failing.is_some_and(|&share| self.hosts[id].rng.random_bool(share));
         let (event, output) = if fails {
             let blob = blob(Hash(self.hosts[id].rng.random()), LOG_BYTES);
             (Event::Failed { job, log: self.stage(id), blob }, None)
-        } else if *output_bytes > self.free_bytes(id) {
+        } else if output_bytes > self.free_bytes(id) {
             (Event::Aborted(job), None)
         } else {
             let (until, share) = self.hosts[id].wrong_results;
@@ -115,7 +117,7 @@ impl World {
             } else {
                 answer(name, inputs.iter().map(|(_, extent)| extent.blob.hash))
             };
-            let blob = blob(hash, *output_bytes);
+            let blob = blob(hash, output_bytes);
             (Event::Finished { job, output: self.stage(id), blob }, Some(hash))
         };
         self.record_run(id, running, output);
