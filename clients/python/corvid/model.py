@@ -11,12 +11,18 @@ TaskState = Literal[
 ]
 
 
+class DiskFull(TypedDict):
+    needed_bytes: int
+    free_bytes: int
+
+
 class AsOf(TypedDict):
     node: str
     mission_s: float
     caught_up: bool
     links: int
     heard_s: float | None
+    disk_full: DiskFull | None
 
 
 class View(TypedDict, Generic[T]):

@@ -13,6 +13,10 @@ pub struct Copies {
     packs: FxHashMap<PackId, PackCopies>,
     /// Each node with one that it has, on its present disk, heard to be retired.
     retirements: BTreeSet<(NodeId, NodeId)>,
+    /// The packs that a fault has left with one copy, and since when.
+    short_since: FxHashMap<PackId, Millis>,
+    /// How long each such pack took to get its second copy back.
+    pub repair_times: Vec<Millis>,
 }
 
 #[derive(Debug, Default)]
@@ -93,6 +97,8 @@ impl Copies {
         }
         if copies.holders.len() >= 2 {
             copies.doubled_at.get_or_insert(at);
+            self.repair_times
+                .extend(self.short_since.remove(&pack.id).map(|since| at.saturating_sub(since)));
         }
         is_new
     }
@@ -131,6 +137,9 @@ impl Copies {
         copies.holders.remove(place);
         copies.stored_at.remove(place);
         copies.bereft.extend(by_fault.then_some(node));
+        if copies.holders.len() == 1 && !copies.bereft.is_empty() {
+            self.short_since.entry(pack).or_insert(at);
+        }
         Some(copies)
     }
 

@@ -52,6 +52,8 @@ pub struct Report {
     pub contacts_checked: u64,
     pub late_agreements: u64,
     pub unrepaired_packs: usize,
+    pub repaired_packs: usize,
+    pub repaired_after_s: Percentiles,
 }
 
 /// The best that the contacts allow.

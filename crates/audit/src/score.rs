@@ -38,6 +38,8 @@ impl Auditor {
             contacts_checked: self.agreement.contacts,
             late_agreements: self.agreement.excused,
             unrepaired_packs: self.unrepaired().len(),
+            repaired_packs: self.copies.repair_times.len(),
+            repaired_after_s: Percentiles::of(self.copies.repair_times.clone()),
             ..Report::default()
         };
         self.count_tasks(&mut report);

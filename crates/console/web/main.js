@@ -123,6 +123,13 @@ function warning(asOf, away) {
       `This is what it said at ${since}. Trying again.`,
     );
   }
+  if (!away && asOf?.caught_up && asOf.disk_full) {
+    return h(
+      "p",
+      h("strong", "The disk is full. "),
+      "Results and inputs for this node wait on other nodes until it has room.",
+    );
+  }
   return (
     !away &&
     asOf?.caught_up === false &&

@@ -89,8 +89,12 @@ impl Absences {
         let fleet = news.fleet;
         self.age_patterns(fleet, now);
         self.nodes.resize(fleet.nodes.len(), Absence::default());
-        let whole_fleet = news.heard_within(fleet.ids());
-        let circle_age = |node| news.circle(node).map_or(whole_fleet, |it| news.heard_within(it));
+        // Or else each loss would make the next harder to tell from a cut.
+        let counts: Vec<_> = fleet.ids().map(|node| !self.is_overdue(node)).collect();
+        let counts = |node: NodeId| counts.get(node.index()) == Some(&true);
+        let whole_fleet = news.heard_within(fleet.ids().filter(|&node| counts(node)));
+        let circle_age =
+            |node| news.circle(node, counts).map_or(whole_fleet, |it| news.heard_within(it));
         for (node, age) in fleet.ids().zip(news.ages) {
             let missed_for = age.map_or(Millis::MAX, |age| age.saturating_sub(circle_age(node)));
             let before = std::mem::replace(&mut self.nodes[node.index()].missed_for, missed_for);
@@ -138,10 +142,10 @@ impl News<'_> {
         self.ages.get(node.index()).copied().flatten()
     }
 
-    /// The node and its neighbours, if they are enough to have a majority without it.
-    fn circle(&self, node: NodeId) -> Option<Vec<NodeId>> {
+    /// The node and those of its neighbours that count, if they can have a majority without it.
+    fn circle(&self, node: NodeId, counts: impl Fn(NodeId) -> bool) -> Option<Vec<NodeId>> {
         let mut circle = (self.neighbours)(node);
-        circle.retain(|&other| other != node && self.age(other).is_some());
+        circle.retain(|&other| other != node && counts(other) && self.age(other).is_some());
         circle.push(node);
         (circle.len() >= LEAST_CIRCLE).then_some(circle)
     }
@@ -268,6 +272,18 @@ mod tests {
         assert_eq!(watcher.pass(14, &[6]), []);
         watcher.pass(24 * 30, &[]);
         assert_eq!(watcher.pass(2, &[6]), [6]);
+    }
+
+    #[test]
+    fn losses_in_turn_are_noticed_down_to_the_last_two_nodes() {
+        let mut watcher = Watcher::new(8);
+        watcher.pass(31, &[]);
+        let mut lost = Vec::new();
+        for node in 0..7 {
+            lost.push(node);
+            assert_eq!(watcher.pass(2, &lost), lost);
+        }
+        assert_eq!(watcher.pass(9, &[&lost[..], &[7]].concat()), lost);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use crate::handle::{Answer, Handle, Input, Query};
 use crate::holding::{Held, Holding};
 use crate::jobs::Jobs;
 use crate::session::Link;
+use crate::shortage::ShortageLog;
 
 /// Timeouts do not count while the machine sleeps and the local clock does, so no wait is long.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -33,12 +34,24 @@ pub struct Engine {
     checkpoints: bool,
     queries: Vec<Query>,
     wake_at: Millis,
+    shortage_log: ShortageLog,
 }
 
 impl Engine {
     pub fn new(node: Node, handle: Handle, jobs: Jobs, holding: Arc<Holding>) -> Self {
-        let (links, answers, checkpoints, queries) = Default::default();
-        Self { node, handle, jobs, holding, links, answers, checkpoints, queries, wake_at: 0 }
+        let (links, answers, checkpoints, queries, shortage_log) = Default::default();
+        Self {
+            node,
+            handle,
+            jobs,
+            holding,
+            links,
+            answers,
+            checkpoints,
+            queries,
+            wake_at: 0,
+            shortage_log,
+        }
     }
 
     /// Returns on [`Input::Stop`].
@@ -143,6 +156,7 @@ impl Engine {
         let now = self.handle.now();
         let step = self.node.poll(now);
         self.wake_at = step.wake_at;
+        self.shortage_log.follow(self.node.shortage());
         self.holding.clone().step(step.writes, step.effects, |effect| self.carry_out(effect));
         // Queries run last, so that all that they can see is in a step that their answers follow.
         let mut answers = std::mem::take(&mut self.answers);

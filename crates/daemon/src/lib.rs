@@ -23,6 +23,7 @@ mod scrub;
 mod session;
 pub mod settings;
 mod setup;
+mod shortage;
 mod start;
 mod succession;
 mod syncing;

@@ -25,6 +25,17 @@ pub struct AsOf {
     pub links: u32,
     /// How long ago it last heard from any other node, if it has.
     pub heard_s: Option<f64>,
+    /// Set if it has lately had no room for a result or an input that it waits for.
+    pub disk_full: Option<DiskFull>,
+}
+
+/// At full scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskFull {
+    /// The size of what it last turned away.
+    pub needed_bytes: u64,
+    /// The most that it could make free for that.
+    pub free_bytes: u64,
 }
 
 /// A node, and the age of the newest word from it, direct or carried.

@@ -42,6 +42,7 @@ mod seating;
 mod selection;
 mod sharing;
 mod shelf;
+mod shortage;
 mod sites;
 mod stems;
 mod stowed;
@@ -57,6 +58,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use self::execute::logged_task;
+pub use self::shortage::Shortage;
 pub use self::submit::Submission;
 use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::Node;
 use super::inspect::Chances;
 use super::shelf::Stored;
+use super::shortage::{Shortage, Shortages};
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
 use crate::io::Notice;
@@ -56,6 +57,7 @@ pub struct Disk {
     file_system_bytes: Option<u64>,
     /// The estimated size of the results that have yet to come home to this node.
     awaited_bytes: u64,
+    shortages: Shortages,
     /// The packs with a result that the step in the making announces.
     pub untold: BTreeSet<PackId>,
 }
@@ -195,6 +197,27 @@ impl Node {
 
     /// Frees `bytes` for the tenant, or gives the most that could be freed.
     pub(super) fn make_room(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        let outcome = self.evict_for(bytes, tenant);
+        // A put is refused to its client's face, and a guest can go elsewhere.
+        if matches!(tenant, Tenant::Asked | Tenant::Output) {
+            self.disk.shortages.note(bytes, outcome, self.now);
+        }
+        outcome
+    }
+
+    /// Why results or inputs that this node waits for are not coming, if its disk is the reason.
+    pub fn shortage(&self) -> Option<Shortage> {
+        self.disk.shortages.current(self.now)
+    }
+
+    /// Whether the results still to come for this node's plans are more than it can make room for.
+    pub fn shortage_ahead(&mut self) -> Option<Shortage> {
+        self.count_awaited_results();
+        let (needed_bytes, free_bytes) = (self.disk.awaited_bytes, self.room_for(Tenant::Output));
+        (needed_bytes > free_bytes).then_some(Shortage { needed_bytes, free_bytes })
+    }
+
+    fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
         if bytes > self.room_for(tenant) {
             self.free_stowed_room(bytes);
         }

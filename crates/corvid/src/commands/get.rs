@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use corvid_api::{
     Client, Code, Content, Error, GetQuery, ReadOutcome, ReadRequest, TaskState, TasksQuery,
-    limits, words,
+    ViewQuery, limits, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::show_size;
@@ -77,6 +77,7 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
     let download = match download::open(client, &args.query(name), args.timeout).await {
         Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
             problem.message.push_str("; other nodes are asked for it, so try again later");
+            name_full_disk(client, output).await;
             return Err(problem.into());
         }
         opened => opened?,
@@ -107,6 +108,12 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         output.note(format!("{name} is flagged: see `corvid why` and `corvid flags`."));
     }
     Ok(Exit::Done)
+}
+
+/// Says so if it is for lack of room that data has not come. That is only a hint, so it cannot fail.
+async fn name_full_disk(client: &Client, output: Output) {
+    let view = client.nodes(&ViewQuery { stale: true }).await;
+    view.iter().filter_map(|view| output::full_disk(&view.as_of)).for_each(|it| output.note(it));
 }
 
 #[derive(Default, Serialize)]
@@ -186,6 +193,9 @@ async fn get_plan(
         download::sync(folder)?;
     }
     show(output, &report, folder)?;
+    if report.elsewhere > 0 {
+        name_full_disk(client, output).await;
+    }
     Ok(match report {
         _ if !report.failures.is_empty() || report.withdrawn > 0 => Exit::Failed,
         Report { unfinished: 0, elsewhere: 0, accepted: 0, provisional: 0, .. } => {

@@ -187,7 +187,20 @@ fn age(as_of: &AsOf) -> String {
     };
     let warning =
         if as_of.caught_up { "" } else { " It is catching up, so this may be out of date." };
-    format!("As known to {}, {contact}.{warning}", as_of.node)
+    let full = full_disk(as_of).map(|words| format!(" {words}")).unwrap_or_default();
+    format!("As known to {}, {contact}.{warning}{full}", as_of.node)
+}
+
+/// A sentence, if the node's disk keeps results or inputs from reaching it.
+pub fn full_disk(as_of: &AsOf) -> Option<String> {
+    let full = as_of.disk_full?;
+    let [needed, free] =
+        [full.needed_bytes, full.free_bytes].map(corvid_formats::values::show_size);
+    Some(format!(
+        "The disk of {} is full: it needs {needed} for a result or an input, and can free {free}. \
+         Release or unpin data there, or ask a node with more room.",
+        as_of.node
+    ))
 }
 
 /// The labels that apply, between commas.

@@ -4,6 +4,7 @@ mod charters;
 mod data;
 mod decrees;
 mod faults;
+mod full;
 mod homes;
 mod http;
 mod operating;

@@ -5,8 +5,9 @@ use axum::body::Body;
 use axum::extract::State;
 use corvid_api::{SubmitQuery, Submitted, limits};
 use corvid_core::io::Reply;
-use corvid_core::node::Submission;
+use corvid_core::node::{Node, Shortage, Submission};
 use corvid_core::plan::Plan;
+use corvid_formats::values::show_size;
 use corvid_formats::{Source, parse_compact_plan};
 
 use super::Api;
@@ -45,11 +46,22 @@ impl Api {
         let name = plan.def().name.clone();
         let prepare = |known: Vec<_>, _: &_| Submission::new(plan, &known);
         let submission = self.study(true, |node| Ok(node.definitions()), prepare).await?.answer;
-        let Reply::Submitted { plan, tasks, known_before, warnings } =
-            self.handle.change(|node, now| node.submit_checked(now, submission)).await??
+        let submit = |node: &mut Node, now| {
+            node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
+        };
+        let (Reply::Submitted { plan, tasks, known_before, mut warnings }, shortage) =
+            self.handle.change(submit).await??
         else {
             unreachable!("a submission is answered with its plan");
         };
+        warnings.extend(shortage.map(|Shortage { needed_bytes, free_bytes }| {
+            format!(
+                "this node's disk will be full: results of {} are to come, and it has room for {}; \
+                 read them as they arrive, or submit at a node with more room",
+                show_size(needed_bytes),
+                show_size(free_bytes)
+            )
+        }));
         Ok(Json(Submitted { plan: plan.to_string(), name, tasks, known_before, warnings }))
     }
 }

@@ -31,6 +31,9 @@ pub fn as_of(node: &Inspector) -> AsOf {
         caught_up: knowledge.caught_up,
         links: knowledge.links,
         heard_s: knowledge.heard.map(seconds),
+        disk_full: knowledge
+            .shortage
+            .map(|it| model::DiskFull { needed_bytes: it.needed_bytes, free_bytes: it.free_bytes }),
     }
 }
 

@@ -41,7 +41,9 @@ fn what_a_destroyed_lander_kept_is_copied_once_within_two_hours() -> Outcome {
         world.run_for(10 * HOUR)?;
         assert_eq!(world.payload_bytes(), 2 * ITEMS * ITEM_BYTES, "{landers} landers");
         world.inject(nodes[9 - lost], FaultKind::Destroy);
-        audited(world);
+        let report = audited(world);
+        assert_eq!(report.repaired_packs as u64, ITEMS);
+        assert!((3_600.0..7_200.0).contains(&report.repaired_after_s.p50), "{report}");
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::Inspector;
 use crate::ids::NodeId;
 use crate::ledger::cards::Profile;
+use crate::node::Shortage;
 use crate::time::{MINUTE, Millis};
 use crate::wire::Gauges;
 
@@ -16,6 +17,7 @@ pub struct Knowledge {
     pub links: u32,
     /// The age of the newest word from any other node.
     pub heard: Option<Millis>,
+    pub shortage: Option<Shortage>,
 }
 
 /// What a node last said about itself.
@@ -52,6 +54,7 @@ impl Inspector<'_> {
             caught_up: self.caught_up(),
             links: self.node.peers.len() as u32,
             heard: others.filter_map(|node| self.heard(node)).min(),
+            shortage: self.node.shortage(),
         }
     }
 
