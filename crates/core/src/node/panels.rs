@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
-use super::seating::{Outlook, Sighting};
+use super::seating::{Choosing, Outlook, Sighting};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::Shared;
@@ -110,10 +110,10 @@ impl Node {
             self.panels.all.insert(id, panel);
         }
         self.settle();
-        if let Some(&next) = self.panels.due.values().min()
-            && self.is_due(next)
-        {
-            self.review_panels();
+        // This node's own step waits for others, so it calls for no review at once.
+        self.panels.due.values_mut().filter(|at| **at == 0).for_each(|at| *at = self.now + TURN);
+        if let Some(&next) = self.panels.due.values().min() {
+            self.is_due(next);
         }
     }
 
@@ -158,10 +158,13 @@ impl Node {
         panel.stalled_since = turn.map(|_| panel.stalled_since.unwrap_or(self.now));
         let turn_at = panel.stalled_since.zip(turn).map(|(since, turn)| since + turn * TURN);
         let may_convene = outlook.convener(terms) == Some(self.me) && outlook.can_settle(terms);
-        let seats = || {
-            let homes = panel.header(&self.ledger).map_or(&[][..], |header| &header.homes);
-            outlook.choose_seats(terms, homes, self.habits.quorum, &|| self.candidates())
+        let choosing = Choosing {
+            quorum: self.habits.quorum,
+            homes: panel.header(&self.ledger).map_or(&[], |header| &header.homes),
+            candidates: &|| self.candidates(),
+            share_fate: &|a, b| self.share_fate(a, b),
         };
+        let seats = || outlook.choose_seats(terms, &choosing);
         let is_called_for = match (&panel.bid, terms.highest()) {
             (Some((bid, _)), _) => !outlook.can_open(terms, bid) && outlook.can_settle(terms),
             _ if turn_at.is_some_and(|at| at <= self.now) => true,

@@ -2,6 +2,7 @@
 //!
 //! These are guesses from who was heard of lately. A wrong one costs time, and never a promise.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use crate::fleet::Role;
@@ -35,12 +36,15 @@ impl Sighting {
     }
 }
 
-/// A node that could be given a seat.
-pub struct Candidate {
-    pub node: NodeId,
-    pub seen: Sighting,
-    /// The rovers that are likely to be cut off with it, where that would cut them off from here.
-    pub fellows: Vec<NodeId>,
+/// What only a node that chooses seats needs to know.
+pub struct Choosing<'a> {
+    pub quorum: Quorum,
+    /// Those of the panel's latest plan.
+    pub homes: &'a [NodeId],
+    /// All other nodes, nearest first.
+    pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
+    /// Whether one cut is likely to part both nodes from this one.
+    pub share_fate: &'a dyn Fn(NodeId, NodeId) -> bool,
 }
 
 /// One member's view of a panel's parties and witnesses.
@@ -141,47 +145,55 @@ impl Outlook {
         (!is_in_hand && self.are_enough(terms, |seen| seen.is_linked)).then_some(place as u64)
     }
 
-    /// The witnesses that are present, then the members that are, then the best of the
-    /// `candidates`. Absent nodes only make up the least number. One of the `homes` comes first.
-    pub fn choose_seats(
-        &self,
-        terms: &Terms,
-        homes: &[NodeId],
-        quorum: Quorum,
-        candidates: &dyn Fn() -> Vec<Candidate>,
-    ) -> Vec<StartId> {
-        let (witnesses, voters) = (&terms.witnesses, terms.voters());
-        let named = if witnesses.len() > LEAST_MEMBERS { witnesses.len() } else { 0 };
-        let size = named.max(quorum.deputies + 1);
-        let mut known = Vec::from_iter(self.nodes.iter().filter(|(node, seen)| {
-            !seen.is_retired && (witnesses.contains(node) || voters.contains(node))
-        }));
-        known.sort_by_key(|&(node, seen)| {
-            let is_witness = witnesses.contains(node);
-            (!is_witness, !homes.contains(node), seen.role != Role::Lander, !voters.contains(node))
-        });
-        let mut members = Vec::from_iter(known.iter().filter_map(|&(&node, _)| self.present(node)));
-        members.truncate(size);
-        let mut others = if members.len() < size { candidates() } else { Vec::new() };
-        while members.len() < size {
-            let is_seated = |node: &NodeId| members.iter().any(|start| start.node == *node);
-            others.retain(|it| !is_seated(&it.node) && self.is_present(&it.seen));
-            let shares_fate = |it: &&Candidate| it.fellows.iter().any(is_seated);
-            let Some(best) = others.iter().min_by_key(shares_fate) else { break };
-            members.extend(best.seen.start);
-        }
-        known.retain(|(node, _)| members.iter().all(|start| start.node != **node));
-        known.sort_by_key(|(node, seen)| (!voters.contains(node), seen.silence));
-        let start_of = |node, seen: &Sighting| seen.start.unwrap_or(Sighting::unknown_start(node));
-        let absent = known.iter().map(|&(&node, seen)| start_of(node, seen));
-        // Two witnesses that are alone would lose more by a third than they could gain.
-        others.retain(|it| members.len() > 2 && !it.seen.is_retired);
-        others.retain(|it| known.iter().all(|(node, _)| **node != it.node));
-        let strangers = others.iter().filter_map(|it| it.seen.start);
-        let least = LEAST_MEMBERS.min(size).min((2 * members.len()).saturating_sub(1));
-        let spare = Vec::from_iter(absent.chain(strangers).filter(|it| !members.contains(it)));
-        members.extend(spare.into_iter().take(least.saturating_sub(members.len())));
-        let extra = if named == 0 { members.len().saturating_sub(2 * quorum.notes + 1) } else { 0 };
+    pub fn choose_seats(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
+        let Quorum { deputies, notes } = choosing.quorum;
+        let members = self.choose_members(terms, choosing);
+        let is_named = members.len() > deputies + 1;
+        let extra = if is_named { 0 } else { members.len().saturating_sub(2 * notes + 1) };
         members.iter().take(1).cycle().take(extra).chain(&members).copied().collect()
+    }
+
+    /// The witnesses that are present, then the members that are, then the nearest others. Absent
+    /// nodes only make up the least number. A home comes first.
+    fn choose_members(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
+        let (witnesses, voters) = (&terms.witnesses, terms.voters());
+        let is_witness = |node| witnesses.contains(&node);
+        let mut known = Vec::from_iter(self.nodes.iter().map(|(&node, &seen)| (node, seen)));
+        known.retain(|(node, seen)| {
+            !seen.is_retired && (is_witness(*node) || voters.contains(node))
+        });
+        known.sort_by_key(|(node, seen)| {
+            let is_home = choosing.homes.contains(node);
+            (!is_witness(*node), !is_home, seen.role != Role::Lander, !voters.contains(node))
+        });
+        // A planner who names few witnesses may want them to accept by themselves.
+        let are_all_here = witnesses.iter().all(|&node| self.present(node).is_some());
+        let size = match witnesses.len() {
+            few if few < LEAST_MEMBERS && are_all_here => few,
+            many if many > LEAST_MEMBERS => many.max(choosing.quorum.deputies + 1),
+            _ => choosing.quorum.deputies + 1,
+        };
+        let others = LazyCell::new(choosing.candidates);
+        let all = || known.iter().chain(std::iter::once(&others).flat_map(|others| others.iter()));
+        let mut members: Vec<StartId> = Vec::new();
+        let is_new = |members: &[StartId], node| members.iter().all(|start| start.node != node);
+        while members.len() < size {
+            let free = || all().filter(|(node, it)| is_new(&members, *node) && self.is_present(it));
+            let is_apart = |&&(node, _): &&(NodeId, Sighting)| {
+                is_witness(node) || !members.iter().any(|it| (choosing.share_fate)(it.node, node))
+            };
+            let Some((_, seen)) = free().find(is_apart).or_else(|| free().next()) else { break };
+            members.extend(seen.start);
+        }
+        // Those that are present must stay a majority.
+        let least = LEAST_MEMBERS.min(size).min((2 * members.len()).saturating_sub(1));
+        while members.len() < least {
+            let absent = all().filter(|(node, it)| is_new(&members, *node) && !it.is_retired);
+            let absent = absent.filter(|(node, it)| it.start.is_some() || is_witness(*node));
+            let likeliest = absent.min_by_key(|(node, it)| (!voters.contains(node), it.silence));
+            let Some(&(node, seen)) = likeliest else { break };
+            members.push(seen.start.unwrap_or(Sighting::unknown_start(node)));
+        }
+        members
     }
 }

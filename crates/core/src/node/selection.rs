@@ -5,10 +5,10 @@
 //! fleet's or its basin's, unless that would leave the plan waiting on nodes that it rarely reaches.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Node;
-use super::seating::{Candidate, LEAST_MEMBERS, ORDINARY_GAP};
+use super::seating::{LEAST_MEMBERS, ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
 use crate::ledger::terms::PanelId;
@@ -188,26 +188,21 @@ impl Node {
         others
     }
 
-    /// The nodes that could fill a seat, best first. A rover is best served by its own team. Any
-    /// other node spreads its seats over teams, so that no one cut takes two of them.
-    pub(super) fn candidates(&self) -> Vec<Candidate> {
-        let is_rover = |node: &NodeId| self.fleet.role(*node) == Role::Rover;
-        let waits = self.expected_waits();
-        let mut fellows: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
-        for contact in self.forecast.contacts.iter().filter(|_| !is_rover(&self.me)) {
-            for (node, other) in [(contact.a, contact.b), (contact.b, contact.a)] {
-                fellows.entry(node).or_default().insert(other);
-            }
-        }
-        let candidate = |node| {
-            let profile = self.ledger.profile(node).into_iter();
-            let met = profile.flat_map(|it| &it.value.neighbours).map(|&(other, _)| other);
-            let all = met.chain(fellows.remove(&node).unwrap_or_default());
-            let is_fellow =
-                |other: &NodeId| !is_rover(&self.me) && is_rover(&node) && is_rover(other);
-            Candidate { node, seen: self.sighting(node), fellows: all.filter(is_fellow).collect() }
+    /// The nodes that could fill a seat in a term, nearest first.
+    pub(super) fn candidates(&self) -> Vec<(NodeId, Sighting)> {
+        let others = self.by_nearness(&self.expected_waits());
+        others.into_iter().map(|node| (node, self.sighting(node))).collect()
+    }
+
+    /// Rovers that meet each other tend to be cut off together. That suits a rover, which is best
+    /// served by its own team. Any other node spreads its seats over teams.
+    pub(super) fn share_fate(&self, a: NodeId, b: NodeId) -> bool {
+        let is_rover = |node| self.fleet.role(node) == Role::Rover;
+        let meets = |node, other| {
+            let profile = self.ledger.profile(node);
+            profile.is_some_and(|it| it.value.neighbours.iter().any(|&(met, _)| met == other))
         };
-        self.by_nearness(&waits).into_iter().map(candidate).collect()
+        !is_rover(self.me) && is_rover(a) && is_rover(b) && (meets(a, b) || meets(b, a))
     }
 
     /// The mean wait for each neighbour, by the forecast or else so far. A long silence is added
