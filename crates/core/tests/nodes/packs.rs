@@ -26,13 +26,13 @@ fn at_node_0(block: BlockDef) -> BlockDef {
 #[test]
 fn a_pack_that_was_left_open_is_as_urgent_as_its_most_urgent_item() {
     let mut bench = Bench::new();
-    let with = |name, input: &str, priority, deadline| {
-        at_node_0(BlockDef { priority, deadline, ..block(name, 1, &[input], false) })
+    let with = |name, input: &str, deadline| {
+        at_node_0(BlockDef { priority: 7, deadline, ..block(name, 1, &[input], false) })
     };
     let blocks = vec![
-        with("a", "raw/a", 1, 9 * HOUR),
-        with("b", "raw/b", 7, 5 * HOUR),
-        with("c", "raw/c", 3, HOUR),
+        with("a", "raw/a", 9 * HOUR),
+        with("b", "raw/b", 9 * HOUR - 2 * MINUTE),
+        with("c", "raw/c", 9 * HOUR - MINUTE),
     ];
     bench.submit(0, &plan(0..4, blocks));
     for name in ["raw/a", "raw/b", "raw/c"] {
@@ -42,7 +42,9 @@ fn a_pack_that_was_left_open_is_as_urgent_as_its_most_urgent_item() {
     assert_eq!(packs(&mut bench.hosts[0].disk).count(), 0);
     bench.restart(0, bench.hosts[0].disk.clone());
     let results = packs(&mut bench.hosts[0].disk).find(|pack| pack.label.is_results()).unwrap();
-    assert_eq!(results.label, Label { to: vec![NodeId(0)], priority: 7, due: Some(HOUR) });
+    let due = Some(9 * HOUR - 2 * MINUTE);
+    assert_eq!(results.items.len(), 3);
+    assert_eq!(results.label, Label { to: vec![NodeId(0)], priority: 7, due });
 }
 
 #[test]

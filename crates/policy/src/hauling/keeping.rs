@@ -14,14 +14,17 @@ use crate::tuning::{Keep, Tuning};
 const BACKLOG_BYTES: f64 = 1e9;
 /// An equal takes over a duty if it would drain this many times sooner.
 const MUCH_SOONER: f64 = 1.3;
+/// It must be this many times sooner while under this share of the disk is waiting to drain.
+const FAR_SOONER: f64 = 3.0;
+const PRESSED_SHARE: u64 = 3;
 /// Or if it has this many times the room.
 const MUCH_ROOMIER: u64 = 8;
 /// A node with less than one part in this many of its disk to offer is nearly full.
 const NEARLY_FULL: u64 = 16;
 /// A node has a backlog once over one part in this many of its disk is waiting to drain.
 const BACKLOGGED: u64 = 8;
-/// Another node is counted on to move a pack for this share of the fleet's `silence`.
-const WAIT_SHARE: u64 = 4;
+/// The node where a pack landed is given this many times its mean wait for another.
+const LANDED_WAITS: u64 = 6;
 /// A pack looks for a better placed keeper once it has waited for this share of it.
 const SOONER_SHARE: u64 = 12;
 /// Its maker has a third copy made after this share, and may then delete its own.
@@ -117,22 +120,22 @@ pub fn duty(
 }
 
 /// A pack that has `landed` needs one more copy of that role. If every holder sent one, it would get
-/// several, so that is left to the node where it landed, for as long as that one can be counted on.
+/// several. So rovers leave that to the node where it landed, until it has evidently not happened.
 fn sends_last_copy(view: &View<'_>, landed: NodeId, peer: NodeId, cargo: &Cargo<'_>) -> bool {
-    let meets_equal = || {
-        let mut met = view.profile(landed).into_iter().flat_map(|profile| &profile.neighbours);
-        met.any(|&(node, wait_min)| {
-            view.role(node) >= view.role(peer)
-                && Millis::from(wait_min) * MINUTE < view.fleet.silence / WAIT_SHARE
-                && !view.absences.is_overdue(node)
-        })
+    let its_usual_time = || {
+        let met = view.profile(landed).into_iter().flat_map(|profile| &profile.neighbours);
+        let equals = met.filter(|&&(node, _)| {
+            view.role(node) >= view.role(peer) && !view.absences.is_overdue(node)
+        });
+        let wait = equals.map(|&(_, minutes)| (Millis::from(minutes) + 1) * MINUTE).min();
+        wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / THIRD_SHARE))
     };
+    let is_waiting = cargo.cell.kept_by(view.me) || is_stuck(view, cargo) && its_usual_time() == 0;
     !cargo.leaving
-        && (landed == view.me
+        && (view.role(view.me) > Role::Rover
             || is_nearly_full(view)
-            || cargo.cell.kept_by(view.me) && cargo.waited > view.fleet.silence / WAIT_SHARE
             || view.absences.is_overdue(landed)
-            || !meets_equal())
+            || is_waiting && cargo.waited >= its_usual_time())
 }
 
 /// Whether this is a lander that meets no archive, and the peer a lander that is nearer to one.
@@ -165,26 +168,29 @@ fn is_better_keeper(
     };
     let landed = cargo.cell.keepers().any(|keeper| view.role(keeper) > mine);
     let eagerly = tuning.keep == Keep::Eagerly;
-    let is_pressed =
-        eagerly || is_backlogged(view) || cargo.waited > view.fleet.silence / SOONER_SHARE;
-    let sooner = is_pressed
+    let storage = view.fleet.node(view.me).storage_bytes;
+    let is_pressed = eagerly || view.load.undrained_bytes > storage / PRESSED_SHARE;
+    let margin = if is_pressed { MUCH_SOONER } else { FAR_SOONER };
+    let sooner = (is_pressed || cargo.waited > view.fleet.silence / SOONER_SHARE)
         && !landed
-        && drain_time(peer, load) * MUCH_SOONER < drain_time(view.me, &view.load);
+        && drain_time(peer, load) * margin < drain_time(view.me, &view.load);
     // Along a chain of nearly full nodes none has much more room than the next, and all would wait.
     let jammed = is_nearly_full(view) && my_room + cargo.bytes <= load.room_bytes;
 
     let roomier =
         my_room < load.room_bytes / MUCH_ROOMIER || jammed && is_way_out(routes, view, peer, cargo);
     // In a cut the team's links are idle, and a third copy frees the rover that made the data.
-    let first_copy = cargo.cell.top.iter().any(|token| token.node == view.me && token.number == 0);
-    let stranded = first_copy
-        && load.room_bytes > my_room / 2
-        && if eagerly {
-            routes.stranded(view)
-        } else {
-            cargo.waited > view.fleet.silence / THIRD_SHARE
-        };
-    sooner || roomier || stranded
+    let maker = cargo.cell.top.iter().find(|token| token.number == 0).map(|token| token.node);
+    let is_due = match maker.map(|maker| maker == view.me) {
+        None => false,
+        Some(is_maker) if eagerly => is_maker && routes.stranded(view),
+        // The other keeper gives the maker time to do it.
+        Some(is_maker) => {
+            let patience = view.fleet.silence / THIRD_SHARE;
+            !landed && cargo.waited > patience + if is_maker { 0 } else { patience / 4 }
+        }
+    };
+    sooner || roomier || is_due && load.room_bytes > my_room / 2
 }
 
 /// Full rovers between two landers can each need the other's room. But a saved pack needs no room
