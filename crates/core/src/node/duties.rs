@@ -74,7 +74,11 @@ impl Node {
                             Some(State::Waiting)
                         }
                         Inputs::NoLead if lead_was_here(cell) => Some(State::Short),
-                        Inputs::NoLead => Some(State::Waiting),
+                        // A lead input that was here and has been evicted will not come unasked.
+                        Inputs::NoLead => Some(match self.agenda.get(task) {
+                            Some(duty) if duty.state != State::Waiting => State::Short,
+                            _ => State::Waiting,
+                        }),
                     };
                     updates.push((task, state.map(|state| Duty { urgency, work, width, state })));
                 }

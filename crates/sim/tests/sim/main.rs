@@ -6,6 +6,7 @@ mod collapse;
 mod decrees;
 mod draining;
 mod full;
+mod hauling;
 mod homes;
 mod needs;
 mod overdue;
