@@ -13,8 +13,9 @@ use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::{Command, Effect, Event, Job, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef, Values};
+use corvid_core::sync::{Parcel, SyncMessage};
 use corvid_core::time::{HOUR, SECOND};
-use corvid_core::wire::{MAX_DECODED_BYTES, MAX_MESSAGE_BYTES, Message};
+use corvid_core::wire::{Decoder, Encoder, MAX_DECODED_BYTES, MAX_MESSAGE_BYTES, Message};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
@@ -103,7 +104,7 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
 
 /// Damages what is under the compression, which would otherwise refuse most changes itself.
 fn damage(rng: &mut StdRng, message: Vec<u8>) -> Vec<u8> {
-    let packed = message[0] == 1 && rng.random_ratio(9, 10);
+    let packed = message[0] & 1 == 1 && rng.random_ratio(9, 10);
     let mut bytes = if packed { zstd::decode_all(&message[1..]).unwrap() } else { message };
     for _ in 0..rng.random_range(1..4) {
         let at = rng.random_range(0..bytes.len());
@@ -134,6 +135,17 @@ fn transcript() -> Vec<Vec<u8>> {
         messages.push(message.clone());
         message
     });
+    // So small a fleet says nothing that is long enough for columns.
+    let decoded: Vec<_> = messages.iter().map(|bytes| Message::decode(bytes).unwrap()).collect();
+    let shards = decoded.iter().flat_map(|message| match message {
+        Message::Sync(SyncMessage::Facts { parcel, .. }) => parcel.shards(),
+        _ => &[],
+    });
+    let shards: Vec<_> = shards.cloned().collect();
+    let long = shards.chunks(1000).flat_map(|shards| Parcel::cut(shards.to_vec()));
+    for (nth, parcel) in (1..10).zip(long) {
+        messages.insert(nth * 20, Message::Sync(SyncMessage::Compare(parcel)).encode());
+    }
     messages
 }
 
@@ -155,6 +167,43 @@ fn messages_come_back_as_they_were_sent() {
         assert!(Message::decode(&bytes[..bytes.len() - 1]).is_err());
         assert!(Message::decode(&[&bytes[..], &[0]].concat()).is_err());
     }
+}
+
+/// The transcript as one session would carry it.
+fn session(messages: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut encoder = Encoder::default();
+    messages.iter().map(|bytes| encoder.encode(&Message::decode(bytes).unwrap())).collect()
+}
+
+#[test]
+fn a_session_says_the_same_in_fewer_bytes_even_if_some_messages_overtake() {
+    let _turn = TURN.lock();
+    let alone = transcript();
+    let in_session = session(&alone);
+    let [many, few] = [&alone, &in_session].map(|all| all.iter().map(Vec::len).sum::<usize>());
+    assert!(few < many * 2 / 3, "{few} bytes against {many}");
+
+    let mut pairs: Vec<_> = alone.iter().zip(&in_session).collect();
+    let keeps_turn = |bytes: &[u8]| !Message::decode(bytes).unwrap().may_overtake();
+    pairs.chunks_mut(10).for_each(|held| held.sort_by_key(|(alone, _)| keeps_turn(alone)));
+    let mut decoder = Decoder::default();
+    for (alone, in_session) in pairs {
+        assert_eq!(decoder.decode(in_session).unwrap().encode(), *alone);
+    }
+}
+
+#[test]
+fn a_decoder_survives_a_session_of_damaged_messages() {
+    let _turn = TURN.lock();
+    let (messages, mut outcomes) = (session(&transcript()), [0; 2]);
+    for seed in seeds(40) {
+        let (rng, mut decoder) = (&mut StdRng::seed_from_u64(seed), Decoder::default());
+        for message in messages.iter().cloned() {
+            let message = if rng.random_ratio(1, 50) { damage(rng, message) } else { message };
+            outcomes[usize::from(decoder.decode(&message).is_ok())] += 1;
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count > messages.len()), "{outcomes:?}");
 }
 
 #[test]

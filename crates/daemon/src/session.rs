@@ -1,5 +1,6 @@
 //! A session with one peer: the core's messages, and packs in both directions.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
 use corvid_core::io::Event;
-use corvid_core::wire::Message;
+use corvid_core::wire::{Decoder, Encoder, Message};
 use corvid_link::{Inbox, Links, Outbox, Session};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -22,6 +23,7 @@ const QUEUED_MESSAGES: usize = 32;
 /// The engine's end of a session.
 pub struct Link {
     outbox: Outbox,
+    encoder: Box<RefCell<Encoder>>,
     pub fetcher: Fetcher,
 }
 
@@ -29,8 +31,10 @@ pub struct Link {
 pub struct Outgoing(Outbox, Vec<u8>);
 
 impl Link {
+    /// Messages must be sent in the order in which they are prepared, unless they may overtake.
     pub fn prepare(&self, message: &Message) -> Outgoing {
-        Outgoing(self.outbox.clone(), Frame::Core(&message.encode()).encode())
+        let bytes = self.encoder.borrow_mut().encode(message);
+        Outgoing(self.outbox.clone(), Frame::Core(&bytes).encode())
     }
 }
 
@@ -70,7 +74,10 @@ async fn run(session: Session, handle: &Handle) {
     let credit = Credit::new(round_trip, is_far, time_scale, data_scale);
     let (fetcher, router, transfers) = transfer::open(handle, peer, &outbox, payload, credit);
     handle.counters().sessions.add(1);
-    handle.send(Input::LinkUp(peer, Link { outbox: outbox.clone(), fetcher }));
+    handle.send(Input::LinkUp(
+        peer,
+        Link { outbox: outbox.clone(), encoder: Box::default(), fetcher },
+    ));
     if is_far {
         handle.tell(Event::LinkIsFar(peer));
     }
@@ -91,12 +98,13 @@ async fn receive(
     handle: &Handle,
 ) -> Result<(), String> {
     let places = Arc::new(Semaphore::new(QUEUED_MESSAGES));
+    let mut decoder = Decoder::default();
     while let Some(bytes) = inbox.recv().await {
         match Frame::decode(&bytes)? {
             Frame::Core(bytes) => {
                 handle.counters().message_bytes_received.add(bytes.len() as u64);
                 let place = places.clone().acquire_owned().await.expect("it is never closed");
-                let message = Message::decode(bytes).map_err(|error| error.to_string())?;
+                let message = decoder.decode(bytes).map_err(|error| error.to_string())?;
                 handle.send(Input::Received(Event::Received(peer, message), place));
             }
             Frame::Transfer(control) => router.route(control)?,

@@ -165,7 +165,7 @@ impl<T> Gate<T> {
 
     /// The step that a message waits for.
     fn turn_of(&mut self, peer: NodeId, message: &Message) -> StepNumber {
-        if self.held.is_empty() || may_overtake(message) || Bug::AcknowledgeBeforeSync.is_planted()
+        if self.held.is_empty() || message.may_overtake() || Bug::AcknowledgeBeforeSync.is_planted()
         {
             return 0;
         }
@@ -206,18 +206,6 @@ impl<T> Gate<T> {
     fn step_of(&self, key: RecordKey) -> StepNumber {
         self.unsynced.get(&key).copied().unwrap_or(0)
     }
-}
-
-/// These only settle who sends what, and that ends with the session.
-fn may_overtake(message: &Message) -> bool {
-    use SyncMessage::{Choices, Open, Summary};
-    matches!(
-        message,
-        Message::Hello { .. }
-            | Message::Offer(_)
-            | Message::Lacks(_)
-            | Message::Sync(Open { .. } | Summary(_) | Choices(_))
-    )
 }
 
 fn is_for_clients(notice: &Notice) -> bool {

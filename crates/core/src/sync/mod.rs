@@ -16,6 +16,7 @@
 mod interest;
 mod listing;
 mod node_set;
+mod packed;
 mod parcel;
 mod parts;
 mod progress;
@@ -34,6 +35,7 @@ use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::listing::{Choice, Listing};
+pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
 use self::region::Region;
 pub use self::scope::is_scoped;

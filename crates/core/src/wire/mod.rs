@@ -1,11 +1,13 @@
 //! What nodes say to each other.
 
 mod codec;
+mod stream;
 
 use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::PackCell;
@@ -109,12 +111,27 @@ impl serde::de::Error for Malformed {
 }
 
 impl Message {
+    /// As the first message of a session.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(self)
+        Encoder::default().encode(self)
     }
 
+    /// The first message of a session.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        codec::decode(bytes)
+        Decoder::default().decode(bytes)
+    }
+
+    /// Whether it may leave ahead of messages that wait for the disk. These only settle who sends
+    /// what, and that ends with the session.
+    pub fn may_overtake(&self) -> bool {
+        use SyncMessage::{Choices, Open, Summary};
+        matches!(
+            self,
+            Self::Hello { .. }
+                | Self::Offer(_)
+                | Self::Lacks(_)
+                | Self::Sync(Open { .. } | Summary(_) | Choices(_))
+        )
     }
 
     /// A name under which to count its bytes.

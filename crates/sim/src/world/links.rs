@@ -9,7 +9,7 @@ use super::{Happening, World};
 use crate::agenda::{Micros, micros};
 use crate::network::{Lane, LinkId, Pipe, Quality, Traffic};
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Link {
     quality: Option<Quality>,
     until: Micros,

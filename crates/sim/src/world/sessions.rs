@@ -6,8 +6,9 @@
 use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
 use corvid_core::io::Event;
+use corvid_core::ledger::runs::digest_of;
 use corvid_core::time::SECOND;
-use corvid_core::wire::{MAX_MESSAGE_BYTES, Message};
+use corvid_core::wire::{Decoder, Encoder, MAX_MESSAGE_BYTES, Message};
 use rand::Rng;
 
 use super::process::Stimulus;
@@ -39,13 +40,14 @@ pub struct Session {
 }
 
 /// The true state of a link's session.
-#[derive(Debug)]
 pub struct Connection {
     session: Session,
     /// `None` during the handshake.
     since: Option<Micros>,
     /// For each sender, when its last message arrives.
     last_arrival: [Micros; 2],
+    /// For each sender.
+    codecs: Box<[(Encoder, Decoder); 2]>,
     pub messages_in_flight: u32,
     /// For each sender, the packs that the other has asked of it.
     pub queues: [Queue; 2],
@@ -68,6 +70,7 @@ impl World {
             session,
             since: None,
             last_arrival: [0; 2],
+            codecs: Box::default(),
             messages_in_flight: 0,
             queues: Default::default(),
         };
@@ -145,17 +148,21 @@ impl World {
         let Some(session) = session.filter(|&session| self.connection(session).is_some()) else {
             return;
         };
-        let encoded = message.encode();
+        let (lane, thorough) = (session.link.lane(id), self.setting.options.thorough);
+        let connection = self.connection(session).expect("checked above");
+        let (encoder, decoder) = &mut connection.codecs[lane.side];
+        let encoded = encoder.encode(&message);
         if encoded.len() > MAX_MESSAGE_BYTES {
             return self.breach(id, format!("sent a message of {} bytes", encoded.len()));
         }
-        if self.setting.options.thorough {
-            match Message::decode(&encoded) {
-                Ok(decoded) => message = decoded,
+        if thorough {
+            match decoder.decode(&encoded) {
+                Ok(decoded) if digest_of(&decoded) == digest_of(&message) => message = decoded,
+                Ok(_) => return self.breach(id, "sent a message that decodes to another".into()),
                 Err(error) => return self.breach(id, format!("sent a {error}")),
             }
         }
-        let (lane, bytes) = (session.link.lane(id), encoded.len() as u64 + FRAME_BYTES);
+        let bytes = encoded.len() as u64 + FRAME_BYTES;
         let arrival = self.transmit(lane, bytes);
         let connection = self.connection(session).expect("checked above");
         let arrival = arrival.max(connection.last_arrival[lane.side]);

@@ -1,44 +1,43 @@
 //! The reading half of the format. No input makes it panic, or allocate past its budget.
 
-use postcard::de_flavors::Slice;
+use postcard::de_flavors::Flavor;
 use serde::de::value::U32Deserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
+use smallvec::SmallVec;
 
-use super::fields::{Fields, Members, Shape};
-use super::ids::{self, Ids, recurs};
+use super::Memory;
+use super::fields::{Field, Likely, Members, Shape};
+use super::ids::{self, Spelling, recurs};
+use super::recent::HashBytes;
 use crate::wire::{MAX_DECODED_BYTES, Malformed};
 
 /// What it takes to remember one id, and what followed it in a few fields.
-const ID_BYTES: usize = 128;
+const ID_BYTES: usize = 256;
+/// No id is spelled with more.
+const SPELLING_BYTES: usize = 32;
 
 type Outcome<T> = Result<T, Malformed>;
 
-pub struct Decoder<'de> {
-    /// What is left of each column.
-    columns: Vec<&'de [u8]>,
-    /// Rows are all in column 0.
-    column_mask: usize,
-    fields: Fields,
-    spelled: Vec<&'de [u8]>,
-    ids: Ids,
+pub struct Decoder<'m, 'de> {
+    memory: &'m mut Memory,
+    /// What is left of each column. Rows are all in column 0.
+    columns: SmallVec<[&'de [u8]; 1]>,
+    is_rows: bool,
+    /// The unread flags of the last byte of them, below a set bit.
+    flags: u16,
     /// Bytes of memory that the value may still take.
     budget: usize,
 }
 
-impl<'de> Decoder<'de> {
-    pub fn rows(rows: &'de [u8]) -> Self {
-        Self { column_mask: 0, ..Self::columns(vec![rows]) }
+impl<'m, 'de> Decoder<'m, 'de> {
+    pub fn rows(memory: &'m mut Memory, rows: &'de [u8]) -> Self {
+        Self { is_rows: true, columns: [rows].into(), ..Self::columns(memory, Vec::new()) }
     }
 
-    pub fn columns(columns: Vec<&'de [u8]>) -> Self {
-        Self {
-            columns,
-            column_mask: usize::MAX,
-            fields: Fields::new(),
-            spelled: Vec::new(),
-            ids: Ids::default(),
-            budget: MAX_DECODED_BYTES,
-        }
+    pub fn columns(memory: &'m mut Memory, columns: Vec<&'de [u8]>) -> Self {
+        memory.fields.current = Field::default();
+        let (columns, budget) = (columns.into(), MAX_DECODED_BYTES);
+        Self { memory, columns, is_rows: false, flags: 1, budget }
     }
 
     /// Reads a value that uses every byte.
@@ -57,26 +56,41 @@ impl<'de> Decoder<'de> {
 
     #[inline]
     fn take(&mut self, column: usize, length: usize) -> Outcome<&'de [u8]> {
-        let column = self.columns.get_mut(column & self.column_mask);
+        let column = self.columns.get_mut(if self.is_rows { 0 } else { column });
         column.and_then(|column| column.split_off(..length)).ok_or_else(Malformed::cut_short)
     }
 
     #[inline]
-    fn byte(&mut self) -> Outcome<u8> {
-        Ok(self.take(self.fields.current.head_column(), 1)?[0])
+    fn head(&mut self, length: usize) -> Outcome<&'de [u8]> {
+        self.take(self.memory.fields.current.head_column(), length)
     }
 
     #[inline]
     fn flag(&mut self) -> Outcome<bool> {
-        self.byte()?.try_into().map_err(Malformed::because)
+        if !self.is_rows {
+            return self.head(1)?[0].try_into().map_err(Malformed::because);
+        } else if self.flags == 1 {
+            self.flags = 1 << u8::BITS | u16::from(self.head(1)?[0]);
+        }
+        let flag = self.flags & 1 == 1;
+        self.flags >>= 1;
+        Ok(flag)
     }
 
     #[inline]
-    fn varint<T: TryFrom<u64>>(&mut self) -> Outcome<T> {
-        let mut byte = self.byte()?;
+    fn byte(&mut self, likely: Likely) -> Outcome<u8> {
+        let is_written = !self.is_rows || self.flag()?;
+        let byte = if is_written { self.head(1)?[0] } else { likely.byte(&mut self.memory.fields) };
+        *self.memory.fields.last_byte() = byte;
+        Ok(byte)
+    }
+
+    #[inline]
+    fn varint<T: TryFrom<u64>>(&mut self, likely: Likely) -> Outcome<T> {
+        let mut byte = self.byte(likely)?;
         let (mut value, mut shift) = (u64::from(byte & 0x7f), 7);
         while byte > 0x7f {
-            byte = self.take(self.fields.current.tail_column(), 1)?[0];
+            byte = self.take(self.memory.fields.current.tail_column(), 1)?[0];
             value |= u64::from(byte & 0x7f).checked_shl(shift).ok_or_else(out_of_range)?;
             shift += 7;
         }
@@ -85,46 +99,94 @@ impl<'de> Decoder<'de> {
 
     #[inline]
     fn difference(&mut self) -> Outcome<u64> {
-        let code: u64 = self.varint()?;
+        let code: u64 = self.varint(Likely::Zero)?;
         let step = code >> 1 ^ (code & 1).wrapping_neg();
-        Ok(self.ids.predict(&mut self.fields, |likely| likely.wrapping_add(step)))
+        Ok(self.memory.ids.predict(&mut self.memory.fields, |likely| likely.wrapping_add(step)))
     }
 
     fn bytes(&mut self) -> Outcome<&'de [u8]> {
-        let length = self.varint()?;
+        let length = self.varint(Likely::Last)?;
         self.spend(length)?;
-        self.fields.current = self.fields.first();
-        self.take(self.fields.current.head_column(), length)
+        self.memory.fields.enter();
+        self.head(length)
     }
 
-    fn recurring(&mut self) -> Outcome<postcard::Deserializer<'de, Slice<'de>>> {
-        let (field, code) = (self.fields.current, self.varint()?);
+    fn text(&mut self) -> Outcome<Vec<u8>> {
+        let slot = self.byte(Likely::Last)?;
+        self.memory.fields.enter();
+        let shared = self.varint(Likely::Last)?;
+        self.spend(shared)?;
+        self.memory.fields.enter();
+        let rest = self.bytes()?;
+        let texts = &mut self.memory.texts;
+        let text = [texts.beginning(slot, shared).ok_or_else(out_of_range)?, rest].concat();
+        texts.remember(&text, (slot, shared));
+        Ok(text)
+    }
+
+    fn array<const N: usize>(&mut self) -> Outcome<[u8; N]> {
+        self.head(N)?.try_into().map_err(Malformed::because)
+    }
+
+    fn hash(&mut self) -> Outcome<HashBytes> {
+        if self.flag()? {
+            let slot = self.array()?;
+            return self.memory.hashes.get(slot).ok_or_else(out_of_range);
+        }
+        let hash = self.array()?;
+        self.memory.hashes.remember(&hash);
+        Ok(hash)
+    }
+
+    fn recurring(&mut self) -> Outcome<postcard::Deserializer<'de, Spelled>> {
+        let (field, code) = (self.memory.fields.current, self.varint(Likely::Last)?);
         let place = if code == ids::NEW {
             self.spend(ID_BYTES)?;
-            self.fields.current = self.fields.first();
-            let length = self.varint()?;
-            let spelling = self.take(self.fields.current.tail_column(), length)?;
-            self.fields.current = field;
-            self.spelled.push(spelling);
-            self.ids.add(spelling)
+            self.memory.fields.enter();
+            let length = Some(self.varint(Likely::Last)?).filter(|&it| it <= SPELLING_BYTES);
+            let tail = self.memory.fields.current.tail_column();
+            let spelling = self.take(tail, length.ok_or_else(out_of_range)?)?;
+            self.memory.fields.current = field;
+            self.memory.ids.add(spelling)
         } else {
-            self.ids.place(code, &mut self.fields).ok_or_else(out_of_range)?
+            self.memory.ids.place(code, &mut self.memory.fields).ok_or_else(out_of_range)?
         };
-        self.ids.used(place, &mut self.fields);
-        let spelling = self.spelled.get(place as usize).ok_or_else(out_of_range)?;
-        Ok(postcard::Deserializer::from_bytes(spelling))
+        self.memory.ids.used(place, &mut self.memory.fields);
+        let spelling = self.memory.ids.spelling(place).ok_or_else(out_of_range)?;
+        Ok(postcard::Deserializer::from_flavor(Spelled(spelling.clone().into_iter())))
     }
 
     #[inline]
-    fn compound(&mut self, shape: Shape, left: usize) -> Compound<'_, 'de> {
-        let members = Members::of(&mut self.fields, shape);
+    fn compound(&mut self, shape: Shape, left: usize) -> Compound<'_, 'm, 'de> {
+        let members = Members::of(&mut self.memory.fields, shape);
         Compound { decoder: self, members, left, on_heap: false }
     }
 
     #[inline]
-    fn collection(&mut self, shape: Shape) -> Outcome<Compound<'_, 'de>> {
-        let length = self.varint()?;
+    fn collection(&mut self, shape: Shape) -> Outcome<Compound<'_, 'm, 'de>> {
+        let length = self.varint(Likely::Last)?;
         Ok(Compound { on_heap: true, ..self.compound(shape, length) })
+    }
+}
+
+/// Gives postcard an id that may have come in an earlier message, and so cannot be lent.
+struct Spelled(<Spelling as IntoIterator>::IntoIter);
+
+impl<'de> Flavor<'de> for Spelled {
+    type Remainder = ();
+    type Source = ();
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.0.next().ok_or(postcard::Error::DeserializeUnexpectedEnd)
+    }
+
+    fn try_take_n(&mut self, _: usize) -> postcard::Result<&'de [u8]> {
+        Err(postcard::Error::WontImplement)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
@@ -143,7 +205,7 @@ macro_rules! differences {
     )*};
 }
 
-impl<'de> Deserializer<'de> for &mut Decoder<'de> {
+impl<'de> Deserializer<'de> for &mut Decoder<'_, 'de> {
     type Error = Malformed;
 
     differences!(visit_u64 as u64: deserialize_u32, deserialize_u64);
@@ -165,16 +227,16 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     #[inline]
     fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
-        visitor.visit_u8(self.byte()?)
+        visitor.visit_u8(self.byte(Likely::Last)?)
     }
 
     #[inline]
     fn deserialize_u16<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
-        if let Some(value) = self.varint::<u64>()?.checked_sub(1) {
-            *self.fields.last_number() = value;
+        if let Some(value) = self.varint::<u64>(Likely::Zero)?.checked_sub(1) {
+            *self.memory.fields.last_number() = value;
         }
-        self.ids.last_node = *self.fields.last_number() as u16;
-        visitor.visit_u64(*self.fields.last_number())
+        self.memory.ids.last_node = *self.memory.fields.last_number() as u16;
+        visitor.visit_u64(*self.memory.fields.last_number())
     }
 
     fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
@@ -190,6 +252,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
+        if self.is_rows {
+            return visitor.visit_string(self.text()?.try_into().map_err(Malformed::because)?);
+        }
         visitor.visit_borrowed_str(str::from_utf8(self.bytes()?).map_err(Malformed::because)?)
     }
 
@@ -198,6 +263,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
+        if self.flag()? {
+            return visitor.visit_bytes(&self.hash()?);
+        }
         visitor.visit_borrowed_bytes(self.bytes()?)
     }
 
@@ -210,7 +278,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         if !self.flag()? {
             return visitor.visit_none();
         }
-        self.fields.current = self.fields.first();
+        self.memory.fields.enter();
         visitor.visit_some(self)
     }
 
@@ -286,25 +354,25 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 }
 
-struct Compound<'a, 'de> {
-    decoder: &'a mut Decoder<'de>,
+struct Compound<'a, 'm, 'de> {
+    decoder: &'a mut Decoder<'m, 'de>,
     members: Members,
     left: usize,
     on_heap: bool,
 }
 
-impl<'de> Compound<'_, 'de> {
+impl<'m, 'de> Compound<'_, 'm, 'de> {
     #[inline]
     fn member<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Outcome<T::Value> {
         if self.on_heap {
             self.decoder.spend(size_of::<T::Value>().max(1))?;
         }
-        self.members.advance(&mut self.decoder.fields);
+        self.members.advance(&mut self.decoder.memory.fields);
         seed.deserialize(&mut *self.decoder)
     }
 }
 
-impl<'de> de::SeqAccess<'de> for Compound<'_, 'de> {
+impl<'m, 'de> de::SeqAccess<'de> for Compound<'_, 'm, 'de> {
     type Error = Malformed;
 
     #[inline]
@@ -320,7 +388,7 @@ impl<'de> de::SeqAccess<'de> for Compound<'_, 'de> {
     }
 }
 
-impl<'de> de::MapAccess<'de> for Compound<'_, 'de> {
+impl<'m, 'de> de::MapAccess<'de> for Compound<'_, 'm, 'de> {
     type Error = Malformed;
 
     fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Outcome<Option<K::Value>> {
@@ -332,24 +400,24 @@ impl<'de> de::MapAccess<'de> for Compound<'_, 'de> {
     }
 }
 
-impl<'a, 'de> de::EnumAccess<'de> for &'a mut Decoder<'de> {
+impl<'a, 'm, 'de> de::EnumAccess<'de> for &'a mut Decoder<'m, 'de> {
     type Error = Malformed;
-    type Variant = Variant<'a, 'de>;
+    type Variant = Variant<'a, 'm, 'de>;
 
     #[inline]
     fn variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Outcome<(T::Value, Self::Variant)> {
-        let index = self.varint()?;
+        let index = self.varint(Likely::Last)?;
         Ok((seed.deserialize(U32Deserializer::new(index))?, Variant { decoder: self, index }))
     }
 }
 
-pub struct Variant<'a, 'de> {
-    decoder: &'a mut Decoder<'de>,
+pub struct Variant<'a, 'm, 'de> {
+    decoder: &'a mut Decoder<'m, 'de>,
     /// One that the enum has.
     index: u32,
 }
 
-impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
+impl<'de> de::VariantAccess<'de> for Variant<'_, '_, 'de> {
     type Error = Malformed;
 
     fn unit_variant(self) -> Outcome<()> {
@@ -358,12 +426,12 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
 
     #[inline]
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Outcome<T::Value> {
-        self.decoder.fields.enter_variant(self.index);
+        self.decoder.memory.fields.enter_variant(self.index);
         seed.deserialize(self.decoder)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Outcome<V::Value> {
-        self.decoder.fields.enter_variant(self.index);
+        self.decoder.memory.fields.enter_variant(self.index);
         visitor.visit_seq(self.decoder.compound(Shape::Record, length))
     }
 

@@ -24,6 +24,7 @@ struct Place {
     child: Field,
     sibling: Field,
     last_number: u64,
+    last_byte: u8,
 }
 
 pub struct Fields {
@@ -31,17 +32,23 @@ pub struct Fields {
     pub current: Field,
 }
 
-impl Fields {
-    pub fn new() -> Self {
-        let mut places = Vec::with_capacity(48);
-        places.push(Place::default());
-        Self { places, current: Field::default() }
+impl Default for Fields {
+    fn default() -> Self {
+        Self { places: vec![Place::default()], current: Field::default() }
     }
+}
 
+impl Fields {
     /// The first member of the current field.
     #[inline]
     pub fn first(&mut self) -> Field {
         self.follow(self.current, |place| &mut place.child)
+    }
+
+    /// Moves there.
+    #[inline]
+    pub fn enter(&mut self) {
+        self.current = self.first();
     }
 
     #[inline]
@@ -62,6 +69,12 @@ impl Fields {
         &mut self.places[self.current.0 as usize].last_number
     }
 
+    /// The same of the last byte, length or variant.
+    #[inline]
+    pub fn last_byte(&mut self) -> &mut u8 {
+        &mut self.places[self.current.0 as usize].last_byte
+    }
+
     /// Whether the current field comes right after `field` in a struct.
     #[inline]
     pub fn follows(&self, field: Field) -> bool {
@@ -78,6 +91,24 @@ impl Fields {
         *target = fresh;
         self.places.push(Place::default());
         fresh
+    }
+}
+
+/// The first byte that a value most often has.
+#[derive(Clone, Copy)]
+pub enum Likely {
+    Zero,
+    /// That of the last value in its field.
+    Last,
+}
+
+impl Likely {
+    #[inline]
+    pub fn byte(self, fields: &mut Fields) -> u8 {
+        match self {
+            Self::Zero => 0,
+            Self::Last => *fields.last_byte(),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
-//! What both ends remember about the recurring ids of a message, and predict from it.
+//! What both ends remember about the recurring ids that they have met, and predict from it.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::fields::{Field, Fields};
 
@@ -15,6 +16,11 @@ pub const NEW: u64 = 3;
 /// Higher codes count from the first id that was spelled out.
 const FIRST: u64 = 4;
 
+/// A session that has met this many ids, or numbers after them, starts afresh.
+const MOST_REMEMBERED: usize = 1024;
+
+pub type Spelling = SmallVec<[u8; 16]>;
+
 /// Whether a type's values recur in a message, and are long and random.
 pub fn recurs(type_name: &str) -> bool {
     matches!(type_name, "StartId" | "PlanId" | "TermId")
@@ -23,7 +29,8 @@ pub fn recurs(type_name: &str) -> bool {
 /// An id is known by its place in the order of spelling.
 #[derive(Default)]
 pub struct Ids {
-    count: u64,
+    spellings: Vec<Spelling>,
+    places: FxHashMap<Spelling, u64>,
     /// For an id and a field, the number that last came right after it there, as a lease's end
     /// does after its clock.
     followers: FxHashMap<(u64, Field), u64>,
@@ -36,12 +43,29 @@ pub struct Ids {
 
 impl Ids {
     pub fn add(&mut self, spelling: &[u8]) -> u64 {
-        let place = self.count;
-        self.count += 1;
+        let place = self.spellings.len() as u64;
+        self.spellings.push(spelling.into());
+        self.places.insert(spelling.into(), place);
         if let Ok((node, _)) = postcard::take_from_bytes(spelling) {
             self.newest_of_node.insert(node, place);
         }
         place
+    }
+
+    pub fn spelling(&self, place: u64) -> Option<&Spelling> {
+        self.spellings.get(usize::try_from(place).ok()?)
+    }
+
+    /// Most ids are the last one in their field again, which spares a search.
+    #[inline]
+    pub fn find(&self, spelling: &Spelling, fields: &mut Fields) -> Option<u64> {
+        let last =
+            Some(*fields.last_number()).filter(|&last| self.spelling(last) == Some(spelling));
+        last.or_else(|| self.places.get(spelling).copied())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.spellings.len().max(self.followers.len()) > MOST_REMEMBERED
     }
 
     pub fn code(&self, place: u64, fields: &mut Fields) -> u64 {
