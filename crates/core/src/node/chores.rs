@@ -1,7 +1,9 @@
 //! What a node does now and then, because time has passed rather than because anything happened.
 
 use super::Node;
+use super::known::Known;
 use super::pace::SLOWEST_TEMPO;
+use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::cards::{Latest, Profile};
 use crate::ledger::runs::Shared;
@@ -20,11 +22,10 @@ impl Node {
             return;
         }
         let last = self.pace.last_chores.replace(self.now);
-        for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+        for plan in self.plans.open_ids() {
             self.close_batches(plan);
         }
-        let mut taken = self.plans.iter().filter(|&(&plan, _)| self.sync.takes_plan(plan));
-        if taken.all(|(_, known)| known.open_batches.is_empty()) {
+        if !self.plans.open().any(|(plan, _)| self.sync.takes_plan(plan)) {
             self.custody.popular.clear();
         }
         self.review_connection();
@@ -54,20 +55,16 @@ impl Node {
 
     /// Sets the pace by the quickest plan that can still be on time, or only just is not.
     pub(super) fn set_tempo(&mut self) {
-        let now = self.mission_time();
-        let mut tempo = SLOWEST_TEMPO;
-        for known in self.plans.values().filter(|known| !known.open_batches.is_empty()) {
-            let (work, tasks, span) = known.live_blocks(now).fold(
-                (0.0, 0.0, Millis::MAX),
-                |(work, tasks, span), block| {
-                    let count = block.tasks.len() as f64;
-                    (work + count * block.runtime as f64, tasks + count, span.min(block.deadline))
-                },
-            );
-            if tasks > 0.0 {
-                tempo = tempo.min((work / tasks) as Millis).min(span / BEATS_A_DEADLINE);
-            }
-        }
+        let tempos = self.plans.open().map(|(_, known)| tempo_of(known, self.mission_time()));
+        self.pace_at(tempos.min().unwrap_or(SLOWEST_TEMPO));
+    }
+
+    /// The same when one plan has been added, without a look at the others.
+    pub(super) fn quicken_for(&mut self, plan: PlanId) {
+        self.pace_at(tempo_of(&self.plans[&plan], self.mission_time()).min(self.pace.tempo()));
+    }
+
+    fn pace_at(&mut self, tempo: Millis) {
         self.pace.set_tempo(tempo, self.contacts.well_connected.then_some(self.peers.len()));
     }
 
@@ -95,4 +92,13 @@ impl Node {
             Shard::Profile(Shared::new(Latest { revision, value })),
         );
     }
+}
+
+fn tempo_of(known: &Known, now: Millis) -> Millis {
+    let blocks = known.live_blocks(now).take_while(|_| !known.open_batches.is_empty());
+    let (work, tasks, span) = blocks.fold((0.0, 0.0, Millis::MAX), |(work, tasks, span), block| {
+        let count = block.tasks.len() as f64;
+        (work + count * block.runtime as f64, tasks + count, span.min(block.deadline))
+    });
+    if tasks > 0.0 { ((work / tasks) as Millis).min(span / BEATS_A_DEADLINE) } else { SLOWEST_TEMPO }
 }

@@ -91,7 +91,7 @@ impl Node {
         // An earlier start's results may have gone with its disk, and their inputs with them.
         let restarted =
             self.clocks.beacons(self.now).any(|b| b.start.node == self.me && b.start != self.start);
-        for (&plan, known) in &self.plans {
+        for (plan, known) in self.plans.open() {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
             let cells = |&number: &u32| self.ledger.tasks(plan, BatchId { plan, number }.tasks());
             let others = known.open_batches.difference(&runnable).take_while(|_| restarted);

@@ -19,6 +19,8 @@ use crate::wire::Message;
 const SWEEP: Millis = 12 * HOUR;
 /// Plans, relayed results and clocks are left alone until they are this old.
 const OLD: Millis = 2 * SOL;
+/// The least time between searches for plans that can doze, which go through them all.
+const DOZE_GAP: Millis = 10 * MINUTE;
 /// A contact that began before a sweep has this long at most to bring all that was known then.
 const PARTING: Millis = MINUTE;
 
@@ -30,20 +32,17 @@ pub struct Collapse {
     parting: Vec<(ShardKey, Shard)>,
     /// Something was recalled that the peers in reach have not been asked for.
     unasked: bool,
+    next_doze: Millis,
 }
 
 impl Node {
     pub(super) fn collapse(&mut self) {
-        let now = self.mission_time();
         let (last, version) = self.collapse.swept;
         let sweeps = self.now >= last + SWEEP;
         self.forget_parting_in_time();
-        for known in self.plans.values_mut().filter(|known| sweeps || !known.plan.is_slow_to_wake())
-        {
-            let is_idle = known.open_batches.is_empty() || known.live_blocks(now).next().is_none();
-            if is_idle && known.header.submitted.saturating_add(OLD) < now {
-                known.doze(&self.fleet);
-            }
+        if sweeps || self.now >= self.collapse.next_doze {
+            self.collapse.next_doze = self.now + DOZE_GAP;
+            self.doze_old_plans(sweeps);
         }
         if !sweeps {
             return;
@@ -70,6 +69,18 @@ impl Node {
         self.step.writes.extend(self.ledger.fold(version));
         let leased = self.lease_clocks();
         self.clocks.forget_old(OLD, self.now, |start| leased.contains(&start));
+    }
+
+    fn doze_old_plans(&mut self, also_slow_ones: bool) {
+        let now = self.mission_time();
+        for known in self.plans.values_mut() {
+            if known.header.submitted.saturating_add(OLD) < now
+                && (also_slow_ones || !known.plan.is_slow_to_wake())
+                && (known.open_batches.is_empty() || known.live_blocks(now).next().is_none())
+            {
+                known.doze(&self.fleet);
+            }
+        }
     }
 
     /// A sweep can fall between the start of a contact and its first exchange. It cannot wait for

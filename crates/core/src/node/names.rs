@@ -8,7 +8,6 @@
 use smallvec::SmallVec;
 
 use super::Node;
-use super::known::Known;
 use super::shelf::Place;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::pack::Item;
@@ -36,10 +35,7 @@ pub(super) fn maker(item: &Item) -> Option<TaskId> {
 impl Node {
     /// The tasks whose output has this name, one for each plan.
     pub(super) fn producers(&self, name: &str) -> impl Iterator<Item = TaskId> {
-        let found = move |(&plan, known): (_, &Known)| {
-            Some(TaskId { plan, index: known.plan.producer(name)? })
-        };
-        self.plans.iter().filter_map(found)
+        self.plans.makers(name).into_iter().filter_map(move |plan| self.own_producer(plan, name))
     }
 
     pub(super) fn producer_of(&self, name: &str) -> Option<TaskId> {

@@ -4,20 +4,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Node;
 use super::known::Known;
-use super::shelf::Place;
+use super::shelf::{Place, Stored};
 use crate::fleet::Role;
 use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::BatchId;
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
+use crate::pack::SharedManifest;
 use crate::plan::Plan;
 
 /// An input that this many tasks share, beside their own, is spread ahead of need.
 const POPULAR_TASKS: usize = 64;
+/// Making a name and looking it up takes as long as matching this many against a plan.
+const LOOKUP_COST: u64 = 2;
 
 /// Where a name is an input: the plan, the tasks and the position.
 type Uses = SmallVec<[(PlanId, Range<u32>, u32); 4]>;
@@ -26,6 +29,7 @@ impl Node {
     /// Takes up a plan once its header and all its parts are here.
     pub(super) fn open_plan(&mut self, id: PlanId) {
         let Some(header) = self.ledger.header(id).cloned() else { return };
+        self.plans.announce(id, &header.name);
         if let Some(known) = self.plans.get_mut(&id) {
             if std::mem::replace(&mut known.header, header.clone()) != header {
                 self.tasks_changed(id, 0..header.tasks);
@@ -44,11 +48,11 @@ impl Node {
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
         self.plans.insert(id, known);
         self.close_batches(id);
-        self.set_tempo();
+        self.quicken_for(id);
         self.wake_outputs(id);
-        let manifests: Vec<_> = self.shelf.packs().map(|stored| stored.manifest.clone()).collect();
+        let manifests = self.packs_that_may_concern(id, &plan);
         let mut seen = FxHashSet::default();
-        for item in manifests.iter().flat_map(|manifest| &manifest.items) {
+        for item in manifests.iter().flat_map(|(manifest, items)| &manifest.items[items.clone()]) {
             let mut concerned = item.lineage().is_some_and(|l| l.task.plan == id)
                 || plan.producer(&item.name).is_some();
             plan.consumers(&item.name, |_, _| concerned = true);
@@ -73,6 +77,30 @@ impl Node {
         BatchId::covering(id, 0..tasks).for_each(|(_, tasks)| self.tasks_changed(id, tasks));
     }
 
+    /// The items in memory that a new plan may make or read, or that say they are its results. This
+    /// goes through whichever is fewer, the plan's names or the items.
+    fn packs_that_may_concern(
+        &mut self,
+        id: PlanId,
+        plan: &Plan,
+    ) -> Vec<(SharedManifest, Range<usize>)> {
+        let whole = |stored: &Stored| (stored.manifest.clone(), 0..stored.manifest.items.len());
+        let early = self.plans.take_early_results(id);
+        let Some(names) = plan.names_if_few(self.shelf.item_count as u64 / LOOKUP_COST) else {
+            return self.shelf.packs().map(whole).collect();
+        };
+        let places = names.iter().flat_map(|name| self.shelf.copies_in_memory(NameKey::of(name)));
+        let one = |&place: &Place| {
+            (self.shelf.pack_at(place).manifest.clone(), place.index()..place.index() + 1)
+        };
+        let named = places.map(one).filter(|(manifest, _)| !early.contains(manifest.id));
+        let early = early.iter().filter_map(|pack| self.shelf.in_memory(pack)).map(whole);
+        let mut items: Vec<_> = named.chain(early).collect();
+        items.sort_unstable_by_key(|(manifest, items)| (manifest.id, items.start));
+        items.dedup_by_key(|(manifest, items)| (manifest.id, items.start));
+        items
+    }
+
     /// Counts the plan's inputs again, and announces the results that are here.
     pub(super) fn adopt_afresh(&mut self, id: PlanId) {
         if let (Some(known), Some(header)) = (self.plans.get(&id), self.ledger.header(id)) {
@@ -89,13 +117,16 @@ impl Node {
             !self.ledger.all_tasks(id, tasks.start..tasks.end.min(total), TaskCell::is_over)
         });
         known.presence.retain(|number, _| known.open_batches.contains(number));
+        if known.open_batches.is_empty() {
+            self.plans.close(id);
+        }
         known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
     }
 
     pub(super) fn uses_of(&self, name: &str, only: Option<PlanId>) -> Uses {
         let mut uses = Uses::new();
-        for (&id, known) in &self.plans {
-            if !known.open_batches.is_empty() && only.is_none_or(|only| only == id) {
+        for id in only.map_or_else(|| self.plans.readers(name), |only| smallvec![only]) {
+            if let Some(known) = self.plans.get(&id).filter(|known| !known.open_batches.is_empty()) {
                 known.plan.consumers(name, |tasks, position| uses.push((id, tasks, position)));
             }
         }
@@ -168,6 +199,7 @@ impl Node {
         }
         if let Some(known) = self.plans.get_mut(&task.plan) {
             known.held_back.insert(task.index);
+            self.plans.has_held_back = true;
         }
         self.requests.forget(task.plan, task.alone());
         self.review_duties(task.plan, task.alone());
@@ -175,7 +207,7 @@ impl Node {
 
     /// Lets the tasks that were held back for this copy's name try again.
     pub(super) fn resume_readers(&mut self, place: Place) {
-        if self.plans.values().all(|known| known.held_back.is_empty()) {
+        if !self.plans.has_held_back {
             return;
         }
         for (plan, tasks, _) in self.uses_of(&self.shelf.item(place).name, None) {

@@ -243,22 +243,19 @@ impl Node {
 
     /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
     fn take_plans_of(&mut self, pack: &Manifest) {
-        let distant = self.plans.keys().copied().filter(|&plan| !self.sync.takes_plan(plan));
-        let concerns = |&plan: &_| {
-            pack.items.iter().any(|item| {
-                item.lineage().is_some_and(|made| made.task.plan == plan)
-                    || !self.uses_of(&item.name, Some(plan)).is_empty()
-            })
-        };
-        let concerned: Vec<_> = distant.filter(concerns).collect();
-        concerned.into_iter().for_each(|plan| self.sync.take_plan(plan));
+        for item in &pack.items {
+            let maker = item.lineage().map(|made| made.task.plan);
+            let readers = self.uses_of(&item.name, None).into_iter().map(|(plan, ..)| plan);
+            for plan in maker.filter(|plan| self.plans.contains_key(plan)).into_iter().chain(readers) {
+                self.sync.take_plan(plan);
+            }
+        }
     }
 
     /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
     /// yet, or an old disk, could hide a need for a pack.
     fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
-        let unread = |key| matches!(key, ShardKey::Header(id) if !self.plans.contains_key(&id));
-        if !self.caught_up() || self.ledger.shards().any(|(key, _)| unread(key)) {
+        if !self.caught_up() || !self.plans.is_complete() {
             return None;
         }
         let nodes = self.fleet.ids().filter(|&node| !self.is_retired(node));

@@ -48,7 +48,9 @@ impl Node {
             self.rolls.review(self.shelf.pack_at(place).manifest.id);
             return self.judge_if_contested(name);
         };
-        let Some(known) = self.plans.get(&task.plan) else { return };
+        let Some(known) = self.plans.get(&task.plan) else {
+            return self.plans.note_early_result(task.plan, self.shelf.pack_at(place).manifest.id);
+        };
         // No verdict on the task would ever reach it, and work built on it would be redone for ever.
         if known.plan.producer(&item.name) != Some(task.index) {
             return self.put_aside(name, place);

@@ -110,7 +110,7 @@ impl Node {
     /// Each with the position of that input. Tasks that are over count too.
     fn readers_of(&self, name: &str) -> Vec<(TaskId, u32)> {
         let mut readers = Vec::new();
-        for (&plan, known) in &self.plans {
+        for (&plan, known) in self.plans.iter() {
             known.plan.consumers(name, |tasks, position| {
                 readers.extend(tasks.map(|index| (TaskId { plan, index }, position)));
             });

@@ -55,7 +55,8 @@ impl Node {
         }
         let refuse =
             |cause: String| Err(Refusal::Invalid(format!("cannot seal {prefix}: {cause}")));
-        if let Some(task) = self.plans.values().find_map(|k| k.plan.output_under(&prefix)) {
+        let makers = self.plans.makers_under([prefix.as_bytes()]);
+        if let Some(task) = makers.iter().find_map(|id| self.plans[id].plan.output_under(&prefix)) {
             return refuse(format!("the task {task} has its output there"));
         } else if self.seal_over(&prefix).is_some() {
             return refuse("it lies under a prefix that is sealed".into());
@@ -154,7 +155,7 @@ impl Node {
         let rolls = self.public_rolls().map(|(_, roll)| roll);
         let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&seal.prefix)));
         rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
-        for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+        for plan in self.plans.readers_under(&seal.prefix) {
             self.apply_seal(prefix, plan);
         }
     }
@@ -167,7 +168,8 @@ impl Node {
         for prefix in Vec::from_iter(self.seals.prefixes.keys().copied()) {
             self.apply_seal(prefix, plan);
         }
-        for other in self.plans.keys().copied().filter(|&id| id != plan).collect::<Vec<_>>() {
+        let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
+        for other in suppliers.into_iter().filter(|&id| id != plan) {
             self.void_skipped(other, 0..self.plans[&other].plan.task_count(), Some(plan));
         }
     }

@@ -78,6 +78,11 @@ impl Stored {
 }
 
 impl Place {
+    /// Among its pack's items.
+    pub fn index(self) -> usize {
+        self.index.into()
+    }
+
     pub fn stowed(slot: u32, index: u16) -> Self {
         Self { slot, index, stowed: true, refused: false }
     }

@@ -1,5 +1,6 @@
 //! Taking a plan from a planner.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::smallvec;
@@ -20,7 +21,7 @@ pub struct Submission {
     plan: Plan,
     bytes: Vec<u8>,
     /// Plans with which it is known to share no output.
-    apart: Vec<PlanId>,
+    apart: BTreeSet<PlanId>,
 }
 
 impl Submission {
@@ -43,8 +44,14 @@ impl Node {
 
     /// The id under which this node knows the plan.
     pub fn find_plan(&self, plan: &Plan) -> Option<PlanId> {
-        let mut namesakes = self.plans.iter().filter(|(_, k)| k.header.name == plan.def().name);
-        namesakes.find(|(_, known)| known.plan.is_same_work(plan)).map(|(&id, _)| id)
+        let is_same = |id: &PlanId| {
+            let known = self.plans.get(id).filter(|known| known.header.name == plan.def().name);
+            known.is_some_and(|known| known.plan.is_same_work(plan))
+        };
+        match plan.task_count() {
+            0 => self.plans.named(&plan.def().name).find(is_same),
+            _ => self.plans.makers(&plan.name(0)).into_iter().find(is_same),
+        }
     }
 
     /// [`Command::Submit`](crate::io::Command), for a driver that has prepared it.
@@ -64,7 +71,9 @@ impl Node {
         }
         self.check_outputs_unsealed(&plan)?;
         // Tasks find their inputs by name, so this plan would build on the other's results.
-        for (id, known) in self.plans.iter().filter(|(id, _)| !apart.contains(id)) {
+        let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
+        for id in rivals.iter().filter(|id| !apart.contains(id)) {
+            let known = &self.plans[id];
             if let Some(name) = plan.shared_output(&known.plan) {
                 return Err(Refusal::Invalid(format!(
                     "plan {} ({id}) already makes {name}; a name is bound once, so give this \

@@ -14,6 +14,7 @@ mod graph;
 mod index;
 mod keys;
 mod names;
+mod outline;
 mod overlap;
 mod redo;
 mod rows;
@@ -22,6 +23,7 @@ mod template;
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
+use std::sync::OnceLock;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,7 @@ use self::index::Index;
 use self::keys::Tail;
 pub use self::keys::{BlockKey, BlockKeys, PlanKey, PlanKeys};
 pub use self::names::{NameError, check_name, check_prefix};
+pub use self::outline::Outline;
 use self::rows::Rows;
 use self::table::Table;
 pub use self::template::{Each, Template, TemplateError, expand};
@@ -180,6 +183,8 @@ pub struct Plan {
     nodes: NodesByName,
     /// Stands in for the definition's blocks and their templates, which are then empty.
     table: Option<Table>,
+    /// Of its outputs and its inputs, made on first use.
+    outlines: OnceLock<[Outline; 2]>,
 }
 
 impl Plan {
@@ -200,8 +205,8 @@ impl Plan {
             block.inputs.iter().zip(0..).map(move |((_, input), slot)| (input, (k, slot)))
         }));
         let nodes = fleet.ids().map(|id| (fleet.node(id).name.clone(), id)).collect();
-        let needs = Needs::default();
-        let mut plan = Self { def, blocks, templates, names, inputs, needs, nodes, table: None };
+        let (needs, table, outlines) = Default::default();
+        let mut plan = Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines };
         plan.needs = Needs::find(&plan)?;
         plan.spread_urgency();
         Ok(plan)

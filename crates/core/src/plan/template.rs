@@ -188,6 +188,12 @@ impl Template {
         self.variants
     }
 
+    /// How many strings [`Self::all`] gives.
+    pub(super) fn count(&self) -> u64 {
+        let free = self.holes.iter().filter(|hole| hole.source != Source::Repeat);
+        free.map(|hole| u64::from(hole.axis.count())).product()
+    }
+
     /// Whether it changes from one combination to another.
     pub fn varies(&self) -> bool {
         self.holes.iter().any(|hole| hole.source == Source::Variable)

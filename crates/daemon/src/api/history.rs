@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{Counts, History, Milestone, PlanQuery, Sample, View};
+use corvid_core::Node;
 use corvid_core::ids::PlanId;
 use corvid_core::node::inspect::{Inspector, PlanState};
 use corvid_core::time::Millis;
@@ -38,8 +39,8 @@ impl Histories {
     pub async fn follow(&self, handle: Handle) {
         let period = PERIOD.div_f64(handle.settings().time_scale()).max(SHORTEST_PERIOD);
         let take = |node: &Inspector| (node.mission_time(), node.bare_states());
-        while let Ok((at, plans)) = handle.peek(move |node, now| take(&node.inspect(now))).await {
-            let began = Instant::now();
+        let timed = move |node: &Node, now| (Instant::now(), take(&node.inspect(now)));
+        while let Ok((began, (at, plans))) = handle.peek(timed).await {
             let samples = on_disk(u64::MAX, move || {
                 Vec::from_iter(plans.iter().map(|plan| (plan.id, sample(plan, at))))
             })

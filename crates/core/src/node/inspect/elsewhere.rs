@@ -29,7 +29,7 @@ impl Inspector<'_> {
 
     fn trail_of_input(&self, name: &str) -> Option<Trail> {
         let (mut read, mut expected_on) = (false, None);
-        for (&id, known) in &self.node.plans {
+        for (&id, known) in self.node.plans.iter() {
             known.plan.consumers(name, |tasks, position| {
                 read = true;
                 let index = tasks.start;

@@ -1,5 +1,6 @@
 //! Plans and their tasks, one at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::plan_state::due;
@@ -8,7 +9,7 @@ use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::ledger::task::{Marks, TaskCell, Token};
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::execute::log_name;
-use crate::plan::Plan;
+use crate::plan::{Outline, Plan};
 use crate::time::Millis;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +41,19 @@ impl<'a> Inspector<'a> {
             .collect();
         headers.sort_unstable_by_key(|&(id, header)| (header.submitted, id));
         headers
+    }
+
+    /// The plans of this name, oldest first.
+    pub fn plans_named(&self, name: &str) -> Vec<PlanId> {
+        let dated = |id| Some((self.node.ledger.header(id)?.submitted, id));
+        let plans: BTreeSet<_> = self.node.plans.named(name).filter_map(dated).collect();
+        plans.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Every plan that makes a name in the outline is among these.
+    pub fn definitions_within(&self, outline: &Outline) -> Vec<(PlanId, Arc<Plan>)> {
+        let makers = self.node.plans.makers_under(outline.prefixes());
+        makers.into_iter().map(|id| (id, self.node.plans[&id].plan.clone())).collect()
     }
 
     pub fn plan(&self, id: PlanId) -> Option<&'a Arc<Plan>> {

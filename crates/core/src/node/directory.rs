@@ -1,0 +1,218 @@
+//! The plans that a node knows, indexed so that no question costs more for those it does not concern.
+//!
+//! A node never forgets a plan, so anything that goes through them all gets slower for ever.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Deref};
+
+use smallvec::SmallVec;
+
+use super::known::Known;
+use crate::ids::{NameKey, PackId, PlanId};
+use crate::plan::Outline;
+use crate::vault::PackSet;
+
+/// With so few plans, asking each is quicker than asking the index.
+const FEW_PLANS: usize = 4;
+
+/// In the order of their ids.
+pub type Candidates = SmallVec<[PlanId; FEW_PLANS]>;
+
+#[derive(Debug, Default)]
+pub struct Directory {
+    plans: BTreeMap<PlanId, Known>,
+    /// The plans that had an open batch when last looked at, each with the outline of its inputs.
+    open: BTreeMap<PlanId, Outline>,
+    makers: Prefixes,
+    /// Of the open plans.
+    readers: Prefixes,
+    /// By the plan's name, for every plan of which a header is here.
+    named: BTreeSet<(NameKey, PlanId)>,
+    /// Those of them whose definitions are not.
+    undefined: BTreeSet<PlanId>,
+    /// For each plan that is not here, the packs that came with results of it.
+    early: BTreeMap<PlanId, PackSet>,
+    /// Whether any task has ever been held back, which is rare.
+    pub has_held_back: bool,
+}
+
+impl Deref for Directory {
+    type Target = BTreeMap<PlanId, Known>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.plans
+    }
+}
+
+impl Directory {
+    /// Notes a plan's header, which can come before its definition.
+    pub fn announce(&mut self, id: PlanId, name: &str) {
+        if self.named.insert((NameKey::of(name), id)) && !self.plans.contains_key(&id) {
+            self.undefined.insert(id);
+        }
+    }
+
+    /// Takes the plan as open, also if it was known before.
+    pub fn insert(&mut self, id: PlanId, known: Known) {
+        self.announce(id, &known.header.name);
+        self.undefined.remove(&id);
+        self.makers.insert(known.plan.outputs_outline(), id);
+        self.readers.insert(known.plan.inputs_outline(), id);
+        self.open.insert(id, known.plan.inputs_outline().clone());
+        self.plans.insert(id, known);
+    }
+
+    pub fn note_early_result(&mut self, id: PlanId, pack: PackId) {
+        self.early.entry(id).or_default().insert(pack);
+    }
+
+    pub fn take_early_results(&mut self, id: PlanId) -> PackSet {
+        self.early.remove(&id).unwrap_or_default()
+    }
+
+    /// Notes that the plan has no open batch left.
+    pub fn close(&mut self, id: PlanId) {
+        if let Some(inputs) = self.open.remove(&id) {
+            self.readers.remove(&inputs, id);
+        }
+    }
+
+    pub fn get_mut(&mut self, id: &PlanId) -> Option<&mut Known> {
+        self.plans.get_mut(id)
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Known> {
+        self.plans.values_mut()
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = (PlanId, &Known)> {
+        self.open.keys().map(|id| (*id, &self.plans[id]))
+    }
+
+    pub fn open_ids(&self) -> Vec<PlanId> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn named(&self, name: &str) -> impl Iterator<Item = PlanId> {
+        let key = NameKey::of(name);
+        let namesakes = self.named.range((key, PlanId([0; 8]))..=(key, PlanId([u8::MAX; 8])));
+        namesakes.map(|&(_, id)| id)
+    }
+
+    /// Whether the definition of every plan that this node has heard of is here.
+    pub fn is_complete(&self) -> bool {
+        self.undefined.is_empty()
+    }
+
+    /// Every plan that makes the name is among these.
+    pub fn makers(&self, name: &str) -> Candidates {
+        if self.plans.len() <= FEW_PLANS {
+            return self.plans.keys().copied().collect();
+        }
+        sorted(self.makers.above(name.as_bytes()))
+    }
+
+    /// Every open plan that reads the name is among these.
+    pub fn readers(&self, name: &str) -> Candidates {
+        if self.open.len() <= FEW_PLANS {
+            return self.open.keys().copied().collect();
+        }
+        sorted(self.readers.above(name.as_bytes()))
+    }
+
+    /// Every plan that makes a name with one of these prefixes is among these.
+    pub fn makers_under<'p>(&self, prefixes: impl IntoIterator<Item = &'p [u8]>) -> Candidates {
+        sorted(prefixes.into_iter().flat_map(|prefix| self.makers.around(prefix)))
+    }
+
+    /// Every open plan that reads a name with this prefix is among these.
+    pub fn readers_under(&self, prefix: &str) -> Candidates {
+        sorted(self.readers.around(prefix.as_bytes()))
+    }
+}
+
+fn sorted(plans: impl Iterator<Item = PlanId>) -> Candidates {
+    let mut plans: Candidates = plans.collect();
+    plans.sort_unstable();
+    plans.dedup();
+    plans
+}
+
+#[derive(Debug, Default)]
+struct Prefixes(BTreeMap<Box<[u8]>, BTreeSet<PlanId>>);
+
+impl Prefixes {
+    fn insert(&mut self, outline: &Outline, plan: PlanId) {
+        for prefix in outline.prefixes() {
+            self.0.entry(prefix.into()).or_default().insert(plan);
+        }
+    }
+
+    fn remove(&mut self, outline: &Outline, plan: PlanId) {
+        for prefix in outline.prefixes() {
+            if self.0.get_mut(prefix).is_some_and(|plans| plans.remove(&plan) && plans.is_empty()) {
+                self.0.remove(prefix);
+            }
+        }
+    }
+
+    /// The plans with a prefix that the text starts with.
+    fn above(&self, text: &[u8]) -> impl Iterator<Item = PlanId> {
+        let mut rest = Some(text);
+        let next = move || {
+            // The last key before the text is either its longest prefix, or shows how short that is.
+            loop {
+                let text = rest?;
+                let before = (Bound::Unbounded, Bound::Included(text));
+                let (key, plans) = self.0.range::<[u8], _>(before).next_back()?;
+                let shared = key.iter().zip(text).take_while(|(a, b)| a == b).count();
+                if shared == key.len() {
+                    rest = shared.checked_sub(1).map(|shorter| &text[..shorter]);
+                    return Some(plans);
+                }
+                rest = Some(&text[..shared]);
+            }
+        };
+        std::iter::from_fn(next).flatten().copied()
+    }
+
+    /// Those, and the plans with a prefix that starts with the text.
+    fn around(&self, text: &[u8]) -> impl Iterator<Item = PlanId> {
+        let after = self.0.range::<[u8], _>((Bound::Excluded(text), Bound::Unbounded));
+        let below = after.take_while(move |(key, _)| key.starts_with(text));
+        self.above(text).chain(below.flat_map(|(_, plans)| plans).copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::{Config, RngSeed};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(Config {
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Config::default()
+        })]
+
+        #[test]
+        fn the_index_finds_what_a_scan_finds(keys in vec("[ab/]{0,5}", 0..40), text in "[ab/]{0,7}") {
+            let keys: Vec<_> = keys.iter().zip((0..).map(|k| PlanId([k; 8]))).collect();
+            let mut index = Prefixes::default();
+            for &(key, plan) in &keys {
+                index.0.entry(key.as_bytes().into()).or_default().insert(plan);
+            }
+            let scan = |fits: &dyn Fn(&str) -> bool| {
+                sorted(keys.iter().filter(|(key, _)| fits(key)).map(|&(_, plan)| plan))
+            };
+            let above = |key: &str| text.starts_with(key);
+            prop_assert_eq!(sorted(index.above(text.as_bytes())), scan(&above));
+            let around = |key: &str| above(key) || key.starts_with(&text);
+            prop_assert_eq!(sorted(index.around(text.as_bytes())), scan(&around));
+        }
+    }
+}
