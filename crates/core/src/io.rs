@@ -62,6 +62,9 @@ pub enum Event {
     Fetched(NodeId, PackId),
     /// The peer could not supply the pack, or its bytes were wrong or could not be stored.
     FetchFailed(NodeId, PackId),
+    /// The job's program has ended, so its slot is free. [`Self::Finished`] or [`Self::Failed`]
+    /// follows once the bytes are durable. A driver that does not wait for that leaves this out.
+    Exited(JobId),
     /// The program ended well and left this output.
     Finished {
         job: JobId,

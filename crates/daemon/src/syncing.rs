@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use corvid_store::{Result, Written};
+use corvid_core::ids::JobId;
+use corvid_core::io::Event;
+use corvid_store::{Result, StagedBytes, Written};
 use tokio::sync::{Semaphore, watch};
 
 use crate::handle::{Handle, on_disk};
@@ -15,6 +17,8 @@ use crate::writer::HOUSEKEEPING_GAP;
 const LARGE_SYNCS: usize = 2;
 /// The most threads that this module keeps busy: those, one for small items and one that frees room.
 pub const THREADS: usize = LARGE_SYNCS + 2;
+/// With so many outputs waiting for the disk, jobs that end keep their slots.
+const WAITING_OUTPUTS: usize = 64;
 /// Once a commit has lasted this long, large items leave the disk to it.
 const SLOW_COMMIT: Duration = Duration::from_millis(100);
 
@@ -22,14 +26,16 @@ pub struct Syncing {
     /// Small items share a file, so one sync serves all that wait for their turn meanwhile.
     small: Semaphore,
     large: Semaphore,
+    outputs: Semaphore,
     /// When the commit that is under way began.
     commit: watch::Sender<Option<Instant>>,
 }
 
 impl Default for Syncing {
     fn default() -> Self {
+        let [large, outputs] = [LARGE_SYNCS, WAITING_OUTPUTS].map(Semaphore::new);
         let commit = watch::Sender::new(None);
-        Self { small: Semaphore::new(1), large: Semaphore::new(LARGE_SYNCS), commit }
+        Self { small: Semaphore::new(1), large, outputs, commit }
     }
 }
 
@@ -49,6 +55,13 @@ impl Syncing {
 }
 
 impl Handle {
+    /// The job's slot takes the next one meanwhile, unless many outputs wait already.
+    pub(crate) async fn output_synced(&self, job: JobId, output: &StagedBytes) -> Result<()> {
+        let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
+        self.tell(Event::Exited(job));
+        self.synced([output.written()]).await
+    }
+
     /// Returns once the bytes are durable. An error also ends this start of the node.
     pub(crate) async fn synced(&self, all: impl IntoIterator<Item = Written>) -> Result<()> {
         let syncing = &self.0.syncing;

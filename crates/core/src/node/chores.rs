@@ -100,5 +100,9 @@ fn tempo_of(known: &Known, now: Millis) -> Millis {
         let count = block.tasks.len() as f64;
         (work + count * block.runtime as f64, tasks + count, span.min(block.deadline))
     });
-    if tasks > 0.0 { ((work / tasks) as Millis).min(span / BEATS_A_DEADLINE) } else { SLOWEST_TEMPO }
+    if tasks > 0.0 {
+        ((work / tasks) as Millis).min(span / BEATS_A_DEADLINE)
+    } else {
+        SLOWEST_TEMPO
+    }
 }

@@ -57,9 +57,20 @@ struct Running {
     handed_over: Millis,
     ahead: bool,
     stopping: bool,
+    /// Its slot is free, and its output is on its way to the disk.
+    exited: bool,
 }
 
 impl Slots {
+    /// Frees the slot of a job whose program has ended.
+    pub fn vacate(&mut self, id: JobId, now: Millis) {
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.exited) {
+            job.exited = true;
+            self.occupancy.leave(id, now);
+            self.last_was_brief = now - job.handed_over <= BRIEF_JOB;
+        }
+    }
+
     /// The slots in use.
     pub fn running(&self) -> u32 {
         self.occupancy.used().cores
@@ -169,6 +180,7 @@ impl Node {
             handed_over: self.now,
             ahead,
             stopping: false,
+            exited: false,
         };
         let id = JobId(self.slots.started);
         self.slots.started += 1;
@@ -241,13 +253,10 @@ impl Node {
             self.effect(Effect::Discard(bytes));
             return self.job_aborted(id);
         }
-        let Some(Running { name, lineage, label, epoch, handed_over, .. }) =
-            self.slots.jobs.remove(&id)
-        else {
+        self.slots.vacate(id, self.now);
+        let Some(Running { name, lineage, label, epoch, .. }) = self.slots.jobs.remove(&id) else {
             return;
         };
-        self.slots.occupancy.leave(id, self.now);
-        self.slots.last_was_brief = self.now - handed_over <= BRIEF_JOB;
         self.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);
         let (name, marks, origin) = if failed {

@@ -22,6 +22,8 @@ use crate::vault::PackSet;
 /// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
 /// over, and to be heard of. By default that is two hours.
 const TURNS_A_SILENCE: u64 = 24;
+/// Unless a node has come or gone, all plans are reviewed only this many times in a turn.
+const REVIEWS_A_TURN: u64 = 12;
 /// Planners still come for the results of a plan of this age, however short its deadlines were.
 const RECENT: Millis = 2 * SOL;
 
@@ -33,6 +35,7 @@ pub struct Homes {
     absent: BTreeSet<NodeId>,
     /// The plans whose homes are all absent, each with since when on the local clock.
     vacant: BTreeMap<PlanId, Millis>,
+    next_review: Millis,
 }
 
 impl Homes {
@@ -109,7 +112,10 @@ impl Node {
         if !changed.is_empty() {
             self.stir_all();
             self.reroute(|node| changed.contains(&node));
+        } else if self.now < self.homes.next_review {
+            return;
         }
+        self.homes.next_review = self.now + self.fleet.silence / TURNS_A_SILENCE / REVIEWS_A_TURN;
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
             self.follow_leader(plan);
             if self.is_my_turn(plan) {

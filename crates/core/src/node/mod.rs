@@ -12,6 +12,7 @@ mod contacts;
 mod courier;
 mod custody;
 mod departed;
+mod directory;
 mod duties;
 mod execute;
 mod files;
@@ -62,7 +63,7 @@ pub use self::shortage::Shortage;
 pub use self::submit::Submission;
 use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
-use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
+use crate::ids::{NameKey, NodeId, PackId, StartId};
 use crate::io::{Boot, Command, Effect, Event, Notice, Refusal, Reply, Step, Write};
 pub use crate::ledger::TokenSnapshot;
 use crate::ledger::clocks::Clocks;
@@ -96,7 +97,7 @@ pub struct Node {
     contacts: contacts::Contacts,
     shipping: courier::Shipping,
 
-    plans: BTreeMap<PlanId, known::Known>,
+    plans: directory::Directory,
     homes: homes::Homes,
     agenda: agenda::Agenda,
     slots: execute::Slots,
@@ -142,7 +143,7 @@ impl Node {
             peers: BTreeMap::new(),
             contacts: contacts::Contacts::new(boot.wall),
             shipping: courier::Shipping::default(),
-            plans: BTreeMap::new(),
+            plans: directory::Directory::default(),
             homes: homes::Homes::default(),
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
@@ -231,6 +232,7 @@ impl Node {
             Event::Received(peer, message) => self.receive(peer, message),
             Event::Fetched(_, pack) => self.fetched(pack),
             Event::FetchFailed(peer, pack) => self.fetch_failed(peer, pack),
+            Event::Exited(job) => self.slots.vacate(job, self.now),
             Event::Finished { job, output, blob } => self.job_ended(job, output, blob, false),
             Event::Failed { job, log, blob } => self.job_ended(job, log, blob, true),
             Event::Aborted(job) => self.job_aborted(job),

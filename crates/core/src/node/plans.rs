@@ -49,6 +49,7 @@ impl Node {
         self.plans.insert(id, known);
         self.close_batches(id);
         self.quicken_for(id);
+        self.await_results_of(id);
         self.wake_outputs(id);
         let manifests = self.packs_that_may_concern(id, &plan);
         let mut seen = FxHashSet::default();
@@ -117,16 +118,17 @@ impl Node {
             !self.ledger.all_tasks(id, tasks.start..tasks.end.min(total), TaskCell::is_over)
         });
         known.presence.retain(|number, _| known.open_batches.contains(number));
+        known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
         if known.open_batches.is_empty() {
             self.plans.close(id);
         }
-        known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
     }
 
     pub(super) fn uses_of(&self, name: &str, only: Option<PlanId>) -> Uses {
         let mut uses = Uses::new();
         for id in only.map_or_else(|| self.plans.readers(name), |only| smallvec![only]) {
-            if let Some(known) = self.plans.get(&id).filter(|known| !known.open_batches.is_empty()) {
+            if let Some(known) = self.plans.get(&id).filter(|known| !known.open_batches.is_empty())
+            {
                 known.plan.consumers(name, |tasks, position| uses.push((id, tasks, position)));
             }
         }

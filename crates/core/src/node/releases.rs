@@ -246,7 +246,9 @@ impl Node {
         for item in &pack.items {
             let maker = item.lineage().map(|made| made.task.plan);
             let readers = self.uses_of(&item.name, None).into_iter().map(|(plan, ..)| plan);
-            for plan in maker.filter(|plan| self.plans.contains_key(plan)).into_iter().chain(readers) {
+            for plan in
+                maker.filter(|plan| self.plans.contains_key(plan)).into_iter().chain(readers)
+            {
                 self.sync.take_plan(plan);
             }
         }

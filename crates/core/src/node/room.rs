@@ -7,7 +7,7 @@ use super::inspect::Chances;
 use super::shelf::Stored;
 use super::shortage::{Shortage, Shortages};
 use crate::fleet::Role;
-use crate::ids::{NameKey, PackId};
+use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::Notice;
 use crate::ledger::BatchId;
 use crate::ledger::copies::Arrived;
@@ -153,17 +153,21 @@ impl Node {
 
     /// Adds up the outputs that are still to come for the plans whose home this is.
     pub(super) fn count_awaited_results(&mut self) {
-        let mut bytes: u64 = 0;
-        for (&plan, known) in self.plans.iter().filter(|(_, it)| it.header.homes.contains(&self.me))
-        {
-            let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
-            let cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
-            let open = cells.filter(|(_, cell)| !cell.is_over() && !cell.cancelled());
-            for (tasks, block) in open.flat_map(|(tasks, _)| known.plan.by_block(tasks)) {
-                bytes = bytes.saturating_add(block.output_bytes.saturating_mul(tasks.len() as u64));
-            }
+        self.disk.awaited_bytes = 0;
+        self.plans.open_ids().into_iter().for_each(|plan| self.await_results_of(plan));
+    }
+
+    pub(super) fn await_results_of(&mut self, plan: PlanId) {
+        let (known, bytes) = (&self.plans[&plan], &mut self.disk.awaited_bytes);
+        if !known.header.homes.contains(&self.me) {
+            return;
         }
-        self.disk.awaited_bytes = bytes;
+        let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
+        let cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
+        let open = cells.filter(|(_, cell)| !cell.is_over() && !cell.cancelled());
+        for (tasks, block) in open.flat_map(|(tasks, _)| known.plan.by_block(tasks)) {
+            *bytes = bytes.saturating_add(block.output_bytes.saturating_mul(tasks.len() as u64));
+        }
     }
 
     fn taken_bytes(&self) -> u64 {
@@ -212,7 +216,10 @@ impl Node {
 
     /// Whether the results still to come for this node's plans are more than it can make room for.
     pub fn shortage_ahead(&mut self) -> Option<Shortage> {
-        self.count_awaited_results();
+        // Between counts the figure only grows, so only a shortage is worth counting again.
+        if self.disk.awaited_bytes > self.room_for(Tenant::Output) {
+            self.count_awaited_results();
+        }
         let (needed_bytes, free_bytes) = (self.disk.awaited_bytes, self.room_for(Tenant::Output));
         (needed_bytes > free_bytes).then_some(Shortage { needed_bytes, free_bytes })
     }

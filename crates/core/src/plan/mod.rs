@@ -206,7 +206,8 @@ impl Plan {
         }));
         let nodes = fleet.ids().map(|id| (fleet.node(id).name.clone(), id)).collect();
         let (needs, table, outlines) = Default::default();
-        let mut plan = Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines };
+        let mut plan =
+            Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines };
         plan.needs = Needs::find(&plan)?;
         plan.spread_urgency();
         Ok(plan)

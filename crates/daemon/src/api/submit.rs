@@ -15,6 +15,9 @@ use super::extract::{self, Query};
 use super::refusal::{Result, invalid};
 use crate::handle::on_disk;
 
+/// Preparing a task takes about as long as writing this much.
+const BYTES_A_TASK: u64 = 1 << 10;
+
 /// Submit a plan
 ///
 /// The body is the plan's file: TOML, JSON or CSV. Answers once it is fsynced on this node.
@@ -44,8 +47,12 @@ impl Api {
     /// The plan must be checked and compact.
     pub async fn submit(&self, plan: Plan) -> Result<Json<Submitted>> {
         let name = plan.def().name.clone();
-        let prepare = |known: Vec<_>, _: &_| Submission::new(plan, &known);
-        let submission = self.study(true, |node| Ok(node.definitions()), prepare).await?.answer;
+        let work = u64::from(plan.task_count()) * BYTES_A_TASK;
+        let (outputs, plan) = on_disk(work, move || (plan.outputs_outline().clone(), plan)).await;
+        let rivals = move |node: &Node, now| node.inspect(now).definitions_within(&outputs);
+        let rivals = self.handle.peek(rivals).await?;
+        let work = if rivals.is_empty() { work } else { u64::MAX };
+        let submission = on_disk(work, move || Submission::new(plan, &rivals)).await;
         let submit = |node: &mut Node, now| {
             node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
         };

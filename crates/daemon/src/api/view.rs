@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use corvid_api::{self as model, AsOf, Code, Peer, State, TaskState, View};
+use corvid_core::ids::PlanId;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::copies::CopyToken;
 use corvid_core::ledger::decrees::Seal;
@@ -50,21 +51,17 @@ pub fn defined_plan(node: &Inspector, key: &str) -> Result<(PlanState, Arc<Plan>
 
 /// The plan with this id, or else the one plan with this name.
 pub fn find_plan(node: &Inspector, key: &str) -> Result<PlanState> {
-    let state = |id| {
-        node.ask_about(id);
-        Ok(node.plan_state(id).expect("it has a header"))
-    };
-    let mut plans = node.headers();
-    if let Some(&(id, _)) = plans.iter().find(|(id, _)| id.to_string() == key) {
-        return state(id);
+    let state = |id| node.plan_state(id).inspect(|_| node.ask_about(id));
+    if let Some(state) = PlanId::parse(key).and_then(state) {
+        return Ok(state);
     }
-    plans.retain(|(_, header)| header.name == key);
+    let plans = node.plans_named(key);
     match plans[..] {
-        [(id, _)] => state(id),
+        [id] => Ok(state(id).expect("it has a header")),
         [] if !node.caught_up() => Err(catching_up()),
         [] => Err(refuse(Code::Unknown, format!("this node knows no plan {key:?}"))),
         _ => {
-            let ids = model::words::list(plans.iter().map(|(id, _)| id));
+            let ids = model::words::list(plans.iter());
             Err(invalid(format!("the plans {ids} are all named {key:?}; give an id")))
         }
     }
