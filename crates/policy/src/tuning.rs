@@ -93,6 +93,10 @@ pub struct Tuning {
     /// Whether endangered work suspends less urgent jobs. See journal/needs-and-preemption.md.
     pub preempt: bool,
     pub raw_pack_bytes: u64,
+    /// By default a home needs the votes of two of five deputies. With `deputies=8,notes=1` results
+    /// are accepted three minutes sooner on average, but acceptance stops until `corvid retire` if
+    /// one member is destroyed and the home restarts, and for hours if a deputy is merely cut off
+    /// then. Use it only where the home never restarts. See `journal/acceptance-by-terms.md`.
     pub quorum: Quorum,
 }
 
@@ -120,7 +124,7 @@ impl Tuning {
             detour: 0,
             preempt: true,
             raw_pack_bytes: 32_000_000,
-            quorum: Quorum { deputies: 4, notes: 2 },
+            quorum: Quorum { deputies: 5, notes: 2 },
         };
         let mut tuning = match words.next()? {
             "escrow" => escrow,

@@ -9,13 +9,15 @@ use crate::ledger::findings::Findings;
 use crate::ledger::runs::Shared;
 use crate::ledger::terms::{Answer, Bid, PanelId, Terms};
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
-use crate::time::{Millis, SECOND};
+use crate::time::{Millis, SECOND, SOL};
 
 /// How long each member leaves the one before it to end a stall, when enough are linked to do so.
 const TURN: Millis = 2 * SECOND;
 /// Votes wait while a term is changed. So a term that works stays for this many times as long as
 /// it took to open.
 const LEAST_STAY: u64 = 3;
+/// Plans that are submitted by turns at several homes must not each bring a change of term.
+const SEASON: Millis = SOL / 2;
 
 #[derive(Debug, Default)]
 pub struct Panels {
@@ -27,8 +29,8 @@ pub struct Panels {
 #[derive(Debug, Default)]
 struct Panel {
     plans: BTreeSet<PlanId>,
-    /// The latest of them to be submitted, and when in mission time.
-    latest: Option<(Millis, PlanId)>,
+    /// The one whose home should have most seats: the largest of the latest [`SEASON`].
+    foremost: Option<((Millis, u32), PlanId)>,
     /// The nodes of which an answer is known.
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
@@ -48,7 +50,10 @@ impl Panels {
     pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
         let panel = self.touch(PanelId::of(&header.witnesses));
         panel.plans.insert(plan);
-        panel.latest = panel.latest.max(Some((header.submitted, plan)));
+        let rank = (header.submitted / SEASON, header.tasks);
+        if panel.foremost.is_none_or(|(best, _)| best < rank) {
+            panel.foremost = Some((rank, plan));
+        }
     }
 
     pub fn add_answer(&mut self, id: PanelId, by: NodeId) {
@@ -71,7 +76,7 @@ impl Panel {
     }
 
     fn header<'a>(&self, ledger: &'a Ledger) -> Option<&'a Shared<Header>> {
-        ledger.header(self.latest?.1)
+        ledger.header(self.foremost?.1)
     }
 
     fn answers<'a>(&'a self, id: PanelId, ledger: &'a Ledger) -> impl Iterator<Item = &'a Answer> {

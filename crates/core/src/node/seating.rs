@@ -39,7 +39,7 @@ impl Sighting {
 /// What only a node that chooses seats needs to know.
 pub struct Choosing<'a> {
     pub quorum: Quorum,
-    /// Those of the panel's latest plan.
+    /// Those of the panel's foremost plan.
     pub homes: &'a [NodeId],
     /// All other nodes, nearest first.
     pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
