@@ -9,7 +9,7 @@ use rand_distr::{Exp1, StandardNormal};
 use crate::fleet::{Survey, lander, rover};
 use crate::shape::{Foresight, Shape, Stream};
 use crate::terrain::{Cut, Terrain};
-use crate::{HOUR, SOL};
+use crate::{HOUR, Regime, SOL};
 
 const SHORTEST_S: f64 = 90.0;
 /// The sigma of the logarithm of a contact's length.
@@ -66,6 +66,7 @@ pub fn draw(shape: &Shape, survey: &Survey, terrain: &Terrain) -> (String, Optio
     let [real, typical] = rows(shape, &links, terrain, Stream::Contacts);
     let real = csv(shape, real);
     let forecast = match shape.forecast {
+        _ if shape.regime == Regime::CutOffTeams => None,
         Foresight::Typical => Some(csv(shape, typical)),
         Foresight::Exact => Some(real.clone()),
         Foresight::Wrong => {
@@ -148,6 +149,11 @@ impl Link {
         if seats().count() == 1 {
             cuts.extend_from_slice(&terrain.of_landers);
         }
+        if let Some(party) = &terrain.party
+            && seats().filter(|&(_, team)| team < party.teams).count() == 1
+        {
+            cuts.push(Cut { during: party.during.clone(), foreseen: false });
+        }
         cuts
     }
 }
@@ -165,7 +171,8 @@ fn rows<'l>(
         let (cuts, Habit { median_s, mean_gap_h, mbit_s }) = (link.cuts(terrain), link.habit);
         let mut end = 0.0;
         loop {
-            let start = end + rng.sample::<f64, _>(Exp1) * mean_gap_h * HOUR;
+            let start =
+                end + rng.sample::<f64, _>(Exp1) * mean_gap_h * HOUR / shape.regime.frequency();
             if start >= shape.duration() {
                 break;
             }
@@ -197,6 +204,7 @@ fn csv(shape: &Shape, mut rows: Vec<Row>) -> String {
     rows.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
     let lines = rows.iter().format_with("", |Row { during, link, mbit_s }, write| {
         let ([a, b], rate) = (&link.ends, mbit_s * 1e6 * shape.link_rate);
+        let rate = if a.seat.or(b.seat).is_some() { shape.regime.rover_bit_s(rate) } else { rate };
         write(&format_args!("{},{},{},{},{rate:.0}\n", during.start, during.end, a.name, b.name))
     });
     format!("start,end,a,b,rate\n{lines}")

@@ -19,6 +19,7 @@ pub struct Survey {
     pub teams: Vec<Team>,
 }
 
+#[derive(Clone)]
 pub struct Basin {
     pub rovers: Range<u32>,
     pub landers: Range<u32>,

@@ -6,6 +6,7 @@
 
 mod contacts;
 mod fleet;
+mod regime;
 mod shape;
 mod terrain;
 mod work;
@@ -13,6 +14,8 @@ mod work;
 use rand::prelude::*;
 
 use crate::fleet::Survey;
+use crate::regime::Mishap;
+pub use crate::regime::Regime;
 use crate::shape::Stream;
 pub use crate::shape::{Foresight, Hints, Shape};
 use crate::terrain::Terrain;
@@ -59,6 +62,9 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
 
 /// A basin's losses come three sols apart, which leaves time to notice and repair each.
 fn losses(shape: &Shape, survey: &Survey) -> String {
+    if shape.regime.spares_rovers() {
+        return shape.regime.mishap().map_or_else(String::new, fault);
+    }
     let mut rng = shape.rng(Stream::Losses);
     let mut text = String::new();
     for basin in &survey.basins {
@@ -71,6 +77,16 @@ fn losses(shape: &Shape, survey: &Survey) -> String {
         }
     }
     text
+}
+
+fn fault(Mishap { at, lander, kind, lasting }: Mishap) -> String {
+    let keys = [
+        ("at", quoted(seconds(at))),
+        ("node", quoted(fleet::lander(lander))),
+        ("kind", quoted(kind)),
+        ("for", lasting.map(seconds).map(quoted).unwrap_or_default()),
+    ];
+    block("fault", &keys)
 }
 
 /// A `[[block]]` of keys and TOML values, leaving out the empty values.

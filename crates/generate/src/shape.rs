@@ -5,7 +5,7 @@ use corvid_formats::values::parse_size;
 use rand::SeedableRng;
 use rand_pcg::Pcg64;
 
-use crate::SOL;
+use crate::{Regime, SOL};
 
 #[derive(Clone, Debug, Args)]
 pub struct Shape {
@@ -31,6 +31,9 @@ pub struct Shape {
     #[arg(long, value_name = "SOLS", value_parser = value_parser!(u32).range(1..=100))]
     pub release_after: Option<u32>,
 
+    /// One of the conditions under which the scheduler is measured
+    #[arg(long, value_enum, default_value_t = Regime::Reference, help_heading = HARD)]
+    pub regime: Regime,
     /// The exponent of Zipf's law for the spectral work; 0 shares it evenly
     #[arg(long, default_value_t = 1.0, value_parser = between(0.0, 4.0), help_heading = HARD)]
     pub skew: f64,

@@ -6,6 +6,7 @@ use rand::prelude::*;
 use rand_distr::Exp1;
 
 use crate::fleet::Survey;
+use crate::regime::Party;
 use crate::shape::{Shape, Stream};
 use crate::{HOUR, SOL};
 
@@ -28,6 +29,7 @@ pub struct Terrain {
     pub of_team: Vec<Vec<Cut>>,
     /// No rover meets a lander.
     pub of_landers: Vec<Cut>,
+    pub(crate) party: Option<Party>,
     /// By team and sol, the cut in which the team plans for itself.
     pub excursions: Vec<Vec<Range<f64>>>,
 }
@@ -49,7 +51,13 @@ impl Terrain {
         }
         let storm =
             shape.eviction_storm.then_some(Cut { during: HOUR..15.0 * HOUR, foreseen: false });
-        Self { of_rover, of_team, of_landers: storm.into_iter().collect(), excursions }
+        Self {
+            of_rover,
+            of_team,
+            of_landers: storm.into_iter().collect(),
+            party: shape.regime.party(),
+            excursions,
+        }
     }
 }
 

@@ -9,9 +9,11 @@ use rand_distr::Zipf;
 use crate::fleet::{Basin, LANDER_SLOTS, ROVER_SLOTS, Survey, lander, range, rover};
 use crate::shape::{Hints, Shape, Stream};
 use crate::terrain::Terrain;
-use crate::{HOUR, SOL, block, quoted, seconds};
+use crate::{HOUR, Regime, SOL, block, quoted, seconds};
 
 pub const FRAME_BYTES: u64 = 4_100_000;
+/// Where deadlines follow the frames, a sol's work has this many.
+const SLICES: u32 = 10;
 const LIBRARIES: u32 = 12;
 const REFERENCE_GROUPS: f64 = 200.0;
 /// With ten meshes and a hazard map for each group, 60 rovers make 200,000 tasks a sol.
@@ -64,11 +66,11 @@ fn table(entries: &str) -> String {
 }
 
 /// Entries of an `each` table.
-fn groups_of(rovers: &Range<u32>, groups: u32) -> String {
-    format!("r = \"{}\", g = \"0..{}\"", range(rovers), groups - 1)
+fn groups_of(rovers: &Range<u32>, groups: Range<u32>) -> String {
+    format!("r = \"{}\", g = \"{}\"", range(rovers), range(&groups))
 }
 
-fn frames_of(rovers: &Range<u32>, groups: u32) -> String {
+fn frames_of(rovers: &Range<u32>, groups: Range<u32>) -> String {
     groups_of(rovers, groups) + ", i = \"0..9\""
 }
 
@@ -91,7 +93,7 @@ pub fn raw_data(shape: &Shape, survey: &Survey) -> String {
     };
     let mut text = String::new();
     for sol in 0..shape.sols {
-        let (each, dawn) = (frames_of(&(1..shape.rovers + 1), shape.groups), f64::from(sol));
+        let (each, dawn) = (frames_of(&(1..shape.rovers + 1), 0..shape.groups), f64::from(sol));
         text += &produce("rover-{r}", &frame(sol), &each, FRAME_BYTES, dawn..dawn + 0.5);
     }
     for (b, basin) in survey.basins.iter().enumerate() {
@@ -102,16 +104,41 @@ pub fn raw_data(shape: &Shape, survey: &Survey) -> String {
     text
 }
 
+/// Who submits each sol's plan for which rovers of a basin.
+struct Commission {
+    name: String,
+    node: String,
+    b: usize,
+    basin: Basin,
+}
+
+fn commissions(shape: &Shape, survey: &Survey) -> Vec<Commission> {
+    let whole = |(b, basin): (usize, &Basin)| Commission {
+        name: format!("basin-{b}"),
+        node: lander(basin.landers.start),
+        b,
+        basin: basin.clone(),
+    };
+    let mut all = survey.basins.iter().enumerate().map(whole).collect_vec();
+    if let Some(party) = shape.regime.party().filter(|_| shape.regime == Regime::CutOffTeams) {
+        let end = survey.teams[party.teams.min(survey.teams.len()) - 1].rovers.end;
+        let basin = Basin { rovers: 1..end, ..all[0].basin.clone() };
+        all[0].basin.rovers.start = end;
+        all.push(Commission { name: "teams".into(), node: rover(3.min(end - 1)), b: 0, basin });
+    }
+    all.retain(|commission| !commission.basin.rovers.is_empty());
+    all
+}
+
 pub fn plans(shape: &Shape, survey: &Survey, terrain: &Terrain) -> Vec<Submission> {
     let (mut work, mut urgency) = (shape.rng(Stream::Work), shape.rng(Stream::Urgency));
     let mut plans = Vec::new();
     for sol in 0..shape.sols {
         let at = f64::from(sol) * SOL;
-        for (b, basin) in survey.basins.iter().enumerate() {
-            let plan = BasinPlan { shape, b, basin, sol };
+        for Commission { name, node, b, basin } in commissions(shape, survey) {
+            let plan = BasinPlan { shape, b, basin: &basin, sol };
             let blocks = plan.mapping() + &plan.spectral(&mut work, &mut urgency) + &plan.filler();
-            let node = lander(basin.landers.start);
-            plans.push(Submission { name: format!("basin-{b}-sol-{sol}"), at, node, blocks });
+            plans.push(Submission { name: format!("{name}-sol-{sol}"), at, node, blocks });
         }
         if shape.spanning_plan {
             let blocks = mosaics(shape, survey, sol);
@@ -126,7 +153,7 @@ pub fn plans(shape: &Shape, survey: &Survey, terrain: &Terrain) -> Vec<Submissio
     for (k, (team, excursions)) in survey.teams.iter().zip(&terrain.excursions).enumerate() {
         for (sol, excursion) in (0..).zip(excursions) {
             // The first quarter of the sol's frames exist before any excursion starts.
-            let each = frames_of(&team.rovers, shape.groups.div_ceil(4));
+            let each = frames_of(&team.rovers, 0..shape.groups.div_ceil(4));
             let name = format!("scout/sol-{sol}/rover-{{r}}/{{g}}/{{i}}");
             let plan = BasinPlan { shape, b: team.basin, basin: &survey.basins[team.basin], sol };
             plans.push(Submission {
@@ -196,11 +223,29 @@ impl BasinPlan<'_> {
         ("near", hint)
     }
 
+    /// The blocks that `write` gives for the first so many groups of frames, under the regime.
+    fn blocks(&self, job: Job, groups: u32, write: impl Fn(Job, Range<u32>) -> String) -> String {
+        let Shape { regime, groups: all, .. } = *self.shape;
+        let job = Job { runtime_s: job.runtime_s * regime.runtime_factor(), ..job };
+        let Some(turnaround) = regime.turnaround() else { return write(job, 0..groups) };
+        let size = all.div_ceil(SLICES);
+        let slice = |first: u32| {
+            let taken = f64::from(all.min(first + size)) / f64::from(all) / 2.0;
+            write(
+                Job { due_sols: taken + turnaround / SOL, ..job },
+                first..groups.min(first + size),
+            )
+        };
+        (0..groups).step_by(size as usize).map(slice).collect()
+    }
+
     /// A block with a task for every frame. Wrong hints need one block a rover.
     fn every_frame(&self, job: Job, name: &str, more_each: &str) -> String {
         let write = |rovers: Range<u32>| {
-            let each = frames_of(&rovers, self.shape.groups) + more_each;
-            job.block(name, &each, &[frame(self.sol)], &[self.near(&rovers)])
+            self.blocks(job, self.shape.groups, |job, groups| {
+                let each = frames_of(&rovers, groups) + more_each;
+                job.block(name, &each, &[frame(self.sol)], &[self.near(&rovers)])
+            })
         };
         match self.shape.near {
             Hints::Wrong => {
@@ -215,9 +260,12 @@ impl BasinPlan<'_> {
         let meshes = format!("mesh/sol-{sol}/rover-{{r}}/{{g}}");
         let inputs = [format!("{meshes}/{{0..9}}"), format!("maps/basin-{b}/dem")];
         let name = format!("hazard/sol-{sol}/rover-{{r}}/{{g}}");
-        let each = groups_of(&basin.rovers, shape.groups);
+        let deliver = [("deliver", "[\"rover-{r}\"]".into())];
+        let hazard = |job: Job, groups| {
+            job.block(&name, &groups_of(&basin.rovers, groups), &inputs, &deliver)
+        };
         self.every_frame(MESH, &format!("{meshes}/{{i}}"), "")
-            + &HAZARD.block(&name, &each, &inputs, &[("deliver", "[\"rover-{r}\"]".into())])
+            + &self.blocks(HAZARD, shape.groups, hazard)
     }
 
     /// Shares the work out by Zipf's law. A rover with more tasks than frames makes several passes.
@@ -239,12 +287,15 @@ impl BasinPlan<'_> {
                 job.priority = urgency.random_range(2..=9);
             }
             let rovers = number..number + 1;
-            job.block(
-                &format!("class/sol-{sol}/rover-{{r}}/{{g}}/{{i}}/{{p}}"),
-                &format!("{}, p = \"1..{passes}\"", frames_of(&rovers, groups)),
-                &[frame(sol), format!("libs/basin-{b}/{}", rng.sample(popularity))],
-                &[("args", "[\"--pass\", \"{p}\"]".into()), self.near(&rovers)],
-            )
+            let library = format!("libs/basin-{b}/{}", rng.sample(popularity));
+            self.blocks(job, groups, |job, groups| {
+                job.block(
+                    &format!("class/sol-{sol}/rover-{{r}}/{{g}}/{{i}}/{{p}}"),
+                    &format!("{}, p = \"1..{passes}\"", frames_of(&rovers, groups)),
+                    &[frame(sol), library.clone()],
+                    &[("args", "[\"--pass\", \"{p}\"]".into()), self.near(&rovers)],
+                )
+            })
         };
         ranked.into_iter().zip(weights).map(write).collect()
     }

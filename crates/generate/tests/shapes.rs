@@ -5,7 +5,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, SOL};
 use corvid_formats::Scenario;
 use corvid_formats::scenario::Ask;
-use corvid_generate::{Foresight, Hints, Shape, generate};
+use corvid_generate::{Foresight, Hints, Regime, Shape, generate};
 
 fn scenario(shape: Shape) -> Scenario {
     let scenario = Scenario::from_files(&generate(&shape)).unwrap();
@@ -125,4 +125,51 @@ fn releases_cover_all_of_the_sols_that_are_old_enough() {
         let sol = (0..2).find(|sol| name.contains(&format!("/sol-{sol}/")));
         assert_eq!(released_at(&name), sol.map(|sol| (sol + 2) * SOL), "{name}");
     }
+}
+
+#[test]
+fn each_regime_is_the_reference_with_its_own_hardship() {
+    let under = |regime| scenario(Shape { regime, groups: 20, ..small() });
+    let reference = under(Regime::Reference);
+    let work = |scenario: &Scenario| -> u64 {
+        scenario.all_tasks().blocks().iter().map(|b| b.runtime * b.tasks.len() as u64).sum()
+    };
+    assert_eq!(work(&under(Regime::Overload)), 2 * work(&reference));
+
+    let thin = under(Regime::Thin);
+    for (slow, usual) in thin.contacts.iter().zip(&reference.contacts) {
+        let is_kept = joins(&thin, slow, [Role::Lander; 2]);
+        let rate = if is_kept { usual.a_to_b_bps } else { (usual.a_to_b_bps / 10).max(250_000) };
+        assert_eq!((slow.start, slow.a_to_b_bps), (usual.start, rate));
+    }
+
+    for (regime, hours) in [(Regime::Tactical, 4), (Regime::Dense, 16)] {
+        let sliced = under(regime);
+        let plan = sliced.all_tasks();
+        let due = |name| plan.block(plan.producer(name).unwrap()).deadline - hours * HOUR;
+        assert!(due("mesh/sol-0/rover-1/1/9").abs_diff(SOL / 20) <= 1);
+        assert!(due("hazard/sol-0/rover-1/19").abs_diff(SOL / 2) <= 1);
+        assert_eq!(work(&sliced), work(&reference));
+        assert_eq!(sliced.contacts.len() > 4 * reference.contacts.len(), hours == 16);
+    }
+
+    for (regime, rovers, from) in [(Regime::CutOffTeams, 10, 4), (Regime::LanderLost, 5, 9)] {
+        let cut = under(regime);
+        let crosses = |c: &&Contact| (c.a.0 < rovers) != (c.b.0 < rovers);
+        assert!(
+            cut.contacts
+                .iter()
+                .filter(crosses)
+                .all(|c| c.end <= from * HOUR || c.start >= 34 * HOUR)
+        );
+    }
+    let teams = under(Regime::CutOffTeams);
+    assert_eq!(Vec::from_iter(teams.submissions.iter().map(|it| it.node.0)), [20, 2]);
+    assert!(teams.faults.is_empty() && teams.forecast.contacts.is_empty());
+
+    let lost = [Regime::LanderLost, Regime::HomeDown, Regime::HomeLost].map(|regime| {
+        let [fault] = &under(regime).faults[..] else { panic!("{regime:?} has one fault") };
+        (fault.node.0, fault.outage().unwrap().end < 2 * SOL)
+    });
+    assert_eq!(lost, [(21, false), (20, true), (20, false)]);
 }

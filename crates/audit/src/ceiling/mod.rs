@@ -7,6 +7,7 @@ mod capacity;
 mod outlook;
 mod reach;
 mod walk;
+mod workload;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use smallvec::SmallVec;
 pub use self::outlook::{Doomed, Obstacle, Outlook, Overload};
 use self::reach::{Arrivals, Groups};
 use self::walk::Walk;
+pub use self::workload::Workload;
 
 const NEVER: Millis = Millis::MAX;
 
@@ -102,11 +104,12 @@ impl Ceiling {
         let [p50, p95, p99] = [0.50, 0.95, 0.99].map(|share| percentile_s(&waits, share));
         let blocks = scenario.all_tasks().blocks().iter();
         let work: u128 = blocks.map(|b| u128::from(b.runtime) * b.tasks.len() as u128).sum();
+        let work = work as f64 * scenario.bias.runtime;
         Self {
             on_time: submissions.iter().flat_map(|s| &s.on_time).filter(|&&yes| yes).count() as u64,
             accepted: waits.len() as u64,
             least_wait_s: LeastWaits { p50, p95, p99 },
-            compute_load: work as f64 / (capacity::power(&fleet.nodes) * *duration as f64).max(1.0),
+            compute_load: work / (capacity::power(&fleet.nodes) * *duration as f64).max(1.0),
             submissions,
             arrivals,
         }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use corvid_api::{Lane, NodeStatus, Peer, SoleKeeper, Unsaved};
-use corvid_core::fleet::Role;
+use corvid_core::fleet::{Contact, Role};
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
@@ -30,14 +30,14 @@ impl Auditor {
         data_scale: u64,
     ) -> (Vec<NodeStatus>, FleetTimeline, Unsaved) {
         let mut lives = vec![Life::default(); self.fleet.nodes.len()];
-        for (during, a, b) in usable_contacts(scenario, self.end) {
+        for Contact { start, end, a, b, .. } in usable_contacts(scenario, self.end) {
             for (node, peer) in [(a, b), (b, a)] {
                 let life = &mut lives[node.index()];
                 let spans = match self.fleet.node(peer).role {
                     Role::Rover => &mut life.with_rovers,
                     _ => &mut life.with_stations,
                 };
-                extend(spans, during.clone(), self.end / RESOLUTION);
+                extend(spans, start..end, self.end / RESOLUTION);
             }
         }
         let mut unsaved = Unsaved::default();
@@ -87,7 +87,7 @@ impl Auditor {
 }
 
 /// The parts of the scenario's contacts in which both nodes were running, sorted by start.
-fn usable_contacts(scenario: &Scenario, end: Millis) -> Vec<(Range<Millis>, NodeId, NodeId)> {
+pub fn usable_contacts(scenario: &Scenario, end: Millis) -> Vec<Contact> {
     let outages: Vec<Vec<_>> =
         scenario.fleet.ids().map(|node| scenario.outages(node).collect()).collect();
     let mut usable = Vec::new();
@@ -97,12 +97,12 @@ fn usable_contacts(scenario: &Scenario, end: Millis) -> Vec<(Range<Millis>, Node
         gaps.sort_by_key(|gap| gap.start);
         for gap in gaps.into_iter().chain(std::iter::once(to..to)) {
             if from < gap.start.min(to) {
-                usable.push((from..gap.start.min(to), contact.a, contact.b));
+                usable.push(Contact { start: from, end: gap.start.min(to), ..*contact });
             }
             from = from.max(gap.end);
         }
     }
-    usable.sort_by_key(|(during, ..)| during.start);
+    usable.sort_by_key(|contact| contact.start);
     usable
 }
 

@@ -10,6 +10,7 @@ use corvid_core::time::Millis;
 use corvid_formats::Scenario;
 use serde::Serialize;
 
+pub(crate) use self::fleet::usable_contacts;
 use crate::auditor::Auditor;
 use crate::report::Cause;
 use crate::tasks::Task;

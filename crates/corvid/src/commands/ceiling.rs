@@ -1,7 +1,7 @@
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
-use corvid_audit::ceiling::Ceiling;
+use corvid_audit::ceiling::{Ceiling, Workload};
 use corvid_formats::Scenario;
 
 use crate::exit::{Exit, OrBadInput, Outcome};
@@ -11,6 +11,9 @@ use crate::exit::{Exit, OrBadInput, Outcome};
 pub struct Args {
     /// The scenario.toml
     scenario: PathBuf,
+    /// Print the input of tools/roofline.py instead, which also counts slots and link volumes
+    #[arg(long)]
+    workload: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -25,7 +28,11 @@ pub fn run(args: Args) -> Outcome {
     let scenario = Scenario::read(&args.scenario).or_bad_input()?;
     scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let (nodes, tasks) = (scenario.fleet.nodes.len(), scenario.all_tasks().task_count());
-    let summary = Summary { nodes, tasks, ceiling: Ceiling::of(&scenario) };
-    writeln!(stdout(), "{}", serde_json::to_string(&summary)?)?;
+    let ceiling = Ceiling::of(&scenario);
+    let json = match args.workload {
+        true => serde_json::to_string(&Workload::of(&scenario, &ceiling))?,
+        false => serde_json::to_string(&Summary { nodes, tasks, ceiling })?,
+    };
+    writeln!(stdout(), "{json}")?;
     Ok(Exit::Done)
 }

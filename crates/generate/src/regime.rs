@@ -1,0 +1,96 @@
+//! The named conditions under which the scheduler is measured.
+
+use std::ops::Range;
+
+use clap::ValueEnum;
+
+use crate::{HOUR, SOL};
+
+/// When the work is at its peak.
+const PEAK: f64 = 0.3 * SOL;
+const LONG_CUT: f64 = 30.0 * HOUR;
+const SLOWEST_BIT_S: f64 = 250_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Regime {
+    /// An ordinary sol
+    Reference,
+    /// Every task takes twice as long
+    Overload,
+    /// Rovers' links have a tenth of their rates, and at least 250 kbit/s
+    Thin,
+    /// Each tenth of the work is due 4 hours after its last frame
+    Tactical,
+    /// Contacts come six times as often, and each tenth of the work is due after 16 hours
+    Dense,
+    /// Two teams submit their own plan at a rover, and are cut off for 30 hours; no forecast
+    CutOffTeams,
+    /// lander-2 is destroyed at peak load, and the first team is then cut off for 30 hours
+    LanderLost,
+    /// lander-1, the plan's home, crashes at peak load and is back after 14 hours
+    HomeDown,
+    /// lander-1 is destroyed at peak load
+    HomeLost,
+}
+
+/// The first teams, when they meet only each other. No forecast knows of it.
+pub(crate) struct Party {
+    pub teams: usize,
+    pub during: Range<f64>,
+}
+
+/// What happens to a lander, as the keys of a `[[fault]]`.
+pub(crate) struct Mishap {
+    pub at: f64,
+    pub lander: u32,
+    pub kind: &'static str,
+    pub lasting: Option<f64>,
+}
+
+impl Regime {
+    pub(crate) fn runtime_factor(self) -> f64 {
+        if self == Self::Overload { 2.0 } else { 1.0 }
+    }
+
+    pub(crate) fn rover_bit_s(self, usual: f64) -> f64 {
+        if self == Self::Thin { (usual / 10.0).max(SLOWEST_BIT_S.min(usual)) } else { usual }
+    }
+
+    /// Divides the gaps between contacts.
+    pub(crate) fn frequency(self) -> f64 {
+        if self == Self::Dense { 6.0 } else { 1.0 }
+    }
+
+    /// How long after its frames work is due, if deadlines follow the frames.
+    pub(crate) fn turnaround(self) -> Option<f64> {
+        match self {
+            Self::Tactical => Some(4.0 * HOUR),
+            Self::Dense => Some(16.0 * HOUR),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn party(self) -> Option<Party> {
+        let (teams, from) = match self {
+            Self::CutOffTeams => (2, 4.0 * HOUR),
+            Self::LanderLost => (1, PEAK + HOUR),
+            _ => return None,
+        };
+        Some(Party { teams, during: from..from + LONG_CUT })
+    }
+
+    pub(crate) fn mishap(self) -> Option<Mishap> {
+        let (lander, kind, lasting) = match self {
+            Self::LanderLost => (2, "destroy", None),
+            Self::HomeDown => (1, "crash", Some(14.0 * HOUR)),
+            Self::HomeLost => (1, "destroy", None),
+            _ => return None,
+        };
+        Some(Mishap { at: PEAK, lander, kind, lasting })
+    }
+
+    /// Whether its own troubles take the place of the destroyed rovers.
+    pub(crate) fn spares_rovers(self) -> bool {
+        self.mishap().is_some() || self.party().is_some()
+    }
+}
