@@ -47,7 +47,9 @@ class Machine:
     down: list[list[float]]
 
     def slot_s(self, start: float, end: float) -> float:
-        lost = sum(max(0.0, min(end, last) - max(start, first)) for first, last in self.down)
+        lost = sum(
+            max(0.0, min(end, last) - max(start, first)) for first, last in self.down
+        )
         return self.power * max(0.0, end - start - lost)
 
 
@@ -99,7 +101,9 @@ class Program:
         self.rows: list[int] = []
         self.values: list[float] = []
 
-    def add(self, terms: dict[Row, float], reward: float = 0, upper: float = math.inf) -> None:
+    def add(
+        self, terms: dict[Row, float], reward: float = 0, upper: float = math.inf
+    ) -> None:
         self.rewards.append(reward)
         self.uppers.append(upper)
         self.starts.append(len(self.rows))
@@ -116,7 +120,7 @@ class Program:
         model.row_upper_ = [self.limits[row] for row in self.numbers]
         model.a_matrix_.start_ = [*self.starts, len(self.rows)]
         model.a_matrix_.index_, model.a_matrix_.value_ = self.rows, self.values
-        solver = highspy.Highs()
+        solver = highspy.Highs()  # type: ignore[no-untyped-call]
         solver.setOptionValue("output_flag", False)
         solver.setOptionValue("solver", "ipm")
         solver.setOptionValue("run_crossover", "off")
@@ -135,7 +139,10 @@ class Roofline:
         self.contacts = [
             contact
             for start, end, a, b, out, back in workload["contacts"]
-            for contact in (Contact(start, end, a, b, out), Contact(start, end, b, a, back))
+            for contact in (
+                Contact(start, end, a, b, out),
+                Contact(start, end, b, a, back),
+            )
         ]
         self.step_s, self.standing = step_s, standing
         self.program = Program()
@@ -148,7 +155,9 @@ class Roofline:
 
     def find_last_call(self, home: int, due: float) -> dict[int, float]:
         """When something must leave each node to be home in time: the same search, backwards."""
-        mirrored = (Contact(-c.end, -c.start, c.receiver, c.sender, 0) for c in self.contacts)
+        mirrored = (
+            Contact(-c.end, -c.start, c.receiver, c.sender, 0) for c in self.contacts
+        )
         return {node: -at for node, at in earliest(mirrored, {home: -due}).items()}
 
     def useful_until(self, number: int) -> dict[int, float]:
@@ -158,7 +167,9 @@ class Roofline:
         for reader in self.classes:
             if reader.needs.get(str(number)):
                 # The reader may be late itself, and serve a third.
-                is_read = any(str(self.classes.index(reader)) in it.needs for it in self.classes)
+                is_read = any(
+                    str(self.classes.index(reader)) in it.needs for it in self.classes
+                )
                 due = max(it.due_s for it in self.classes) if is_read else reader.due_s
                 homes = {it.home for it in self.classes} if is_read else {reader.home}
                 for home in homes:
@@ -169,7 +180,9 @@ class Roofline:
     def limit_links(self) -> None:
         for start, end, sender, receiver, bytes_s in self.contacts:
             for step in range(self.step(start), self.step(end) + 1):
-                lasts = min(end, (step + 1) * self.step_s) - max(start, step * self.step_s)
+                lasts = min(end, (step + 1) * self.step_s) - max(
+                    start, step * self.step_s
+                )
                 if lasts > 0:
                     self.links[step].add((sender, receiver))
                     self.program.limits["link", sender, receiver, step] += (
@@ -190,18 +203,32 @@ class Roofline:
                 self.program.add({(cargo, node, step): 1, (cargo, node, step + 1): -1})
         for step, pairs in self.links.items():
             for sender, receiver in sorted(pairs):
-                if step in windows.get(sender, ()) and step in windows.get(receiver, ()):
-                    terms: dict[Row, float] = {("link", sender, receiver, step): size / MEGABYTE}
+                if step in windows.get(sender, ()) and step in windows.get(
+                    receiver, ()
+                ):
+                    terms: dict[Row, float] = {
+                        ("link", sender, receiver, step): size / MEGABYTE
+                    }
                     for way, node in (("sent", sender), ("received", receiver)):
                         if radio := self.machines[node].radio_bytes_s:
-                            self.program.limits[way, node, step] = radio * self.step_s / MEGABYTE
+                            self.program.limits[way, node, step] = (
+                                radio * self.step_s / MEGABYTE
+                            )
                             terms[way, node, step] = size / MEGABYTE
-                    self.program.add(terms | {(cargo, sender, step): 1, (cargo, receiver, step): -1})
+                    self.program.add(
+                        terms | {(cargo, sender, step): 1, (cargo, receiver, step): -1}
+                    )
 
     def add_class(self, number: int, tasks: TaskClass) -> None:
-        program, everywhere = self.program, dict.fromkeys(range(len(self.machines)), 0.0)
+        program, everywhere = (
+            self.program,
+            dict.fromkeys(range(len(self.machines)), 0.0),
+        )
         inputs, outputs = ("inputs", number), ("outputs", number)
-        until, last_call = self.useful_until(number), self.last_call(tasks.home, tasks.due_s)
+        until, last_call = (
+            self.useful_until(number),
+            self.last_call(tasks.home, tasks.due_s),
+        )
         origins: dict[int, float] = {}
         for node, at, count in tasks.arrivals:
             origins.setdefault(node, at)
@@ -211,7 +238,9 @@ class Roofline:
         fed = earliest(self.contacts, origins)
         self.add_travel(inputs, tasks.input_bytes, fed, until)
 
-        heard = everywhere if self.standing else self.heard(tasks.home, tasks.submitted_s)
+        heard = (
+            everywhere if self.standing else self.heard(tasks.home, tasks.submitted_s)
+        )
         ready = {
             node: max(at, 0 if tasks.unbound else fed.get(node, math.inf))
             for node, at in heard.items()
@@ -221,7 +250,9 @@ class Roofline:
             machine = self.machines[node]
             for step in range(self.step(first), self.step(until[node]) + 1):
                 start, end = step * self.step_s, (step + 1) * self.step_s
-                program.limits["slots", node, step] = machine.slot_s(start, end) / MINUTE
+                program.limits["slots", node, step] = (
+                    machine.slot_s(start, end) / MINUTE
+                )
                 slot_s = machine.slot_s(max(start, first), min(end, until[node]))
                 run: dict[Row, float] = {
                     ("slots", node, step): tasks.runtime_s / MINUTE,
@@ -238,15 +269,21 @@ class Roofline:
                     program.add(run | {(inputs, node, step): 1}, upper=most)
                 if tasks.unbound:
                     program.add(run | {("unbound", number): 1}, upper=most)
-        self.add_travel(outputs, tasks.output_bytes, earliest(self.contacts, ready), last_call)
-        program.add({(outputs, tasks.home, self.step(tasks.due_s)): 1}, 1, tasks.possible)
+        self.add_travel(
+            outputs, tasks.output_bytes, earliest(self.contacts, ready), last_call
+        )
+        program.add(
+            {(outputs, tasks.home, self.step(tasks.due_s)): 1}, 1, tasks.possible
+        )
 
     def bound(self) -> int:
         self.limit_links()
         for number, tasks in enumerate(self.classes):
             self.add_class(number, tasks)
         # The solver stops within a tolerance, on either side of the optimum.
-        return math.floor(self.program.solve() * (1 + 1e-6) + 1e-3) if self.classes else 0
+        return (
+            math.floor(self.program.solve() * (1 + 1e-6) + 1e-3) if self.classes else 0
+        )
 
 
 def main() -> None:
@@ -254,16 +291,24 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
-        "--step", type=int, default=30, metavar="MINUTES", help="shorter is tighter, and slower"
+        "--step",
+        type=int,
+        default=30,
+        metavar="MINUTES",
+        help="shorter is tighter, and slower",
     )
-    parser.add_argument("--standing", action="store_true", help="every node knows every plan")
+    parser.add_argument(
+        "--standing", action="store_true", help="every node knows every plan"
+    )
     args = parser.parse_args()
     if args.step < 1:
         parser.error("--step must be at least 1")
     try:
         roofline = Roofline(sys.stdin.read(), args.step * MINUTE, args.standing)
     except (ValueError, KeyError, TypeError):
-        parser.error("expected the output of `corvid ceiling SCENARIO --workload` as input")
+        parser.error(
+            "expected the output of `corvid ceiling SCENARIO --workload` as input"
+        )
     ceiling = sum(tasks.possible for tasks in roofline.classes)
     bound = min(roofline.bound(), ceiling)
     print(json.dumps({"on_time_ceiling": ceiling, "on_time_roofline": bound}))

@@ -115,13 +115,17 @@ proptest! {
 
 /// How many tasks are late for each obstacle, on two nodes of two slots with 8 kbit/s between them.
 fn shortfalls(blocks: &[(u32, &str, &str, &str)]) -> Vec<(Obstacle, u32)> {
+    shortfalls_with("", blocks)
+}
+
+fn shortfalls_with(needs: &str, blocks: &[(u32, &str, &str, &str)]) -> Vec<(Obstacle, u32)> {
     let fleet = "name = 'f'\nmax_drift_ppm = 1\nkind.k.synthetic = true
-        node = [{ name = 'n{0..1}', role = 'rover', storage = '1 GB', slots = 2 }]";
+        node = [{ name = 'n{0..1}', role = 'rover', storage = '1 GB', slots = 2, memory = '4 GB' }]";
     let fleet = parse_fleet(&Source::new("fleet.toml", fleet)).unwrap();
     let block = |(k, (count, runtime, size, deadline)): (usize, &(u32, &str, &str, &str))| {
         format!(
             "[[tasks]]\nname = '{k}/{{1..{count}}}'\nkind = 'k'\nruntime = '{runtime}'\n\
-             output_size = '{size}'\ndeadline = '{deadline}'\n"
+             output_size = '{size}'\ndeadline = '{deadline}'\n{needs}\n"
         )
     };
     let text: String = blocks.iter().enumerate().map(block).collect();
@@ -141,6 +145,12 @@ fn the_outlook_counts_the_tasks_that_slots_or_links_cannot_carry() {
     // Giving up two long tasks makes room for ten short ones that are due later.
     let mixed = [(8, "50s", "1 B", "100s"), (50, "10s", "1 B", "200s")];
     assert_eq!(shortfalls(&mixed), [(Obstacle::Slots, 2)]);
+    for needs in ["cores = 2", "memory = '3 GB'", "nodes = ['n1']"] {
+        let late = shortfalls_with(needs, &[(40, "10s", "1 B", "100s")]);
+        assert_eq!(late, [(Obstacle::Slots, 20)], "{needs}");
+    }
+    let rivals = [(15, "10s", "1 B", "100s"); 2];
+    assert_eq!(shortfalls_with("nodes = ['n1']", &rivals), [(Obstacle::Slots, 10)]);
     // The home runs 20 itself, and its link carries 5 outputs.
     assert_eq!(shortfalls(&[(40, "10s", "20 kB", "100s")]), [(Obstacle::Links, 15)]);
 }

@@ -52,3 +52,47 @@ async fn tasks_that_wait_for_a_slot_all_run_and_never_overlap() {
     spans.sort();
     assert!(spans.concat().is_sorted() && spans.concat().len() == 2 * TASKS, "{spans:?}");
 }
+
+/// The long task needs both slots, and notes the time until the urgent one has been through. That is
+/// after the long one's time limit, had it not stood still.
+#[tokio::test]
+async fn an_urgent_task_suspends_a_long_one_which_then_goes_on() {
+    let fleet = r#"
+        name = "test"
+        max_drift_ppm = 200
+        node = [
+            { name = "rover", role = "rover", storage = "1 GB", slots = 2, memory = "300 MB" },
+            { name = "archive", role = "archive", storage = "1 GB" },
+        ]
+        [kind.long]
+        command = ["bash", "-c", """echo $CORVID_CORES; now=$SECONDS
+            while last=$now; now=$SECONDS; ((now - last < 11)); do sleep 0.05; done"""]
+        cores = 2
+        memory = "200 MB"
+        limits.time = "10s"
+        [kind.urgent]
+        command = ["sleep", "12"]
+        memory = "100 MB""#;
+    let plan = |kind: &str, keys: &str| {
+        format!(
+            "name = '{kind}'\n[[tasks]]\nname = '{kind}'\nkind = '{kind}'\noutput_size = '2 B'\n{keys}"
+        )
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { links: Links::Direct, ..Options::new(env!("CARGO_BIN_EXE_corvid")) };
+    let fleet = LocalFleet::start(dir.path(), fleet, options).await.unwrap();
+    let client = fleet.node("rover").client().await.unwrap();
+    client.submit("p.toml", plan("long", "runtime = '2h'\ndeadline = '1d'")).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let urgent = plan("urgent", "runtime = '12s'\ndeadline = '10m'\npriority = 9");
+    client.submit("p.toml", urgent).await.unwrap();
+
+    let query = PlanQuery { plan: "long".into(), stale: true };
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while client.status(&query).await.unwrap().answer.counts.accepted == 0 {
+        assert!(Instant::now() < deadline, "{:?}", client.status(&query).await);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let output = client.get(&GetQuery::named("long")).await.unwrap();
+    assert_eq!(output.bytes().await.unwrap(), "2\n");
+}

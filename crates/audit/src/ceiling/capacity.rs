@@ -2,7 +2,7 @@
 //!
 //! Each figure is a lower bound: it takes the best order, and everything else as free.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_core::fleet::{Fleet, Forecast, NodeSpec};
 use corvid_core::ids::NodeId;
@@ -12,20 +12,40 @@ use corvid_core::time::Millis;
 /// How many tasks of each block are in question, or can be on time.
 pub(super) type Counts = Vec<u32>;
 
-/// The most of these tasks that the nodes' slots can run by their deadlines.
-pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, nodes: &[NodeSpec]) -> Counts {
+/// The most of these tasks that the fleet's slots can run by their deadlines.
+pub(super) fn on_slots(blocks: &[Block], tasks: &Counts, fleet: &Fleet) -> Counts {
     let runs = |block: &Block| if block.verify { 2.0 } else { 1.0 };
-    // A slot cannot finish a part of a task, which matters where it has time for only a few.
+    // A node cannot finish a part of a task, which matters where it has time or room for only a few.
     let whole = |(block, &count): (&Block, &u32)| {
-        let in_a_row = |speed: f64| (block.deadline as f64 * speed / block.runtime as f64).floor();
-        let most: f64 = nodes.iter().map(|node| f64::from(node.slots) * in_a_row(node.speed)).sum();
-        if block.runtime == 0 { count } else { count.min((most / runs(block)) as u32) }
+        // A plan of one block a task would ask every node about every task, and gain nothing by it.
+        if count < 2 || block.runtime == 0 {
+            return count;
+        }
+        let demand = block.demand(fleet);
+        let on = |node| {
+            let (spec, share) = (fleet.node(node), demand.share_of(node));
+            let by_memory =
+                spec.memory_bytes.zip(share.memory_bytes).map(|(has, it)| has / it.max(1));
+            let together = u64::from(spec.slots / share.cores).min(by_memory.unwrap_or(u64::MAX));
+            together as f64 * (block.deadline as f64 * spec.speed / block.runtime as f64).floor()
+        };
+        count.min((demand.hosts().map(on).sum::<f64>() / runs(block)) as u32)
     };
-    // A plan of one block a task would ask every node about every task, and gain nothing by it.
-    let whole = |pair: (&Block, &u32)| if *pair.1 > 1 { whole(pair) } else { *pair.1 };
-    let tasks = blocks.iter().zip(tasks).map(whole).collect();
-    let power = power(nodes);
-    fitting(blocks, tasks, |block| block.runtime as f64 * runs(block), |by| power * by as f64)
+    let cost = |b: &Block| b.runtime as f64 * runs(b) * f64::from(b.demand(fleet).cores());
+    let mut tasks: Counts = blocks.iter().zip(tasks).map(whole).collect();
+    // Blocks that are kept to the same nodes compete for those, and then all blocks for the fleet.
+    let mut pools = BTreeMap::<Vec<_>, Vec<usize>>::new();
+    for (k, block) in blocks.iter().enumerate().filter(|(_, b)| b.demand(fleet).is_choosy()) {
+        pools.entry(block.demand(fleet).hosts().collect()).or_default().push(k);
+    }
+    pools.insert(fleet.ids().collect(), (0..blocks.len()).collect());
+    let mut pools = Vec::from_iter(pools);
+    pools.sort_by_key(|(hosts, _)| hosts.len());
+    for (hosts, members) in pools {
+        let power = power(hosts.iter().map(|&host| fleet.node(host)));
+        tasks = fitting(blocks, members, tasks, cost, |by| power * by as f64);
+    }
+    tasks
 }
 
 /// The most of these tasks whose results can be on `home` by their deadlines, counted from `at`.
@@ -50,10 +70,12 @@ pub(super) fn at_home(
         let radio = fleet.node(home).radio_bps.map_or(f64::INFINITY, |bps| bytes(deadline, bps));
         radio.min(on_links.sum())
     };
-    let carried = fitting(blocks, tasks.clone(), |block| block.output_bytes as f64, bytes_by);
+    let all = || (0..blocks.len()).collect();
+    let carried =
+        fitting(blocks, all(), tasks.clone(), |block| block.output_bytes as f64, bytes_by);
     // Counting each way by itself keeps the sum a bound, whichever tasks take which way.
     let speed = fleet.node(home).speed * f64::from(fleet.node(home).slots);
-    let run = fitting(blocks, tasks.clone(), |b| b.runtime as f64, |by| speed * by as f64);
+    let run = fitting(blocks, all(), tasks.clone(), |b| b.runtime as f64, |by| speed * by as f64);
     let mut spare: u32 = run.iter().sum();
     let add = |(carried, &count): (u32, &u32)| {
         let more = spare.min(count - carried);
@@ -64,19 +86,20 @@ pub(super) fn at_home(
 }
 
 /// The slots of these nodes, weighted by speed.
-pub(super) fn power(nodes: &[NodeSpec]) -> f64 {
-    nodes.iter().map(|node| f64::from(node.slots) * node.speed).sum()
+pub(super) fn power<'f>(nodes: impl IntoIterator<Item = &'f NodeSpec>) -> f64 {
+    nodes.into_iter().map(|node| f64::from(node.slots) * node.speed).sum()
 }
 
 /// The largest set of tasks whose costs fit the `supply` up to each deadline, by the rule of Moore
 /// and Hodgson: take them in order of deadline, and drop the dearest whenever they do not fit.
+/// Only the blocks in `order` take part.
 fn fitting(
     blocks: &[Block],
+    mut order: Vec<usize>,
     mut tasks: Counts,
     cost: impl Fn(&Block) -> f64,
     supply: impl Fn(Millis) -> f64,
 ) -> Counts {
-    let mut order: Vec<usize> = (0..blocks.len()).collect();
     order.sort_by_key(|&k| blocks[k].deadline);
     let (mut taken, mut used) = (BTreeSet::new(), 0.0);
     for due in order.chunk_by(|&a, &b| blocks[a].deadline == blocks[b].deadline) {

@@ -97,7 +97,7 @@ impl Outlook {
         }
         // One task may be given up for both, so only the greater of the two shortfalls is certain.
         let on_links = route.map(|route| capacity::at_home(plan.blocks(), &hopeful, fleet, route));
-        let on_slots = capacity::on_slots(plan.blocks(), &hopeful, &fleet.nodes);
+        let on_slots = capacity::on_slots(plan.blocks(), &hopeful, fleet);
         let (obstacle, fitting) = match on_links {
             Some(on_links) if on_links.iter().sum::<u32>() < on_slots.iter().sum() => {
                 (Obstacle::Links, on_links)
@@ -118,7 +118,8 @@ fn overload(plan: &Plan, fleet: &Fleet) -> Option<Overload> {
     let mut due: BTreeMap<Millis, f64> = BTreeMap::new();
     for block in plan.blocks() {
         let runs = block.tasks.len() * if block.verify { 2 } else { 1 };
-        *due.entry(block.deadline).or_default() += block.runtime as f64 * runs as f64;
+        *due.entry(block.deadline).or_default() +=
+            block.runtime as f64 * runs as f64 * f64::from(block.demand(fleet).cores());
     }
     let power = capacity::power(&fleet.nodes);
     let loads = due.into_iter().scan(0.0, |work, (deadline, more)| {
