@@ -134,7 +134,7 @@ pub(crate) fn open(
         let closed = || io::Error::other("closed by this node");
         let reason = tokio::select! {
             Err(cause) = receive(reader, &deliver, state) => cause,
-            Err(cause) = transmit(writer, queued, timing.beat, state) => cause,
+            Err(cause) = transmit(writer, queued, timing.heartbeat, state) => cause,
             () = silence(timing, state) => io::Error::new(io::ErrorKind::TimedOut, "silent"),
             () = state.ending.notified() => closed(),
             () = deliver.closed() => closed(),

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 const MISSION_BEAT: Duration = Duration::from_secs(3);
+/// A session with nothing to say speaks this often. Once a beat would make heartbeats a tenth of
+/// all metadata, and this still leaves a stalled peer three quarters of the patience.
+const MISSION_HEARTBEAT: Duration = Duration::from_secs(6);
 /// However fast the mission's clock runs, the host schedules processes no faster.
 const SHORTEST_BEAT: Duration = Duration::from_millis(60);
 const MISSED_BEATS: u32 = 8;
@@ -12,15 +15,21 @@ const SHORTEST_HANDSHAKE: Duration = Duration::from_secs(5);
 /// All in real time.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// The time between heartbeats.
+    /// The unit in which it waits.
     pub beat: Duration,
+    /// The longest that it says nothing.
+    pub heartbeat: Duration,
     pub round_trip: Duration,
 }
 
 impl Timing {
     pub fn new(time_scale: f64) -> Self {
-        let beat = MISSION_BEAT.div_f64(time_scale).max(SHORTEST_BEAT);
-        Self { beat, round_trip: Duration::ZERO }
+        let real = |span: Duration| span.div_f64(time_scale).max(SHORTEST_BEAT);
+        Self {
+            beat: real(MISSION_BEAT),
+            heartbeat: real(MISSION_HEARTBEAT),
+            round_trip: Duration::ZERO,
+        }
     }
 
     /// How many beats may pass in silence. The first word from a peer, and the repair of a lost

@@ -18,8 +18,8 @@ use crate::agenda::{Micros, micros};
 use crate::network::{Lane, LinkId, Traffic};
 
 /// These follow the real links.
-const BEAT: Micros = micros(3 * SECOND);
-pub const PATIENCE: Micros = 8 * BEAT;
+const BEAT: Micros = micros(6 * SECOND);
+pub const PATIENCE: Micros = 4 * BEAT;
 /// A length and a TLS record's overhead.
 pub const FRAME_BYTES: u64 = 27;
 /// Certificates and greetings, each way.
