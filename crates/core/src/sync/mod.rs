@@ -198,6 +198,9 @@ impl Sync {
             self.interest.iter_mut().for_each(|interest| interest.serve(scope));
         }
         let level = matches!(message, SyncMessage::Facts { level: Some(_), .. });
+        if !self.unsent.is_empty() {
+            session.remember(&message);
+        }
         session.receive(self.me, ledger, message, &mut |message| send(peer, message));
         self.caught_up |= level;
         self.pull(ledger, send);
@@ -281,7 +284,7 @@ impl Sync {
                 news.extend(part.map(|part| (key, part)));
             }
         }
-        for ((&peer, session), news) in self.sessions.iter().zip(news) {
+        for ((&peer, session), news) in self.sessions.iter_mut().zip(news) {
             session.push(news, ledger.version(), &mut |message| send(peer, message));
         }
         self.unsent.clear();

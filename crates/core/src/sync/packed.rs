@@ -28,8 +28,8 @@ const GAP: u8 = 7;
 /// Its low five bits are the length, or 0 if that is listed.
 const LENGTH_BITS: u32 = 5;
 
-/// How many cells of each kind a session remembers.
-const SLOTS: usize = 1024;
+/// How many cells of each kind a session remembers. Four times as many would save 4% of the bytes.
+const SLOTS: usize = 1 << u8::BITS;
 
 /// What one end of a session remembers of the cells that it has carried. Both ends change it alike.
 pub struct Cells<T, P> {
@@ -58,8 +58,8 @@ impl<C> Slots<C> {
     }
 }
 
-fn slot_of<T>(cell: &Shared<T>) -> u16 {
-    (cell.digest() % SLOTS as u64) as u16
+fn slot_of<T>(cell: &Shared<T>) -> u8 {
+    cell.digest() as u8
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -95,21 +95,9 @@ struct Listed<C> {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Known {
-    low_bits: u8,
-    high_bits: [bool; 2],
+    slot: u8,
     /// Its run begins where the slot's last one ended, so no gap is coded before it.
     resumes: bool,
-}
-
-impl Known {
-    fn new(slot: u16, resumes: bool) -> Self {
-        Self { low_bits: slot as u8, high_bits: [8, 9].map(|bit| slot >> bit & 1 == 1), resumes }
-    }
-
-    fn slot(self) -> usize {
-        let [eighth, ninth] = self.high_bits.map(usize::from);
-        usize::from(self.low_bits) | eighth << 8 | ninth << 9
-    }
 }
 
 /// What the writer and the reader of a table both track.
@@ -141,7 +129,8 @@ impl<C: Lattice> Writer<C> {
         for (range, cell) in runs.iter() {
             let before = slots.of(cell).replace((cell.digest(), range.end));
             let last_end = before.filter(|&(known, _)| known == cell.digest()).map(|(_, end)| end);
-            let known = last_end.map(|end| Known::new(slot_of(cell), end == range.start));
+            let known =
+                last_end.map(|end| Known { slot: slot_of(cell), resumes: end == range.start });
             let choice = self.cell(cell, known);
             if range.start > at && !(choice == NEW_CELL && last_end == Some(range.start)) {
                 self.code(GAP, range.start - at);
@@ -246,7 +235,7 @@ impl<'a, C: Lattice> Reader<'a, C> {
         self.cells.push(match listed.known {
             None => listed.new.clone()?,
             Some(known) => {
-                let (cell, end) = slots.0.get(known.slot())?.clone()?;
+                let (cell, end) = slots.0.get(usize::from(known.slot))?.clone()?;
                 if known.resumes {
                     *at = Some(end).filter(|end| end >= at)?;
                 }

@@ -20,6 +20,9 @@ pub struct Session {
     /// The peer's. `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
     known: Known,
+    /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
+    /// need go back by none of them.
+    heard: Vec<(ShardKey, Shard)>,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     /// The peer's version of which this node has everything but `pulls` and `widenings`.
@@ -73,6 +76,7 @@ impl Session {
             stage,
             scope: None,
             known: Known::default(),
+            heard: Vec::new(),
             listed: 0,
             level: None,
             pulls,
@@ -90,13 +94,29 @@ impl Session {
         !matches!(self.stage, Stage::AwaitingOpen) && covers(&self.scope, key, shard)
     }
 
-    /// Sends what changed up to this version of the ledger.
+    /// Notes what a message shows that the peer has, until the next [`Self::push`].
+    pub fn remember(&mut self, message: &SyncMessage) {
+        // The first exchange can be far too large to keep.
+        if let (SyncMessage::Facts { parcel, level: Some(_) }, Some(_)) = (message, self.level) {
+            self.heard.extend_from_slice(parcel.shards());
+        }
+    }
+
+    /// Sends what changed up to this version of the ledger. `news` is sorted by key.
     pub fn push(
-        &self,
-        news: Vec<(ShardKey, Shard)>,
+        &mut self,
+        mut news: Vec<(ShardKey, Shard)>,
         version: u64,
         send: &mut impl FnMut(SyncMessage),
     ) {
+        for (key, theirs) in self.heard.drain(..) {
+            if let Ok(at) = news.binary_search_by_key(&key, |(key, _)| *key) {
+                match theirs.news_in(&news[at].1) {
+                    Some(rest) => news[at].1 = rest,
+                    None => _ = news.remove(at),
+                }
+            }
+        }
         if !news.is_empty() {
             send_facts(news, self.is_pushing().then_some(version), send);
         }

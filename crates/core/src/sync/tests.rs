@@ -436,3 +436,18 @@ fn nodes_that_meet_again_send_only_the_slices_that_changed() {
     assert_eq!(world.digests(0), world.digests(1));
     assert!(runs <= 2 * 10 * 64, "{runs} runs of {}", 10 * BATCH_TASKS);
 }
+
+#[test]
+fn a_fact_that_came_by_two_ways_goes_back_by_neither() {
+    let mut world = World::new();
+    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| world.link(a, b));
+    world.settle();
+    let accepted = TaskCell::acceptance(run(0, 0));
+    world.change(0, |ledger| ledger.add_to_tasks(PLAN, 0..5, accepted));
+    world.push(0);
+    assert!(world.deliver(0, 1).is_some() && world.deliver(0, 2).is_some());
+    world.push(1);
+    assert!(world.deliver(1, 2).is_some());
+    world.push(2);
+    assert!(world.lanes.values().all(VecDeque::is_empty));
+}
