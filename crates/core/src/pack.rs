@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::ids::{Hash, NodeId, PackId, RunId, TaskId};
+use crate::ids::{Hash, NodeId, PackId, PlanId, RunId, TaskId};
 use crate::time::Millis;
 
 /// Raw data of this priority or more does not wait for company, and travels ahead of inputs.
@@ -129,6 +130,15 @@ impl Manifest {
         items.iter().filter_map(Item::task)
     }
 
+    /// The plans of those tasks, each once.
+    pub fn plans(&self) -> Plans {
+        let mut plans = Plans::new();
+        for TaskId { plan, .. } in self.tasks() {
+            plans.extend((!plans.contains(&plan)).then_some(plan));
+        }
+        plans
+    }
+
     pub fn size(&self) -> u64 {
         self.items.iter().fold(0, |sum, item| item.blob.size.saturating_add(sum))
     }
@@ -151,4 +161,5 @@ pub struct Extent {
     pub blob: Blob,
 }
 
+pub type Plans = SmallVec<[PlanId; 2]>;
 pub type SharedManifest = Arc<Manifest>;

@@ -196,10 +196,14 @@ impl Node {
             cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.me)
         };
         let may_claim = !tried || self.could_rescue(cell);
+        let parts = known.by_inputs(tasks, block);
         let having = |inputs: Inputs| {
-            let fit =
-                |&index: &u32| known.inputs(index, block) == inputs && (may_claim || lost(index));
-            ranges_of(tasks.clone().filter(fit)).into_iter().map(move |tasks| (tasks, inputs))
+            let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());
+            let fit = |tasks: Range<u32>| match may_claim {
+                true => vec![tasks],
+                false => ranges_of(tasks.filter(|&index| lost(index))),
+            };
+            parts.flat_map(fit).map(move |tasks| (tasks, inputs))
         };
         // Only this node can know that its result is lost, so it claims even without the inputs.
         let is_own = tried && self.debtor(cell) == Some(self.me);

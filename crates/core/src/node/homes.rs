@@ -80,12 +80,10 @@ impl Node {
     /// homes of its plans.
     pub(super) fn addressees(&self, manifest: &Manifest) -> Nodes {
         let mut nodes = Nodes::from_slice(&manifest.label.to);
-        let mut last = None;
-        for task in manifest.tasks() {
-            if last.replace(task.plan) != Some(task.plan) {
-                for &home in self.ledger.header(task.plan).iter().flat_map(|header| &header.homes) {
-                    nodes.extend((!nodes.contains(&home)).then_some(home));
-                }
+        let stored = self.shelf.in_memory(manifest.id);
+        for plan in stored.map_or_else(|| manifest.plans(), |stored| stored.plans.clone()) {
+            for &home in self.ledger.header(plan).iter().flat_map(|header| &header.homes) {
+                nodes.extend((!nodes.contains(&home)).then_some(home));
             }
         }
         nodes

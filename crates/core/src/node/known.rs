@@ -62,6 +62,17 @@ impl Counts {
         }
     }
 
+    /// How many counts in a row equal this one, up to `most`.
+    fn alike_from(&self, at: usize, most: usize) -> u32 {
+        let alike = match self {
+            Self::Each(counts) => {
+                counts[at..at + most].iter().take_while(|&&it| it == counts[at]).count()
+            }
+            Self::Runs(runs) => runs[runs.partition_point(|&(end, _)| end <= at)].0 - at,
+        };
+        alike.min(most) as u32
+    }
+
     fn each(&mut self) -> &mut [u32] {
         match self {
             Self::Each(counts) => counts,
@@ -131,7 +142,34 @@ impl Known {
     }
 
     pub fn inputs(&self, index: u32, block: &Block) -> Inputs {
-        let presence = self.presence.get(&(index / BATCH_TASKS));
+        self.inputs_by(self.presence.get(&(index / BATCH_TASKS)), index, block)
+    }
+
+    /// Cuts tasks of one batch and block by which of their inputs are here.
+    pub fn by_inputs(&self, tasks: Range<u32>, block: &Block) -> Vec<(Range<u32>, Inputs)> {
+        let presence = self.presence.get(&(tasks.start / BATCH_TASKS));
+        let is_plain = self.held_back.is_empty() && self.voids.is_empty();
+        let (mut parts, mut first) = (Vec::<(Range<u32>, Inputs)>::new(), tasks.start);
+        while first < tasks.end {
+            let alike = |it: &Presence| {
+                it.counts.alike_from((first % BATCH_TASKS) as usize, (tasks.end - first) as usize)
+            };
+            let end = if is_plain {
+                presence.map_or(tasks.end, |it| first + alike(it))
+            } else {
+                first + 1
+            };
+            let inputs = self.inputs_by(presence, first, block);
+            match parts.last_mut() {
+                Some((last, same)) if *same == inputs => last.end = end,
+                _ => parts.push((first..end, inputs)),
+            }
+            first = end;
+        }
+        parts
+    }
+
+    fn inputs_by(&self, presence: Option<&Presence>, index: u32, block: &Block) -> Inputs {
         let count =
             presence.map_or(0, |presence| presence.counts.get((index % BATCH_TASKS) as usize));
         let voids = if block.gather { self.voids.get(&index).map_or(0, BTreeSet::len) } else { 0 };

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::stowed::Stowed;
 use crate::ids::{NameKey, PackId, StartId};
-use crate::pack::{Extent, Item, Manifest, SharedManifest};
+use crate::pack::{Extent, Item, Manifest, Plans, SharedManifest};
 use crate::policy::Usage;
 use crate::time::Millis;
 use crate::vault::{PackSet, Vault};
@@ -34,6 +34,8 @@ pub struct Shelf {
 pub struct Stored {
     pub manifest: SharedManifest,
     offsets: Vec<u64>,
+    /// As [`Manifest::plans`], which is asked for far more often than the items are read.
+    pub plans: Plans,
     pub usage: Usage,
     /// It is still being filled, and no peer knows of it.
     pub open: bool,
@@ -64,6 +66,7 @@ impl Stored {
     pub fn new(manifest: SharedManifest, usage: Usage, open: bool) -> Self {
         Self {
             offsets: manifest.extents().map(|(offset, _)| offset).collect(),
+            plans: manifest.plans(),
             manifest,
             usage,
             open,
@@ -182,6 +185,8 @@ impl Shelf {
         let offset = last.map_or(0, |(offset, item)| offset + item.blob.size);
         stored.usage.bytes += full_bytes;
         stored.offsets.push(offset);
+        let plan = item.task().map(|task| task.plan).filter(|plan| !stored.plans.contains(plan));
+        stored.plans.extend(plan);
         manifest.items.push(item);
         (stored.offsets.len() - 1, offset)
     }
