@@ -261,7 +261,7 @@ impl Auditor {
             }
             Notice::Retired(lost) => self.copies.heard_retired(node, lost),
             // The disks show what became of the pack.
-            Notice::Evicted { .. } => {}
+            Notice::Evicted { .. } | Notice::Unfit(_) => {}
         }
     }
 

@@ -77,9 +77,10 @@ pub enum Event {
         log: Staged,
         blob: Blob,
     },
-    /// The job ended with no verdict on the task: it was stopped, an input could not be read, or
-    /// its output could not be stored.
+    /// The job was stopped, or never began because it lacked a slot, its program or a sound input.
     Aborted(JobId),
+    /// The job ended with no verdict, because it could not be carried out or its output be stored.
+    Lost(JobId),
     /// An item that still verifies, copied out of a pack that is about to be reported rotten and
     /// for which [`Node::is_last_copy`](crate::Node::is_last_copy) holds.
     Salvaged {
@@ -259,7 +260,7 @@ pub enum Effect {
     /// Has a fetch answered at once, whatever the peer does, unless it has been answered already.
     StopFetch(NodeId, PackId),
     /// Starts a task. It need not wait for the disk, only for its inputs to be readable. Exactly
-    /// one of `Finished`, `Failed` and `Aborted` follows.
+    /// one of `Finished`, `Failed`, `Aborted` and `Lost` follows.
     Run(Job),
     Stop(JobId),
     /// Makes a job stand still. It keeps its memory, its cores are free, and its time limit waits.
@@ -323,6 +324,8 @@ pub enum Notice {
     Keeps { pack: PackId, number: u32 },
     /// This node took over as the plan's home.
     TookOver(PlanId),
+    /// This node fails tasks of that kind which others finish, and takes none for a while.
+    Unfit(String),
 }
 
 /// The end of a right to run, as a reading of its writer's clock.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Patterns;
-use crate::ids::{NodeId, PackId, PlanId};
+use crate::ids::{NodeId, PackId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
@@ -53,6 +53,8 @@ pub enum Record {
     Patterns(Patterns),
     /// What one step added to some shards, numbered in order. It is deleted once they are written whole.
     News(u64, Arc<[(ShardKey, Shard)]>),
+    /// The tasks that the node is running. A clean stop deletes it.
+    Running(Vec<TaskId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +72,7 @@ pub enum RecordKey {
     Number,
     Patterns,
     News(u64),
+    Running,
 }
 
 impl Record {
@@ -91,6 +94,7 @@ impl Record {
                 RecordKey::Departed(*number)
             }
             Self::Throttle(..) => RecordKey::Throttle,
+            Self::Running(_) => RecordKey::Running,
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,

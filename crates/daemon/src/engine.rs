@@ -116,7 +116,10 @@ impl Engine {
     }
 
     fn event(&mut self, event: Event) {
-        if let Event::Finished { job, .. } | Event::Failed { job, .. } | Event::Aborted(job) = event
+        if let Event::Finished { job, .. }
+        | Event::Failed { job, .. }
+        | Event::Aborted(job)
+        | Event::Lost(job) = event
         {
             self.jobs.stop(job);
         }
@@ -173,7 +176,15 @@ impl Engine {
                 let link = self.links.get(&peer);
                 return link.map_or(Held::Done, |link| Held::Send(link.prepare(&message)));
             }
-            Effect::Notice(notice) => return Held::Notice(notice),
+            Effect::Notice(notice) => {
+                if let corvid_core::io::Notice::Unfit(kind) = &notice {
+                    tracing::warn!(
+                        kind,
+                        "this node fails tasks that others finish, so it takes few"
+                    );
+                }
+                return Held::Notice(notice);
+            }
             Effect::Run(job) => return Held::Answer(self.jobs.prepare(job)),
             Effect::Fetch(peer, manifest, rank) => {
                 if let Some(link) = self.links.get(&peer) {

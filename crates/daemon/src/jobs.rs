@@ -36,6 +36,19 @@ enum JobError {
     Output(#[from] io::Error),
 }
 
+impl JobError {
+    fn event(&self, job: JobId) -> Event {
+        match self {
+            // The node replaces a damaged input, and waits for a program, without running anything.
+            Self::UnknownKind(_)
+            | Self::Replaced(_)
+            | Self::Runner(corvid_runner::Error::Input { .. })
+            | Self::Store(corvid_store::Error::Mismatch { .. }) => Event::Aborted(job),
+            Self::Store(_) | Self::Runner(_) | Self::Output(_) => Event::Lost(job),
+        }
+    }
+}
+
 pub struct Jobs {
     handle: Handle,
     runner: Arc<Runner>,
@@ -106,7 +119,7 @@ impl Jobs {
                     tokio::time::sleep(pause.max(PAUSE_AFTER_ERROR / 20)).await;
                 }
             }
-            handle.tell(ended.unwrap_or(Event::Aborted(job.id)));
+            handle.tell(ended.unwrap_or_else(|error| error.event(job.id)));
         };
         let runtime = self.runtime.clone();
         Box::new(move || drop(runtime.spawn(task)))

@@ -392,12 +392,18 @@ pub struct Side {
     pub refused: bool,
 }
 
-/// A failed run. Its log is the dataset `log`.
+/// A run that gave no result. Its log is the dataset `log`, unless there is a `reason`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     pub node: String,
     pub run: String,
     pub log: String,
+    /// Why it ended, if the program itself did not fail and so left no log.
+    #[serde(default)]
+    pub reason: Option<String>,
+    /// It costs the task no attempt, because the evidence points to the node or to chance.
+    #[serde(default)]
+    pub excused: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -421,6 +427,9 @@ pub struct NodeStatus {
     /// The age of `slots`, `queue` and `used_bytes`. A node tells its neighbours at each
     /// contact, and the rest of the fleet every three hours.
     pub reported_s: Option<f64>,
+    /// The kinds whose tasks it fails though other nodes finish them. It tries one now and then.
+    #[serde(default)]
+    pub failing: Vec<String>,
 }
 
 /// A node that the answering node has been in contact with since it started.

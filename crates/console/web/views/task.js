@@ -143,13 +143,13 @@ function lineageCard({ node, kind, kind_version, args, inputs }) {
 
 async function logCards(source, name) {
   const failures = await source.view("failures", { name });
-  const logCard = async ({ node, run, log }) => {
+  const logCard = async ({ node, run, log, reason }) => {
     const absent = (error) =>
       error.code === "not_here" ? elsewhere(source, log) : h("p.warning", error.message);
     return card(
       "Log of a failed run",
       [named(node), `, run ${run}`],
-      await preview(source, { name: log }).catch(absent),
+      reason ? h("p", reason) : await preview(source, { name: log }).catch(absent),
     );
   };
   return Promise.all(failures.slice(-SHOWN_LOGS).map(logCard));

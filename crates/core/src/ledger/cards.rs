@@ -69,6 +69,35 @@ pub struct Profile {
     pub written_min: u32,
 }
 
+/// The kinds of which a node's last run failed, sorted.
+pub type Troubles = Latest<Vec<Trouble>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Trouble {
+    pub kind: String,
+    /// How many runs failed in a row, up to [`Self::STREAK`].
+    pub streak: u8,
+    /// Another node has finished one of those tasks.
+    pub to_blame: bool,
+    pub appetite: Appetite,
+}
+
+/// What a node with a long streak takes of the kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Appetite {
+    /// A task at a time, to see whether it works again.
+    #[default]
+    Probes,
+    /// Only what it holds, and what no other node can run.
+    Leftovers,
+    Nothing,
+}
+
+impl Trouble {
+    /// After this many failures in a row, the fault may be the node's.
+    pub const STREAK: u8 = 3;
+}
+
 /// The datasets that a node is asked to keep. For each name the higher revision wins.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pins(pub BTreeMap<String, (u32, bool)>);

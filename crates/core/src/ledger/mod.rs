@@ -33,7 +33,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::Header;
-use self::cards::{Latest, Pins, Profile, Wants};
+use self::cards::{Latest, Pins, Profile, Troubles, Wants};
 use self::copies::PackCell;
 use self::entry::Entry;
 use self::runs::{Runs, Shared};
@@ -283,6 +283,13 @@ impl Ledger {
     pub fn wants(&self, node: NodeId) -> Option<&Shared<Wants>> {
         match self.unfolded(ShardKey::Wants(node))? {
             Shard::Wants(wants) => Some(wants),
+            _ => None,
+        }
+    }
+
+    pub fn troubles(&self, node: NodeId) -> Option<&Shared<Troubles>> {
+        match self.unfolded(ShardKey::Troubles(node))? {
+            Shard::Troubles(troubles) => Some(troubles),
             _ => None,
         }
     }

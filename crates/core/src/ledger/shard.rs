@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::{Header, Latest, Part, Pins, Profile, Wants};
+use super::cards::{Header, Latest, Part, Pins, Profile, Troubles, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
@@ -100,6 +100,7 @@ pub enum ShardKey {
     Terms(PanelId),
     /// By the node that gave it.
     Answer(PanelId, NodeId),
+    Troubles(NodeId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -124,6 +125,7 @@ pub enum Shard {
     Takeovers(Shared<Takeovers>),
     Terms(Shared<Terms>),
     Answer(Shared<Answer>),
+    Troubles(Shared<Troubles>),
 }
 
 impl Shard {
@@ -141,6 +143,7 @@ impl Shard {
             | (ShardKey::Pins(_), Self::Pins(_))
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
+            | (ShardKey::Troubles(_), Self::Troubles(_))
             | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
             | (ShardKey::Takeovers(_), Self::Takeovers(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
@@ -174,6 +177,7 @@ impl Shard {
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
+            Self::Troubles(value) => value.digest(),
             Self::Forgotten(value) => value.digest(),
         }
     }
@@ -201,6 +205,7 @@ impl Shard {
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
+            (Self::Troubles(a), Self::Troubles(b)) => a.joined(b).map(Self::Troubles),
             (Self::Stems(a), Self::Stems(b)) => a.joined(b).map(Self::Stems),
             (Self::Forgotten(a), Self::Forgotten(b)) => a.joined(b).map(Self::Forgotten),
             _ => None,

@@ -117,9 +117,23 @@ impl Marks {
     /// It can never be accepted: it, or one of its inputs, differs from an accepted result. On a
     /// failed run: a planner asked for a retry, so it no longer counts.
     pub const REFUSED: Self = Self(8);
+    /// On a failed run: the evidence shows that the task was not at fault, so it does not count.
+    pub const EXCUSED: Self = Self(16);
+    /// On a failed run: its node went down, or could not carry it out.
+    pub const LOST: Self = Self(32);
+    /// On a failed run: its node had no room for the output.
+    pub const NO_ROOM: Self = Self(64);
 
     pub fn has(self, marks: Self) -> bool {
         self.0 & marks.0 != 0
+    }
+}
+
+impl std::ops::BitOr for Marks {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 }
 
@@ -308,9 +322,9 @@ impl TaskCell {
     }
 
     pub fn failures(&self) -> impl Iterator<Item = &Run> {
-        self.runs
-            .iter()
-            .filter(|run| run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED))
+        self.runs.iter().filter(|run| {
+            run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED | Marks::EXCUSED)
+        })
     }
 
     /// The results that can still be accepted. A claim gives up on those that were never saved.

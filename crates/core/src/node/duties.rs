@@ -26,9 +26,18 @@ impl Node {
         let kind = self.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
         kind.is_some_and(|kind| kind.version == block.kind_version)
             && block.demand(&self.fleet).fits(self.me)
+            && !self.failures.is_resting(&block.kind)
+    }
+
+    pub(super) fn review_all_duties(&mut self) {
+        for plan in self.plans.open_ids() {
+            self.review_duties(plan, 0..self.plans[&plan].plan.task_count());
+        }
+        self.contacts.status_wanted = true;
     }
 
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.weigh_failures(plan, tasks.clone());
         let Some(known) = self.plans.get(&plan) else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();

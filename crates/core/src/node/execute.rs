@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use self::occupancy::Occupancy;
 use self::starting::Waiting;
 use super::Node;
+use super::lost_runs::must_run_alone;
 use super::room::Tenant;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
 use crate::ledger::runs::digest_of;
-use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
 use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
@@ -57,6 +58,10 @@ struct Running {
     handed_over: Millis,
     ahead: bool,
     stopping: bool,
+    /// It is on the [list](super::lost_runs) on disk, which is spared the coming and going of brief jobs.
+    listed: bool,
+    /// No other job may run beside it.
+    alone: bool,
     /// Its slot is free, and its output is on its way to the disk.
     exited: bool,
 }
@@ -80,8 +85,12 @@ impl Slots {
         self.jobs.values().any(|job| job.lineage.task == task)
     }
 
+    pub fn listed(&self) -> impl Iterator<Item = TaskId> + Clone {
+        self.jobs.values().filter(|job| job.listed && !job.stopping).map(|job| job.lineage.task)
+    }
+
     pub fn reads(&self, pack: PackId) -> bool {
-        self.jobs.values().any(|job| job.packs.contains(&pack))
+        self.jobs.values().any(|job| job.packs.binary_search(&pack).is_ok())
     }
 }
 
@@ -140,8 +149,13 @@ impl Node {
     fn start_job(&mut self, task: TaskId, urgency: Urgency) -> Option<()> {
         let plan = self.plans[&task.plan].plan.clone();
         let block = plan.block(task.index);
-        let room = block.output_bytes.min(self.spec().storage_bytes / OUTPUT_SHARE);
-        self.make_room(room, Tenant::Output).ok()?;
+        let share = self.spec().storage_bytes / OUTPUT_SHARE;
+        self.make_room(block.output_bytes.min(share), Tenant::Output).ok()?;
+        let was_cut_short = |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM);
+        if block.output_bytes > share && self.ledger.task(task)?.runs.iter().any(was_cut_short) {
+            // Lack of room may be why, so this time the estimate is believed as far as it can be.
+            _ = self.make_room(block.output_bytes, Tenant::Output);
+        }
 
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
@@ -158,6 +172,7 @@ impl Node {
             inputs.push((name, extent));
         }
         let mut packs: Vec<PackId> = inputs.iter().map(|(_, extent)| extent.pack).collect();
+        packs.sort_unstable();
         packs.dedup();
         packs.iter().for_each(|&pack| self.note_read(pack));
 
@@ -167,6 +182,7 @@ impl Node {
         let name = plan.name(task.index);
         let ahead = self.slots.running() >= self.slot_count();
         let share = self.share_of(task);
+        let after_sync = self.roster.must_wait(cell);
         let running = Running {
             name: name.clone(),
             lineage: Lineage { task, run, inputs: hashes, provisional: provisional.into() },
@@ -180,6 +196,8 @@ impl Node {
             handed_over: self.now,
             ahead,
             stopping: false,
+            listed: after_sync || !self.slots.last_was_brief,
+            alone: must_run_alone(cell),
             exited: false,
         };
         let id = JobId(self.slots.started);
@@ -199,9 +217,9 @@ impl Node {
             runtime: block.runtime,
             output_bytes: block.output_bytes,
             verify: block.verify,
-            share,
+            share: block.demand(&self.fleet).share_of(self.me),
             ahead,
-            after_sync: false,
+            after_sync,
         }));
         Some(())
     }
@@ -246,12 +264,26 @@ impl Node {
         self.review_duties(task.plan, task.alone());
     }
 
+    /// Ends a job that left nothing to store, or `bytes` that there is no room for.
+    pub(super) fn job_lost(&mut self, id: JobId, bytes: Option<u64>) {
+        if let Some(job) = self.slots.jobs.get(&id).filter(|job| !job.stopping) {
+            let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
+            let estimate = self.plans[&task.plan].plan.block(task.index).output_bytes;
+            match bytes.or((estimate > self.room_for(Tenant::Output)).then_some(estimate)) {
+                Some(needed) => self.run_failed(task, run, Marks::NO_ROOM, needed),
+                None => self.run_lost(task, run, alone),
+            }
+        }
+        self.job_aborted(id);
+    }
+
     /// Stores a run's output, or its log if it failed.
     pub(super) fn job_ended(&mut self, id: JobId, bytes: Staged, blob: Blob, failed: bool) {
         let wanted = self.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
-        if !wanted || self.make_room(self.full_size(blob.size), Tenant::Output).is_err() {
+        let size = self.full_size(blob.size);
+        if !wanted || self.make_room(size, Tenant::Output).is_err() {
             self.effect(Effect::Discard(bytes));
-            return self.job_aborted(id);
+            return self.job_lost(id, Some(size));
         }
         self.slots.vacate(id, self.now);
         let Some(Running { name, lineage, label, epoch, .. }) = self.slots.jobs.remove(&id) else {
@@ -259,13 +291,15 @@ impl Node {
         };
         self.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);
-        let (name, marks, origin) = if failed {
-            (log_name(&name, run), Marks::FAILED, Origin::Log { task, run })
+        let (name, origin) = if failed {
+            self.run_failed(task, run, Marks::NONE, 0);
+            (log_name(&name, run), Origin::Log { task, run })
         } else {
             let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
-            (name, marks, Origin::Result(lineage))
+            self.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
+            self.run_finished(task);
+            (name, Origin::Result(lineage))
         };
-        self.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
         self.append(Item { name: name.into(), blob, origin }, label, bytes);
         self.review_duties(task.plan, task.alone());
     }

@@ -15,12 +15,14 @@ mod departed;
 mod directory;
 mod duties;
 mod execute;
+mod failures;
 mod files;
 mod forecasts;
 mod homes;
 pub mod inspect;
 mod intake;
 mod known;
+mod lost_runs;
 mod minting;
 mod names;
 mod orders;
@@ -101,6 +103,8 @@ pub struct Node {
     homes: homes::Homes,
     agenda: agenda::Agenda,
     slots: execute::Slots,
+    failures: failures::Failures,
+    roster: lost_runs::Roster,
     watch: results::Watch,
     panels: panels::Panels,
 
@@ -147,6 +151,8 @@ impl Node {
             homes: homes::Homes::default(),
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
+            failures: failures::Failures::default(),
+            roster: lost_runs::Roster::default(),
             watch: results::Watch::default(),
             panels: panels::Panels::default(),
             shelf: shelf::Shelf::new(boot.vault, boot.data_scale),
@@ -192,6 +198,7 @@ impl Node {
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
                 Record::Number(_) => {}
+                Record::Running(tasks) => self.roster.load(tasks),
                 Record::Patterns(patterns) => self.absences = Absences::resume(patterns),
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
@@ -210,6 +217,9 @@ impl Node {
         if had_loss {
             self.ask_for_own_names();
         }
+        self.settle();
+        self.recall_failures();
+        self.count_lost_runs();
         self.settle();
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.stir_all();
@@ -236,8 +246,12 @@ impl Node {
             Event::Finished { job, output, blob } => self.job_ended(job, output, blob, false),
             Event::Failed { job, log, blob } => self.job_ended(job, log, blob, true),
             Event::Aborted(job) => self.job_aborted(job),
+            Event::Lost(job) => self.job_lost(job, None),
             Event::Salvaged { pack, index, bytes } => self.salvage(pack, index, bytes),
-            Event::Stopping => self.save_clocks(),
+            Event::Stopping => {
+                self.save_clocks();
+                self.step.writes.push(self.roster.close());
+            }
             Event::Rotten(pack) => self.lose_pack(pack),
             Event::Disk { metadata_bytes, free_bytes } => self.measure(metadata_bytes, free_bytes),
         }
@@ -282,7 +296,9 @@ impl Node {
         self.settle();
         // Before jobs, lest one gather without an input that is here, and again for new packs.
         self.publish_rolls();
+        self.review_failures();
         self.start_jobs();
+        self.step.writes.extend(self.roster.update(self.slots.listed()));
         self.seal_in_time();
         self.publish_rolls();
         self.publish_wants();
@@ -335,7 +351,11 @@ impl Node {
             ShardKey::Forgotten(series) => self.forgotten_changed(series),
             ShardKey::Stems(maker) => self.stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.roll_heard(pack, audience),
-            ShardKey::Pins(_) | ShardKey::Profile(_) | ShardKey::OldPart(..) => {}
+            ShardKey::Troubles(node) if node == self.me => self.publish_troubles(),
+            ShardKey::Pins(_)
+            | ShardKey::Profile(_)
+            | ShardKey::Troubles(_)
+            | ShardKey::OldPart(..) => {}
             ShardKey::OldPanel(_) => {}
         }
     }

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::agenda::{Duty, State};
-use super::peers::kind_digest;
 use super::wants::TooLarge;
 use crate::ids::{NodeId, PackId, PlanId, TaskId};
 use crate::policy::{Lane, Load, Urgency};
@@ -126,23 +125,14 @@ impl Node {
         tasks: impl Iterator<Item = TaskId>,
         mut work: Millis,
     ) {
-        let mut runnable_block = None;
+        let mut probes = 0;
         let mut inputs = 0;
         for task in tasks {
             let Some(duty) = self.agenda.get(task) else { continue };
             let Some(left) = work.checked_sub(duty.work).filter(|_| inputs < ROUND_INPUTS) else {
                 return;
             };
-            let block = self.plans[&task.plan].plan.block(task.index);
-            if runnable_block != Some((task.plan, block.tasks.start)) {
-                if !self.peers[&to].kinds.contains(&kind_digest(&block.kind, &block.kind_version))
-                    || block.demand(&self.fleet).rules_out(to)
-                {
-                    continue;
-                }
-                runnable_block = Some((task.plan, block.tasks.start));
-            }
-            if self.ledger.task(task).is_some_and(|cell| !cell.tried_on(to))
+            if self.may_hand(task, duty.state, to, &mut probes)
                 && let Some(packs) = self.input_packs(task, &mut inputs)
             {
                 promises.add(task, packs, duty.urgency);

@@ -78,9 +78,10 @@ impl Scope {
             ShardKey::Part(of, _) => self.crossing.is_some() || self.plans.contains(&of.plan),
             ShardKey::Packs(series) => self.around.contains(series.start.node),
             // Carriers need these to find any dataset, and a way to any node.
-            ShardKey::Wants(node) | ShardKey::Pins(node) | ShardKey::Profile(node) => {
-                self.crossing.is_some() || self.around.contains(node)
-            }
+            ShardKey::Wants(node)
+            | ShardKey::Pins(node)
+            | ShardKey::Profile(node)
+            | ShardKey::Troubles(node) => self.crossing.is_some() || self.around.contains(node),
             ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
             ShardKey::Terms(_) | ShardKey::Answer(..) => self.crossing.is_some(),
             _ => true,

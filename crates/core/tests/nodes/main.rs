@@ -5,6 +5,7 @@
 
 mod bench;
 mod definitions;
+mod failures;
 mod names;
 mod orders;
 mod packs;

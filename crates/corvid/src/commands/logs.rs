@@ -36,6 +36,10 @@ pub fn run(args: Args) -> Outcome {
         let failures = client.failures(&NameQuery { name: args.task.clone(), stale }).await?;
         let mut logs = Vec::new();
         for failure in failures.answer {
+            if let Some(reason) = failure.reason.clone() {
+                logs.push(Log { failure, text: Some(reason) });
+                continue;
+            }
             let query = GetQuery { stale, ..GetQuery::named(&failure.log) };
             let text = match download::open(client, &query, args.timeout).await {
                 Err(error) if error.code() == Some(Code::NotHere) => None,
@@ -49,7 +53,8 @@ pub fn run(args: Args) -> Outcome {
                 text.line(format!("No run of {} is known to have failed.", args.task));
             }
             for Log { failure, text: log } in logs {
-                text.line(format!("== run {} on {}", failure.run, failure.node));
+                let excused = if failure.excused { ", not held against the task" } else { "" };
+                text.line(format!("== run {} on {}{excused}", failure.run, failure.node));
                 let log = log.as_deref().unwrap_or("(its log has not reached this node yet)");
                 log.lines().for_each(|line| text.line(line.replace('\t', "    ")));
             }

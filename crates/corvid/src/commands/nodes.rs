@@ -58,6 +58,12 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             &reported,
         ]);
     }
+    for NodeStatus { node, failing, .. } in nodes.iter().filter(|node| !node.failing.is_empty()) {
+        let kinds = words::list(failing);
+        text.line(format!(
+            "{node} fails tasks of {kinds} that others finish, and takes few; see its log"
+        ));
+    }
 }
 
 fn list_contacts(text: &mut Table, contacts: &[Contact]) {

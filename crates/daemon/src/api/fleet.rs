@@ -74,6 +74,7 @@ pub async fn nodes(
                 storage_bytes: spec.storage_bytes,
                 used_bytes: report.used_bytes,
                 reported_s: report.age.map(view::seconds),
+                failing: node.failing_kinds(id),
             }
         };
         Ok(node.fleet().ids().map(status).collect())

@@ -10,6 +10,7 @@ use corvid_api::{
     Side, Stuck, Task, TasksQuery, View, ViewQuery,
 };
 use corvid_core::ids::TaskId;
+use corvid_core::ledger::task::Marks;
 use corvid_core::node::inspect::{Inspector, PlanState, Progress, Stage, Taint, flagged_names};
 
 use super::Api;
@@ -138,9 +139,11 @@ pub async fn failures(
         let unknown = || refuse(Code::Unknown, format!("this node knows no task {:?}", query.name));
         let task = node.producer(&query.name).ok_or_else(unknown)?;
         let failures = node.failures(task, &query.name).into_iter().map(|(run, log)| Failure {
-            node: view::node_name(node, run.start.node),
-            run: run.to_string(),
+            node: view::node_name(node, run.id.start.node),
+            run: run.id.to_string(),
             log,
+            reason: view::cause_of_failure(run.marks).map(Into::into),
+            excused: run.marks.has(Marks::EXCUSED),
         });
         Ok(failures.collect())
     })

@@ -8,7 +8,7 @@ use corvid_core::ids::PlanId;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::copies::CopyToken;
 use corvid_core::ledger::decrees::Seal;
-use corvid_core::ledger::task::{Token, Withdrawal};
+use corvid_core::ledger::task::{Marks, Token, Withdrawal};
 use corvid_core::node::inspect::{Dataset, Inspector, PlanState, Stage, Standing, TaskReport};
 use corvid_core::pack::Origin;
 use corvid_core::plan::Plan;
@@ -87,6 +87,17 @@ pub fn cause_of_flag(name: &str) -> &'static str {
     match Seal::prefix_of_list(name) {
         Some(_) => "its seal has left out data that exists",
         None => "it is bound to different bytes",
+    }
+}
+
+/// Why a run gave no result, unless its program failed.
+pub fn cause_of_failure(marks: Marks) -> Option<&'static str> {
+    if marks.has(Marks::NO_ROOM) {
+        Some("the node had no room for its output")
+    } else if marks.has(Marks::LOST) {
+        Some("the node went down while it ran, or could not carry it out")
+    } else {
+        None
     }
 }
 

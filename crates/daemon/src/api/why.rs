@@ -86,7 +86,10 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
         },
         Wait::Retry(nodes) => {
             let nodes = list(nodes.into_iter().map(|id| view::node_name(node, id)));
-            format!("failed on {nodes}, and runs again only if it is retried")
+            let last = node.failures(task.id, &task.name).pop();
+            let cause = last.and_then(|(run, _)| view::cause_of_failure(run.marks));
+            let cause = cause.map_or(String::new(), |cause| format!(" ({cause})"));
+            format!("failed on {nodes}{cause}, and runs again only if it is retried")
         }
         Wait::Replacement => {
             "failed, because no two of its runs gave the same bytes; fix the program and redo it"
@@ -119,7 +122,12 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
             format!("waits for room on this node's disk, or for a node that has some{held}")
         }
         Wait::Run => format!("is running{held}"),
-        Wait::OtherNode => format!("waits for another node that can run it{held}"),
+        Wait::OtherNode => {
+            let mut causes = node.failures(task.id, &task.name).into_iter().rev();
+            let cause = causes.find_map(|(run, _)| view::cause_of_failure(run.marks));
+            let cause = cause.map_or(String::new(), |cause| format!(", since in one run {cause}"));
+            format!("waits for another node that can run it{cause}{held}")
+        }
         Wait::SecondCopy(maker) => {
             format!(
                 "has a local result on {}, which waits for a second copy to be saved",

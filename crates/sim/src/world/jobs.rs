@@ -109,7 +109,7 @@ impl World {
             let blob = blob(Hash(self.hosts[id].rng.random()), LOG_BYTES);
             (Event::Failed { job, log: self.stage(id), blob }, None)
         } else if output_bytes > self.free_bytes(id) {
-            (Event::Aborted(job), None)
+            (Event::Lost(job), None)
         } else {
             let (until, share) = self.hosts[id].wrong_results;
             let hash = if time < until && self.hosts[id].rng.random_bool(share) {

@@ -12,6 +12,7 @@ use super::{BRIEF_JOBS_A_SLOT, Node};
 use crate::ids::{JobId, TaskId};
 use crate::needs::Share;
 use crate::node::agenda::State;
+use crate::node::lost_runs::must_run_alone;
 use crate::policy::{Lane, LaneId, Urgency};
 use crate::time::Millis;
 
@@ -64,8 +65,15 @@ impl Node {
         Capacity { cores: self.slot_count(), memory_bytes }
     }
 
+    /// What a task's job keeps from others, which is every slot if it must run alone.
     pub(super) fn share_of(&self, task: TaskId) -> Share {
-        self.plans[&task.plan].plan.block(task.index).demand(&self.fleet).share_of(self.me)
+        let share =
+            self.plans[&task.plan].plan.block(task.index).demand(&self.fleet).share_of(self.me);
+        let alone = self.ledger.task(task).is_some_and(|cell| must_run_alone(cell));
+        Share {
+            cores: if alone { self.slot_count().max(share.cores) } else { share.cores },
+            ..share
+        }
     }
 
     /// Starts the reserved task and resumes suspended jobs, as far as they fit.

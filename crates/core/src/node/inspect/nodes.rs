@@ -71,6 +71,12 @@ impl Inspector<'_> {
         self.node.is_retired(node)
     }
 
+    /// The kinds of which the node has failed tasks that others finished, and finished none since.
+    pub fn failing_kinds(&self, node: NodeId) -> Vec<String> {
+        let troubles = self.node.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
+        troubles.filter(|trouble| trouble.to_blame).map(|trouble| trouble.kind.clone()).collect()
+    }
+
     /// The node must be in the fleet.
     pub fn report(&self, node: NodeId) -> NodeReport {
         let told = match node == self.node.me {

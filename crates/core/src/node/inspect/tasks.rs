@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::plan_state::due;
 use super::{Inspector, Stage};
-use crate::ids::{NodeId, PlanId, RunId, TaskId};
-use crate::ledger::task::{Marks, TaskCell, Token};
+use crate::ids::{NodeId, PlanId, TaskId};
+use crate::ledger::task::{Marks, Run, TaskCell, Token};
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::execute::log_name;
 use crate::plan::{Outline, Plan};
@@ -110,11 +110,11 @@ impl<'a> Inspector<'a> {
 
     /// A task's failed runs, each with the name of its log. Acceptance forgets the failures before
     /// it, unless a planner had asked for a retry.
-    pub fn failures(&self, task: TaskId, name: &str) -> Vec<(RunId, String)> {
+    pub fn failures(&self, task: TaskId, name: &str) -> Vec<(Run, String)> {
         let runs = self.cell(task).into_iter().flat_map(|cell| &cell.runs);
         let logs = runs.map(|run| (run, log_name(name, run.id)));
         logs.filter(|(run, log)| run.marks.has(Marks::FAILED) || !self.datasets(log).is_empty())
-            .map(|(run, log)| (run.id, log))
+            .map(|(run, log)| (*run, log))
             .collect()
     }
 }

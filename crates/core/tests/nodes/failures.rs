@@ -1,0 +1,140 @@
+//! Runs that end without a result, and who is held to blame.
+
+use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
+use corvid_core::io::{Event, Job, Staged};
+use corvid_core::node::inspect::Stage;
+use corvid_core::pack::Blob;
+use corvid_core::plan::BlockDef;
+use corvid_core::time::SECOND;
+
+use crate::bench::{Bench, KIND, NODES};
+use crate::{block, plan};
+
+#[derive(Clone, Copy)]
+enum End {
+    Well,
+    Fails,
+    Lost,
+    TooLarge,
+    /// It takes the node down, and nothing that was written since it began survives.
+    Kills,
+}
+
+fn linked(blocks: Vec<BlockDef>) -> (Bench, PlanId) {
+    let mut bench = Bench::new();
+    bench.slow_jobs = true;
+    bench.link_all();
+    bench.drain();
+    let id = bench.submit(0, &plan(0..4, blocks));
+    (bench, id)
+}
+
+/// Plays this many runtimes. Sound runs take one, and the others no time. Gives how many went ill.
+fn play(bench: &mut Bench, rounds: u32, end: impl Fn(usize, &Job) -> End) -> u32 {
+    let mut ill = 0;
+    for _ in 0..rounds {
+        loop {
+            bench.drain();
+            let doomed = (0..NODES).find_map(|node| {
+                let mut jobs = bench.hosts[node].jobs.iter();
+                Some((node, jobs.position(|job| !matches!(end(node, job), End::Well))?))
+            });
+            let Some((node, at)) = doomed else { break };
+            let job = bench.hosts[node].jobs.remove(at);
+            let blob = |size| Blob { hash: Hash::of(job.name.as_bytes()), size, tree: false };
+            let (id, bytes) = (job.id, Staged(0));
+            ill += 1;
+            assert!(ill < 2_000, "{} is run again and again", job.name);
+            match end(node, &job) {
+                End::Well | End::Fails => {
+                    bench.handle(node, Event::Failed { job: id, log: bytes, blob: blob(100) })
+                }
+                End::Lost => bench.handle(node, Event::Lost(id)),
+                End::TooLarge => bench
+                    .handle(node, Event::Finished { job: id, output: bytes, blob: blob(1 << 40) }),
+                End::Kills => {
+                    let mut disk = bench.hosts[node].disk.clone();
+                    if !job.after_sync {
+                        let unlisted = corvid_core::record::Record::Running(Vec::new());
+                        disk.insert(unlisted.key(), unlisted);
+                    }
+                    bench.restart(node, disk);
+                    bench.link_all();
+                }
+            }
+        }
+        bench.wait(20 * SECOND);
+        for node in 0..NODES {
+            for _ in 0..bench.hosts[node].jobs.len() {
+                if matches!(end(node, &bench.hosts[node].jobs[0]), End::Well) {
+                    bench.finish(node, false);
+                }
+            }
+        }
+    }
+    ill
+}
+
+fn count(bench: &Bench, id: PlanId, stage: Stage) -> u32 {
+    let progress = bench.hosts[0].node.inspect(0).plan_state(id).unwrap().progress();
+    progress.counts.get(&stage).copied().unwrap_or(0)
+}
+
+fn failing(bench: &Bench) -> Vec<u16> {
+    let view = bench.hosts[0].node.inspect(0);
+    (0..NODES as u16).filter(|&node| view.failing_kinds(NodeId(node)) == [KIND]).collect()
+}
+
+#[test]
+fn nodes_that_fail_what_others_finish_say_so_and_cost_no_attempts() {
+    let (mut bench, id) = linked(vec![block("t", 300, &[], false)]);
+    let end = |node, _: &Job| if node < 3 { End::Well } else { End::Fails };
+    play(&mut bench, 1, end);
+    let ill = play(&mut bench, 120, end);
+    assert_eq!((count(&bench, id, Stage::Accepted), failing(&bench)), (300, vec![3, 4, 5]));
+    // They fail the lots that they were dealt, and after that only what they try now and then.
+    assert!(ill < 60, "{ill} runs failed");
+
+    let id = bench.submit(0, &plan(0..4, vec![block("u", 3_000, &[], false)]));
+    play(&mut bench, 400, |_, _| End::Well);
+    assert_eq!((count(&bench, id, Stage::Accepted), failing(&bench)), (3_000, vec![]));
+}
+
+#[test]
+fn tasks_that_fail_everywhere_use_three_attempts_and_blame_no_node() {
+    let (mut bench, id) = linked(vec![block("bad", 40, &[], false), block("t", 40, &[], false)]);
+    let end = |_, job: &Job| if job.name.starts_with("bad") { End::Fails } else { End::Well };
+    assert_eq!(play(&mut bench, 100, end), 3 * 40);
+    assert_eq!([Stage::Failed, Stage::Accepted].map(|stage| count(&bench, id, stage)), [40, 40]);
+    assert_eq!(failing(&bench), []);
+}
+
+#[test]
+fn a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish() {
+    for (end, most) in [(End::Lost, 7), (End::TooLarge, 3), (End::Kills, 12)] {
+        let here = |block| BlockDef { near: Some("node-2".into()), ..block };
+        let blocks =
+            [block("t", 9, &[], false), block("bad", 1, &[], false), block("u", 9, &[], false)];
+        let (mut bench, id) = linked(blocks.map(here).into());
+        let ill = play(&mut bench, 300, |_, job| if job.name == "bad/1" { end } else { End::Well });
+        assert!(ill <= most, "{ill} runs");
+        assert_eq!([Stage::Failed, Stage::Accepted].map(|stage| count(&bench, id, stage)), [1, 18]);
+        let view = bench.hosts[0].node.inspect(0);
+        assert!(view.failures(TaskId { plan: id, index: 9 }, "bad/1").len() >= 3);
+    }
+}
+
+#[test]
+fn a_clean_stop_or_a_crash_now_and_then_costs_a_task_nothing() {
+    let (mut bench, id) =
+        linked(vec![BlockDef { near: Some("node-0".into()), ..block("t", 1, &[], false) }]);
+    for clean in [true, true, true, false, false, true] {
+        assert_eq!(bench.hosts[0].jobs.len(), 1);
+        if clean {
+            bench.handle(0, Event::Stopping);
+        }
+        bench.restart(0, bench.hosts[0].disk.clone());
+    }
+    let cell = bench.hosts[0].node.ledger().task(TaskId { plan: id, index: 0 }).unwrap();
+    assert_eq!((cell.runs.len(), cell.failures().count()), (2, 0));
+}
