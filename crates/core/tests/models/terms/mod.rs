@@ -4,7 +4,7 @@ mod panel;
 
 use self::panel::Made::{OnLoser, Sound};
 use self::panel::{Action, Flaw, Loss, Made, Origin, Panel, STUCK, TWO_ACCEPTED, UNFIT_ACCEPTED};
-use crate::explore::{Model, bound, breaks, holds, holds_on_walks};
+use crate::explore::{Model, bound, breaks, holds};
 
 const RIVALS: &[Made] = &[Sound('a'), Sound('b')];
 const TWINS_AND_RIVAL: &[Made] = &[Sound('a'), Sound('b'), Sound('a')];
@@ -34,10 +34,11 @@ const THREE: Panel = Panel {
 };
 const FOUR: Panel =
     Panel { nodes: 4, witnesses: 4, seatings: &[&[0, 1, 2, 3]], proposers: &[0], ..THREE };
-/// The default.
 const FIVE: Panel = Panel { nodes: 5, seatings: &[&[0, 1, 2, 3, 4]], ..FOUR };
 /// A home with two seats, which needs one note from three deputies.
 const WEIGHTED: Panel = Panel { seatings: &[&[0, 0, 1, 2, 3]], proposers: &[0, 1], ..FOUR };
+/// The default: a home with two seats, and five deputies.
+const SIX: Panel = Panel { nodes: 6, seatings: &[&[0, 0, 1, 2, 3, 4, 5]], ..FOUR };
 /// Two successors, with members that the first term did not have.
 const MOVING: Panel = Panel {
     nodes: 4,
@@ -51,6 +52,24 @@ const MOVING: Panel = Panel {
 /// Every vote that the rules allow, for every run.
 const FREE: Panel = Panel { lean: false, restarts: 0, losses: 0, proposers: &[0], ..THREE };
 
+/// Too large to search, so it is walked at random.
+const LONG: Panel = Panel {
+    nodes: 6,
+    seatings: &[
+        &[0, 0, 1, 2, 3, 4, 5],
+        &[1, 2, 3, 4, 5],
+        &[0, 1, 4, 5],
+        &[0, 2, 5],
+        &[1, 1, 2, 3, 5],
+    ],
+    proposers: &[0, 1, 2, 5],
+    proposals: 12,
+    restarts: 4,
+    losses: 6,
+    kinds_of_loss: &[Loss::Wipe, Loss::OldVotes, Loss::OldTerms, Loss::Destroy],
+    ..FOUR
+};
+
 fn flawed(flaw: Flaw, panel: Panel) -> Panel {
     Panel { flaw: Some(flaw), ..panel }
 }
@@ -58,7 +77,6 @@ fn flawed(flaw: Flaw, panel: Panel) -> Panel {
 /// For flaws that take too many steps to be searched for in seconds. The same steps must do no harm
 /// under the real rules.
 #[track_caller]
-#[expect(dead_code)]
 fn breaks_by(flaw: Flaw, sound: Panel, script: &[Action]) {
     let outcome = |panel: Panel| {
         let mut steps = script.iter();
@@ -71,15 +89,22 @@ fn breaks_by(flaw: Flaw, sound: Panel, script: &[Action]) {
 
 #[test]
 fn a_new_term_keeps_what_was_accepted_whichever_disk_is_lost() {
-    holds(Panel { kinds_of_loss: EVERY_LOSS, ..THREE });
+    holds(Panel { kinds_of_loss: EVERY_LOSS, proposers: bound(&[0], &[0, 1]), ..THREE });
     holds(Panel { kinds_of_loss: bound(&[Loss::Wipe], EVERY_LOSS), restarts: bound(0, 2), ..FOUR });
     holds(Panel { restarts: bound(0, 1), ..WEIGHTED });
-    holds(Panel { restarts: bound(0, 1), ..FIVE });
+    holds(Panel { restarts: bound(0, 1), ..bound(THREE, FIVE) });
+    holds(Panel { restarts: 0, losses: bound(0, 1), ..bound(FIVE, SIX) });
 }
 
 #[test]
 fn of_two_rival_successors_the_higher_keeps_what_the_lower_accepted() {
-    holds(Panel { losses: bound(0, 1), ..MOVING });
+    holds(Panel { seatings: bound(&[&[0, 1, 2]], MOVING.seatings), nodes: bound(3, 4), ..MOVING });
+    holds(Panel {
+        seatings: &MOVING.seatings[..2],
+        proposers: bound(&[1], &[0, 1]),
+        losses: bound(0, 1),
+        ..MOVING
+    });
 }
 
 #[test]
@@ -90,7 +115,7 @@ fn the_first_term_keeps_what_stored_votes_accepted() {
 #[test]
 fn two_nodes_may_found_a_panel_at_once() {
     let rivals = Panel { origin: Origin::Unfounded, proposals: 2, restarts: 0, ..THREE };
-    holds(rivals);
+    holds(Panel { losses: bound(0, 1), ..rivals });
     holds(Panel {
         origin: Origin::Unfounded,
         proposals: 2,
@@ -104,42 +129,51 @@ fn two_nodes_may_found_a_panel_at_once() {
 #[test]
 fn twins_count_together_and_work_built_on_a_loser_frees_its_votes() {
     for runs in [RIVALS, TWINS_AND_RIVAL, LOSER_AND_RIVALS, LOSER_WITH_SOUND_TWIN] {
-        holds(Panel { runs, losses: bound(0, 1), ..FREE });
+        holds(Panel { runs, proposals: 0, losses: 1, ..FREE });
+        holds(Panel { runs, proposals: bound(0, 1), ..FREE });
     }
+    holds(Panel { runs: LOSER_WITH_SOUND_TWIN, ..FREE });
+    holds(Panel { losses: bound(0, 1), ..FREE });
 }
 
 #[test]
 fn a_verify_task_accepts_only_what_two_nodes_produced() {
-    let verify = Panel { runs: TWINS_AND_RIVAL, verify: true, losses: 1, ..FREE };
+    let verify = Panel { runs: TWINS_AND_RIVAL, verify: true, losses: bound(0, 1), ..FREE };
     holds(verify);
     breaks(flawed(Flaw::VerifyIgnored, verify), UNFIT_ACCEPTED);
 }
 
 #[test]
 fn long_chains_of_terms_and_losses_accept_one_result() {
-    let seatings: &[&[usize]] =
-        &[&[0, 1, 2, 3, 4], &[1, 2, 3, 4, 5], &[0, 1, 4, 5], &[0, 2, 5], &[1, 1, 2, 3, 5]];
-    let long = Panel { nodes: 6, seatings, proposers: &[0, 1, 2, 5], proposals: 8, ..FIVE };
+    let (mut steps, mut openings, mut repairs) = (0, 0, 0);
     for (runs, lean) in [(RIVALS, true), (TWINS_AND_RIVAL, false), (LOSER_AND_RIVALS, false)] {
         for origin in [Origin::Open, Origin::Upgraded] {
-            let faults = Panel { restarts: 3, losses: 4, kinds_of_loss: EVERY_LOSS, ..long };
-            holds_on_walks(Panel { runs, lean, origin, ..faults }, bound(20, 20_000));
+            for seed in 0..bound(40, 20_000) {
+                let (path, outcome) = Panel { runs, lean, origin, ..LONG }.walk(seed);
+                assert_eq!(outcome, Ok(()), "after {path:?}");
+                steps += path.len();
+                openings += path.iter().filter(|it| matches!(it, Action::Open { .. })).count();
+                repairs += path.iter().filter(|it| matches!(it, Action::Repair { .. })).count();
+            }
         }
     }
+    println!("{steps} steps, with {openings} terms opened and {repairs} losses repaired");
+    assert!(openings > 100 && repairs > 10, "the walks are too tame");
 }
 
 #[test]
-fn four_or_five_members_go_on_when_one_is_destroyed_and_others_restart_but_three_do_not() {
+fn two_notes_go_on_when_one_member_is_destroyed_and_others_restart_but_one_note_does_not() {
     let ailing = |panel| Panel {
         heals: true,
         kinds_of_loss: &[Loss::Destroy],
-        restarts: 2,
+        restarts: bound(1, 2),
         runs: &RIVALS[..1],
         proposals: bound(0, 1),
         ..panel
     };
     holds(ailing(FOUR));
     holds(ailing(FIVE));
+    holds(Panel { proposals: 0, ..ailing(SIX) });
     breaks(ailing(THREE), STUCK);
     breaks(ailing(WEIGHTED), STUCK);
 }
@@ -166,7 +200,70 @@ fn each_weakened_rule_for_opening_fails() {
         breaks(flawed(flaw, THREE), TWO_ACCEPTED);
     }
     breaks(flawed(NoSuspects, Panel { origin: Origin::Upgraded, ..FOUR }), TWO_ACCEPTED);
-    breaks(flawed(Flaw::UnopenedSkipped, MOVING), TWO_ACCEPTED);
+}
+
+/// The stage of the scripts. In each, the terms written are numbered from the open one, which is 0.
+const STAGE: Panel = Panel {
+    nodes: 5,
+    seatings: &[&[0, 1, 2], &[2, 3, 4], &[1, 2, 3]],
+    proposals: 3,
+    losses: 3,
+    ..THREE
+};
+
+fn propose(by: usize, after: Option<usize>, seating: usize) -> Action {
+    Action::Propose { by, after, seating }
+}
+
+fn answer(by: usize, to: usize) -> Action {
+    Action::Answer { by, to }
+}
+
+fn open(by: usize) -> Action {
+    Action::Open { by, after: None }
+}
+
+fn vote(by: usize, after: usize) -> Action {
+    Action::Vote { by, after, run: 0 }
+}
+
+fn wipe(node: usize) -> Action {
+    Action::Lose(node, Loss::Wipe)
+}
+
+#[test]
+fn a_term_that_is_not_known_to_have_opened_must_be_settled_too() {
+    let accepted = [propose(2, None, 1), answer(1, 1), open(2), vote(3, 2), vote(4, 2)];
+    let overtaken = [propose(0, Some(1), 0), answer(1, 3), open(0)];
+    breaks_by(Flaw::UnopenedSkipped, STAGE, &[&accepted[..], &overtaken].concat());
+}
+
+#[test]
+fn an_answer_must_include_its_base() {
+    let accepted = [vote(0, 0), vote(1, 0), propose(2, None, 1), answer(1, 1), open(2)];
+    let forgotten = [wipe(0), Action::Repair { with: 2 }, wipe(1), propose(3, Some(1), 1)];
+    let answered = [answer(0, 3), answer(1, 3), answer(2, 3), open(3)];
+    breaks_by(Flaw::BaseUntold, STAGE, &[&accepted[..], &forgotten, &answered].concat());
+}
+
+/// Otherwise two forgetful answers can lie on either side of a repair.
+#[test]
+fn only_a_start_that_was_asked_may_answer() {
+    let accepted = [vote(0, 0), vote(1, 0), propose(1, None, 2), answer(2, 1), open(1)];
+    let first = [propose(3, Some(1), 1), wipe(0), answer(0, 3), Action::Repair { with: 2 }];
+    let second = [wipe(1), answer(1, 3), answer(2, 3), open(3)];
+    breaks_by(Flaw::UnaskedStartCounts, STAGE, &[&accepted[..], &first, &second].concat());
+}
+
+/// Otherwise a start can answer for a term in which a later start of its node votes.
+#[test]
+fn an_answer_counts_only_for_terms_that_the_proposer_knew() {
+    let answered = [propose(2, None, 0), propose(2, None, 0), answer(3, 2), answer(4, 2)];
+    let forgotten = [wipe(3), Action::Repair { with: 0 }, wipe(4), Action::Repair { with: 0 }];
+    let accepted = [propose(0, None, 1), answer(1, 3), open(0), vote(3, 4), vote(4, 4)];
+    let opened = [Action::Open { by: 2, after: Some(4) }];
+    let script = [&answered[..], &forgotten, &accepted, &opened].concat();
+    breaks_by(Flaw::UnnamedTermCounts, STAGE, &script);
 }
 
 /// The limits of the promise.

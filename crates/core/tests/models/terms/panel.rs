@@ -11,6 +11,9 @@ use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::task::{Marks, TaskCell, Vote};
 use corvid_core::ledger::terms::{Answer, Bid, Term, TermId, Terms, majority};
 use corvid_core::ledger::voting::Voter;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::explore::{Broken, Model};
@@ -49,9 +52,7 @@ pub enum Flaw {
     ClosedUntold,
     BaseUntold,
     UnopenedSkipped,
-    #[expect(dead_code)]
     UnaskedStartCounts,
-    #[expect(dead_code)]
     UnnamedTermCounts,
     LossesOverlap,
     RepairedByAnyBase,
@@ -433,6 +434,41 @@ impl Panel {
         let living = || world.members.iter().filter(|member| !member.is_destroyed);
         let terms = living().fold(Terms::default(), |all, member| joined(all, &member.terms));
         terms.are_settled_by(|of| living().map(|it| it.start).find(|it| it.node == of), |_| false)
+    }
+}
+
+impl Panel {
+    /// One random path, as far as what it breaks. Drawn evenly, faults and proposals would use up
+    /// their bounds before any term had opened, so each kind of action has odds of its own.
+    pub fn walk(&self, seed: u64) -> (Vec<Action>, Result<(), Broken>) {
+        const TRIES: usize = 600;
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let odds =
+            [1.0, 12.0, 12.0, 8.0, 1.0, 0.3, 0.7, 6.0].map(|it| it * rng.random_range(0.2..3.0));
+        let kind = |action: &Action| match action {
+            Action::Propose { .. } => 0,
+            Action::Answer { .. } => 1,
+            Action::Open { .. } => 2,
+            Action::Vote { .. } => 3,
+            Action::Accept(_) => 4,
+            Action::Restart(_) => 5,
+            Action::Lose(..) => 6,
+            Action::Repair { .. } => 7,
+        };
+        let (mut world, mut path) = (self.initial(), Vec::new());
+        for _ in 0..TRIES {
+            let drawn = *[0, 1, 2, 3, 4, 5, 6, 7].choose_weighted(rng, |&it| odds[it]).unwrap();
+            let mut actions = self.actions(&world);
+            actions.retain(|action| kind(action) == drawn);
+            let Some(&action) = actions.choose(rng) else { continue };
+            let Some(next) = self.after(&world, action) else { continue };
+            world = next;
+            path.push(action);
+            if let Err(broken) = self.check(&world) {
+                return (path, Err(broken));
+            }
+        }
+        (path, Ok(()))
     }
 }
 
