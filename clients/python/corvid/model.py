@@ -83,6 +83,7 @@ class PlanStatus(TypedDict):
     counts: Counts
     flagged: int
     withdrawn: int
+    late: int
     due_in_s: float | None
     witnesses: list[Peer]
     holders: list[Holding]

@@ -174,6 +174,11 @@ impl Client {
         self.ask(&["plans"], query).await
     }
 
+    /// Counts the data that has only one known copy, or one that is out of contact.
+    pub async fn unsaved(&self, query: &ViewQuery) -> Result<View<Unsaved>> {
+        self.ask(&["unsaved"], query).await
+    }
+
     pub async fn status(&self, query: &PlanQuery) -> Result<View<PlanStatus>> {
         self.ask(&["status"], query).await
     }

@@ -80,6 +80,11 @@ export function due(seconds) {
   return seconds < 0 ? `${span(seconds)} late` : `due in ${span(seconds)}`;
 }
 
+/** What only an audit knows: the wrong results that were accepted, since no second run showed them. */
+export function undetected(report) {
+  return report?.undetected > 0 && `${count(report.undetected, "wrong result")} accepted undetected`;
+}
+
 export function sum(items, value = (item) => item) {
   return items.reduce((total, item) => total + value(item), 0);
 }

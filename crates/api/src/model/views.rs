@@ -209,6 +209,9 @@ pub struct PlanStatus {
     pub flagged: u32,
     /// Tasks that were withdrawn themselves, leaving out what was built on them.
     pub withdrawn: u32,
+    /// Accepted tasks that were accepted on the plan's home only after their deadline.
+    #[serde(default)]
+    pub late: u32,
     /// Until the earliest deadline of a task that is still on its way. Negative when late.
     pub due_in_s: Option<f64>,
     pub witnesses: Vec<Peer>,
@@ -450,6 +453,10 @@ pub struct Unsaved {
     pub bytes: u64,
     /// Every node that is known to have some, most first. Their sizes are not known from afar.
     pub keepers: Vec<SoleKeeper>,
+    /// The nodes out of contact that keep one of a pack's two copies, longest silent first. If one has
+    /// been lost, so many packs have a single copy.
+    #[serde(default)]
+    pub away: Vec<SoleKeeper>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

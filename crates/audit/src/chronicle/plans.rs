@@ -91,6 +91,9 @@ impl Auditor {
                 due_in_s = Some(self.due_in_s(task).min(due_in_s.unwrap_or(f64::MAX)));
             }
         }
+        let is_late = |&task: &Task| {
+            self.progress.journeys[task].final_at.is_some_and(|at| at > self.tasks.due(task))
+        };
         PlanStatus {
             plan: plan.to_string(),
             name: submitted.plan.def().name.clone(),
@@ -99,6 +102,7 @@ impl Auditor {
             tasks: submitted.plan.task_count(),
             counts,
             flagged,
+            late: self.tasks_of(plan).filter(is_late).count() as u32,
             due_in_s,
             ..PlanStatus::default()
         }

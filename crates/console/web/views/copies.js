@@ -17,14 +17,14 @@ import {
 import { count, digits, size } from "../words.js";
 
 export async function copiesView(source, { prefix, after }) {
-  const [{ keepers, datasets, bytes }, page] = await Promise.all([
+  const [{ keepers, away, datasets, bytes }, page] = await Promise.all([
     source.view("unsaved"),
     source.live && fullPage(source, "datasets", { unsaved: true, prefix, after }),
   ]);
-  const byKeeper = [
+  const byKeeper = (rows) => [
     ["Node", ({ keeper }) => peer(keeper)],
     [">Packs", ({ packs }) => digits(packs)],
-    ["", ({ packs }) => meter(packs, keepers[0].packs, "local")],
+    ["", ({ packs }) => meter(packs, Math.max(...rows.map((row) => row.packs)), "local")],
   ];
   const byName = [
     ["Dataset", (dataset) => nameLink(dataset.name)],
@@ -43,11 +43,22 @@ export async function copiesView(source, { prefix, after }) {
       "Across the fleet",
       source.live ? unheard : total,
       keepers.length
-        ? table(byKeeper, keepers.slice(0, PAGE_ROWS))
-        : empty("Every known pack is on two nodes"),
+        ? table(byKeeper(keepers), keepers.slice(0, PAGE_ROWS))
+        : empty(
+            away.length ? "No pack is known to have only one copy" : "Every known pack is on two nodes",
+            away.length > 0 && "But some copies are on nodes that are out of contact.",
+          ),
       keepers.length > PAGE_ROWS &&
         h("p.note", `and ${count(keepers.length - PAGE_ROWS, "more node")} with fewer`),
     ),
+    away.length > 0 &&
+      card(
+        "Copies out of contact",
+        "If one of these nodes has been lost, so many packs have only one copy left.",
+        table(byKeeper(away), away.slice(0, PAGE_ROWS)),
+        away.length > PAGE_ROWS &&
+          h("p.note", `and ${count(away.length - PAGE_ROWS, "more node")}, heard of more lately`),
+      ),
     page &&
       card(
         "On this node",

@@ -13,6 +13,7 @@ import {
   stateMark,
   table,
 } from "../parts.js";
+import { undetected } from "../words.js";
 
 export async function flagsView(source, { after }) {
   const page = await fullPage(source, "flags", { after });
@@ -35,10 +36,10 @@ export async function flagsView(source, { after }) {
     ),
     card(
       "Mismatches",
-      null,
+      undetected(source.report),
       page.rows.length
         ? table(columns, page.rows)
-        : empty("Nothing is flagged", "No mismatch is known."),
+        : empty("Nothing is flagged", "No mismatch is known. A task that ran once has nothing to differ from."),
       pager(page.next),
     ),
   ];

@@ -14,7 +14,7 @@ import {
   tile,
 } from "../parts.js";
 import { href } from "../route.js";
-import { count, digits, due, heard, size, sum } from "../words.js";
+import { count, digits, due, heard, size, sum, undetected } from "../words.js";
 
 export async function plansView(source, { after }) {
   const [plans, nodes, unsaved] = await Promise.all(
@@ -66,13 +66,17 @@ export async function plansView(source, { after }) {
   ];
 }
 
-export function outlook({ counts, due_in_s, tasks }) {
+export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged }) {
   const stopped = ["failed", "cancelled", "skipped", "unknown"].filter((state) => counts[state]);
   const notes = stopped.map((state) => `${digits(counts[state])} ${state}`);
   if (due_in_s !== null) notes.unshift(due(due_in_s));
-  const text =
-    notes.join(", ") || (counts.accepted === tasks ? "all accepted" : "its tasks have not arrived");
-  return h(due_in_s < 0 || counts.failed ? "span.warning" : "span", text);
+  if (!notes.length)
+    notes.push(counts.accepted === tasks ? "all accepted" : "its tasks have not arrived");
+  const caveats = Object.entries({ "after the deadline": late, withdrawn, flagged })
+    .filter(([, number]) => number)
+    .map(([words, number]) => `${digits(number)} ${words}`);
+  const worrying = due_in_s < 0 || counts.failed || caveats.length;
+  return h(worrying ? "span.warning" : "span", [...notes, ...caveats].join(", "));
 }
 
 function attention(source, plans, nodes, unsaved) {
@@ -104,8 +108,8 @@ function attention(source, plans, nodes, unsaved) {
     tile(
       "Flagged tasks",
       digits(flagged),
-      flagged ? "runs gave different bytes" : "no runs disagree",
-      { link: href("flags"), alert: flagged > 0 },
+      undetected(source.report) || (flagged ? "runs gave different bytes" : "no mismatch is known"),
+      { link: href("flags"), alert: flagged > 0 || source.report?.undetected > 0 },
     ),
   ];
 }

@@ -4,7 +4,7 @@ import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
 import { PAGE_ROWS, card, empty, facts, heading, meter, named, table, tile } from "../parts.js";
 import { href } from "../route.js";
-import { CAUSES, count, digits, percent, size, span, sum } from "../words.js";
+import { CAUSES, count, digits, percent, size, span, sum, undetected } from "../words.js";
 
 const CHARTED_PLANS = 4;
 
@@ -40,8 +40,8 @@ export async function reportView({ report, chronicle, title }) {
       tile(
         "Audit",
         violations ? count(violations, "violation") : "clean",
-        "of the five promises, and of answers",
-        { alert: violations > 0 },
+        undetected(report) || "of the five promises, and of answers",
+        { alert: violations > 0 || report.undetected > 0 },
       ),
     ),
     violations > 0 &&
@@ -89,6 +89,12 @@ function figuresCard(report) {
       [
         "Raw data",
         `${count(raw.items, "item")}, ${percent(raw.saved, raw.items)} saved, ${digits(raw.refused)} refused`,
+      ],
+      ["Flagged", count(report.flagged, "task")],
+      [
+        "Undetected",
+        report.undetected > 0 &&
+          `${count(report.undetected, "result")} wrong when accepted, ${digits(report.flagged_too_late)} of them flagged since`,
       ],
       ["Duplicates", `${(100 * report.duplicate_share).toFixed(2)}% of slot time`],
       [

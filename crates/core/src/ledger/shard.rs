@@ -9,6 +9,8 @@ use super::cards::{Header, Latest, Part, Pins, Profile, Troubles, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
+use super::estimates::Estimates;
+use super::late::Late;
 use super::old_panel::OldPanel;
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared};
@@ -101,6 +103,8 @@ pub enum ShardKey {
     /// By the node that gave it.
     Answer(PanelId, NodeId),
     Troubles(NodeId),
+    Estimates,
+    Late(PlanId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -126,6 +130,8 @@ pub enum Shard {
     Terms(Shared<Terms>),
     Answer(Shared<Answer>),
     Troubles(Shared<Troubles>),
+    Estimates(Shared<Estimates>),
+    Late(Shared<Late>),
 }
 
 impl Shard {
@@ -146,6 +152,8 @@ impl Shard {
             | (ShardKey::Troubles(_), Self::Troubles(_))
             | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
             | (ShardKey::Takeovers(_), Self::Takeovers(_))
+            | (ShardKey::Estimates, Self::Estimates(_))
+            | (ShardKey::Late(_), Self::Late(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
@@ -174,6 +182,8 @@ impl Shard {
             Self::Sequel(value) => value.digest(),
             Self::ExactRelease(value) => value.digest(),
             Self::Takeovers(value) => value.digest(),
+            Self::Estimates(value) => value.digest(),
+            Self::Late(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
@@ -203,6 +213,8 @@ impl Shard {
             (Self::Sequel(a), Self::Sequel(b)) => a.joined(b).map(Self::Sequel),
             (Self::ExactRelease(a), Self::ExactRelease(b)) => a.joined(b).map(Self::ExactRelease),
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
+            (Self::Estimates(a), Self::Estimates(b)) => a.joined(b).map(Self::Estimates),
+            (Self::Late(a), Self::Late(b)) => a.joined(b).map(Self::Late),
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
             (Self::Troubles(a), Self::Troubles(b)) => a.joined(b).map(Self::Troubles),

@@ -7,7 +7,7 @@ use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::cards::{Latest, Profile};
 use crate::ledger::runs::Shared;
-use crate::ledger::{Shard, ShardKey};
+use crate::ledger::{Ledger, Shard, ShardKey};
 use crate::record::Record;
 use crate::time::{HOUR, MINUTE, Millis};
 
@@ -55,13 +55,16 @@ impl Node {
 
     /// Sets the pace by the quickest plan that can still be on time, or only just is not.
     pub(super) fn set_tempo(&mut self) {
-        let tempos = self.plans.open().map(|(_, known)| tempo_of(known, self.mission_time()));
+        let tempos =
+            self.plans.open().map(|(_, known)| tempo_of(&self.ledger, known, self.mission_time()));
         self.pace_at(tempos.min().unwrap_or(SLOWEST_TEMPO));
     }
 
     /// The same when one plan has been added, without a look at the others.
     pub(super) fn quicken_for(&mut self, plan: PlanId) {
-        self.pace_at(tempo_of(&self.plans[&plan], self.mission_time()).min(self.pace.tempo()));
+        self.pace_at(
+            tempo_of(&self.ledger, &self.plans[&plan], self.mission_time()).min(self.pace.tempo()),
+        );
     }
 
     fn pace_at(&mut self, tempo: Millis) {
@@ -94,11 +97,15 @@ impl Node {
     }
 }
 
-fn tempo_of(known: &Known, now: Millis) -> Millis {
+fn tempo_of(ledger: &Ledger, known: &Known, now: Millis) -> Millis {
     let blocks = known.live_blocks(now).take_while(|_| !known.open_batches.is_empty());
     let (work, tasks, span) = blocks.fold((0.0, 0.0, Millis::MAX), |(work, tasks, span), block| {
         let count = block.tasks.len() as f64;
-        (work + count * block.runtime as f64, tasks + count, span.min(block.deadline))
+        (
+            work + count * ledger.expected(block).runtime as f64,
+            tasks + count,
+            span.min(block.deadline),
+        )
     });
     if tasks > 0.0 {
         ((work / tasks) as Millis).min(span / BEATS_A_DEADLINE)

@@ -50,6 +50,8 @@ impl Node {
             let count = claim.work.div_ceil(runtime).min(tasks.len() as u64) as u32;
             for first in (tasks.end - count..tasks.end).step_by(LOT_TASKS as usize) {
                 let lot = first..tasks.end.min(first + LOT_TASKS);
+                // A lease covers the planner's estimate too, whatever the fleet has learned.
+                let runtime = runtime.max(self.plans[&plan].plan.block(first).runtime);
                 let work = runtime * lot.len() as u64;
                 // A task that takes far longer than its estimate would be claimed from under each
                 // holder in turn, for ever. So every epoch allows it twice as long as the last.
@@ -105,7 +107,8 @@ impl Node {
                 for (tasks, block) in known.plan.by_block(tasks) {
                     let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
                     // A wide task is claimed as one that takes a single slot for longer.
-                    let runtime = block.runtime.max(1) * u64::from(demand.cores());
+                    let runtime =
+                        self.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
                     let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
                     let claimable = self.claimable(known, tasks, block, cell).into_iter();
                     let by_keepers = claimable.flat_map(|(tasks, inputs)| {

@@ -61,7 +61,7 @@ impl Node {
                 }
                 let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
                 let width = demand.share_of(self.me).width(self.spec());
-                let work = block.runtime.max(1) * u64::from(width);
+                let work = self.ledger.expected(block).runtime.max(1) * u64::from(width);
                 let fits = self.can_run(block) && !self.has_had_turn(demand, cell);
                 // The input of a task that cannot run where it lies is fetched.
                 let is_choosy = demand.is_choosy();

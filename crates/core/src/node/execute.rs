@@ -1,11 +1,13 @@
 //! Running tasks, and turning their outputs into results.
 
 mod hosts;
+mod measuring;
 mod occupancy;
 mod starting;
 
 use std::collections::BTreeMap;
 
+use self::measuring::Measurements;
 use self::occupancy::Occupancy;
 use self::starting::Waiting;
 use super::Node;
@@ -38,6 +40,7 @@ pub struct Slots {
     jobs: BTreeMap<JobId, Running>,
     occupancy: Occupancy,
     waiting: Waiting,
+    measurements: Measurements,
     started: u64,
     /// No job starts before this, because the last could not read or write.
     resting_until: Millis,
@@ -64,6 +67,8 @@ struct Running {
     alone: bool,
     /// Its slot is free, and its output is on its way to the disk.
     exited: bool,
+    /// How long its program ran, once it has exited.
+    ran: Millis,
 }
 
 impl Slots {
@@ -71,7 +76,7 @@ impl Slots {
     pub fn vacate(&mut self, id: JobId, now: Millis) {
         if let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.exited) {
             job.exited = true;
-            self.occupancy.leave(id, now);
+            job.ran = self.occupancy.leave(id, now);
             self.last_was_brief = now - job.handed_over <= BRIEF_JOB;
         }
     }
@@ -150,11 +155,12 @@ impl Node {
         let plan = self.plans[&task.plan].plan.clone();
         let block = plan.block(task.index);
         let share = self.spec().storage_bytes / OUTPUT_SHARE;
-        self.make_room(block.output_bytes.min(share), Tenant::Output).ok()?;
+        let expected = self.ledger.expected(block);
+        self.make_room(expected.output_bytes.min(share), Tenant::Output).ok()?;
         let was_cut_short = |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM);
-        if block.output_bytes > share && self.ledger.task(task)?.runs.iter().any(was_cut_short) {
+        if expected.output_bytes > share && self.ledger.task(task)?.runs.iter().any(was_cut_short) {
             // Lack of room may be why, so this time the estimate is believed as far as it can be.
-            _ = self.make_room(block.output_bytes, Tenant::Output);
+            _ = self.make_room(expected.output_bytes, Tenant::Output);
         }
 
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
@@ -199,11 +205,12 @@ impl Node {
             listed: after_sync || !self.slots.last_was_brief,
             alone: must_run_alone(cell),
             exited: false,
+            ran: 0,
         };
         let id = JobId(self.slots.started);
         self.slots.started += 1;
         self.slots.jobs.insert(id, running);
-        let (width, left) = (share.width(self.spec()), self.local_runtime(block.runtime));
+        let (width, left) = (share.width(self.spec()), self.local_runtime(expected.runtime));
         self.slots.occupancy.seat(id, share, Occupant { urgency, width, ran: 0, left }, self.now);
         self.review_duties(task.plan, task.alone());
         self.effect(Effect::Run(Job {
@@ -286,7 +293,8 @@ impl Node {
             return self.job_lost(id, Some(size));
         }
         self.slots.vacate(id, self.now);
-        let Some(Running { name, lineage, label, epoch, .. }) = self.slots.jobs.remove(&id) else {
+        let Some(Running { name, lineage, label, epoch, ran, .. }) = self.slots.jobs.remove(&id)
+        else {
             return;
         };
         self.slots.setbacks = 0;
@@ -295,6 +303,7 @@ impl Node {
             self.run_failed(task, run, Marks::NONE, 0);
             (log_name(&name, run), Origin::Log { task, run })
         } else {
+            self.measure_run(task, ran, self.full_size(blob.size));
             let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
             self.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);

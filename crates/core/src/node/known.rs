@@ -35,6 +35,8 @@ pub struct Known {
     pub held_back: BTreeSet<u32>,
     /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
     pub side_bytes: BTreeMap<u32, u64>,
+    /// While this node leads the plan, the accepted tasks that it has found late or on time.
+    pub judged: Option<rangemap::RangeSet<u32>>,
     round_deadlines: bool,
     /// Some of its tasks have no inputs, or can run on only some nodes, which may lack them.
     is_claimable_bare: bool,
@@ -113,6 +115,7 @@ impl Known {
             round_deadlines: deadlines.len() > EXACT_DEADLINES,
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
+            judged: None,
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
             is_claimable_bare: plan

@@ -32,6 +32,7 @@ const SITES_A_BLOCK: usize = 1 << 20;
 struct Cut {
     lot: Lot,
     tasks: Range<u32>,
+    leased_work: Millis,
     longest_runtime: Millis,
     /// Its tasks stay at the lot's site, and their inputs come to them.
     anchored: bool,
@@ -48,14 +49,14 @@ impl Node {
         let (view, now) = (self.view(), self.now);
         let mut batches: BTreeMap<BatchId, Runs<TaskCell>> = BTreeMap::new();
         let mut notices = Vec::with_capacity(cuts.len());
-        for Cut { lot, tasks, longest_runtime, anchored, hosts } in cuts {
+        for Cut { lot, tasks, leased_work, longest_runtime, anchored, hosts } in cuts {
             let (holder, length) = self.policy.borrow_mut().place(&view, &lot);
             let holder = if self.is_retired(holder) { self.me } else { holder };
             let holder = match hosts.filter(|hosts| !hosts.is_empty() && !hosts.contains(&holder)) {
                 Some(hosts) => self.policy.borrow_mut().host(&view, &lot, &hosts),
                 None => holder,
             };
-            let lease = self.lease_for(holder, lot.work, longest_runtime, length);
+            let lease = self.lease_for(holder, leased_work, longest_runtime, length);
             let site = lot.site.filter(|_| anchored).map(Site::anchor);
             let cell = Shared::new(TaskCell { site, ..self.clocks.mint(holder, lease, now) });
             for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {
@@ -83,7 +84,10 @@ impl Node {
             let (stride, mut expected) = (block.tasks.len().div_ceil(SITES_A_BLOCK) as u32, None);
             let demand = block.demand(&self.fleet);
             let hosts: Option<Vec<_>> = demand.is_choosy().then(|| self.hosts(demand).collect());
-            let work = block.runtime * u64::from(demand.cores());
+            let runtime = self.ledger.expected(block).runtime;
+            // A lease covers the planner's estimate too, whatever the fleet has learned.
+            let (work, longest) = (runtime * u64::from(demand.cores()), runtime.max(block.runtime));
+            let leased_work = longest * u64::from(demand.cores());
             for index in block.tasks.clone() {
                 if (index - block.tasks.start) % stride == 0 {
                     expected = self.expected_site(&known.plan, index, &names);
@@ -105,12 +109,14 @@ impl Node {
                     Some(cut) if takes_it(cut) => {
                         cut.tasks.end += 1;
                         cut.lot.work += work;
-                        cut.longest_runtime = block.runtime.max(cut.longest_runtime);
+                        cut.leased_work += leased_work;
+                        cut.longest_runtime = longest.max(cut.longest_runtime);
                     }
                     _ => cuts.push(Cut {
                         lot: Lot { urgency, work, site, has_inputs },
                         tasks: index..index + 1,
-                        longest_runtime: block.runtime,
+                        leased_work,
+                        longest_runtime: longest,
                         anchored,
                         hosts: hosts.clone(),
                     }),

@@ -22,6 +22,7 @@ mod homes;
 pub mod inspect;
 mod intake;
 mod known;
+mod lateness;
 mod lost_runs;
 mod minting;
 mod names;
@@ -342,6 +343,8 @@ impl Node {
             ShardKey::Answer(panel, by) => self.panels.add_answer(panel, by),
             ShardKey::Wants(node) => self.wants_changed(node),
             ShardKey::Pins(node) if node == self.me => self.pins_changed(),
+            ShardKey::Estimates => self.estimates_changed(),
+            ShardKey::Late(_) => {}
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Release(id) => self.release_heard(id),
             ShardKey::Seal(prefix) => self.seal_heard(prefix),

@@ -230,6 +230,7 @@ impl Node {
         self.count_votes(plan, tasks.clone());
         self.void_skipped(plan, tasks.clone(), None);
         self.review_results(plan, tasks.clone());
+        self.count_late_tasks(plan, tasks.clone());
         self.ask_for_new_results(plan, tasks.clone());
         self.review_bids(plan, tasks.clone());
         self.review_duties(plan, tasks);

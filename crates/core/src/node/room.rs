@@ -166,7 +166,9 @@ impl Node {
         let cells = batches.flat_map(|batch| self.ledger.tasks(plan, batch.tasks()));
         let open = cells.filter(|(_, cell)| !cell.is_over() && !cell.cancelled());
         for (tasks, block) in open.flat_map(|(tasks, _)| known.plan.by_block(tasks)) {
-            *bytes = bytes.saturating_add(block.output_bytes.saturating_mul(tasks.len() as u64));
+            *bytes = bytes.saturating_add(
+                self.ledger.expected(block).output_bytes.saturating_mul(tasks.len() as u64),
+            );
         }
     }
 

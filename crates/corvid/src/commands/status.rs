@@ -28,16 +28,17 @@ pub fn run(args: Args) -> Outcome {
             text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
             for plan in plans {
                 let due = plan.due_in_s.map_or("-".to_owned(), output::due);
-                text.row([
-                    &plan.name,
-                    &plan.plan,
-                    &plan.tasks.to_string(),
-                    &due,
-                    &plan.counts.to_string(),
-                ]);
+                text.row([&plan.name, &plan.plan, &plan.tasks.to_string(), &due, &progress(plan)]);
             }
         }),
     })
+}
+
+/// The counts, with whatever would make "accepted" misleading by itself.
+fn progress(plan: &PlanStatus) -> String {
+    let caveats = [(plan.late, "late"), (plan.withdrawn, "withdrawn"), (plan.flagged, "flagged")];
+    let caveats = caveats.into_iter().filter(|&(count, _)| count > 0);
+    caveats.fold(plan.counts.to_string(), |text, (count, word)| format!("{text}; {count} {word}"))
 }
 
 pub fn describe(text: &mut Table, status: &PlanStatus) {
@@ -57,6 +58,7 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (false, "skipped", counts.skipped, "an input will never exist"),
         (false, "unknown", counts.unknown, "this node does not follow them"),
         (false, "flagged", status.flagged, "see `corvid flags`"),
+        (false, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),
     ];
     let width = status.tasks.to_string().len();

@@ -220,3 +220,22 @@ fn long_listings_and_large_orders_miss_no_task() {
     let cancelled = basin.run("r1", "tasks sol --state cancelled --json").exits(0).names();
     assert!(cancelled.into_iter().eq(named));
 }
+
+#[test]
+fn a_finished_plan_says_that_it_was_late_and_a_lost_keeper_shows() {
+    let basin = Basin::of(4);
+    basin.put("r1", "raw/1", "frame");
+    let task =
+        "name = 'out', kind = 'copy', inputs = ['raw/1'], runtime = '1s', output_size = '1 kB'";
+    basin.write("plan.toml", format!("name = 'p'\ntasks = [{{ {task}, deadline = '1ms' }}]"));
+    basin.run("r1", "submit plan.toml").exits(0);
+    basin.until("r2", "status", |ran| ran.mentions("1 accepted; 1 late"));
+    basin.run("r1", "status p").says("accepted after their deadline");
+
+    let client = basin.runtime.block_on(basin.fleet.node("r1").client()).unwrap();
+    let query = corvid_api::ViewQuery { stale: true };
+    let away = || basin.runtime.block_on(client.unsaved(&query)).unwrap().answer.away;
+    assert_eq!(away(), []);
+    basin.isolate("r1");
+    assert!(away().iter().any(|away| away.packs > 0 && away.keeper.node != "r1"));
+}

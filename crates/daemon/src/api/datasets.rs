@@ -77,7 +77,9 @@ pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> 
         let keeper = |(id, packs)| SoleKeeper { keeper: view::peer(node, id), packs };
         let mut keepers: Vec<_> = node.sole_keepers().into_iter().map(keeper).collect();
         keepers.sort_by_key(|keeper| Reverse(keeper.packs));
-        Ok(Unsaved { datasets, bytes, keepers })
+        let mut away: Vec<_> = node.absent_keepers().into_iter().map(keeper).collect();
+        away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
+        Ok(Unsaved { datasets, bytes, keepers, away })
     })
     .await
 }

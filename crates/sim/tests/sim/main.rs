@@ -5,6 +5,7 @@ mod cases;
 mod collapse;
 mod decrees;
 mod draining;
+mod estimates;
 mod full;
 mod hauling;
 mod homes;

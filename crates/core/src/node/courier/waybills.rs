@@ -108,7 +108,7 @@ impl Node {
                     let Some(node) = holder else { continue };
                     for (tasks, block) in known.plan.by_block(tasks) {
                         let (urgency, tasks) = (known.urgency(block, cell), tasks.len() as u32);
-                        let work = block.runtime.saturating_mul(tasks.into());
+                        let work = self.ledger.expected(block).runtime.saturating_mul(tasks.into());
                         let (due, priority) = (urgency.due, urgency.priority);
                         add(&mut stakes, Stake { node, due, priority, tasks, work });
                     }

@@ -53,20 +53,35 @@ impl Inspector<'_> {
 
     /// How many packs each node is the only known keeper of.
     pub fn sole_keepers(&self) -> BTreeMap<NodeId, u32> {
-        let mut keepers = BTreeMap::new();
-        for (_, shard) in self.node.ledger.shards() {
-            let Shard::Packs(series) = shard else { continue };
-            for (packs, tokens) in series.iter().filter(|(_, tokens)| !tokens.saved()) {
-                if let Some(keeper) = tokens.keepers().next() {
-                    *keepers.entry(keeper).or_default() += packs.len() as u32;
-                }
-            }
-        }
+        let mut keepers = self.count_packs(|keepers, _| keepers.len() == 1);
         // A pack that is still being filled has no token yet.
         for _ in self.node.shelf.packs().filter(|pack| pack.open) {
             *keepers.entry(self.node.me).or_default() += 1;
         }
         keepers
+    }
+
+    /// For each node that is out of contact, how many packs have one of their two copies there.
+    pub fn absent_keepers(&self) -> BTreeMap<NodeId, u32> {
+        let is_away = |node| node != self.node.me && !self.node.peers.contains_key(&node);
+        self.count_packs(|keepers, keeper| keepers.len() == 2 && is_away(keeper))
+    }
+
+    /// Adds up, for each keeper, the packs for which it `counts` among all their keepers. A copy on a
+    /// retired node is no copy, and a released pack needs none.
+    fn count_packs(&self, counts: impl Fn(&[NodeId], NodeId) -> bool) -> BTreeMap<NodeId, u32> {
+        let mut totals = BTreeMap::new();
+        for (_, shard) in self.node.ledger.shards() {
+            let Shard::Packs(series) = shard else { continue };
+            for (packs, tokens) in series.iter().filter(|(_, tokens)| !tokens.released) {
+                let keepers: smallvec::SmallVec<[_; 2]> =
+                    tokens.keepers().filter(|&keeper| !self.node.is_retired(keeper)).collect();
+                for &keeper in keepers.iter().filter(|&&keeper| counts(&keepers, keeper)) {
+                    *totals.entry(keeper).or_default() += packs.len() as u32;
+                }
+            }
+        }
+        totals
     }
 
     /// The datasets of which only this node's copy is known: how many, and their stored bytes.

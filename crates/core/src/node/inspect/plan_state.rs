@@ -11,7 +11,8 @@ use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header};
-use crate::plan::{Block, Plan};
+use crate::node::lateness::due;
+use crate::plan::Plan;
 use crate::sync::is_scoped;
 use crate::time::Millis;
 
@@ -26,6 +27,8 @@ pub struct PlanState {
     pub homes: Vec<NodeId>,
     /// It can come later than the header.
     pub definition: Option<Arc<Plan>>,
+    /// How many tasks its home has found accepted after their deadline.
+    pub late: u32,
     /// By number.
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     chances: Chances,
@@ -80,6 +83,7 @@ impl Inspector<'_> {
             submitters,
             homes,
             definition: None,
+            late: ledger.late_tasks(id),
             batches,
             chances,
         })
@@ -217,10 +221,4 @@ impl PlanState {
         }
         stuck
     }
-}
-
-/// The deadline that the planner set, which can be later than the one that the scheduler works to.
-pub(super) fn due(header: &Header, block: &Block, cell: Option<&TaskCell>) -> Millis {
-    let amended = cell.and_then(|cell| cell.orders.as_ref()?.deadline);
-    header.submitted.saturating_add(amended.map_or(block.deadline, |(_, span)| span))
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::plan_state::due;
 use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, Run, TaskCell, Token};
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::execute::log_name;
+use crate::node::lateness::due;
 use crate::plan::{Outline, Plan};
 use crate::time::Millis;
 

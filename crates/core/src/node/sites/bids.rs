@@ -38,7 +38,8 @@ impl Node {
         let outweighs_lead = |index| {
             let lead = self.supplier(plan, &known.plan.input(index, block.lead));
             lead.is_none_or(|it| {
-                bytes / 2 >= self.plans[&it.plan].plan.block(it.index).output_bytes
+                bytes / 2
+                    >= self.ledger.expected(self.plans[&it.plan].plan.block(it.index)).output_bytes
             })
         };
         // Where a node made the lead too, it has said so.

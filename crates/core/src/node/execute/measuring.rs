@@ -1,0 +1,126 @@
+//! Comparing this node's finished runs with what was expected of them.
+//!
+//! A correction is sent to the whole fleet and makes every node look over its queue. So a node makes
+//! one only when chance cannot explain what it saw. journal/learned-estimates.md has the figures.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use crate::ids::TaskId;
+use crate::ledger::estimates::{Class, Correction, Factor};
+use crate::plan::Block;
+use crate::time::Millis;
+
+/// The runs of a class are judged when there are this many. After the last, the count starts again.
+const TALLIES: [usize; 5] = [3, 6, 12, 24, 48];
+/// As logarithms: an error that is not worth correcting, and the least spread of runs to allow for.
+const TOLERANCE: f64 = 0.05;
+const LEAST_SPREAD: f64 = 0.35;
+/// How many standard errors chance is allowed.
+const DOUBT: f64 = 3.2;
+/// A run counts for at most this many times the median, since its node may have been frozen.
+const OUTLIER: f64 = 8.0;
+/// A correction is replaced by one from this many times the runs, even if they agree.
+const FIRMER: usize = 4;
+/// Nodes whose true speeds differ would correct each other for ever. So each time that a node overturns
+/// a correction it lets twice as many runs pass before it objects to less than this ratio.
+const GROSS: f64 = 2.5;
+const MOST_OBJECTIONS: u32 = 8;
+const MOST_CLASSES: usize = 256;
+
+#[derive(Debug, Default)]
+pub struct Measurements(BTreeMap<Class, Tally>);
+
+#[derive(Debug, Default)]
+struct Tally {
+    /// Each run's runtime and output over the planner's estimates.
+    ratios: Vec<[f32; 2]>,
+    objections: u32,
+    runs_to_pass: u32,
+}
+
+impl Measurements {
+    /// Adds a run. Gives the runs and factors of a correction, if the `known` one no longer holds.
+    fn add(
+        &mut self,
+        class: Class,
+        ratios: [f64; 2],
+        known: Option<Correction>,
+    ) -> Option<(u8, [Factor; 2])> {
+        if self.0.len() >= MOST_CLASSES && !self.0.contains_key(&class) {
+            self.0.clear();
+        }
+        let tally = self.0.entry(class).or_default();
+        tally.ratios.push(ratios.map(|ratio| ratio as f32));
+        tally.runs_to_pass = tally.runs_to_pass.saturating_sub(1);
+        let runs = Some(tally.ratios.len()).filter(|runs| TALLIES.contains(runs))?;
+
+        let believed = known.unwrap_or_default().factors;
+        let seen = [0, 1].map(|k| Mean::of(tally.ratios.iter().map(|ratios| ratios[k].into())));
+        let errors = [0, 1].map(|k| (seen[k].ratio / believed[k].ratio()).ln().abs());
+        let least = if tally.runs_to_pass > 0 { GROSS.ln() } else { 0.0 };
+        let is_wrong = [0, 1].iter().any(|&k| errors[k] > seen[k].margin.max(least));
+        let is_firmer = known.is_some_and(|known| runs >= FIRMER * usize::from(known.runs));
+        if is_wrong && known.is_some() {
+            tally.objections = MOST_OBJECTIONS.min(tally.objections + 1);
+            tally.runs_to_pass = (runs as u32) << tally.objections;
+        }
+        // Runs from before a change would hold the next judgement back.
+        if is_wrong || Some(&runs) == TALLIES.last() {
+            tally.ratios.clear();
+        }
+        (is_wrong || is_firmer).then(|| (runs as u8, seen.map(|mean| Factor::near(mean.ratio))))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Mean {
+    ratio: f64,
+    /// How far from the truth it may be, as a logarithm.
+    margin: f64,
+}
+
+impl Mean {
+    fn of(ratios: impl Iterator<Item = f64>) -> Self {
+        let mut ratios: Vec<f64> = ratios.collect();
+        ratios.sort_by(f64::total_cmp);
+        let (count, most) = (ratios.len() as f64, ratios[ratios.len() / 2] * OUTLIER);
+        let capped = || ratios.iter().map(|ratio| ratio.min(most));
+        let ratio = capped().sum::<f64>() / count;
+        let variance = capped().map(|it| (it / ratio - 1.0).powi(2)).sum::<f64>() / (count - 1.0);
+        Self { ratio, margin: TOLERANCE + DOUBT * variance.sqrt().max(LEAST_SPREAD) / count.sqrt() }
+    }
+}
+
+impl Node {
+    /// Learns from a run that took this long here, and gave an output of this size at full scale.
+    pub(super) fn measure_run(&mut self, task: TaskId, ran: Millis, output_bytes: u64) {
+        let Some(known) = self.plans.get(&task.plan) else { return };
+        let block = known.plan.block(task.index);
+        let ratio = |seen: u64, estimate: u64| seen.max(1) as f64 / estimate.max(1) as f64;
+        let time = ratio(ran, block.runtime) * self.spec().speed;
+        let (class, ratios) = (Class::of(block), [time, ratio(output_bytes, block.output_bytes)]);
+        let known = self.ledger.correction(class);
+        if let Some((runs, factors)) = self.slots.measurements.add(class, ratios, known) {
+            self.ledger.correct(class, runs, factors);
+        }
+    }
+
+    pub(in crate::node) fn estimates_changed(&mut self) {
+        let mut stale = Vec::new();
+        for (plan, known) in self.plans.open() {
+            let first_duty = |tasks| self.agenda.within(plan, tasks).next();
+            let blocks =
+                first_duty(0..known.header.tasks).into_iter().flat_map(|_| known.plan.blocks());
+            let is_stale = |block: &&Block| {
+                first_duty(block.tasks.clone()).is_some_and(|(_, duty)| {
+                    duty.work != self.ledger.expected(block).runtime.max(1) * u64::from(duty.width)
+                })
+            };
+            stale.extend(blocks.filter(is_stale).map(|block| (plan, block.tasks.clone())));
+        }
+        self.contacts.status_wanted |= !stale.is_empty();
+        stale.into_iter().for_each(|(plan, tasks)| self.review_duties(plan, tasks));
+        self.set_tempo();
+    }
+}

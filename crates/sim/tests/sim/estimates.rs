@@ -1,0 +1,80 @@
+//! Runtimes and output sizes are learned from finished runs, and late tasks are counted.
+
+use corvid_core::ids::NodeId;
+use corvid_core::ledger::ShardKey;
+use corvid_core::ledger::estimates::Estimate;
+use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+/// Four linked rovers, with tasks whose inputs are on the first. They are due in this long.
+fn backlog(count: u32, runtime: &str, deadline: &str, truth: &str) -> Simulation {
+    let plan = format!(
+        "[[tasks]]\nname = 't/{{i}}'\neach = {{ i = '1..{count}' }}\nkind = 'work'\nnear = 'rover-1'\n\
+         inputs = ['raw/{{i}}']\nruntime = '{runtime}'\noutput_size = '1 kB'\ndeadline = '{deadline}'\n"
+    );
+    let mut world = Script::new().with(truth).rovers(4, "64 GB").submit("rover-1", &plan).start();
+    world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+    (1..=count).for_each(|i| world.put_now(NodeId(0), &format!("raw/{i}"), 1_000).unwrap());
+    world
+}
+
+fn finishes(world: &mut Simulation, count: u32, within: u64) -> bool {
+    let are_final =
+        |world: &Simulation| (1..=count).all(|i| world.audit().is_final(&format!("t/{i}")));
+    world.wait_for(within, are_final).unwrap()
+}
+
+fn expected(world: &Simulation, node: u16) -> Estimate {
+    world.node(NodeId(node)).unwrap().ledger().expected(&world.scenario().all_tasks().blocks()[0])
+}
+
+#[test]
+fn idle_nodes_take_over_a_queue_that_proves_slow() -> Outcome {
+    let mut world = backlog(80, "600ms", "1d", "runtime_factor = 100\noutput_factor = 20");
+    // One slot alone would need 80 minutes, and all four 20.
+    assert!(finishes(&mut world, 80, 30 * MINUTE));
+    world.inject(NodeId(3), FaultKind::Crash { lasting: SECOND });
+    world.run_for(MINUTE)?;
+    for node in 0..4 {
+        let Estimate { runtime, output_bytes } = expected(&world, node);
+        assert!(runtime.abs_diff(60_000) < 1_000 && output_bytes.abs_diff(20_000) < 300);
+    }
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn estimates_that_are_too_high_are_lowered_despite_noise() {
+    let mut world = backlog(400, "3m", "1d", "runtime_factor = 0.333\nruntime_noise = 0.3");
+    assert!(finishes(&mut world, 400, 4 * HOUR));
+    assert!(expected(&world, 2).runtime.abs_diff(60_000) < 9_000, "{:?}", expected(&world, 2));
+    audited(world);
+}
+
+#[test]
+fn noise_and_a_frozen_node_leave_a_sound_estimate_alone() -> Outcome {
+    let mut world = backlog(1_000, "1m", "1d", "runtime_noise = 0.3");
+    world.run_for(30 * SECOND)?;
+    world.inject(NodeId(0), FaultKind::Pause { lasting: HOUR });
+    assert!(finishes(&mut world, 1_000, 12 * HOUR));
+    let ledger = world.node(NodeId(0)).unwrap().ledger();
+    assert!(ledger.shards().all(|(key, _)| key != ShardKey::Estimates));
+    Ok(())
+}
+
+#[test]
+fn every_node_hears_how_many_tasks_were_late_also_across_a_restart() -> Outcome {
+    let mut world = backlog(40, "10m", "35m", "");
+    world.run_for(HOUR)?;
+    world.inject(NodeId(0), FaultKind::Crash { lasting: MINUTE });
+    assert!(finishes(&mut world, 40, 48 * HOUR));
+    world.run_for(10 * MINUTE)?;
+    let plan = world.plan_id(0).unwrap();
+    let late = [0, 1, 2, 3].map(|node| world.node(NodeId(node)).unwrap().ledger().late_tasks(plan));
+    let report = audited(world);
+    assert!(report.on_time > 0 && late == [40 - report.on_time as u32; 4], "{late:?} {report}");
+    Ok(())
+}
