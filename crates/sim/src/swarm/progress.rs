@@ -151,12 +151,12 @@ impl Group<'_> {
         self.members().any(has_live_copy)
     }
 
-    /// It is on two disks, or it was when the group last had word of it.
+    /// It is on two disks, or it was when the group last had word of it, or until a release.
     fn is_saved(&self, name: &str) -> bool {
         let audit = self.world.audit();
         let held =
             |least| audit.packs_of(name).iter().any(|&pack| audit.holders(pack).len() >= least);
-        held(2) || (!self.has(name) && audit.was_saved(name))
+        held(2) || audit.was_saved(name) && (!self.has(name) || audit.was_released(name))
     }
 }
 
