@@ -1,4 +1,4 @@
-//! Where a further copy goes while one of a pack's keepers is overdue.
+//! Where a further copy goes while one of a pack's keepers is overdue, or is a lander that is full.
 
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
@@ -11,16 +11,24 @@ const FRESH_SHARE: u64 = 8;
 /// A lander is worth waiting for if the mean wait is under one part in this many of the `silence`.
 const WAIT_SHARE: u64 = 8;
 
-/// Whether this peer should take the overdue keeper's place. Only the other keeper asks, so that
-/// the pack crosses one link once. It asks a rover only if it meets no lander or archive that would do.
+/// Whether this peer should take the place of an overdue keeper, or of this one because it is full.
+/// Only a keeper that is present asks, so that the pack crosses one link once. It asks a rover only
+/// if it meets no lander or archive that would do.
 pub fn wants_further_copy(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Cargo<'_>) -> bool {
     let is_overdue = |node| view.absences.is_overdue(node);
-    if !cargo.cell.kept_by(view.me) || cargo.leaving || !cargo.cell.keepers().any(is_overdue) {
+    let mine = &view.load;
+    let room = if cargo.label.is_results() { mine.result_room_bytes } else { mine.room_bytes };
+    let is_full = view.role(view.me) > Role::Rover && room == 0;
+    if !cargo.cell.kept_by(view.me)
+        || cargo.leaving
+        || !is_full && !cargo.cell.keepers().any(is_overdue)
+    {
         return false;
     }
     let would_do = |&(node, wait_min): &(NodeId, u16)| {
         view.role(node) > Role::Rover
             && !is_overdue(node)
+            && !cargo.cell.kept_by(node)
             && Millis::from(wait_min) * MINUTE < view.fleet.silence / WAIT_SHARE
     };
     view.role(peer) > Role::Rover

@@ -35,6 +35,7 @@ impl Node {
         self.claim_orphans();
         self.drop_needless_partials();
         self.count_awaited_results();
+        self.shed_duties();
         self.let_go();
         self.releases.retry_stowed();
         self.drop_relayed();

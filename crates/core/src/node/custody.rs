@@ -21,6 +21,9 @@ use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::record::{Record, RecordKey};
 
+/// A full lander offers the duty for this many packs at a time: a few gigabytes.
+const SHED_PACKS: usize = 256;
+
 #[derive(Debug)]
 pub struct Custody {
     /// The two highest roles in the fleet, highest first. Copies drain until they get there.
@@ -169,6 +172,8 @@ impl Node {
         let cell = self.speak_for(&manifest, take_token);
         let awaited = self.bound_for(&manifest).iter().any(|&node| cell.awaited_by(node));
 
+        let makes_way = cell.kept_by(self.me) && self.is_crowded_out();
+
         let (me, custody) = (self.me, &mut self.custody);
         let drained = custody.is_drained(&self.fleet, &cell);
         let role = self.fleet.role(me);
@@ -188,6 +193,7 @@ impl Node {
         } else if stored.undrained
             || !drained
             || awaited
+            || makes_way
             || !custody.suspects.is_secure(&cell)
             || self.habits.flood
         {
@@ -215,12 +221,25 @@ impl Node {
         let lost = cell.keepers().filter(|&keeper| keeper != me && self.is_retired(keeper));
         lost.filter_map(|keeper| cell.retract(keeper)).for_each(|fact| facts.join(&fact));
         let calls = |cell: &PackCell| self.custody.suspects.calls_on(cell, me, &self.fleet);
+        let is_secure = self.custody.suspects.is_secure(&cell);
+        let is_full = |keeper: NodeId| {
+            let load = self.peers.get(&keeper).and_then(|peer| peer.load.as_ref());
+            self.fleet.role(keeper) > Role::Rover && load.is_some_and(|it| it.room_bytes == 0)
+        };
+        let relieves = take_token && cell.keepers().any(is_full);
         // A sender may ask for a token unaware that the duty has already drained past this role.
-        let drained_past = self.custody.suspects.is_secure(&cell)
+        let drained_past = is_secure
+            && !relieves
             && cell.keepers().all(|keeper| self.fleet.role(keeper) > self.spec().role);
-        if calls(&cell) || take_token && !cell.kept_by(me) && !drained_past {
+        let is_called = calls(&cell) && (!is_secure || self.has_room_to_keep(manifest.id));
+        if is_called || take_token && !cell.kept_by(me) && !drained_past {
             let rests_here = self.spec().role >= self.custody.final_roles[1].max(Role::Lander);
-            facts.join(&cell.take_tidily(me, rests_here, |cell| !calls(cell)));
+            // A tidy token would stay below that of a full lander, and so never free its copy.
+            facts.join(&if relieves {
+                cell.take(me)
+            } else {
+                cell.take_tidily(me, rests_here, |cell| !calls(cell))
+            });
         }
         if cell.arrival(me) != Some(Arrived::Here) && self.is_bound_here(manifest) {
             facts.join(&cell.report(me, Arrived::Here));
@@ -290,6 +309,18 @@ impl Node {
             self.review_every_pack();
         }
         self.review_homes();
+    }
+
+    /// Offers its duties to others, while it needs their room for results.
+    pub(super) fn shed_duties(&mut self) {
+        if self.is_crowded_out() {
+            let in_memory = self.shelf.packs().map(|stored| stored.manifest.id);
+            let packs = in_memory.chain(self.shelf.stowed.inventory.packs.iter());
+            let is_kept =
+                |&pack: &PackId| self.ledger.pack(pack).is_some_and(|it| it.kept_by(self.me));
+            let packs: Vec<_> = packs.filter(is_kept).take(SHED_PACKS).collect();
+            packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+        }
     }
 
     pub(super) fn review_every_pack(&mut self) {

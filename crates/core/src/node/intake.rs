@@ -129,7 +129,9 @@ impl Node {
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let cell = self.ledger.pack(manifest.id);
         let sound = cell.is_some_and(|cell| self.custody.is_sound(cell));
-        if self.is_bound_here(manifest) && !self.can_wait_elsewhere(manifest) {
+        // Results that were here and gave up their room would only push out others in turn.
+        let has_been_here = cell.is_some_and(|it| it.arrival(self.me) == Some(Arrived::Evicted));
+        if self.is_bound_here(manifest) && !has_been_here && !self.can_wait_elsewhere(manifest) {
             Tenant::Output
         } else if self.wanted_names(manifest).next().is_some() {
             Tenant::Asked

@@ -22,6 +22,8 @@ const DAYS_KEPT_FREE: u64 = 2;
 const UNDECLARED_SHARE: u64 = 8;
 /// At most one part in this many of a disk is kept for the results that its plans have yet to make.
 const AWAITED_SHARE: u64 = 2;
+/// A node that has had to turn a pack of its own away keeps room for this many like it.
+const LIKE_PACKS: u64 = 16;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
 const RESULTS_SHARE: u64 = 20;
 /// One part in this many is left for the metadata store, which grows between measurements.
@@ -172,6 +174,36 @@ impl Node {
         }
     }
 
+    /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
+    /// No room would help one that is larger than the disk.
+    fn awaited_room(&self) -> u64 {
+        let refused = self.disk.shortages.recent(self.now).map(|it| it.needed_bytes);
+        let refused = refused.filter(|&bytes| bytes < self.capacity()).unwrap_or(0);
+        let bytes = self.disk.awaited_bytes.max(refused.saturating_mul(LIKE_PACKS));
+        bytes.min(self.capacity() / AWAITED_SHARE)
+    }
+
+    /// Whether this is a lander or archive whose duties fill the room that its own results need.
+    /// Duties drain to it, so nothing else would ever take them off it.
+    pub(super) fn is_crowded_out(&self) -> bool {
+        self.spec().role > Role::Rover
+            && self.awaited_room() > 0
+            && !self.is_roomy()
+            && self.room_for(Tenant::Guest) == 0
+    }
+
+    /// Whether a pack that is here would fit among the guests, if it could no longer be deleted.
+    pub(super) fn has_room_to_keep(&self, pack: PackId) -> bool {
+        let spare = self.shelf.get(pack).filter(|stored| stored.spare);
+        self.is_roomy()
+            || self.room_for(Tenant::Guest) > spare.map_or(0, |stored| stored.usage.bytes)
+    }
+
+    /// A quick answer for the usual lander, which is far from full.
+    fn is_roomy(&self) -> bool {
+        self.shelf.used_bytes + self.reserve() < self.capacity() / 4
+    }
+
     fn taken_bytes(&self) -> u64 {
         self.shelf.used_bytes + self.incoming.values().map(|incoming| incoming.bytes).sum::<u64>()
     }
@@ -185,12 +217,11 @@ impl Node {
         let free = self.capacity().saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity() / RESULTS_SHARE);
-        let awaited = self.disk.awaited_bytes.min(self.capacity() / AWAITED_SHARE);
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve() / 4,
             Tenant::GuestResult | Tenant::Repair => self.reserve(),
             // The reserve has a share for results already.
-            Tenant::Guest => self.reserve() + awaited.saturating_sub(share),
+            Tenant::Guest => self.reserve() + self.awaited_room().saturating_sub(share),
             Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
             Tenant::Asked | Tenant::Output => self.reserve() / 4,
             // Cache cannot be deleted while it arrives, and peers may send it without end.

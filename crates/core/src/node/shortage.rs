@@ -18,18 +18,32 @@ pub struct Shortage {
 pub struct Shortages {
     /// With when it was, on the local clock.
     last: Option<(Shortage, Millis)>,
+    /// As much has been found since.
+    is_over: bool,
 }
 
 impl Shortages {
-    /// Takes the outcome of making room. A shortage is over once as much has been found again.
+    /// Takes the outcome of making room.
     pub fn note(&mut self, needed_bytes: u64, outcome: Result<(), u64>, now: Millis) {
-        self.last = match outcome {
-            Ok(()) => self.last.filter(|(last, _)| last.needed_bytes > needed_bytes),
-            Err(free_bytes) => Some((Shortage { needed_bytes, free_bytes }, now)),
-        };
+        match outcome {
+            Ok(()) => {
+                self.is_over |= self.last.is_some_and(|(it, _)| it.needed_bytes <= needed_bytes)
+            }
+            Err(free_bytes) => {
+                *self = Self {
+                    last: Some((Shortage { needed_bytes, free_bytes }, now)),
+                    is_over: false,
+                }
+            }
+        }
+    }
+
+    /// The last one, even if it is over.
+    pub fn recent(&self, now: Millis) -> Option<Shortage> {
+        self.last.filter(|&(_, at)| now < at + REMEMBERED_FOR).map(|(shortage, _)| shortage)
     }
 
     pub fn current(&self, now: Millis) -> Option<Shortage> {
-        self.last.filter(|&(_, at)| now < at + REMEMBERED_FOR).map(|(shortage, _)| shortage)
+        self.recent(now).filter(|_| !self.is_over)
     }
 }

@@ -211,3 +211,28 @@ fn a_home_keeps_room_for_the_results_that_it_waits_for() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_lander_that_is_full_of_raw_data_hands_it_back_to_get_its_results() -> Outcome {
+    let plan = "name = 'p'\n[[tasks]]\nname = 't/{i}'\neach = { i = '1..60' }\nkind = 'work'\n\
+                runtime = '10s'\noutput_size = '10 MB'\ndeadline = '1d'\n";
+    for archives in [0, 1] {
+        let script =
+            Script::new().rovers(3, "64 GB").nodes("lander", 1, "storage = '400 MB'\nslots = 1");
+        let script = (0..archives)
+            .fold(script, |it, _| it.nodes("archive", 1, "storage = '8 TB'\nslots = 0"));
+        let submit = "[[submit]]\nat = '12h'\nnode = 'lander-1'\nplan = 'p.toml'";
+        let mut world = script.file("p.toml", plan).with(submit).start();
+        let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+        world.connect_all(&nodes, FAST);
+        (0..30).try_for_each(|i| world.put_now(nodes[0], &format!("raw/{i}"), 40 * MB))?;
+        world.run_for(11 * HOUR)?;
+        assert!(world.disk(nodes[3]).used_bytes() > 350 * MB);
+        let all_home =
+            |world: &Simulation| (1..=60).all(|i| world.audit().is_final(&format!("t/{i}")));
+        assert!(world.wait_for(5 * HOUR, all_home)?, "{archives} archives");
+        comes_to_rest(&mut world)?;
+        audited(world);
+    }
+    Ok(())
+}
