@@ -83,6 +83,8 @@ Cache could take all free room while it arrived, and was not deletable until it 
 
 ## A cut that outlasts the silence
 
+What was chosen here has since been [replaced](overdue-keepers.md).
+
 Thirty simulated sols refused 774 raw items at one commit and 930 at a later one. [The first guess](backlog.md) was a team that is
 short of links, and work on that did not remove them. A run that was stopped at sol 26 had refused none, which put the refusals in
 the last four sols. The contact plan then gave the answer with no simulation: rover 47 is alone for 53.8 hours from sol 26.2, and its instrument

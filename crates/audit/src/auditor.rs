@@ -21,7 +21,7 @@ use crate::checks::answers::AnswerCheck;
 use crate::checks::lease::{Grant, LeaseCheck};
 use crate::checks::raw::RawCheck;
 use crate::checks::saved::SavedCheck;
-use crate::copies::Copies;
+use crate::copies::{Copies, PackCopies};
 use crate::evidence::{Answer, Evidence};
 use crate::failures::Failures;
 use crate::findings::{Findings, Promise};
@@ -206,10 +206,12 @@ impl Auditor {
         if is_released && !(is_rover && self.raw.is_raw(pack)) {
             self.copies.discharge(node, pack);
         }
-        // A retired keeper's acknowledgment still counts for data that nobody need keep.
-        let retired = if is_released { Vec::new() } else { self.copies.known_retired(node) };
+        let retired = self.copies.known_retired(node);
+        let count = |left: &PackCopies| {
+            if is_released { left.acknowledged_count() } else { left.excused_count(&retired) }
+        };
         if let Some(left) = self.copies.remove(at, node, pack, false)
-            && left.excused_count(&retired) < 2
+            && count(left) < 2
         {
             self.saved.dropped_second_copy(pack, left, &mut self.findings);
             if is_rover {

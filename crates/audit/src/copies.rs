@@ -28,7 +28,9 @@ pub struct PackCopies {
     pub holders: SmallVec<[NodeId; 8]>,
     /// The nodes whose copy a fault took. Others may count on those copies until the repair.
     pub bereft: SmallVec<[NodeId; 8]>,
-    /// Those of them whose copy has rotted, and that have yet to find out.
+    /// The same, repaired or not. Released data is not repaired, and their acknowledgments stand.
+    ever_bereft: SmallVec<[NodeId; 2]>,
+    /// Those whose copy has rotted, and that have yet to find out.
     pub rotten: SmallVec<[NodeId; 2]>,
     /// The nodes that had it, and deleted it as a planner's release allowed. They still count.
     pub discharged: SmallVec<[NodeId; 2]>,
@@ -50,6 +52,11 @@ impl PackCopies {
         let unrepaired =
             self.top.iter().any(|(_, node)| self.bereft.contains(node) && !retired.contains(node));
         self.keepers().count() + usize::from(unrepaired)
+    }
+
+    /// For released data, promise 2 asks only that two others have stored it.
+    pub fn acknowledged_count(&self) -> usize {
+        self.keepers().count() + self.ever_bereft.len()
     }
 
     /// The nodes that have the pack, or had it until it was released.
@@ -91,6 +98,7 @@ impl Copies {
         copies.bereft.retain(|other| *other != node);
         copies.discharged.retain(|other| *other != node);
         copies.rotten.retain(|other| *other != node);
+        copies.ever_bereft.retain(|other| *other != node);
         if !copies.holders.contains(&node) {
             copies.holders.push(node);
             copies.stored_at.push(at);
@@ -137,6 +145,7 @@ impl Copies {
         copies.holders.remove(place);
         copies.stored_at.remove(place);
         copies.bereft.extend(by_fault.then_some(node));
+        copies.ever_bereft.extend(by_fault.then_some(node));
         if copies.holders.len() == 1 && !copies.bereft.is_empty() {
             self.short_since.entry(pack).or_insert(at);
         }

@@ -76,6 +76,25 @@ fn a_release_does_not_excuse_a_rover_that_two_others_never_relieved() {
 }
 
 #[test]
+fn a_keeper_that_lost_released_data_counts_for_a_rover_and_one_that_evicted_it_does_not() {
+    let broken = |left_by| {
+        let pack = &old_raw();
+        let before = vec![
+            stored(0, old_raw()),
+            (2 * MINUTE, 4, left_by),
+            (3 * MINUTE, 0, Evidence::Repaired),
+        ];
+        play(
+            "[]",
+            [before, saved_at(1, pack), released_at(4), dropped_at(5, &[3, 0], pack)].concat(),
+        )
+        .raw
+    };
+    let (wiped, evicted) = (Evidence::DiskReplaced(Vec::new()), Evidence::Dropped(old_raw().id));
+    assert_eq!([broken(wiped), broken(evicted)], [0, 1]);
+}
+
+#[test]
 fn a_release_does_not_excuse_deleting_a_result_that_is_not_accepted() {
     let broken = |accepted: bool| {
         let pack = &named_result(3, "old/t", "old/t");

@@ -129,6 +129,8 @@ impl World {
 
     pub(super) fn report_rot(&mut self, id: NodeId, pack: PackId) {
         if self.process(id).node.is_last_copy(pack) {
+            // An item that has just joined the pack is in no step yet.
+            self.poll(id);
             self.sync_now(id);
             for index in self.hosts[id].disk.intact_items(pack) {
                 let bytes = self.stage(id);
