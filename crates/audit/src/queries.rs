@@ -38,6 +38,11 @@ impl Auditor {
         self.packs_of(name).into_iter().any(|pack| self.saved.is_saved(pack))
     }
 
+    /// The node at which a submission is counted. `None` if that is destroyed, and none took over.
+    pub fn home_of(&self, submission: usize) -> Option<NodeId> {
+        Some(self.tasks.plans[submission].home).filter(|&home| !self.homes.is_destroyed(home))
+    }
+
     /// Whether the plan's counted home has said that this task's result is accepted and readable.
     pub fn is_final(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.progress.journeys[task].final_at.is_some())

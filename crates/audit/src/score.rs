@@ -67,8 +67,7 @@ impl Auditor {
         let mut all = Tally::default();
         for (place, submitted) in self.tasks.plans.iter().enumerate() {
             let plan = &submitted.plan;
-            let home = Some(submitted.home).filter(|&home| !self.homes.is_destroyed(home));
-            let home = home.map(|home| self.fleet.node(home).name.clone());
+            let home = self.home_of(place).map(|home| self.fleet.node(home).name.clone());
             for block in plan.blocks() {
                 let mut tally = Tally::default();
                 for task in block.tasks.clone().map(|index| Task { plan: place, index }) {

@@ -16,6 +16,9 @@ use crate::world::SCRUB_PERIOD;
 /// and then perhaps those of its own claims.
 const FINISH_TIME: Millis = 96 * HOUR;
 
+/// With one seed in this many, a loss of data is the loss of a plan's home.
+const HOME_LOST_EVERY: u64 = 5;
+
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
 #[derive(Clone, Debug)]
@@ -85,7 +88,8 @@ impl Case {
                 weather.dispute(dice, &storm);
             }
             if may_lose && dice.chance(0.6) {
-                weather.lose_data(dice, &roster, &storm);
+                let home = work.home.filter(|_| seed.is_multiple_of(HOME_LOST_EVERY));
+                weather.lose_data(dice, &roster, &storm, home);
                 may_lose = storms_left > 0 && roster.has_room(&weather.alive);
                 if may_lose {
                     let calm = now..now + roster.silence + SCRUB_PERIOD + 3 * HOUR;

@@ -2,9 +2,9 @@
 
 use corvid_core::Node;
 use corvid_core::ids::{NodeId, PlanId, TaskId};
-use corvid_core::plan::Plan;
 use corvid_core::time::Millis;
-use corvid_formats::scenario::{Ask, FaultKind, RawItem};
+use corvid_core::time::SOL;
+use corvid_formats::scenario::{Ask, Fault, FaultKind, RawItem, Submission};
 
 use super::Case;
 use super::fleet::{BROKEN, FLAKY};
@@ -90,8 +90,18 @@ impl Group<'_> {
         for (place, submission) in scenario.submissions.iter().enumerate() {
             let Some(id) = self.world.plan_id(place) else { continue };
             let Some(informed) = self.members().find(|node| knows(node, id)) else { continue };
+            let home = self.world.audit().home_of(place);
+            // The results of an old plan stay where they are until a planner asks.
+            let is_recent = |fault: &Fault| {
+                fault.node == submission.node
+                    && fault.kind == FaultKind::Destroy
+                    && fault.at < submission.at + SOL
+            };
+            if home.is_none() && self.has_quorum && scenario.faults.iter().any(is_recent) {
+                return Err(format!("no node took over {}", submission.plan.def().name));
+            }
             for index in 0..submission.plan.task_count() {
-                self.check_task(&submission.plan, index, submission.node).map_err(|stuck| {
+                self.check_task(submission, index, home).map_err(|stuck| {
                     format!(
                         "{stuck}; its state is {:?}",
                         informed.ledger().task(TaskId { plan: id, index }).map(|cell| &**cell)
@@ -102,7 +112,13 @@ impl Group<'_> {
         Ok(())
     }
 
-    fn check_task(&self, plan: &Plan, task: u32, home: NodeId) -> Result<(), String> {
+    fn check_task(
+        &self,
+        submission: &Submission,
+        task: u32,
+        home: Option<NodeId>,
+    ) -> Result<(), String> {
+        let plan = &submission.plan;
         let (name, block, audit) = (plan.name(task), plan.block(task), self.world.audit());
         let runners = audit.runners(&name);
         let may_fail = block.kind == BROKEN || block.kind == FLAKY;
@@ -126,14 +142,18 @@ impl Group<'_> {
         let is_settled = |input: &String| {
             self.world.scenario().producer(input).is_none() || audit.is_final(input)
         };
+        // A node that takes over cannot gather a result that a planner has had deleted.
+        let is_gone =
+            home != Some(submission.node) && audit.was_released(&name) && !self.has(&name);
         // Votes are never reopened, so a flagged task may stay split until a planner steps in.
         let may_be_accepted = self.has_quorum
-            && self.nodes.contains(&home)
+            && home.is_some_and(|home| self.nodes.contains(&home))
+            && !is_gone
             && inputs.iter().all(is_settled)
             && !(may_fail && block.verify)
             && !audit.was_flagged(&name);
         if may_be_accepted && !audit.is_final(&name) {
-            return stuck("is saved, but not accepted and readable where it was submitted");
+            return stuck("is saved, but not accepted and readable at its home");
         }
         Ok(())
     }

@@ -88,10 +88,21 @@ impl Weather {
 
     /// One `destroy`, `wipe`, `rollback` or `rot`. A fleet loses one node for good at most, and may
     /// then retire it.
-    pub fn lose_data(&mut self, dice: &mut Dice, roster: &Roster, storm: &Range<Millis>) {
-        let (at, node) = (dice.moment(storm), dice.pick(&self.alive));
+    /// If a plan's `home` is given, with when it takes the plan, that is the node to destroy.
+    pub fn lose_data(
+        &mut self,
+        dice: &mut Dice,
+        roster: &Roster,
+        storm: &Range<Millis>,
+        home: Option<(NodeId, Millis)>,
+    ) {
+        let (at, node) = match home {
+            Some((home, submitted)) => (dice.moment(&(submitted..storm.end)), home),
+            None => (dice.moment(storm), dice.pick(&self.alive)),
+        };
         let lasting = outage(dice, at, storm);
-        match dice.between(0, 4) {
+        let kind = if home.is_some() { 0 } else { dice.between(0, 4) };
+        match kind {
             0 if self.alive.len() == roster.names.len() => {
                 self.fault(at, node, "destroy", "");
                 self.alive.retain(|&other| other != node);

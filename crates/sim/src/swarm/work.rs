@@ -14,6 +14,8 @@ pub struct Work {
     pub blocks: String,
     /// Names and texts.
     pub plans: Vec<(String, String)>,
+    /// Where and when the latest plan is submitted.
+    pub home: Option<(NodeId, Millis)>,
 }
 
 /// The raw data of one `[[produce]]` block.
@@ -128,7 +130,9 @@ impl Work {
         }
         let file = format!("plan-{round}.toml");
         let submitted = if dice.chance(0.5) { storm.start } else { dice.moment(storm) };
-        self.request("submit", submitted, anyone(dice), &format!("plan = \"{file}\""));
+        let home = dice.pick(alive);
+        self.home = Some((home, submitted));
+        self.request("submit", submitted, roster.name(home), &format!("plan = \"{file}\""));
         self.plans.push((file, plan));
 
         let this_plan = format!("plan = \"plan-{round}\"");

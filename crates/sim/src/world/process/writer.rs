@@ -155,6 +155,7 @@ impl World {
                             | Notice::Accepted { .. }
                             | Notice::Flagged(_)
                             | Notice::Keeps { .. }
+                            | Notice::TookOver(_)
                     )
                 );
                 if is_out && !matches!(effect, Effect::Run(_)) || binds {
