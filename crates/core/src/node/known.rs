@@ -18,6 +18,10 @@ use crate::time::Millis;
 
 /// A plan with more distinct deadlines than this has them rounded, to bound a node's lanes.
 const EXACT_DEADLINES: usize = 16;
+/// Small plans can come by the thousand, each at another moment. So that they share lanes, they are
+/// taken to be due earlier, by up to one part in this many of the time that they were given.
+const LANES_A_SPAN: u64 = 256;
+const SMALL_PLAN_TASKS: u32 = 256;
 
 #[derive(Debug)]
 pub struct Known {
@@ -224,8 +228,12 @@ impl Known {
             // Keeping four significant bits makes a deadline at most an eighth earlier.
             span &= Millis::MAX << span.max(1).ilog2().saturating_sub(3);
         }
+        let mut due = self.header.submitted.saturating_add(span);
+        if self.header.tasks <= SMALL_PLAN_TASKS {
+            due &= Millis::MAX << (span / LANES_A_SPAN).max(1).ilog2();
+        }
         Urgency {
-            due: self.header.submitted.saturating_add(span),
+            due,
             priority: orders.and_then(|o| o.priority).map_or(block.urgent_priority, |(_, p)| p),
             home: self.home,
         }

@@ -11,6 +11,9 @@ pub const SLOWEST_TEMPO: Millis = 20 * SECOND;
 /// How often a kind of chatter may go at once before it has to keep to its period.
 const BURST: u64 = 16;
 const CHORE_BEATS: u64 = 30;
+/// Chores go through every open plan. With this long between them for each, they take the same
+/// small share of the time however many there are.
+const CHORE_REST_A_PLAN: Millis = 10;
 const STATUS_BEATS: u64 = 6;
 /// On a well-connected node, a beat of the allowance for bursts takes this long for each peer.
 const BEAT_A_PEER: Millis = 5;
@@ -25,6 +28,8 @@ pub struct Pace {
     pub status: Pacer,
     pub wants: Pacer,
     pub last_chores: Option<Millis>,
+    /// How many plans were open then.
+    pub open_plans: usize,
     pub last_status: Millis,
 }
 
@@ -37,6 +42,7 @@ impl Default for Pace {
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
             last_chores: None,
+            open_plans: 0,
             last_status: 0,
         }
     }
@@ -62,7 +68,8 @@ impl Pace {
     }
 
     pub fn next_chores(&self) -> Millis {
-        self.last_chores.map_or(0, |last| last + CHORE_BEATS * self.tempo)
+        let rest = (self.open_plans as Millis * CHORE_REST_A_PLAN).min(CHORE_BEATS * SLOWEST_TEMPO);
+        self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 
     pub fn next_status(&self) -> Millis {

@@ -5,7 +5,7 @@
 //! turns up all the same is [late](super::revival).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use super::Node;
 use super::departed::{Departed, entry};
@@ -17,14 +17,29 @@ use crate::ledger::runs::Shared;
 use crate::ledger::task::{Skip, TaskCell};
 use crate::ledger::{Shard, ShardKey};
 use crate::pack::Manifest;
-use crate::plan::{Plan, check_name, check_prefix};
+use crate::plan::{Outline, Plan, check_name, check_prefix};
 
 #[derive(Debug, Default)]
 pub struct Seals {
     /// Each with the seal that this node last applied.
-    prefixes: BTreeMap<NameKey, Shared<Seal>>,
+    prefixes: BTreeMap<Box<[u8]>, Shared<Seal>>,
     pub departed: Departed,
     pub late: Late,
+}
+
+impl Seals {
+    /// Every seal over a name in the outline is among these.
+    fn around(&self, outline: &Outline) -> BTreeSet<String> {
+        let mut found = BTreeSet::new();
+        for text in outline.prefixes() {
+            let folders = (0..text.len()).filter(|&at| text[at] == b'/').map(|at| &text[..=at]);
+            let after = self.prefixes.range::<[u8], _>((Bound::Excluded(text), Bound::Unbounded));
+            let below = after.take_while(|(prefix, _)| prefix.starts_with(text)).map(|(_, it)| it);
+            let seals = folders.filter_map(|folder| self.prefixes.get(folder)).chain(below);
+            found.extend(seals.map(|seal| seal.prefix.clone()));
+        }
+        found
+    }
 }
 
 /// The lists of seals, each unpacked once.
@@ -138,16 +153,18 @@ impl Node {
     }
 
     pub(super) fn check_outputs_unsealed(&self, plan: &Plan) -> Result<(), Refusal> {
-        let mut seals = self.seals.prefixes.values();
-        match seals.find_map(|seal| Some((plan.output_under(&seal.prefix)?, &seal.prefix))) {
-            Some((name, prefix)) => Err(Refusal::Sealed { name, prefix: prefix.clone() }),
+        let mut prefixes = self.seals.around(plan.outputs_outline()).into_iter();
+        match prefixes.find_map(|prefix| Some((plan.output_under(&prefix)?, prefix))) {
+            Some((name, prefix)) => Err(Refusal::Sealed { name, prefix }),
             None => self.check_outputs_not_raw(plan),
         }
     }
 
     pub(super) fn seal_heard(&mut self, prefix: NameKey) {
         let Some(seal) = self.ledger.seal(prefix).cloned() else { return };
-        if let Some(replaced) = self.seals.prefixes.insert(prefix, seal.clone()) {
+        if let Some(replaced) =
+            self.seals.prefixes.insert(seal.prefix.as_bytes().into(), seal.clone())
+        {
             self.publish_omissions(&replaced, &seal);
         }
         self.review_under(&seal.prefix);
@@ -165,8 +182,8 @@ impl Node {
         if self.seals.prefixes.is_empty() || self.plans[&plan].open_batches.is_empty() {
             return;
         }
-        for prefix in Vec::from_iter(self.seals.prefixes.keys().copied()) {
-            self.apply_seal(prefix, plan);
+        for prefix in self.seals.around(self.plans[&plan].plan.inputs_outline()) {
+            self.apply_seal(NameKey::of(&prefix), plan);
         }
         let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
         for other in suppliers.into_iter().filter(|&id| id != plan) {

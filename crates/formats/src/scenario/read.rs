@@ -231,12 +231,12 @@ fn submissions(
     agenda: &mut Agenda,
 ) -> Result<(Vec<Submission>, Plan), Flaw> {
     let mut read: Vec<(Arc<Plan>, Arc<Source>, Origins)> = Vec::new();
+    let mut places = std::collections::HashMap::new();
     agenda.add("submit", blocks, |block, filler, _| {
         let name = filler.text("plan", &block.plan)?;
         let source = files.open("plan", &name)?;
         let (plan, origins) = parse_traceably(&source, fleet)?;
-        let known = read.iter().position(|(other, ..)| other.def() == plan.def());
-        Ok(vec![Ask::Submit(known.unwrap_or_else(|| {
+        Ok(vec![Ask::Submit(*places.entry(plan.content_hash()).or_insert_with(|| {
             read.push((Arc::new(plan), Arc::new(source), origins));
             read.len() - 1
         }))])

@@ -9,6 +9,7 @@ mod estimates;
 mod full;
 mod hauling;
 mod homes;
+mod many_plans;
 mod needs;
 mod overdue;
 mod physics;

@@ -1,0 +1,60 @@
+//! A plan costs no more for the plans that came before it.
+
+use std::error::Error;
+
+use corvid_core::time::{MINUTE, SECOND};
+use corvid_sim::Script;
+
+use crate::{FAST, Outcome, audited};
+
+const PLANS: u64 = 3_000;
+/// This many plans are timed, early and at the end.
+const TIMED: u64 = 300;
+
+/// This thread's processor time, which other tests do not add to.
+fn busy_ns() -> Result<u64, Box<dyn Error>> {
+    let counts = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(counts.split(' ').next().unwrap_or_default().parse()?)
+}
+
+/// Submits a plan a second, each of two tasks that read what `input` names.
+fn later_plans_cost_about_the_same(input: impl Fn(u64) -> String) -> Outcome {
+    let mut script = Script::new().rovers(1, "64 GB").landers(1);
+    for k in 0..PLANS {
+        let tasks = format!(
+            "name = 'p{k}'\n[[tasks]]\nname = 'out/{k}/{{1..2}}'\nkind = 'work'\ninputs = ['{}']\n\
+             runtime = '1ms'\noutput_size = '100 B'\ndeadline = '1d'",
+            input(k)
+        );
+        let submit = format!("[[submit]]\nat = '{}s'\nnode = 'lander-1'\nplan = '{k}.toml'", k + 1);
+        script = script.file(&format!("{k}.toml"), &tasks).with(&submit);
+    }
+    let mut world = script.start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, lander, FAST);
+    world.put_now(rover, "raw/first", 10)?;
+    let mut cost_from = |first| -> Result<u64, Box<dyn Error>> {
+        world.run_until(first * SECOND)?;
+        let before = busy_ns()?;
+        world.run_for(TIMED * SECOND)?;
+        Ok(busy_ns()? - before)
+    };
+    let (early, late) = (cost_from(TIMED / 3)?, cost_from(PLANS - TIMED)?);
+    assert!(late < 3 * early, "the late plans took {late} ns, and the early ones {early}");
+    world.put_now(rover, "raw/last", 10)?;
+    world.run_for(20 * MINUTE)?;
+    assert_eq!(audited(world).accepted, 2 * PLANS);
+    Ok(())
+}
+
+#[test]
+fn when_each_builds_on_the_last() -> Outcome {
+    later_plans_cost_about_the_same(|k| {
+        k.checked_sub(1).map_or("raw/first".into(), |last| format!("out/{last}/1"))
+    })
+}
+
+#[test]
+fn when_all_wait_for_their_input() -> Outcome {
+    later_plans_cost_about_the_same(|_| "raw/last".into())
+}
