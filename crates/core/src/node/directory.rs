@@ -14,6 +14,8 @@ use crate::vault::PackSet;
 
 /// With so few plans, asking each is quicker than asking the index.
 const FEW_PLANS: usize = 4;
+/// With so many open, a lane for each would slow down every choice of a task.
+const MANY_PLANS: usize = 64;
 
 /// In the order of their ids.
 pub type Candidates = SmallVec<[PlanId; FEW_PLANS]>;
@@ -53,7 +55,8 @@ impl Directory {
     }
 
     /// Takes the plan as open, also if it was known before.
-    pub fn insert(&mut self, id: PlanId, known: Known) {
+    pub fn insert(&mut self, id: PlanId, mut known: Known) {
+        known.shares_lanes = self.open.len() >= MANY_PLANS;
         self.announce(id, &known.header.name);
         self.undefined.remove(&id);
         self.makers.insert(known.plan.outputs_outline(), id);

@@ -18,10 +18,9 @@ use crate::time::Millis;
 
 /// A plan with more distinct deadlines than this has them rounded, to bound a node's lanes.
 const EXACT_DEADLINES: usize = 16;
-/// Small plans can come by the thousand, each at another moment. So that they share lanes, they are
+/// Plans can come by the thousand, each at another moment. So that they share lanes, they are then
 /// taken to be due earlier, by up to one part in this many of the time that they were given.
 const LANES_A_SPAN: u64 = 256;
-const SMALL_PLAN_TASKS: u32 = 256;
 
 #[derive(Debug)]
 pub struct Known {
@@ -42,6 +41,8 @@ pub struct Known {
     /// While this node leads the plan, the accepted tasks that it has found late or on time.
     pub judged: Option<rangemap::RangeSet<u32>>,
     round_deadlines: bool,
+    /// It came when many other plans were open.
+    pub shares_lanes: bool,
     /// Some of its tasks have no inputs, or can run on only some nodes, which may lack them.
     is_claimable_bare: bool,
 }
@@ -116,6 +117,7 @@ impl Known {
         Self {
             home: header.homes[0],
             open_batches: (0..plan.task_count().div_ceil(BATCH_TASKS)).collect(),
+            shares_lanes: false,
             round_deadlines: deadlines.len() > EXACT_DEADLINES,
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
@@ -229,7 +231,7 @@ impl Known {
             span &= Millis::MAX << span.max(1).ilog2().saturating_sub(3);
         }
         let mut due = self.header.submitted.saturating_add(span);
-        if self.header.tasks <= SMALL_PLAN_TASKS {
+        if self.shares_lanes {
             due &= Millis::MAX << (span / LANES_A_SPAN).max(1).ilog2();
         }
         Urgency {

@@ -49,6 +49,9 @@ use crate::Handle;
 
 /// How many batches and plans are held in memory at once. Further ones wait their turn.
 const BULK_CALLS: usize = 4;
+/// Small plans have turns of their own. Each lasts until a commit ends, so with few of them a slow
+/// disk would take only that many plans a commit.
+const SMALL_PLAN_CALLS: usize = 256;
 
 #[derive(Clone)]
 struct Api {
@@ -56,6 +59,7 @@ struct Api {
     feed: Arc<Feed>,
     histories: Arc<Histories>,
     bulk: Arc<Semaphore>,
+    small_plans: Arc<Semaphore>,
     taint: Arc<Mutex<Arc<Taint>>>,
     /// Keeps the parts of two orders from interleaving.
     ordering: Arc<Mutex<()>>,
@@ -90,6 +94,7 @@ pub fn serve(
             feed: feed.clone(),
             histories: histories.clone(),
             bulk: Arc::new(Semaphore::new(BULK_CALLS)),
+            small_plans: Arc::new(Semaphore::new(SMALL_PLAN_CALLS)),
             taint: Arc::default(),
             ordering: Arc::default(),
         };

@@ -1,7 +1,7 @@
 //! Taking a plan.
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use corvid_api::{SubmitQuery, Submitted, limits};
 use corvid_core::io::Reply;
@@ -15,6 +15,7 @@ use super::extract::{self, Query};
 use super::refusal::{Result, invalid};
 use crate::handle::on_disk;
 
+const SMALL_PLAN_BYTES: u64 = 16 << 10;
 /// Preparing a task takes about as long as writing this much.
 const BYTES_A_TASK: u64 = 1 << 10;
 
@@ -31,7 +32,10 @@ pub async fn submit(
     Query(SubmitQuery { file }): Query<SubmitQuery>,
     body: Body,
 ) -> Result<Json<Submitted>> {
-    let _turn = api.bulk_turn().await;
+    let _turn = match body.size_hint().upper() {
+        Some(..=SMALL_PLAN_BYTES) => api.small_plans.acquire().await.expect("it is never closed"),
+        _ => api.bulk_turn().await,
+    };
     let text = extract::collect(body, limits::PLAN_BYTES).await?;
     let fleet = api.handle.fleet().clone();
     // A few lines can stand for millions of tasks, so even a small plan is checked off the runtime.
