@@ -32,6 +32,8 @@ const REACTION_SHARE: u64 = 16;
 const REACTION: Millis = 15 * MINUTE;
 /// How long a queue a node fills with work that nobody else is going to do.
 const STOCK: Millis = 2 * HOUR;
+/// A holder that is silent for this many times a plan's span is presumed lost.
+const LOST_SPANS: u64 = 4;
 /// Work that an idle node gets through in this long is not worth waiting for.
 const TRIFLE: Millis = HOUR / 4;
 /// The share of the slot time of a cut-off holder that goes to tasks which others could claim.
@@ -88,10 +90,11 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
         let turn = if is_heir(view, orphan) { 0.0 } else { 1.0 + turn(view, orphan.urgency.home) };
         let grace = (turn * span as f64 / GRACE_SHARE) as Millis;
         let patience = match connected {
-            true => LONGEST_CUT.min(span + span / 3).max(LEAST_PATIENCE as Millis * HOUR),
-            false => view.fleet.silence.min(4 * span),
+            true => LONGEST_CUT.min(LOST_SPANS * span),
+            false => view.fleet.silence.min(2 * LOST_SPANS * span),
         };
-        let lost = silence > patience + grace;
+        let overdue = view.absences.is_overdue(orphan.holder) && silence > span / 2 + grace;
+        let lost = overdue || silence > patience + grace;
         // A holder that fell silent before the plan was submitted does not know of its tokens.
         let unaware = connected && silence + due.saturating_sub(orphan.span) > view.now + span / 48;
         let retired = view.retired_for(orphan.holder).is_some_and(|since| since >= grace);
@@ -117,7 +120,6 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
     abandoned.map(take).collect()
 }
 const GRACE_SHARE: f64 = 12.0;
-const LEAST_PATIENCE: f64 = 0.0;
 
 impl Desk<'_> {
     /// The work of silent holders that would be lost by waiting any longer, but for the `taken`.

@@ -33,9 +33,9 @@ pub const LONGEST_CUT: Millis = 32 * HOUR;
 const LOSSES: f64 = 10.0;
 /// What work keeps of its worth if it is left for neighbours to take, and for how much of their
 /// time that holds. The more is left, the less likely they are to have time for it.
-const NEAR_WORTH: f64 = 0.95;
+const NEAR_WORTH: f64 = 0.5;
 const NEAR_SHARE: f64 = 0.3;
-const FAR_WORTH: f64 = 0.5;
+const FAR_WORTH: f64 = 0.2;
 const FAR_SHARE: f64 = 1.5;
 
 /// A span of slot time, from now.

@@ -21,7 +21,7 @@ const MISSED: f64 = 0.2;
 /// A longer contact than this is that much surer.
 const BRIEF: Millis = 30 * MINUTE;
 /// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
-const DOUBT: f64 = 0.06;
+const DOUBT: f64 = 0.02;
 /// How far before a deadline the forecast is searched.
 const LOOKBACK: Millis = 48 * HOUR;
 /// A forecast that ends more than this long before a deadline says nothing about it.
