@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use corvid_core::plan::MAX_PRIORITY;
 use corvid_core::policy::{Lane, LaneId, Urgency};
 use corvid_core::time::Millis;
 
 /// A unit of work is worth this many times as much as one of the next lower priority.
 const PRIORITY_STEP: f64 = 1.5;
-/// Short tasks give more results for the slot time. They gain up to this share, which is less than
-/// a step of priority.
-const SHORTNESS: f64 = 0.4;
-/// The [`LaneId::length`] at which that gain has gone.
-const LONGEST: f64 = 27.0;
+/// Within a priority, every result counts the same, so a unit of a short task is worth more than
+/// one of a long task. This is the greatest such factor.
+const MOST_SHORTNESS: f64 = 64.0;
+/// What late work of the lowest priority is worth, beside work on time.
+const LATE: f64 = 1e-4;
 /// Lanes bid together if their times to the deadline differ by less than this factor.
 const ALIKE: f64 = 1.12;
 /// With more groups than this, that factor is squared.
@@ -24,8 +25,6 @@ const PRIOR_SHARE: f64 = 0.02;
 pub struct Group {
     /// With the earliest of their deadlines.
     pub urgency: Urgency,
-    /// What a unit of its work is worth if it is on time.
-    pub weight: f64,
     pub runtime: f64,
     pub ready: f64,
     pub waiting: f64,
@@ -35,22 +34,53 @@ pub struct Group {
     pub lanes: Vec<(LaneId, Millis)>,
 }
 
-pub fn weight(lane: LaneId) -> f64 {
-    let shortness = SHORTNESS * (1.0 - f64::from(lane.length) / LONGEST).max(0.0);
-    PRIORITY_STEP.powi(lane.urgency.priority.into()) * (1.0 + shortness)
-}
-
-/// The most valuable come first.
 pub fn groups(lanes: &[Lane], now: Millis) -> Vec<Group> {
     let mut alike = ALIKE;
     loop {
-        let mut groups = grouped(lanes, now, alike);
+        let groups = grouped(lanes, now, alike);
         if groups.len() <= MOST_GROUPS || alike > Millis::MAX as f64 {
-            groups.sort_by(|a, b| b.weight.total_cmp(&a.weight));
             return groups;
         }
         alike *= alike;
     }
+}
+
+/// What a unit of work is worth among the groups of one market.
+pub struct Weights {
+    /// For each priority, its longest runtime and the weight that goes with it.
+    levels: [(f64, f64); MAX_PRIORITY as usize + 1],
+}
+
+impl Weights {
+    /// The longest tasks of a priority outweigh the shortest of any lower one.
+    pub fn among<'a>(groups: impl Iterator<Item = &'a Group>, now: Millis) -> Self {
+        let mut runtimes = [(f64::MAX, 0.0_f64); MAX_PRIORITY as usize + 1];
+        for group in groups.filter(|group| now < group.urgency.due) {
+            let (shortest, longest) = &mut runtimes[level(group)];
+            (*shortest, *longest) = (shortest.min(group.runtime), longest.max(group.runtime));
+        }
+        let mut next = 1.0;
+        let levels = runtimes.map(|(shortest, longest)| {
+            let weight = next;
+            next *= PRIORITY_STEP * (longest / shortest).clamp(1.0, MOST_SHORTNESS);
+            (longest, weight)
+        });
+        Self { levels }
+    }
+
+    pub fn on_time(&self, group: &Group) -> f64 {
+        let (longest, weight) = self.levels[level(group)];
+        weight * (longest / group.runtime).clamp(1.0, MOST_SHORTNESS)
+    }
+
+    /// At the highest priority, this is still far less than the lowest is worth on time.
+    pub fn late(&self, group: &Group) -> f64 {
+        LATE * PRIORITY_STEP.powi(level(group) as i32)
+    }
+}
+
+fn level(group: &Group) -> usize {
+    group.urgency.priority.min(MAX_PRIORITY).into()
 }
 
 fn grouped(lanes: &[Lane], now: Millis, alike: f64) -> Vec<Group> {
@@ -66,9 +96,9 @@ fn grouped(lanes: &[Lane], now: Millis, alike: f64) -> Vec<Group> {
         *model = Some(lane).filter(|lane| lane.fed > 0).or(*model);
         if groups.get(*group).is_none_or(|group| left(urgency) > left(group.urgency) * alike) {
             *group = groups.len();
-            let (weight, runtime, arrival) = (weight(id), lane.runtime as f64, (f64::MAX, 0.0));
+            let (runtime, arrival) = (lane.runtime.max(1) as f64, (f64::MAX, 0.0));
             let (ready, waiting, lanes) = Default::default();
-            groups.push(Group { urgency, weight, runtime, ready, waiting, arrival, lanes });
+            groups.push(Group { urgency, runtime, ready, waiting, arrival, lanes });
         }
         let group = &mut groups[*group];
         group.lanes.push((id, ready));

@@ -19,9 +19,9 @@ use crate::claiming::{Pick, turn};
 use crate::lanes::rate;
 
 /// The share of its worth that a claim must be expected to add, since the holder may run it too.
-const REPEAT: f64 = 0.3;
+const REPEAT: f64 = 0.2;
 /// Waiting until the deadline would add this share to a claim's worth, as the holder may be back.
-const PATIENCE: f64 = 0.25;
+const PATIENCE: f64 = 0.1;
 /// The chance that a holder is cut off, before its silence is taken into account.
 const AWAY: f64 = 0.03;
 /// The least that news is expected to lag, as a share of a plan's span and at most.
@@ -87,7 +87,8 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
         let (span, silence) = (span(orphan), view.silence(orphan.holder));
         let (connected, due) = (is_connected(view, orphan), orphan.urgency.due);
         // The others wait in case the heir cannot run the tasks, or has no time for them.
-        let turn = if is_heir(view, orphan) { 0.0 } else { 1.0 + turn(view, orphan.urgency.home) };
+        let turn =
+            if is_heir(view, orphan) { 0.0 } else { turn(view, orphan.urgency.home).max(1.0) };
         let grace = (turn * span as f64 / GRACE_SHARE) as Millis;
         let patience = match connected {
             true => LONGEST_CUT.min(LOST_SPANS * span),
@@ -100,7 +101,7 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
         let retired = view.retired_for(orphan.holder).is_some_and(|since| since >= grace);
         let stalled = queued == 0
             && silence < span / 8
-            && orphan.overdue.min(view.now.saturating_sub(due)) > span / 4 + grace;
+            && orphan.overdue.min(view.now.saturating_sub(due)) > patience / 2 + grace;
         let cheap = connected && is_trifle && orphan.overdue.min(silence) > span / 16 + grace;
         orphan.holder == view.me
             || orphan.misplaced
@@ -119,7 +120,7 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
     };
     abandoned.map(take).collect()
 }
-const GRACE_SHARE: f64 = 12.0;
+const GRACE_SHARE: f64 = 24.0;
 
 impl Desk<'_> {
     /// The work of silent holders that would be lost by waiting any longer, but for the `taken`.
@@ -152,19 +153,21 @@ impl Desk<'_> {
             let (left, doubt) =
                 ((group.urgency.due - view.now) as f64, stake.doubted / group.ready);
             let way = self.way_of_claim(group);
-            let values = side.supply.values(group, view.now, way, left).zip(shifts);
-            let repeat = if doubt > 1.0 { 0.0 } else { REPEAT * group.weight };
-            let value = |(value, shift): (f64, &super::Shift)| {
-                (value * doubt.min(1.0) - repeat) * (1.0 + PATIENCE * shift.from / left)
+            let weight = self.weights.on_time(group);
+            let repeat = if doubt > 1.0 { 0.0 } else { REPEAT };
+            let value = |(chance, shift): (f64, &super::Shift)| {
+                let gain = (chance * doubt.min(1.0) - repeat) * shift.worth;
+                weight * gain * (1.0 + PATIENCE * shift.from / left)
             };
-            market.bid(group.ready, values.map(value))
+            market.bid(group.ready, side.supply.chances(group, way).zip(shifts).map(value))
         };
         let bids: Vec<_> = groups.iter().zip(stakes.values()).map(bid).collect();
         let mut picks = Vec::new();
         for (bid, stake) in bids.into_iter().zip(stakes.values()) {
             let reaction = REACTION.min(span(&orphans[stake.parts[0].0]) / REACTION_SHARE) as f64;
             let is_soon = |&(_, shift): &(usize, &super::Shift)| {
-                shift.from <= reaction + if shift.worth < 1.0 { outlet.turnaround } else { 0.0 }
+                let turnaround = if shift.worth < 1.0 { outlet.turnaround } else { 0.0 };
+                shift.from <= reaction + turnaround || shift.is_long_shot()
             };
             let soon = shifts.iter().enumerate().filter(is_soon);
             let mut work = soon.map(|(shift, _)| market.sold_to(bid, shift)).sum::<f64>() as Millis;

@@ -4,7 +4,7 @@
 //! method. The prices that this leaves on the shifts prove the allocation best.
 
 /// Stands for "may not run there".
-pub const BARRED: f64 = -1e9;
+pub const BARRED: f64 = f64::NEG_INFINITY;
 /// Amounts of work below this many milliseconds are rounding errors.
 const CRUMB: f64 = 1e-3;
 
@@ -178,7 +178,9 @@ mod tests {
             for (bid, (work, values)) in bids.iter().enumerate() {
                 let shifts = || values.iter().copied().enumerate();
                 assert!(shifts().map(|(s, _)| market.sold_to(bid, s)).sum::<f64>() <= work + 1e-6);
-                won += shifts().map(|(s, value)| value * market.sold_to(bid, s)).sum::<f64>();
+                won += shifts()
+                    .map(|(s, value)| value.max(-1.0) * market.sold_to(bid, s))
+                    .sum::<f64>();
                 bound += work * shifts().map(|(s, v)| v - market.price(s)).fold(0.0, f64::max);
             }
             assert!((won - bound).abs() < 1e-6, "seed {seed}: {won} against {bound}");

@@ -15,7 +15,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{LaneId, Load, Orphan, View};
 use corvid_core::time::Millis;
 
-use self::demand::Group;
+use self::demand::{Group, Weights};
 use self::market::{BARRED, Market};
 use self::outlets::Outlets;
 use self::supply::{Outlet, Shift, Supply, stays_away};
@@ -61,6 +61,7 @@ struct Desk<'a> {
     view: &'a View<'a>,
     routes: &'a mut Routes,
     ways: &'a mut Ways,
+    weights: Weights,
 }
 
 impl Prices {
@@ -196,7 +197,7 @@ impl Side {
 impl<'a> Desk<'a> {
     fn new(view: &'a View<'a>, routes: &'a mut Routes, ways: &'a mut Ways) -> Self {
         ways.refresh(view);
-        Self { view, routes, ways }
+        Self { view, routes, ways, weights: Weights::among([].iter(), view.now) }
     }
 
     fn way(&mut self, node: NodeId, group: &Group) -> Way {
@@ -210,7 +211,11 @@ impl<'a> Desk<'a> {
         more: &[Group],
     ) -> [Side; N] {
         let view = self.view;
-        let groups = nodes.map(|(_, load, _)| demand::groups(&load.lanes, view.now));
+        let mut groups = nodes.map(|(_, load, _)| demand::groups(&load.lanes, view.now));
+        self.weights = Weights::among(groups.iter().flatten().chain(more), view.now);
+        for groups in &mut groups {
+            groups.sort_by(|a, b| self.weights.on_time(b).total_cmp(&self.weights.on_time(a)));
+        }
         let left = |group: &Group| group.urgency.due.saturating_sub(view.now) as f64;
         let (mut horizon, mut nearest, mut shortest) = (1.0_f64, f64::MAX, f64::MAX);
         for ((node, load, _), groups) in nodes.iter().zip(&groups) {
@@ -266,7 +271,7 @@ impl<'a> Desk<'a> {
             1.0
         };
         let way = self.way(supply.node, group);
-        supply.values(group, view.now, way, lag).map(|value| value * back).collect()
+        supply.values(group, &self.weights, view.now, way, lag).map(|value| value * back).collect()
     }
 
     /// The places of this node's lanes, and for how long they hold.

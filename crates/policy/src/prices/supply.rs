@@ -5,7 +5,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{Load, View};
 use corvid_core::time::{HOUR, Millis, SECOND};
 
-use super::demand::Group;
+use super::demand::{Group, Weights};
 use super::ways::Way;
 
 /// Each shift ends at most this many times as far ahead as the last.
@@ -14,11 +14,8 @@ const GROWTH: f64 = 1.5;
 const DISTINCT: f64 = 1.12;
 const MOST_SHIFTS: f64 = 12.0;
 /// A result is ready to leave after this many runtimes, each of at most [`SLOWEST_PACKING`].
-const PACKING_RUNTIMES: f64 = 12.0;
+const PACKING_RUNTIMES: f64 = 8.0;
 const SLOWEST_PACKING: Millis = 20 * SECOND;
-/// What late work is worth, as a share of work on time. At the highest priority that is still far
-/// less than the lowest is worth on time.
-const LATE: f64 = 1e-4;
 /// The share of its worth that work loses for each e-fold of its wait, deadline or not.
 const IMPATIENCE: f64 = 0.02;
 /// The same for late work, which should not pile up where it may be cut off.
@@ -36,7 +33,7 @@ const LOSSES: f64 = 10.0;
 const NEAR_WORTH: f64 = 0.5;
 const NEAR_SHARE: f64 = 0.3;
 const FAR_WORTH: f64 = 0.2;
-const FAR_SHARE: f64 = 1.5;
+const FAR_SHARE: f64 = 3.0;
 
 /// A span of slot time, from now.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +44,13 @@ pub struct Shift {
     pub capacity: f64,
     /// 1 on the node's own slots, and less on those of neighbours that have yet to be asked.
     pub worth: f64,
+}
+
+impl Shift {
+    /// Whether it is neighbours' time that is more likely taken than not.
+    pub fn is_long_shot(&self) -> bool {
+        self.worth < NEAR_WORTH
+    }
 }
 
 /// What the nodes that one node meets could do for it.
@@ -67,11 +71,15 @@ pub struct Supply {
     outlet: Outlet,
 }
 
+/// The chance that a cut lasts longer than this.
+fn outlasts(time: f64) -> f64 {
+    let range = (LONGEST_CUT as f64 / SHORTEST_CUT as f64).ln();
+    let ends_later = ((LONGEST_CUT as f64 / time.max(1.0)).ln() / range).clamp(0.0, 1.0);
+    (LOSSES * ends_later + 1.0) / (LOSSES + 1.0)
+}
+
 /// The chance that a cut which has lasted `past` goes on for `more`.
 pub fn stays_away(past: f64, more: f64) -> f64 {
-    let longest = (LONGEST_CUT as f64 / SHORTEST_CUT as f64).ln();
-    let outlasts =
-        |time: f64| (LONGEST_CUT as f64 / time).ln().clamp(0.0, longest) + longest / LOSSES;
     outlasts(past + more) / outlasts(past)
 }
 
@@ -117,32 +125,43 @@ impl Supply {
         Self { node, shifts, speed, is_rover: view.role(node) == Role::Rover, outlet }
     }
 
-    /// What a unit of the group's work is worth in each shift. `way` is from this node, and `lag` is
-    /// what any result waits anyway, beside which a shorter wait for a slot does not matter.
+    /// For each shift, the chance that the group's work is on time if it runs then. `way` is from
+    /// this node.
+    pub fn chances(&self, group: &Group, way: Way) -> impl Iterator<Item = f64> {
+        let runtime = group.runtime / self.speed;
+        let packing = PACKING_RUNTIMES * runtime.min(SLOWEST_PACKING as f64);
+        let (ready_after, cutoff) = (runtime + packing, way.last());
+        self.shifts.iter().map(move |&Shift { from, to, worth, .. }| {
+            let delay = ready_after + if worth < 1.0 { self.outlet.turnaround } else { 0.0 };
+            if from + delay < cutoff { way.chance(from + delay, to + delay) } else { 0.0 }
+        })
+    }
+
+    /// What a unit of the group's work is worth in each shift. `lag` is what any result waits
+    /// anyway, beside which a shorter wait for a slot does not matter.
     pub fn values(
         &self,
         group: &Group,
+        weights: &Weights,
         now: Millis,
         way: Way,
         lag: f64,
     ) -> impl Iterator<Item = f64> {
-        let (runtime, weight) = (group.runtime / self.speed, group.weight);
+        let (weight, late) = (weights.on_time(group), weights.late(group));
+        let least_wait = lag + group.runtime / self.speed;
         let left = group.urgency.due.saturating_sub(now) as f64;
-        let away = f64::from(self.node != group.urgency.home);
-        let packing = away * PACKING_RUNTIMES * runtime.min(SLOWEST_PACKING as f64);
+        let may_be_cut_off = self.is_rover && self.node != group.urgency.home;
         let cuts = if way.is_foreseen() { UNFORESEEN_CUTS } else { CUTS };
-        let cuts = away * f64::from(self.is_rover) * cuts / HOUR as f64;
-        self.shifts.iter().map(move |&Shift { from, to, worth, .. }| {
-            let (middle, detour) = ((from + to) / 2.0, f64::from(worth < 1.0));
-            let waited = (middle / (lag + runtime)).ln_1p();
-            let late = LATE / (1.0 + LATE_IMPATIENCE * waited);
-            let delay = runtime + packing + detour * self.outlet.turnaround;
-            let chance = if left > from { way.chance(from + delay, to + delay) } else { 0.0 };
+        let cuts = if may_be_cut_off { cuts / HOUR as f64 } else { 0.0 };
+        self.chances(group, way).zip(&self.shifts).map(move |(chance, shift)| {
+            let middle = (shift.from + shift.to) / 2.0;
+            let waited = (middle / least_wait).ln_1p();
+            let late = late / (1.0 + LATE_IMPATIENCE * waited);
             if chance == 0.0 {
-                return weight * worth * late;
+                return shift.worth * late;
             }
-            let risk = cuts * middle * stays_away(0.0, (left - middle / 2.0).max(0.0));
-            weight * worth * (late + chance / (1.0 + risk + IMPATIENCE * waited))
+            let risk = cuts * middle * outlasts(left - middle / 2.0);
+            shift.worth * (late + weight * chance / (1.0 + risk + IMPATIENCE * waited))
         })
     }
 }

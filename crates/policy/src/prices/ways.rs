@@ -58,6 +58,11 @@ impl Way {
         self.foreseen.unwrap_or(self.usual)[WAYS * 3 / 4]
     }
 
+    /// The last moment at which there is any chance.
+    pub fn last(&self) -> f64 {
+        self.foreseen.map_or(self.usual[0], |lasts| lasts[0].max(self.usual[0]))
+    }
+
     /// For a result that is wanted where it is made, or whose way is unknown.
     pub fn after(left: f64, mean_delay: f64) -> Self {
         Self { foreseen: None, usual: DELAYS.map(|delays| left - delays * mean_delay) }
@@ -110,7 +115,10 @@ impl Ways {
         due: Millis,
     ) -> Way {
         let left = due as f64 - view.now as f64;
-        let delay = mean_delay(routes, view, from, home).unwrap_or(left / 8.0);
+        let delay = match from == home {
+            true => confirmation(view, home),
+            false => mean_delay(routes, view, from, home).unwrap_or(left / 8.0),
+        };
         let covered = self.forecast_end > view.now && due <= self.forecast_end + FORECAST_REACH;
         let trusted = self.use_forecast && covered && from != home && !self.lost.contains(&home);
         let by = due - due % GRAIN;
@@ -145,6 +153,17 @@ impl Ways {
         leads.filter(|&&lead| f64::from(lead) < within).count() as f64 / WAYS as f64
     }
 }
+
+/// How long a result that is made at home takes to be saved and accepted, for which home must meet
+/// two other nodes.
+fn confirmation(view: &View<'_>, home: NodeId) -> f64 {
+    let neighbours = view.profile(home).into_iter().flat_map(|profile| &profile.neighbours);
+    let mut minutes: Vec<_> = neighbours.map(|&(_, minutes)| minutes).collect();
+    minutes.sort_unstable();
+    let second = minutes.get(1).or(minutes.first()).copied().unwrap_or(0);
+    CONFIRMATION * f64::from(second) * MINUTE as f64
+}
+const CONFIRMATION: f64 = 0.7;
 
 /// The sum of the mean waits on the best path, if one is known.
 pub fn mean_delay(routes: &mut Routes, view: &View<'_>, from: NodeId, to: NodeId) -> Option<f64> {
