@@ -163,7 +163,7 @@ fn confirmation(view: &View<'_>, home: NodeId) -> f64 {
     let second = minutes.get(1).or(minutes.first()).copied().unwrap_or(0);
     CONFIRMATION * f64::from(second) * MINUTE as f64
 }
-const CONFIRMATION: f64 = 0.7;
+const CONFIRMATION: f64 = 1.0;
 
 /// The sum of the mean waits on the best path, if one is known.
 pub fn mean_delay(routes: &mut Routes, view: &View<'_>, from: NodeId, to: NodeId) -> Option<f64> {
