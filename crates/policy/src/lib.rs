@@ -21,8 +21,8 @@ use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::pack::Label;
 use corvid_core::policy::{
-    Cargo, Carry, Claim, Habits, Lane, LaneId, Load, Lot, Occupant, Orphan, Packing, Policy, Usage,
-    View,
+    Cargo, Carry, Claim, Freight, Habits, Lane, LaneId, Load, Lot, Occupant, Orphan, Packing,
+    Policy, Usage, View,
 };
 use corvid_core::time::Millis;
 
@@ -42,7 +42,7 @@ pub fn by_name(name: &str) -> Option<Box<dyn Policy>> {
         dealer: Dealer::default(),
         hosting: Hosting::default(),
         hauler: Hauler::default(),
-        prices: Prices::new(tuning.forecast),
+        prices: Prices::new(&tuning),
         tuning,
     }))
 }
@@ -75,7 +75,8 @@ impl Policy for Scheduler {
     }
 
     fn preempt(&mut self, view: &View<'_>, lane: &Lane, jobs: &[Occupant]) -> Vec<usize> {
-        if !self.tuning.preempt {
+        // A lane that would not get a free slot has no claim on one that is taken.
+        if !self.tuning.preempt || self.pick(view) != Some(lane.id) {
             return Vec::new();
         }
         preempting::victims(&mut self.routes, view, lane, jobs)
@@ -83,15 +84,21 @@ impl Policy for Scheduler {
 
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {
         match self.tuning.pick {
-            Choice::Prices => self.prices.pick(&mut self.routes, view),
+            Choice::Prices | Choice::Greedy => self.prices.pick(&mut self.routes, view),
             Choice::Ladder => lanes::pick(&mut self.routes, view),
         }
     }
 
-    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)> {
+    fn share(
+        &mut self,
+        view: &View<'_>,
+        peer: NodeId,
+        load: &Load,
+        freight: &[Freight],
+    ) -> Vec<(LaneId, Millis)> {
         match self.tuning.share {
-            Choice::Prices if self.tuning.work == Work::Shared => {
-                self.prices.share(&mut self.routes, view, peer, load)
+            Choice::Prices | Choice::Greedy if self.tuning.work == Work::Shared => {
+                self.prices.share(&mut self.routes, view, (peer, load), freight)
             }
             _ => sharing::share(&self.tuning, &mut self.routes, view, peer, load),
         }

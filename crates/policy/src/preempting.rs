@@ -26,8 +26,8 @@ pub fn victims(routes: &mut Routes, view: &View<'_>, lane: &Lane, jobs: &[Occupa
     // Among equal priorities, one task on time is no better than another.
     let may_yield = |job: &Occupant| {
         let can_wait = slack(job) as f64 >= runtime.max(work / f64::from(view.load.slots.max(1)));
-        job.urgency.rank(now) < urgency.rank(now)
-            && (can_wait || job.urgency.priority < urgency.priority || job.urgency.due <= now)
+        job.rank(now) < urgency.rank(now)
+            && (can_wait || job.urgency.priority < urgency.priority || slack(job) == 0)
     };
     let finish = |left: &dyn Fn(&Occupant) -> f64| {
         let busy = jobs.iter().flat_map(|job| (0..job.width).map(|_| left(job)));
@@ -47,7 +47,7 @@ pub fn victims(routes: &mut Routes, view: &View<'_>, lane: &Lane, jobs: &[Occupa
         return Vec::new();
     }
     let mut victims: Vec<_> = (0..jobs.len()).filter(|&k| may_yield(&jobs[k])).collect();
-    victims.sort_by_key(|&k| (jobs[k].urgency.rank(now), Reverse(jobs[k].left), jobs[k].ran));
+    victims.sort_by_key(|&k| (jobs[k].rank(now), Reverse(jobs[k].left), jobs[k].ran));
     victims
 }
 

@@ -4,7 +4,7 @@ use corvid_core::policy::Quorum;
 use corvid_core::time::{MINUTE, Millis};
 
 pub const DEFAULT: &str = "escrow";
-pub const NAMES: &[&str] = &["escrow", "local", "central", "flood"];
+pub const NAMES: &[&str] = &["escrow", "ladder", "local", "central", "flood"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
@@ -22,6 +22,10 @@ pub enum Work {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
     Prices,
+    /// By the same values, but each slot goes to what is worth the most in it, with no thought for
+    /// what could have waited. It is a little cheaper, and loses work that is due soon to work that
+    /// is worth more: see journal/prices.md. Use it only to compare.
+    Greedy,
     /// By fixed rules, as a baseline. It costs less processor time, and has fewer tasks on time when
     /// slots are short: see journal/prices.md. Use it only to compare.
     Ladder,
@@ -100,6 +104,17 @@ pub struct Tuning {
     pub quorum: Quorum,
 }
 
+impl Choice {
+    fn parse(word: &str) -> Option<Self> {
+        match word {
+            "prices" => Some(Self::Prices),
+            "greedy" => Some(Self::Greedy),
+            "ladder" => Some(Self::Ladder),
+            _ => None,
+        }
+    }
+}
+
 impl Tuning {
     pub fn floods(&self) -> bool {
         self.work == Work::Flood
@@ -109,9 +124,9 @@ impl Tuning {
         let mut words = text.split(',');
         let escrow = Self {
             work: Work::Shared,
-            pick: Choice::Ladder,
-            share: Choice::Ladder,
-            claims: Claims::LastMoment,
+            pick: Choice::Prices,
+            share: Choice::Prices,
+            claims: Claims::Priced,
             cache: Cache::Frequent,
             haul: Haul::Worth,
             keep: Keep::Patiently,
@@ -128,6 +143,15 @@ impl Tuning {
         };
         let mut tuning = match words.next()? {
             "escrow" => escrow,
+            "ladder" => Self {
+                pick: Choice::Ladder,
+                share: Choice::Ladder,
+                claims: Claims::LastMoment,
+                haul: Haul::Ladder,
+                keep: Keep::Eagerly,
+                fit_packs: false,
+                ..escrow
+            },
             "local" => Self { work: Work::Local, ..escrow },
             "central" => Self {
                 work: Work::Central,
@@ -142,10 +166,8 @@ impl Tuning {
         for setting in words {
             match setting.split_once('=')? {
                 ("preempt", value) => tuning.preempt = value.parse().ok()?,
-                ("pick", "prices") => tuning.pick = Choice::Prices,
-                ("pick", "ladder") => tuning.pick = Choice::Ladder,
-                ("share", "prices") => tuning.share = Choice::Prices,
-                ("share", "ladder") => tuning.share = Choice::Ladder,
+                ("pick", value) => tuning.pick = Choice::parse(value)?,
+                ("share", value) => tuning.share = Choice::parse(value)?,
                 ("claims", "priced") => tuning.claims = Claims::Priced,
                 ("claims", "last-moment") => tuning.claims = Claims::LastMoment,
                 ("claims", "on-expiry") => tuning.claims = Claims::OnExpiry,

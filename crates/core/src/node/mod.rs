@@ -393,6 +393,7 @@ impl Node {
         Load {
             slots: if self.is_stalled() { 0 } else { self.slot_count() },
             running: self.slots.running(),
+            committed: self.committed_work(),
             lanes: self.agenda.lanes().collect(),
             undrained_bytes: self.custody.undrained_bytes,
             room_bytes: self.room_for(room::Tenant::Guest),

@@ -1,6 +1,8 @@
 //! Handing run tokens to neighbours. The inputs go first, so a token never waits for its data on
 //! the far side of a link that has just ended.
 
+mod freight;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -104,10 +106,11 @@ impl Node {
             self.promise(&mut promises, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         if load.slots > 0 && self.agenda.has_ready() {
-            let grants = self.policy.borrow_mut().share(&self.view(), to, &load);
+            self.sort_parcels();
+            let lading = self.lading(to);
+            let grants = self.policy.borrow_mut().share(&self.view(), to, &load, &lading.freight());
             for (lane, work) in grants {
-                let queue = self.agenda.ready(lane).into_iter().flatten();
-                self.promise(&mut promises, to, queue.rev().take(ROUND_TASKS).copied(), work);
+                self.promise(&mut promises, to, lading.tasks(lane).take(ROUND_TASKS), work);
             }
         }
         if let Some(peer) = self.peers.get_mut(&to) {

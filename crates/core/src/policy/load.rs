@@ -10,6 +10,8 @@ use crate::time::Millis;
 pub struct Load {
     pub slots: u32,
     pub running: u32,
+    /// The work that is left of the jobs that are running.
+    pub committed: Millis,
     /// Earliest due first.
     pub lanes: Vec<Lane>,
     /// What it has a copy token for and has yet to pass to a higher role.
@@ -26,6 +28,7 @@ impl Load {
         const MOST_LANES: usize = 1 << 14;
         const MOST_WORK: Millis = 1 << 44;
         const MOST_BYTES: u64 = 1 << 60;
+        self.committed = MOST_WORK.min(self.committed);
         self.lanes.truncate(MOST_LANES);
         for lane in &mut self.lanes {
             let Lane { id, runtime, ready, waiting, fed, fed_since } = lane;

@@ -38,8 +38,14 @@ pub trait Policy: Send {
     /// Which of this node's lanes the next task comes from. At least one has ready work.
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId>;
 
-    /// How much ready work of each lane to hand to a peer, from the back of the lane.
-    fn share(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Vec<(LaneId, Millis)>;
+    /// How much ready work of each lane to hand to a peer, which gets the cheapest `freight` first.
+    fn share(
+        &mut self,
+        view: &View<'_>,
+        peer: NodeId,
+        load: &Load,
+        freight: &[Freight],
+    ) -> Vec<(LaneId, Millis)>;
 
     /// Which new items share a pack. `label` and `bytes` are those of one item.
     fn pack(&mut self, view: &View<'_>, label: &Label, bytes: u64) -> Packing;

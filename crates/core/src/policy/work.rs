@@ -62,6 +62,22 @@ impl Lane {
     }
 }
 
+/// Ready work of one lane, with the bytes that a peer would need for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Freight {
+    pub lane: LaneId,
+    pub work: Millis,
+    /// At full scale.
+    pub bytes: u64,
+}
+
+impl Freight {
+    /// 0 if it needs next to no bytes, and one more for each threefold of the bytes for its work.
+    pub fn class(&self) -> u32 {
+        (self.bytes / self.work.max(1) + 1).ilog(3)
+    }
+}
+
 /// A job that is running. Times are on this node, at its speed.
 #[derive(Clone, Copy, Debug)]
 pub struct Occupant {
@@ -71,6 +87,13 @@ pub struct Occupant {
     pub ran: Millis,
     /// How much longer it is expected to take.
     pub left: Millis,
+}
+
+impl Occupant {
+    /// As [`Urgency::rank`], but a job that will end after its deadline is late already.
+    pub fn rank(&self, now: Millis) -> (bool, u8, Reverse<Millis>) {
+        self.urgency.rank(now.saturating_add(self.left))
+    }
 }
 
 /// Tasks that are about to be minted under one lease.

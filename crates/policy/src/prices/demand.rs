@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use corvid_core::plan::MAX_PRIORITY;
-use corvid_core::policy::{Lane, LaneId, Urgency};
+use corvid_core::policy::{Freight, Lane, LaneId, Urgency};
 use corvid_core::time::Millis;
 
 /// A unit of work is worth this many times as much as one of the next lower priority.
@@ -26,12 +26,34 @@ pub struct Group {
     /// With the earliest of their deadlines.
     pub urgency: Urgency,
     pub runtime: f64,
+    /// A task's runtime times the slots that it takes.
+    pub task_work: f64,
     pub ready: f64,
     pub waiting: f64,
     /// From now, when the waiting work is expected to become ready, at an even pace.
     pub arrival: (f64, f64),
     /// Each with its ready work, earliest due first.
     pub lanes: Vec<(LaneId, Millis)>,
+}
+
+impl Group {
+    /// The time to its deadline.
+    pub fn left(&self, now: Millis) -> f64 {
+        self.urgency.due.saturating_sub(now) as f64
+    }
+
+    /// The work and bytes of its part of all `freight`, for each class of cost.
+    pub fn freight(&self, freight: &[Freight]) -> Vec<(f64, f64)> {
+        let mut classes: BTreeMap<u32, (f64, f64)> = BTreeMap::new();
+        for (lane, _) in &self.lanes {
+            let first = freight.partition_point(|it| it.lane < *lane);
+            for part in freight[first..].iter().take_while(|it| it.lane == *lane) {
+                let (work, bytes) = classes.entry(part.class()).or_default();
+                (*work, *bytes) = (*work + part.work as f64, *bytes + part.bytes as f64);
+            }
+        }
+        classes.into_values().collect()
+    }
 }
 
 pub fn groups(lanes: &[Lane], now: Millis) -> Vec<Group> {
@@ -57,7 +79,7 @@ impl Weights {
         let mut runtimes = [(f64::MAX, 0.0_f64); MAX_PRIORITY as usize + 1];
         for group in groups.filter(|group| now < group.urgency.due) {
             let (shortest, longest) = &mut runtimes[level(group)];
-            (*shortest, *longest) = (shortest.min(group.runtime), longest.max(group.runtime));
+            (*shortest, *longest) = (shortest.min(group.task_work), longest.max(group.task_work));
         }
         let mut next = 1.0;
         let levels = runtimes.map(|(shortest, longest)| {
@@ -70,7 +92,7 @@ impl Weights {
 
     pub fn on_time(&self, group: &Group) -> f64 {
         let (longest, weight) = self.levels[level(group)];
-        weight * (longest / group.runtime).clamp(1.0, MOST_SHORTNESS)
+        weight * (longest / group.task_work).clamp(1.0, MOST_SHORTNESS)
     }
 
     /// At the highest priority, this is still far less than the lowest is worth on time.
@@ -89,16 +111,17 @@ fn grouped(lanes: &[Lane], now: Millis, alike: f64) -> Vec<Group> {
     let mut latest: BTreeMap<_, (usize, Option<&Lane>)> = BTreeMap::new();
     let left = |urgency: Urgency| urgency.due.saturating_sub(now) as f64;
     for lane in lanes {
-        let Lane { id: id @ LaneId { urgency, length, .. }, ready, waiting, .. } = *lane;
+        let Lane { id: id @ LaneId { urgency, length, width }, ready, waiting, .. } = *lane;
         let is_late = urgency.due <= now;
-        let key = (urgency.priority, length, (!is_late).then_some(urgency.home));
+        let key = (urgency.priority, length, width, (!is_late).then_some(urgency.home));
         let (group, model) = latest.entry(key).or_insert((usize::MAX, None));
         *model = Some(lane).filter(|lane| lane.fed > 0).or(*model);
         if groups.get(*group).is_none_or(|group| left(urgency) > left(group.urgency) * alike) {
             *group = groups.len();
             let (runtime, arrival) = (lane.runtime.max(1) as f64, (f64::MAX, 0.0));
             let (ready, waiting, lanes) = Default::default();
-            groups.push(Group { urgency, runtime, ready, waiting, arrival, lanes });
+            let task_work = runtime * f64::from(width);
+            groups.push(Group { urgency, runtime, task_work, ready, waiting, arrival, lanes });
         }
         let group = &mut groups[*group];
         group.lanes.push((id, ready));

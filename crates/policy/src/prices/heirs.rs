@@ -6,15 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Lane, LaneId, Orphan, View};
 use corvid_core::time::{HOUR, MINUTE, Millis};
 
 use super::demand::{self, Group};
-use super::supply::{LONGEST_CUT, Outlet, stays_away};
+use super::desk::Desk;
+use super::market::Rule;
+use super::supply::{LONGEST_CUT, Outlet, Shift, stays_away};
 use super::ways::{Way, mean_delay};
-use super::{Desk, market_of};
 use crate::claiming::{Pick, turn};
 use crate::lanes::rate;
 
@@ -23,13 +23,17 @@ const REPEAT: f64 = 0.2;
 /// Waiting until the deadline would add this share to a claim's worth, as the holder may be back.
 const PATIENCE: f64 = 0.1;
 /// The chance that a holder is cut off, before its silence is taken into account.
-const AWAY: f64 = 0.03;
+const AWAY: f64 = 0.02;
 /// The least that news is expected to lag, as a share of a plan's span and at most.
 const LEAST_LAG_SHARE: u64 = 32;
 const LEAST_LAG: Millis = 15 * MINUTE;
 /// A node looks for work to claim again within this share of a plan's span, and at most this long.
 const REACTION_SHARE: u64 = 16;
 const REACTION: Millis = 15 * MINUTE;
+/// News of a node that is not cut off lags by this share of the mean delay from it, on average.
+const LAG_SHARE: f64 = 0.6;
+/// A node that is not the heir waits this share of a plan's span for each place in the order of heirs.
+const GRACE_SHARE: f64 = 24.0;
 /// How long a queue a node fills with work that nobody else is going to do.
 const STOCK: Millis = 2 * HOUR;
 /// A holder that is silent for this many times a plan's span is presumed lost.
@@ -37,9 +41,12 @@ const LOST_SPANS: u64 = 4;
 /// Work that an idle node gets through in this long is not worth waiting for.
 const TRIFLE: Millis = HOUR / 4;
 /// The share of the slot time of a cut-off holder that goes to tasks which others could claim.
-const HOLDER_SHARE: f64 = 1.0;
+const HOLDER_SHARE: f64 = 0.7;
 
-/// Orphans of one lane that one holder is about as unlikely to deliver.
+/// A lane, the doubt of its holders in fifths, and whether it is more than they could do.
+type Key = (LaneId, u8, bool);
+
+/// Orphans that are alike.
 #[derive(Default)]
 struct Stake {
     /// The chance that the holder does not, times the work.
@@ -52,9 +59,18 @@ fn span(orphan: &Orphan) -> Millis {
     orphan.span.min(24 * HOUR)
 }
 
-/// Whether this node is in touch with most of its usual company, or with the plan's home.
+/// How long this node has been out of touch with both the plan's home and most of its usual company.
+fn cut_off_for(view: &View<'_>, orphan: &Orphan) -> Millis {
+    view.absences.cut_off_for().min(view.silence(orphan.urgency.home))
+}
+
 fn is_connected(view: &View<'_>, orphan: &Orphan) -> bool {
-    view.absences.cut_off_for().min(view.silence(orphan.urgency.home)) < span(orphan) / 8
+    cut_off_for(view, orphan) < span(orphan) / 8
+}
+
+/// The part of the holder's silence that is not this node's own.
+fn missed_for(view: &View<'_>, orphan: &Orphan) -> Millis {
+    view.silence(orphan.holder).saturating_sub(cut_off_for(view, orphan))
 }
 
 /// Whether this node comes first among those that could run the tasks and have been heard of since
@@ -120,53 +136,42 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
     };
     abandoned.map(take).collect()
 }
-const GRACE_SHARE: f64 = 24.0;
 
 impl Desk<'_> {
     /// The work of silent holders that would be lost by waiting any longer, but for the `taken`.
-    pub(super) fn at_risk(
-        &mut self,
-        orphans: &[Orphan],
-        taken: &[Pick],
-        outlet: Outlet,
-    ) -> Vec<Pick> {
+    pub fn at_risk(&mut self, orphans: &[Orphan], taken: &[Pick], outlet: Outlet) -> Vec<Pick> {
         let view = self.view;
         let stakes = self.stakes(orphans, taken);
         if stakes.is_empty() {
             return Vec::new();
         }
-        let group = |(&(lane, ..), stake): (&(LaneId, _, _), &Stake)| {
+        let group = |(&(lane, ..), stake): (&Key, &Stake)| {
             let work = stake.parts.iter().map(|&(_, work)| work).sum();
             let lane = Lane::of_ready(lane.urgency, orphans[stake.parts[0].0].runtime, work);
             demand::groups(&[lane], view.now).remove(0)
         };
         let groups: Vec<Group> = stakes.iter().map(group).collect();
-        let [side] = self.sides([(view.me, &view.load, outlet)], &groups);
-        let mut market = market_of(&[&side]);
-        for group in &side.groups {
-            let values = self.values(&side.supply, group, &[view.me]);
-            side.bid_waiting(&mut market, group, &values, (0, 0));
-            market.bid(group.ready, values.into_iter());
-        }
+        let (mut market, [side]) = self.open([(view.me, &view.load, outlet)], &groups);
+        self.bid_all(&mut market, &side);
         let shifts = &side.supply.shifts;
-        let bid = |(group, stake): (&Group, &Stake)| {
-            let (left, doubt) =
-                ((group.urgency.due - view.now) as f64, stake.doubted / group.ready);
+        let bid = |(group, (&(.., beyond), stake)): (&Group, (&Key, &Stake))| {
+            let (left, doubt) = (group.left(view.now), stake.doubted / group.ready);
             let way = self.way_of_claim(group);
             let weight = self.weights.on_time(group);
-            let repeat = if doubt > 1.0 { 0.0 } else { REPEAT };
-            let value = |(chance, shift): (f64, &super::Shift)| {
-                let gain = (chance * doubt.min(1.0) - repeat) * shift.worth;
+            let repeat = if beyond { 0.0 } else { REPEAT };
+            let value = |(chance, shift): (f64, &Shift)| {
+                let gain = (chance * doubt - repeat) * shift.worth;
                 weight * gain * (1.0 + PATIENCE * shift.from / left)
             };
             market.bid(group.ready, side.supply.chances(group, way).zip(shifts).map(value))
         };
-        let bids: Vec<_> = groups.iter().zip(stakes.values()).map(bid).collect();
+        let bids: Vec<_> = groups.iter().zip(&stakes).map(bid).collect();
+        market.clear(Rule::Best);
         let mut picks = Vec::new();
         for (bid, stake) in bids.into_iter().zip(stakes.values()) {
             let reaction = REACTION.min(span(&orphans[stake.parts[0].0]) / REACTION_SHARE) as f64;
-            let is_soon = |&(_, shift): &(usize, &super::Shift)| {
-                let turnaround = if shift.worth < 1.0 { outlet.turnaround } else { 0.0 };
+            let is_soon = |&(_, shift): &(usize, &Shift)| {
+                let turnaround = if shift.is_own() { 0.0 } else { outlet.turnaround };
                 shift.from <= reaction + turnaround || shift.is_long_shot()
             };
             let soon = shifts.iter().enumerate().filter(is_soon);
@@ -182,22 +187,17 @@ impl Desk<'_> {
 
     /// With no way home from here, the result is still wanted on time by the nodes in reach.
     fn way_of_claim(&mut self, group: &Group) -> Way {
-        let (view, left) = (self.view, (group.urgency.due - self.view.now) as f64);
+        let (view, left) = (self.view, group.left(self.view.now));
         let lag = mean_delay(self.routes, view, view.me, group.urgency.home).unwrap_or(0.0);
         let is_away = view.absences.missed_for(group.urgency.home) as f64 > (2.0 * lag).min(left);
         if is_away { Way::after(left, left / 4.0) } else { self.way(view.me, group) }
     }
 
-    /// By lane, by how likely their holders are to fail, and by whether they could do them at all.
-    fn stakes(
-        &mut self,
-        orphans: &[Orphan],
-        taken: &[Pick],
-    ) -> BTreeMap<(LaneId, u8, bool), Stake> {
+    fn stakes(&mut self, orphans: &[Orphan], taken: &[Pick]) -> BTreeMap<Key, Stake> {
         let view = self.view;
         let is_open = |&(index, orphan): &(usize, &Orphan)| {
             view.now < orphan.urgency.due
-                && view.absences.missed_for(orphan.holder) > 0
+                && missed_for(view, orphan) > 0
                 && taken.binary_search_by_key(&index, |&(taken, _)| taken).is_err()
         };
         let mut open: Vec<_> = orphans.iter().enumerate().filter(is_open).collect();
@@ -219,7 +219,7 @@ impl Desk<'_> {
                             let lane = LaneId::new(orphan.urgency, orphan.runtime);
                             let stake =
                                 stakes.entry((lane, (doubt * 5.0) as u8, beyond)).or_default();
-                            stake.doubted += work as f64 * if beyond { 1.001 } else { doubt };
+                            stake.doubted += work as f64 * doubt;
                             stake.parts.push((index, work));
                         }
                     }
@@ -237,7 +237,7 @@ impl Desk<'_> {
         let least_lag = LEAST_LAG.min(span(orphan) / LEAST_LAG_SHARE).max(1) as f64;
         let usual = mean_delay(self.routes, view, holder, view.me).unwrap_or(0.0);
         let lag = (LAG_SHARE * usual).min(span(orphan) as f64 / 8.0).max(least_lag);
-        let by_chance = (-(view.absences.missed_for(holder) as f64) / lag).exp();
+        let by_chance = (-(missed_for(view, orphan) as f64) / lag).exp();
         let is_cut = |otherwise: f64| AWAY / (AWAY + (1.0 - AWAY) * otherwise);
         // A cut that the forecast foresaw will most likely end when the forecast says.
         let expected = self.ways.news_expected(view, holder, silence);
@@ -246,9 +246,6 @@ impl Desk<'_> {
         let back = way.chance(0.0, 0.0) * (1.0 - surprise * stays_away(silence, left));
         let spec = view.fleet.nodes.get(holder.index());
         let rate = spec.map_or(0.0, |spec| f64::from(spec.slots) * spec.speed);
-        let is_rover = view.role(holder) == Role::Rover;
-        let share = if is_rover { HOLDER_SHARE } else { 1.0 };
-        (is_cut(by_chance), 1.0 - back, share * rate * (silence + left))
+        (is_cut(by_chance), 1.0 - back, HOLDER_SHARE * rate * (silence + left))
     }
 }
-const LAG_SHARE: f64 = 0.5;

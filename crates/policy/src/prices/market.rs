@@ -8,11 +8,19 @@ pub const BARRED: f64 = f64::NEG_INFINITY;
 /// Amounts of work below this many milliseconds are rounding errors.
 const CRUMB: f64 = 1e-3;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    Best,
+    /// Each bid takes the best of what is left, and displaces nothing.
+    Greedy,
+}
+
 /// Shifts of slot time, and the bids for them so far. Amounts are work, and values are for a unit of it.
 pub struct Market {
     /// What each shift has left. The last takes the work that is not done at all, and never fills.
     spare: Vec<f64>,
     prices: Vec<f64>,
+    amounts: Vec<f64>,
     /// A row for each bid, with its value in each shift.
     values: Vec<f64>,
     /// For each shift, the bids that have a part of it.
@@ -26,6 +34,7 @@ impl Market {
         Self {
             spare,
             prices: vec![0.0; shifts],
+            amounts: Vec::new(),
             values: Vec::new(),
             sold: vec![Vec::new(); shifts],
         }
@@ -40,18 +49,27 @@ impl Market {
         self.sold[shift].iter().find(|(buyer, _)| *buyer == bid).map_or(0.0, |&(_, work)| work)
     }
 
-    /// Adds a bid with a value for each shift, and gives its number. It is quickest if the most
-    /// valuable come first.
-    pub fn bid(&mut self, mut work: f64, values: impl Iterator<Item = f64>) -> usize {
-        let bid = self.values.len() / self.prices.len();
+    /// Adds a bid with a value for each shift, and gives its number.
+    pub fn bid(&mut self, work: f64, values: impl Iterator<Item = f64>) -> usize {
+        self.amounts.push(work);
         self.values.extend(values.chain([0.0]));
-        debug_assert_eq!(self.values.len(), (bid + 1) * self.prices.len());
+        assert_eq!(self.values.len(), self.amounts.len() * self.prices.len());
+        self.amounts.len() - 1
+    }
+
+    /// Sells the shifts. The most valuable bids go first, since they are seldom displaced.
+    pub fn clear(&mut self, rule: Rule) {
+        let best = |bid| self.row(bid).iter().copied().fold(0.0, f64::max);
+        let mut order: Vec<_> = (0..self.amounts.len()).map(|bid| (best(bid), bid)).collect();
+        order.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut search = Search::default();
-        while work > CRUMB {
-            let free = self.find_room(bid, &mut search);
-            work -= self.displace(bid, work, free, &search.reached_from);
+        for (_, bid) in order {
+            let mut work = self.amounts[bid];
+            while work > CRUMB {
+                let free = self.find_room(bid, rule, &mut search);
+                work -= self.displace(bid, work, free, &search.reached_from);
+            }
         }
-        bid
     }
 
     fn row(&self, bid: usize) -> &[f64] {
@@ -59,7 +77,7 @@ impl Market {
     }
 
     /// Finds the shift with room that costs the least to reach, and raises the prices on the way.
-    fn find_room(&mut self, bid: usize, search: &mut Search) -> usize {
+    fn find_room(&mut self, bid: usize, rule: Rule, search: &mut Search) -> usize {
         let Search { losses, reached_from, full, moved } = search;
         losses.clear();
         losses.extend(self.row(bid).iter().zip(&self.prices).map(|(value, price)| price - value));
@@ -67,7 +85,7 @@ impl Market {
         reached_from.resize(losses.len(), None);
         full.clear();
         moved.clear();
-        moved.resize(bid + 1, false);
+        moved.resize(self.amounts.len(), false);
         moved[bid] = true;
         loop {
             let (mut shift, mut loss) = (0, f64::INFINITY);
@@ -82,6 +100,9 @@ impl Market {
                 return shift;
             }
             losses[shift] = f64::NAN;
+            if rule == Rule::Greedy {
+                continue;
+            }
             full.push((shift, loss));
             for &(buyer, _) in &self.sold[shift] {
                 if std::mem::replace(&mut moved[buyer], true) {
@@ -151,6 +172,7 @@ mod tests {
         let mut market = Market::new([10.0, 10.0].into_iter());
         let patient = market.bid(10.0, [5.0, 4.5].into_iter());
         let pressed = market.bid(30.0, [1.0, 0.0].into_iter());
+        market.clear(Rule::Best);
         assert_eq!([market.sold_to(pressed, 0), market.sold_to(patient, 1)], [10.0, 10.0]);
         assert_eq!(market.price(0), 1.0);
     }
@@ -168,6 +190,7 @@ mod tests {
                 .collect();
             let mut market = Market::new(capacities.iter().copied());
             bids.iter().for_each(|(work, values)| _ = market.bid(*work, values.iter().copied()));
+            market.clear(Rule::Best);
 
             let (mut won, mut bound) = (0.0, 0.0);
             for (shift, capacity) in capacities.iter().enumerate() {

@@ -12,6 +12,8 @@ use super::supply::Outlet;
 
 /// Neighbourhoods are worked out again after this long, and sooner in a start's first hours.
 const LIFE: Millis = 30 * MINUTE;
+/// Work goes to whichever neighbour comes first, so it waits this share of the mean wait for one.
+const TURNAROUND: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Outlets {
@@ -33,9 +35,6 @@ impl Outlets {
         Outlet { rate, turnaround: if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 } }
     }
 }
-
-/// Work goes to whichever neighbour comes first, so it waits this share of the mean wait for one.
-const TURNAROUND: f64 = 0.5;
 
 fn lent_to(view: &View<'_>, node: NodeId) -> Vec<(NodeId, f64, f64)> {
     let neighbours = |node| view.profile(node).map_or(&[][..], |profile| &profile.neighbours);

@@ -2,10 +2,11 @@
 
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Load, View};
+use corvid_core::policy::View;
 use corvid_core::time::{HOUR, Millis, SECOND};
 
-use super::demand::{Group, Weights};
+use super::demand::Group;
+use super::desk::Party;
 use super::ways::Way;
 
 /// Each shift ends at most this many times as far ahead as the last.
@@ -47,6 +48,10 @@ pub struct Shift {
 }
 
 impl Shift {
+    pub fn is_own(&self) -> bool {
+        self.worth == 1.0
+    }
+
     /// Whether it is neighbours' time that is more likely taken than not.
     pub fn is_long_shot(&self) -> bool {
         self.worth < NEAR_WORTH
@@ -87,9 +92,7 @@ impl Supply {
     /// Shifts grow with their distance up to the `horizon`, and break at the `cutoffs` of the work.
     pub fn new(
         view: &View<'_>,
-        node: NodeId,
-        load: &Load,
-        outlet: Outlet,
+        (node, load, outlet): Party<'_>,
         (first, horizon): (f64, f64),
         mut cutoffs: Vec<f64>,
     ) -> Self {
@@ -112,6 +115,12 @@ impl Supply {
         let rate = f64::from(load.slots) * speed;
         let mut shifts: Vec<_> =
             edges.windows(2).map(|at| shift(at[0], at[1], rate, 1.0)).collect();
+        // The jobs that are running keep their slots until they end.
+        let taken = f64::from(load.running.min(load.slots)) * speed;
+        let until = load.committed as f64 / taken.max(f64::MIN_POSITIVE);
+        for shift in &mut shifts {
+            shift.capacity -= taken * (until.min(shift.to) - shift.from).max(0.0);
+        }
         if outlet.rate > 0.0 {
             // Coarser shifts will do for time that is only guessed at.
             let mut edges: Vec<_> = edges.iter().rev().step_by(2).copied().collect();
@@ -137,19 +146,17 @@ impl Supply {
         })
     }
 
-    /// What a unit of the group's work is worth in each shift. `lag` is what any result waits
-    /// anyway, beside which a shorter wait for a slot does not matter.
+    /// What a unit of the group's work is worth in each shift, if it has this `weight` on time and
+    /// is worth this much `late`. `lag` is what any result waits anyway, beside which a shorter wait
+    /// for a slot does not matter.
     pub fn values(
         &self,
         group: &Group,
-        weights: &Weights,
-        now: Millis,
-        way: Way,
+        (weight, late): (f64, f64),
+        (way, left): (Way, f64),
         lag: f64,
     ) -> impl Iterator<Item = f64> {
-        let (weight, late) = (weights.on_time(group), weights.late(group));
         let least_wait = lag + group.runtime / self.speed;
-        let left = group.urgency.due.saturating_sub(now) as f64;
         let may_be_cut_off = self.is_rover && self.node != group.urgency.home;
         let cuts = if way.is_foreseen() { UNFORESEEN_CUTS } else { CUTS };
         let cuts = if may_be_cut_off { cuts / HOUR as f64 } else { 0.0 };

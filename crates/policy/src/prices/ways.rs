@@ -30,7 +30,10 @@ const FORECAST_REACH: Millis = 3 * HOUR;
 const GRAIN: Millis = MINUTE;
 /// What should have been heard by now is worked out this often.
 const NEWS_GRAIN: Millis = 30 * MINUTE;
+/// News counts as expected if it would be younger than this share of the age of the latest.
 const NEWS_SHARE: f64 = 0.8;
+/// Home confirms a result within this many times its second shortest mean wait, on average.
+const CONFIRMATION: f64 = 1.0;
 /// The most searches that are remembered.
 const KEPT_SEARCHES: usize = 64;
 
@@ -138,7 +141,7 @@ impl Ways {
         Way { foreseen, ..Way::after(left, delay) }
     }
 
-    /// The chance, by the forecast, of news from that node that is less than half as old as `silence`.
+    /// The chance, by the forecast, of clearly later news from that node than there is.
     pub fn news_expected(&mut self, view: &View<'_>, from: NodeId, silence: f64) -> f64 {
         let by = view.now - view.now % NEWS_GRAIN;
         if !self.use_forecast || self.forecast_end < by {
@@ -163,7 +166,6 @@ fn confirmation(view: &View<'_>, home: NodeId) -> f64 {
     let second = minutes.get(1).or(minutes.first()).copied().unwrap_or(0);
     CONFIRMATION * f64::from(second) * MINUTE as f64
 }
-const CONFIRMATION: f64 = 1.0;
 
 /// The sum of the mean waits on the best path, if one is known.
 pub fn mean_delay(routes: &mut Routes, view: &View<'_>, from: NodeId, to: NodeId) -> Option<f64> {

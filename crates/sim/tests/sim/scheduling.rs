@@ -1,5 +1,7 @@
 //! Work finds its data and an idle slot, and waits for nobody who is absent.
 
+mod prices;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::ShardKey;
 use corvid_core::ledger::task::Phase;

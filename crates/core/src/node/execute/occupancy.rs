@@ -135,7 +135,7 @@ impl Occupancy {
     /// The most urgent of the suspended jobs, with the cores that it waits for.
     pub fn next_to_resume(&self, now: Millis) -> Option<(JobId, Urgency, Share)> {
         let suspended = self.seats.iter().filter(|(_, seat)| seat.state == State::Suspended);
-        let (&job, seat) = suspended.rev().max_by_key(|(_, seat)| seat.job.urgency.rank(now))?;
+        let (&job, seat) = suspended.rev().max_by_key(|(_, seat)| seat.job.rank(now))?;
         Some((job, seat.job.urgency, Share { memory_bytes: None, ..seat.share }))
     }
 

@@ -153,6 +153,13 @@ impl Node {
         self.contacts.status_wanted |= !self.agenda.has_ready();
     }
 
+    /// The work at speed 1 that is left of the running jobs.
+    pub(in crate::node) fn committed_work(&self) -> Millis {
+        let left =
+            self.slots.occupancy.occupants(self.now).map(|(_, it)| it.left * u64::from(it.width));
+        (left.sum::<Millis>() as f64 * self.spec().speed) as Millis
+    }
+
     pub(super) fn local_runtime(&self, runtime: Millis) -> Millis {
         (runtime as f64 / self.spec().speed) as Millis
     }
@@ -195,11 +202,8 @@ impl Node {
         for lane in self.agenda.lanes().inspect(|_| count += 1).filter(|lane| lane.ready > 0) {
             let (rank, left) =
                 (lane.id.urgency.rank(mission), lane.id.urgency.due.saturating_sub(mission));
-            let lesser = self
-                .slots
-                .occupancy
-                .occupants(now)
-                .filter(|(_, it)| it.urgency.rank(mission) < rank);
+            let lesser =
+                self.slots.occupancy.occupants(now).filter(|(_, it)| it.rank(mission) < rank);
             let longest = lesser.map(|(_, it)| it.left).max();
             let is_next =
                 first.is_none_or(|first| first == lane.id || first.urgency.rank(mission) < rank);

@@ -1,0 +1,59 @@
+//! The ready tasks by the pack that holds their lead input, which is what it costs to move them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+
+use crate::ids::{PackId, TaskId};
+use crate::policy::LaneId;
+use crate::time::Millis;
+
+/// The tasks of one lane whose lead inputs lie in one pack, or that have none.
+#[derive(Debug, Default)]
+pub struct Parcel {
+    pub tasks: BTreeSet<TaskId>,
+    pub work: Millis,
+}
+
+#[derive(Debug, Default)]
+pub struct Parcels {
+    /// Most tasks run before any peer asks, so their inputs are looked up only when one does.
+    unsorted: BTreeMap<TaskId, (LaneId, Millis)>,
+    packs: FxHashMap<TaskId, Option<PackId>>,
+    parcels: BTreeMap<(LaneId, Option<PackId>), Parcel>,
+}
+
+impl Parcels {
+    pub fn add(&mut self, task: TaskId, lane: LaneId, work: Millis) {
+        self.unsorted.insert(task, (lane, work));
+    }
+
+    pub fn remove(&mut self, task: TaskId, lane: LaneId, work: Millis) {
+        if self.unsorted.remove(&task).is_some() {
+            return;
+        }
+        let key = (lane, self.packs.remove(&task).expect("a ready task is sorted or not"));
+        let parcel = self.parcels.get_mut(&key).expect("a sorted task is in its parcel");
+        parcel.tasks.remove(&task);
+        parcel.work -= work;
+        if parcel.tasks.is_empty() {
+            self.parcels.remove(&key);
+        }
+    }
+
+    /// Sorts up to so many of the tasks that have become ready since the last call, the last first.
+    pub fn sort(&mut self, most: usize, lead_pack: impl Fn(TaskId) -> Option<PackId>) {
+        for (task, (lane, work)) in std::iter::from_fn(|| self.unsorted.pop_last()).take(most) {
+            let pack = lead_pack(task);
+            self.packs.insert(task, pack);
+            let parcel = self.parcels.entry((lane, pack)).or_default();
+            parcel.tasks.insert(task);
+            parcel.work += work;
+        }
+    }
+
+    /// In the order of their lanes.
+    pub fn iter(&self) -> impl Iterator<Item = (LaneId, Option<PackId>, &Parcel)> {
+        self.parcels.iter().map(|(&(lane, pack), parcel)| (lane, pack, parcel))
+    }
+}

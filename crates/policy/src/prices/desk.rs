@@ -1,0 +1,165 @@
+//! Setting up a market: each node's shifts, and the bids of the work that it holds.
+
+use std::iter::repeat_n;
+
+use corvid_core::ids::NodeId;
+use corvid_core::policy::{Load, View};
+use corvid_core::time::{MINUTE, Millis};
+
+use super::demand::{self, Group, Weights};
+use super::market::{BARRED, Market};
+use super::supply::{Outlet, Shift, Supply, stays_away};
+use super::ways::{Way, Ways, mean_delay};
+use crate::lanes::rate;
+use crate::routes::Routes;
+
+/// The first shift is at most this share of the horizon, and of the time to the nearest deadline.
+const FIRST_SHARE: f64 = 32.0;
+const NEAREST_SHARE: f64 = 4.0;
+/// The shifts reach this many times as far as the work needs, so that it can be put off.
+const HEADROOM: f64 = 1.5;
+/// A node counts as cut off once it has had no news of home for this many mean delays.
+const CUT_OFF_DELAYS: f64 = 4.0;
+/// Even over steady links, that delay is taken to be this long.
+const LEAST_DELAY: Millis = 10 * MINUTE;
+/// However long a cut has lasted, it may end in time.
+const LEAST_HOPE: f64 = 0.02;
+
+/// A node that has slots to sell.
+pub type Party<'a> = (NodeId, &'a Load, Outlet);
+
+/// A party in a market.
+pub struct Side {
+    pub groups: Vec<Group>,
+    pub supply: Supply,
+    /// How many of the market's shifts come before its own, and how many after.
+    others: (usize, usize),
+}
+
+/// What is known for one choice.
+pub struct Desk<'a> {
+    pub view: &'a View<'a>,
+    pub routes: &'a mut Routes,
+    pub ways: &'a mut Ways,
+    pub weights: Weights,
+    parties: Vec<NodeId>,
+}
+
+impl Side {
+    /// Bids for work that stays on this node.
+    pub fn bid(&self, market: &mut Market, work: f64, values: impl Iterator<Item = f64>) {
+        let (before, after) = self.others;
+        if work > 0.0 {
+            market.bid(work, repeat_n(BARRED, before).chain(values).chain(repeat_n(BARRED, after)));
+        }
+    }
+
+    /// Bids for the group's waiting work, in parts by the first shift that each can have.
+    pub fn bid_waiting(&self, market: &mut Market, group: &Group, values: &[f64]) {
+        let ((first, last), shifts) = (group.arrival, &self.supply.shifts);
+        let mut bid = 0.0;
+        for shift in shifts.iter().take_while(|shift| shift.is_own() && group.waiting > 0.0) {
+            // What comes in a shift's first half is taken to be there for all of it.
+            let middle = (shift.from + shift.to) / 2.0;
+            let share = ((middle - first) / (last - first).max(1.0)).clamp(0.0, 1.0);
+            let come = group.waiting * share;
+            if come - bid > shift.capacity / 4.0 || share == 1.0 {
+                let value = |(it, &value): (&Shift, _)| if it.to > middle { value } else { BARRED };
+                self.bid(market, come - bid, shifts.iter().zip(values).map(value));
+                bid = come;
+            }
+        }
+    }
+}
+
+impl<'a> Desk<'a> {
+    pub fn new(view: &'a View<'a>, routes: &'a mut Routes, ways: &'a mut Ways) -> Self {
+        ways.refresh(view);
+        let weights = Weights::among([].iter(), view.now);
+        Self { view, routes, ways, weights, parties: Vec::new() }
+    }
+
+    pub fn way(&mut self, node: NodeId, group: &Group) -> Way {
+        self.ways.way(self.routes, self.view, node, group.urgency.home, group.urgency.due)
+    }
+
+    /// Lays out the parties' shifts, far enough for all their work and for `more`. Only the first
+    /// party's work is moved.
+    pub fn open<const N: usize>(
+        &mut self,
+        parties: [Party<'_>; N],
+        more: &[Group],
+    ) -> (Market, [Side; N]) {
+        let groups = parties.map(|(_, load, _)| demand::groups(&load.lanes, self.view.now));
+        self.weights = Weights::among(groups.iter().flatten().chain(more), self.view.now);
+        self.parties = parties.iter().map(|&(node, ..)| node).collect();
+        let span = self.span(&parties, &groups, more);
+        let supplies: [_; N] = std::array::from_fn(|k| {
+            let moved = groups[0].iter().take_while(|_| k > 0);
+            let bidders = groups[k].iter().chain(more).chain(moved);
+            let cutoffs = bidders.map(|group| self.way(parties[k].0, group).cutoff()).collect();
+            Supply::new(self.view, parties[k], span, cutoffs)
+        });
+        let shifts = || supplies.iter().flat_map(|supply| &supply.shifts);
+        let market = Market::new(shifts().map(|shift| shift.capacity));
+        let (mut groups, mut end, all) = (groups.into_iter(), 0, shifts().count());
+        let sides = supplies.map(|supply| {
+            end += supply.shifts.len();
+            let others = (end - supply.shifts.len(), all - end);
+            Side { groups: groups.next().unwrap_or_default(), supply, others }
+        });
+        (market, sides)
+    }
+
+    /// Where the first shift ends, and where the last does.
+    fn span(&self, parties: &[Party<'_>], groups: &[Vec<Group>], more: &[Group]) -> (f64, f64) {
+        let (mut horizon, mut nearest, mut shortest) = (1.0_f64, f64::MAX, f64::MAX);
+        for (&(node, load, _), groups) in parties.iter().zip(groups) {
+            // A node with no slots has all its work to give away, as if it were very slow.
+            let rate = rate(self.view, node, load).max(0.1);
+            let (mut timely, mut late) = (load.committed as f64 / rate, 0.0);
+            let (mut arrived, mut due) = (0.0_f64, 0.0_f64);
+            for group in groups.iter().chain(more) {
+                let left = group.left(self.view.now);
+                shortest = shortest.min(group.runtime);
+                if left == 0.0 {
+                    late += group.ready / rate;
+                } else {
+                    timely += (group.ready + group.waiting) / rate;
+                    (arrived, due) = (arrived.max(group.arrival.1), due.max(left));
+                    nearest = nearest.min(left);
+                }
+            }
+            // A claim is put off for as long as it can be.
+            let busy = if more.is_empty() { HEADROOM * (arrived + timely) } else { due };
+            horizon = horizon.max(busy.min(due)).max(HEADROOM * (timely.min(due) + late));
+        }
+        let first = (horizon / FIRST_SHARE).min(nearest / NEAREST_SHARE);
+        let first = first.max(shortest.min(nearest) / 2.0).max(1.0);
+        (first, horizon.max(2.0 * first))
+    }
+
+    /// What the group's work is worth in each of a party's shifts.
+    pub fn values(&mut self, supply: &Supply, group: &Group) -> Vec<f64> {
+        let (view, home, left) = (self.view, group.urgency.home, group.left(self.view.now));
+        let delays = self.parties.iter().map(|&node| mean_delay(self.routes, view, node, home));
+        let lag = delays.flatten().fold(0.0, f64::max);
+        // A node that is cut off has a way home only if the cut ends in time.
+        let silence = view.absences.cut_off_for().min(view.silence(home)) as f64;
+        let is_cut_off = silence > CUT_OFF_DELAYS * lag.max(LEAST_DELAY as f64);
+        let hope = if is_cut_off { (1.0 - stays_away(silence, left)).max(LEAST_HOPE) } else { 1.0 };
+        let worth = (hope * self.weights.on_time(group), self.weights.late(group));
+        supply.values(group, worth, (self.way(supply.node, group), left), lag).collect()
+    }
+
+    /// Bids for all the work of a side whose work stays, and gives each group's values.
+    pub fn bid_all(&mut self, market: &mut Market, side: &Side) -> Vec<Vec<f64>> {
+        let bid = |group| {
+            let values = self.values(&side.supply, group);
+            side.bid_waiting(market, group, &values);
+            side.bid(market, group.ready, values.iter().copied());
+            values
+        };
+        side.groups.iter().map(bid).collect()
+    }
+}
