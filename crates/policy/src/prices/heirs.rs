@@ -21,7 +21,7 @@ use crate::lanes::rate;
 /// The share of its worth that a claim must be expected to add, since the holder may run it too.
 const REPEAT: f64 = 0.2;
 /// Waiting until the deadline would add this share to a claim's worth, as the holder may be back.
-const PATIENCE: f64 = 0.1;
+const PATIENCE: f64 = 0.03;
 /// The chance that a holder is cut off, before its silence is taken into account.
 const AWAY: f64 = 0.02;
 /// The least that news is expected to lag, as a share of a plan's span and at most.
@@ -61,7 +61,11 @@ fn span(orphan: &Orphan) -> Millis {
 
 /// How long this node has been out of touch with both the plan's home and most of its usual company.
 fn cut_off_for(view: &View<'_>, orphan: &Orphan) -> Millis {
-    view.absences.cut_off_for().min(view.silence(orphan.urgency.home))
+    // A home that is alone can accept nothing until the holders are back in reach too.
+    let others = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
+    let alone_for = || others.map(|&(node, _)| view.silence(node)).min().unwrap_or(0);
+    let home = orphan.urgency.home;
+    view.absences.cut_off_for().min(if home == view.me { alone_for() } else { view.silence(home) })
 }
 
 fn is_connected(view: &View<'_>, orphan: &Orphan) -> bool {

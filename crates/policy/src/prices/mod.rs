@@ -67,6 +67,7 @@ impl Prices {
         (peer, load): (NodeId, &Load),
         freight: &[Freight],
     ) -> Vec<(LaneId, Millis)> {
+        self.outlets.observe(view, peer, load);
         let mine = (view.me, &view.load, self.outlets.of(view, view.me, peer));
         let theirs = (peer, load, self.outlets.of(view, peer, view.me));
         Desk::new(view, routes, &mut self.ways).trade([mine, theirs], freight, self.sharing)

@@ -4,20 +4,28 @@
 //! meet. So a backlog gathers where it can be dealt out widely, whatever that node's role.
 
 use corvid_core::ids::NodeId;
-use corvid_core::policy::View;
+use corvid_core::policy::{Load, View};
 use corvid_core::time::{MINUTE, Millis};
 use rustc_hash::FxHashMap;
 
 use super::supply::Outlet;
+use crate::lanes::rate;
 
 /// Neighbourhoods are worked out again after this long, and sooner in a start's first hours.
 const LIFE: Millis = 30 * MINUTE;
 /// Work goes to whichever neighbour comes first, so it waits this share of the mean wait for one.
 const TURNAROUND: f64 = 0.5;
+/// How busy the peers are follows about this many of their reports.
+const OBSERVATIONS: f64 = 30.0;
+/// They have plenty of time below the first of these shares, and none above the second.
+const IDLE: f64 = 0.35;
+const BUSY: f64 = 0.6;
 
 #[derive(Default)]
 pub struct Outlets {
     since: Millis,
+    /// The share of their time that the peers met lately have had work for.
+    busy: f64,
     /// For each node, its neighbours with the rate that each lends it and the mean wait for each.
     lent: FxHashMap<NodeId, Vec<(NodeId, f64, f64)>>,
 }
@@ -32,7 +40,17 @@ impl Outlets {
         let others = lent.iter().filter(|&&(other, ..)| other != without);
         let (rate, waits) = others
             .fold((0.0, 0.0), |(sum, waits), &(_, rate, wait)| (sum + rate, waits + rate * wait));
-        Outlet { rate, turnaround: if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 } }
+        let turnaround = if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 };
+        Outlet { rate, turnaround, slack: ((BUSY - self.busy) / (BUSY - IDLE)).clamp(0.0, 1.0) }
+    }
+
+    /// Notes how much of a peer's time is spoken for, until the last deadline that it has work for.
+    pub fn observe(&mut self, view: &View<'_>, peer: NodeId, load: &Load) {
+        let timely = || load.lanes.iter().filter(|lane| view.now < lane.id.urgency.due);
+        let left = timely().map(|lane| lane.id.urgency.due - view.now).max().unwrap_or(1);
+        let work: Millis = timely().map(|lane| lane.ready + lane.waiting).sum();
+        let busy = work as f64 / (rate(view, peer, load) * left as f64).max(1.0);
+        self.busy += (busy.min(1.0) - self.busy) / OBSERVATIONS;
     }
 }
 

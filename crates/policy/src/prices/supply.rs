@@ -24,6 +24,9 @@ const LATE_IMPATIENCE: f64 = 0.1;
 /// The cuts that a rover meets in an hour, with a forecast and without one.
 const UNFORESEEN_CUTS: f64 = 0.014;
 const CUTS: f64 = 0.04;
+/// What is cut off with a rover is likely to be run twice. Where there is time to spare, that counts
+/// as this share of losing it.
+const EXPOSURE: f64 = 0.6;
 /// Their lengths are taken to be log-uniform between these.
 const SHORTEST_CUT: Millis = 2 * HOUR;
 pub const LONGEST_CUT: Millis = 32 * HOUR;
@@ -31,7 +34,8 @@ pub const LONGEST_CUT: Millis = 32 * HOUR;
 const LOSSES: f64 = 10.0;
 /// What work keeps of its worth if it is left for neighbours to take, and for how much of their
 /// time that holds. The more is left, the less likely they are to have time for it.
-const NEAR_WORTH: f64 = 0.5;
+const IDLE_WORTH: f64 = 0.96;
+const BUSY_WORTH: f64 = 0.5;
 const NEAR_SHARE: f64 = 0.3;
 const FAR_WORTH: f64 = 0.2;
 const FAR_SHARE: f64 = 3.0;
@@ -54,7 +58,7 @@ impl Shift {
 
     /// Whether it is neighbours' time that is more likely taken than not.
     pub fn is_long_shot(&self) -> bool {
-        self.worth < NEAR_WORTH
+        self.worth <= FAR_WORTH
     }
 }
 
@@ -65,6 +69,8 @@ pub struct Outlet {
     pub rate: f64,
     /// How long it takes to get work to them.
     pub turnaround: f64,
+    /// From 0 if those met lately had no time to spare, to 1 if they had plenty.
+    pub slack: f64,
 }
 
 /// One node's side of a market.
@@ -126,7 +132,8 @@ impl Supply {
             let mut edges: Vec<_> = edges.iter().rev().step_by(2).copied().collect();
             edges.retain(|&edge| edge > outlet.turnaround * DISTINCT);
             edges.push(outlet.turnaround);
-            for (worth, share) in [(NEAR_WORTH, NEAR_SHARE), (FAR_WORTH, FAR_SHARE)] {
+            let near = BUSY_WORTH + (IDLE_WORTH - BUSY_WORTH) * outlet.slack;
+            for (worth, share) in [(near, NEAR_SHARE), (FAR_WORTH, FAR_SHARE)] {
                 let rate = outlet.rate * share;
                 shifts.extend(edges.windows(2).map(|at| shift(at[1], at[0], rate, worth)));
             }
@@ -157,6 +164,7 @@ impl Supply {
         lag: f64,
     ) -> impl Iterator<Item = f64> {
         let least_wait = lag + group.runtime / self.speed;
+        let exposure = EXPOSURE * self.outlet.slack;
         let may_be_cut_off = self.is_rover && self.node != group.urgency.home;
         let cuts = if way.is_foreseen() { UNFORESEEN_CUTS } else { CUTS };
         let cuts = if may_be_cut_off { cuts / HOUR as f64 } else { 0.0 };
@@ -167,7 +175,7 @@ impl Supply {
             if chance == 0.0 {
                 return shift.worth * late;
             }
-            let risk = cuts * middle * outlasts(left - middle / 2.0);
+            let risk = cuts * middle * (outlasts(left - middle / 2.0) + exposure);
             shift.worth * (late + weight * chance / (1.0 + risk + IMPATIENCE * waited))
         })
     }

@@ -8,9 +8,9 @@ use super::desk::{Desk, Party};
 use super::market::Rule;
 
 /// The share of its worth that work must gain to be moved, lest it be handed back and forth.
-const MOVE: f64 = 0.02;
+const MOVE: f64 = 0.01;
 /// What a link's time costs, as a share of the worth of as much slot time.
-const LINK: f64 = 0.6;
+const LINK: f64 = 1.0;
 /// The share of that which counts towards a higher role, where most raw data goes anyway.
 const DRAINING: f64 = 0.3;
 

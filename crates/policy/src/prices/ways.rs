@@ -22,6 +22,8 @@ const MISSED: f64 = 0.2;
 const BRIEF: Millis = 30 * MINUTE;
 /// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
 const DOUBT: f64 = 0.02;
+/// A way that is quicker than usual rests on few contacts, and loses up to this share of its chance.
+const CAUTION: f64 = 0.2;
 /// How far before a deadline the forecast is searched.
 const LOOKBACK: Millis = 48 * HOUR;
 /// A forecast that ends more than this long before a deadline says nothing about it.
@@ -33,7 +35,7 @@ const NEWS_GRAIN: Millis = 30 * MINUTE;
 /// News counts as expected if it would be younger than this share of the age of the latest.
 const NEWS_SHARE: f64 = 0.8;
 /// Home confirms a result within this many times its second shortest mean wait, on average.
-const CONFIRMATION: f64 = 1.0;
+const CONFIRMATION: f64 = 0.7;
 /// The most searches that are remembered.
 const KEPT_SEARCHES: usize = 64;
 
@@ -53,7 +55,8 @@ impl Way {
                 / WAYS as f64
         };
         let usual = mean(&self.usual);
-        self.foreseen.map_or(usual, |lasts| (1.0 - DOUBT) * mean(&lasts) + DOUBT * usual)
+        let trusted = 1.0 - DOUBT - CAUTION * (1.0 - usual);
+        self.foreseen.map_or(usual, |lasts| trusted * mean(&lasts) + DOUBT * usual)
     }
 
     /// The last moment at which the chance is still good.
