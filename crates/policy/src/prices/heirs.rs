@@ -107,8 +107,8 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
         let (span, silence) = (span(orphan), view.silence(orphan.holder));
         let (connected, due) = (is_connected(view, orphan), orphan.urgency.due);
         // The others wait in case the heir cannot run the tasks, or has no time for them.
-        let turn =
-            if is_heir(view, orphan) { 0.0 } else { turn(view, orphan.urgency.home).max(1.0) };
+        let is_heir = is_heir(view, orphan);
+        let turn = if is_heir { 0.0 } else { turn(view, orphan.urgency.home).max(1.0) };
         let grace = (turn * span as f64 / GRACE_SHARE) as Millis;
         let patience = match connected {
             true => LONGEST_CUT.min(LOST_SPANS * span),
@@ -122,7 +122,7 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
         let stalled = queued == 0
             && silence < span / 8
             && orphan.overdue.min(view.now.saturating_sub(due)) > patience / 2 + grace;
-        let cheap = connected && is_trifle && orphan.overdue.min(silence) > span / 16 + grace;
+        let cheap = is_heir && connected && is_trifle && orphan.overdue.min(silence) > span / 16;
         orphan.holder == view.me
             || orphan.misplaced
             || (unaware || retired) && orphan.overdue >= grace

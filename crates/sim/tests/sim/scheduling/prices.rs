@@ -135,7 +135,8 @@ fn a_team_that_is_cut_off_whole_is_claimed_from_by_one_heir() -> Outcome {
     let on_landers = |i| {
         world.audit().runners(&format!("t/{i}")).iter().filter(|it| landers.contains(it)).count()
     };
-    assert!((1..=120).all(|i| on_landers(i) <= 1));
+    let repeated = Vec::from_iter((1..=120).filter(|&i| on_landers(i) > 1));
+    assert!(repeated.is_empty(), "{repeated:?}");
     let report = audited(world);
     assert!(report.leases.claimed > 0);
     assert_eq!(report.on_time, 120);
