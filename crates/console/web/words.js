@@ -82,7 +82,9 @@ export function due(seconds) {
 
 /** What only an audit knows: the wrong results that were accepted, since no second run showed them. */
 export function undetected(report) {
-  return report?.undetected > 0 && `${count(report.undetected, "wrong result")} accepted undetected`;
+  return (
+    report?.undetected > 0 && `${count(report.undetected, "wrong result")} accepted undetected`
+  );
 }
 
 export function sum(items, value = (item) => item) {

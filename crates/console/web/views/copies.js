@@ -45,7 +45,9 @@ export async function copiesView(source, { prefix, after }) {
       keepers.length
         ? table(byKeeper(keepers), keepers.slice(0, PAGE_ROWS))
         : empty(
-            away.length ? "No pack is known to have only one copy" : "Every known pack is on two nodes",
+            away.length
+              ? "No pack is known to have only one copy"
+              : "Every known pack is on two nodes",
             away.length > 0 && "But some copies are on nodes that are out of contact.",
           ),
       keepers.length > PAGE_ROWS &&

@@ -39,7 +39,10 @@ export async function flagsView(source, { after }) {
       undetected(source.report),
       page.rows.length
         ? table(columns, page.rows)
-        : empty("Nothing is flagged", "No mismatch is known. A task that ran once has nothing to differ from."),
+        : empty(
+            "Nothing is flagged",
+            "No mismatch is known. A task that ran once has nothing to differ from.",
+          ),
       pager(page.next),
     ),
   ];

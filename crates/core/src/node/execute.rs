@@ -303,7 +303,6 @@ impl Node {
             self.run_failed(task, run, Marks::NONE, 0);
             (log_name(&name, run), Origin::Log { task, run })
         } else {
-            self.measure_run(task, ran, self.full_size(blob.size));
             let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
             self.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
@@ -311,6 +310,9 @@ impl Node {
         };
         self.append(Item { name: name.into(), blob, origin }, label, bytes);
         self.review_duties(task.plan, task.alone());
+        if !failed {
+            self.measure_run(task, ran, size);
+        }
     }
 }
 

@@ -47,6 +47,25 @@ fn idle_nodes_take_over_a_queue_that_proves_slow() -> Outcome {
 }
 
 #[test]
+fn a_correction_does_not_wait_for_the_pace_that_other_estimates_set() {
+    let block = |name, runtime, priority| {
+        format!(
+            "[[tasks]]\nname = '{name}/{{1..40}}'\nkind = 'work'\nnear = 'rover-1'\nruntime = '{runtime}'\n\
+             output_size = '1 kB'\ndeadline = '9d'\npriority = {priority}\ninputs = ['raw/{name}']\n"
+        )
+    };
+    let plan = block("t", "15ms", 9) + &block("never", "60s", 0);
+    let script = Script::new().with("runtime_factor = 100").rovers(4, "64 GB");
+    let mut world = script.submit("rover-1", &plan).start();
+    world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+    world.run_for(10 * MINUTE).unwrap();
+    world.put_now(NodeId(0), "raw/t", 1_000).unwrap();
+    world.run_for(35 * SECOND).unwrap();
+    // One slot alone would need a minute.
+    assert!((1..=40).all(|i| !world.audit().runners(&format!("t/{i}")).is_empty()));
+}
+
+#[test]
 fn estimates_that_are_too_high_are_lowered_despite_noise() {
     let mut world = backlog(400, "3m", "1d", "runtime_factor = 0.333\nruntime_noise = 0.3");
     assert!(finishes(&mut world, 400, 4 * HOUR));

@@ -103,6 +103,8 @@ impl Node {
         let known = self.ledger.correction(class);
         if let Some((runs, factors)) = self.slots.measurements.add(class, ratios, known) {
             self.ledger.correct(class, runs, factors);
+            // The pace of its chatter was set by the wrong estimates too.
+            self.push();
         }
     }
 
@@ -119,7 +121,8 @@ impl Node {
             };
             stale.extend(blocks.filter(is_stale).map(|block| (plan, block.tasks.clone())));
         }
-        self.contacts.status_wanted |= !stale.is_empty();
+        // A peer whose queue has just proved long shares it when it hears who is idle.
+        self.contacts.status_wanted = true;
         stale.into_iter().for_each(|(plan, tasks)| self.review_duties(plan, tasks));
         self.set_tempo();
     }
