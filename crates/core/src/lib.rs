@@ -18,6 +18,7 @@ pub mod plan;
 pub mod planted;
 pub mod policy;
 pub mod record;
+mod recount;
 pub mod sync;
 pub mod time;
 pub mod vault;

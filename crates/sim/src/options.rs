@@ -14,8 +14,8 @@ pub struct Options {
     pub gather: Millis,
     /// The time between checks of promise 5 within one long contact.
     pub recheck: Millis,
-    /// Passes every message and restarted record through its encoding, and compares hashes on
-    /// every read.
+    /// Passes every message and restarted record through its encoding, compares hashes on every
+    /// read, and has nodes check their invariants.
     pub thorough: bool,
     /// Holds each `crash` back until the node is writing, when it does the most harm.
     pub aim_crashes: bool,

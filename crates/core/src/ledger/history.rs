@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use super::{Ledger, Shard, ShardKey};
 use crate::planted::Bug;
+use crate::recount::{Outcome, agrees};
 
 impl Ledger {
     /// Counts a change of this shard, which has been given the next version.
@@ -55,6 +56,21 @@ impl Ledger {
         changed.sort_unstable();
         changed.dedup();
         changed
+    }
+
+    /// Holds the order of changes, and the digests that are kept up to date, against the shards.
+    pub(crate) fn check_invariants(&self) -> Outcome {
+        agrees("its changes in order", self.history.is_sorted_by_key(|&(at, _)| at), true)?;
+        for (&key, entry) in &self.shards {
+            let first = self.history.partition_point(|&(at, _)| at < entry.version);
+            let mut then = self.history[first..].iter().take_while(|(at, _)| *at == entry.version);
+            if !then.any(|&(_, changed)| changed == key) {
+                return Err(format!("would tell no peer of the last change of {key:?}"));
+            } else if entry.shard.digest() != entry.shard.slice(Some(0..u32::MAX)).digest() {
+                return Err(format!("has a stale digest of {key:?}"));
+            }
+        }
+        Ok(())
     }
 
     /// A part of the shard that holds all that changed in it after `version`.

@@ -11,6 +11,7 @@ use super::stowed::Stowed;
 use crate::ids::{NameKey, PackId, StartId};
 use crate::pack::{Extent, Item, Manifest, Plans, SharedManifest};
 use crate::policy::Usage;
+use crate::recount::{Outcome, agrees};
 use crate::time::Millis;
 use crate::vault::{PackSet, Vault};
 
@@ -94,7 +95,7 @@ impl Place {
 impl Shelf {
     pub fn new(vault: Arc<dyn Vault>, data_scale: u64) -> Self {
         let stowed = Stowed::new(vault, data_scale);
-        let used_bytes = stowed.inventory.bytes.saturating_mul(data_scale);
+        let used_bytes = stowed.bytes();
         let (slots, vacant, packs, slot_of, names, stirred) = Default::default();
         Self { slots, vacant, packs, slot_of, names, stowed, stirred, used_bytes, item_count: 0 }
     }
@@ -257,6 +258,30 @@ impl Shelf {
 
     pub fn wake_name(&mut self, name: NameKey) {
         self.stowed.packs_with(name).into_iter().for_each(|pack| self.wake(pack));
+    }
+
+    pub fn check_invariants(&self) -> Outcome {
+        let stowed = self.stowed.bytes();
+        let bytes = self.packs().map(|stored| stored.usage.bytes).sum::<u64>();
+        agrees("the bytes on its shelf", self.used_bytes, bytes + stowed)?;
+        let items = self.packs().map(|stored| stored.manifest.items.len()).sum();
+        agrees("its number of items", self.item_count, items)?;
+        agrees("its number of copies", self.names.values().map(SmallVec::len).sum(), items)?;
+        agrees("its number of packs", self.slot_of.len(), self.slots.iter().flatten().count())?;
+        for (&pack, &slot) in &self.packs {
+            let stored = self.in_memory(pack).filter(|stored| stored.manifest.id == pack);
+            let Stored { manifest, plans, .. } =
+                stored.ok_or(format!("cannot find pack {pack}"))?;
+            agrees("a pack's plans", plans, &manifest.plans())?;
+            agrees("a pack in memory stowed", self.stowed.has(pack), false)?;
+            for (item, index) in manifest.items.iter().zip(0..) {
+                let places = self.copies_in_memory(NameKey::of(&item.name));
+                if !places.iter().any(|place| (place.slot, place.index) == (slot, index)) {
+                    return Err(format!("cannot find {} in pack {pack} by name", item.name));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes a pack out of memory, with the indices of the items that were their names' last

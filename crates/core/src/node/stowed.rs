@@ -28,6 +28,11 @@ impl Stowed {
         Self { inventory: vault.inventory(), vault, data_scale, read, slots, copies }
     }
 
+    /// At full scale.
+    pub fn bytes(&self) -> u64 {
+        self.inventory.bytes.saturating_mul(self.data_scale)
+    }
+
     pub fn has(&self, pack: PackId) -> bool {
         self.inventory.packs.contains(pack)
     }

@@ -29,6 +29,7 @@ pub struct Host {
     pub(super) agenda: Agenda<Happening>,
     pub(super) rng: SmallRng,
     numbers_used: u64,
+    pub(super) polls: u64,
     pub tally: Tally,
     pub step_hash: Option<StepHash>,
 
@@ -82,6 +83,7 @@ impl Host {
             agenda: Agenda::new(),
             rng,
             numbers_used: 0,
+            polls: 0,
             tally: Tally::default(),
             step_hash: options.hash_steps.then(StepHash::default),
             process: None,

@@ -39,6 +39,8 @@ use crate::options::Options;
 /// A traced line is cut after this many characters.
 const TRACE_WIDTH: usize = 600;
 
+const POLLS_A_RECOUNT: u64 = 32;
+
 /// What never changes.
 pub struct Setting {
     pub scenario: Scenario,
@@ -208,7 +210,11 @@ impl World {
         match happening {
             Happening::Stimulus(start, stimulus) => {
                 if self.hosts[owner].process.as_ref().is_some_and(|p| p.start == start) {
+                    let polls = matches!(stimulus, Stimulus::Poll);
                     self.stimulate(owner, stimulus);
+                    if polls && self.setting.options.thorough {
+                        self.check_invariants(owner);
+                    }
                 }
             }
             Happening::Produce(item) => self.produce(item),
@@ -229,6 +235,15 @@ impl World {
             Happening::AimEnds(id) => self.end_aim(id),
             Happening::PeersGiveUp(id) => self.give_up_on(id),
             Happening::Returns(id) => self.bring_back(id),
+        }
+    }
+
+    /// A counter that has slipped stays wrong, so a look after every few steps finds it.
+    fn check_invariants(&mut self, id: NodeId) {
+        self.hosts[id].polls += 1;
+        let is_due = self.hosts[id].polls.is_multiple_of(POLLS_A_RECOUNT) && self.is_awake(id);
+        if let Some(Err(cause)) = self.node(id).filter(|_| is_due).map(Node::check_invariants) {
+            self.breach(id, cause);
         }
     }
 

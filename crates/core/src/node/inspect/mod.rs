@@ -7,6 +7,7 @@ mod catalog;
 mod datasets;
 mod elsewhere;
 mod flags;
+mod invariants;
 mod nodes;
 mod plan_state;
 mod stage;
