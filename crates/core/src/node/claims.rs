@@ -104,8 +104,8 @@ impl Node {
                     untimed.extend(cell.leases.iter().map(|lease| lease.clock));
                     continue;
                 };
-                for (tasks, block) in known.plan.by_block(tasks) {
-                    let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
+                for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
+                    let demand = block.demand(&self.fleet);
                     // A wide task is claimed as one that takes a single slot for longer.
                     let runtime =
                         self.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());

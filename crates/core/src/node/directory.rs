@@ -2,6 +2,8 @@
 //!
 //! A node never forgets a plan, so anything that goes through them all gets slower for ever.
 
+pub mod lending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 
@@ -36,6 +38,7 @@ pub struct Directory {
     early: BTreeMap<PlanId, PackSet>,
     /// Whether any task has ever been held back, which is rare.
     pub has_held_back: bool,
+    pub lending: lending::Lending,
 }
 
 impl Deref for Directory {
@@ -63,6 +66,7 @@ impl Directory {
         self.readers.insert(known.plan.inputs_outline(), id);
         self.open.insert(id, known.plan.inputs_outline().clone());
         self.plans.insert(id, known);
+        self.lending.add_plan(id);
     }
 
     pub fn note_early_result(&mut self, id: PlanId, pack: PackId) {

@@ -54,12 +54,12 @@ impl Node {
             let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
             let site = cell.site.filter(|site| !site.is_bid()).map(|site| site.node);
             let elsewhere = site.filter(|&site| site != self.me && may_travel);
-            for (tasks, block) in known.plan.by_block(tasks) {
+            for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
                 if !cell.needs_run(block.verify, self.attempts()) {
                     updates.extend(ended(tasks));
                     continue;
                 }
-                let (urgency, demand) = (known.urgency(block, cell), block.demand(&self.fleet));
+                let demand = block.demand(&self.fleet);
                 let width = demand.share_of(self.me).width(self.spec());
                 let work = self.ledger.expected(block).runtime.max(1) * u64::from(width);
                 let fits = self.can_run(block) && !self.has_had_turn(demand, cell);

@@ -130,6 +130,7 @@ impl Node {
             self.write(Write::Delete(RecordKey::Throttle));
             self.slots.throttle = None;
         }
+        self.lend_urgency();
         self.fill_slots();
     }
 
@@ -195,7 +196,7 @@ impl Node {
             label: Label {
                 to: self.destinations(task),
                 priority: urgency.priority,
-                due: Some(urgency.due),
+                due: Some(self.plans[&task.plan].homeward(task.index, cell).due),
             },
             epoch: cell.epoch(),
             packs,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::directory::lending::{Amendment, Loans, Need, pieces};
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::runs::{Shared, ranges_of};
@@ -40,6 +41,7 @@ pub struct Known {
     pub side_bytes: BTreeMap<u32, u64>,
     /// While this node leads the plan, the accepted tasks that it has found late or on time.
     pub judged: Option<rangemap::RangeSet<u32>>,
+    pub loans: Loans,
     round_deadlines: bool,
     /// It came when many other plans were open.
     pub shares_lanes: bool,
@@ -112,8 +114,7 @@ pub enum Inputs {
 
 impl Known {
     pub fn new(plan: Arc<Plan>, header: Shared<Header>, fleet: &Fleet) -> Self {
-        let deadlines: BTreeSet<_> =
-            plan.blocks().iter().map(|block| block.urgent_deadline).collect();
+        let deadlines: BTreeSet<_> = plan.blocks().iter().map(|block| block.deadline).collect();
         Self {
             home: header.homes[0],
             open_batches: (0..plan.task_count().div_ceil(BATCH_TASKS)).collect(),
@@ -124,6 +125,7 @@ impl Known {
             judged: None,
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
+            loans: Loans::new(),
             is_claimable_bare: plan
                 .blocks()
                 .iter()
@@ -222,10 +224,13 @@ impl Known {
         tasks.filter(emptied).collect()
     }
 
-    pub fn urgency(&self, block: &Block, cell: &TaskCell) -> Urgency {
-        let orders = cell.orders.as_deref();
-        let mut span =
-            orders.and_then(|o| o.deadline).map_or(block.urgent_deadline, |(_, span)| span);
+    /// What a task needs for itself.
+    pub fn own_need(&self, block: &Block, amendment: Amendment) -> Need {
+        let due = self.due(amendment.deadline.unwrap_or(block.deadline));
+        Need { due, priority: amendment.priority.unwrap_or(block.priority) }
+    }
+
+    fn due(&self, mut span: Millis) -> Millis {
         if self.round_deadlines {
             // Keeping four significant bits makes a deadline at most an eighth earlier.
             span &= Millis::MAX << span.max(1).ilog2().saturating_sub(3);
@@ -234,11 +239,36 @@ impl Known {
         if self.shares_lanes {
             due &= Millis::MAX << (span / LANES_A_SPAN).max(1).ilog2();
         }
-        Urgency {
-            due,
-            priority: orders.and_then(|o| o.priority).map_or(block.urgent_priority, |(_, p)| p),
-            home: self.home,
-        }
+        due
+    }
+
+    /// That of the most urgent task that a block can have, going by its own plan as it was submitted.
+    pub fn block_urgency(&self, block: &Block) -> Urgency {
+        let (due, priority) = (self.due(block.urgent_deadline), block.urgent_priority);
+        Urgency { due, priority, home: self.home }
+    }
+
+    /// Cuts tasks that share a cell wherever their block or their urgency changes.
+    pub fn by_urgency<'a>(
+        &'a self,
+        tasks: Range<u32>,
+        cell: &TaskCell,
+    ) -> impl Iterator<Item = (Range<u32>, &'a Block, Urgency)> + use<'a> {
+        let amendment = Amendment::of(cell);
+        self.plan.by_block(tasks).flat_map(move |(tasks, block)| {
+            let own = self.own_need(block, amendment);
+            pieces(&self.loans, tasks).map(move |(tasks, lent)| {
+                let Need { due, priority } = lent.map_or(own, |lent| own.with_loan(lent));
+                (tasks, block, Urgency { due, priority, home: self.home })
+            })
+        })
+    }
+
+    /// The urgency of a result's trip home. Those who lend a deadline need it made, and not there.
+    pub fn homeward(&self, index: u32, cell: &TaskCell) -> Urgency {
+        let own = self.own_need(self.plan.block(index), Amendment::of(cell));
+        let priority = self.loans.get(&index).map_or(0, |lent| lent.priority).max(own.priority);
+        Urgency { due: own.due, priority, home: self.home }
     }
 
     /// Those of these tasks, all of one block, that have every input that will ever exist.

@@ -78,7 +78,7 @@ impl Node {
         let anchors = chains::anchors(&known.plan, |name| self.expected_home(name, &names));
         let mut cuts: Vec<Cut> = Vec::new();
         for block in known.plan.blocks() {
-            let urgency = known.urgency(block, &TaskCell::default());
+            let urgency = known.block_urgency(block);
             let has_inputs = block.input_count > 0;
             // In a block that would keep the node busy for seconds, neighbours share a guess.
             let (stride, mut expected) = (block.tasks.len().div_ceil(SITES_A_BLOCK) as u32, None);

@@ -231,6 +231,7 @@ impl Node {
         self.void_skipped(plan, tasks.clone(), None);
         self.review_results(plan, tasks.clone());
         self.count_late_tasks(plan, tasks.clone());
+        self.plans.lending.note_orders(plan, self.ledger.tasks(plan, tasks.clone()));
         self.ask_for_new_results(plan, tasks.clone());
         self.review_bids(plan, tasks.clone());
         self.review_duties(plan, tasks);

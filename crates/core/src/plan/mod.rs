@@ -16,6 +16,7 @@ mod keys;
 mod names;
 mod outline;
 mod overlap;
+mod reads;
 mod redo;
 mod rows;
 mod table;
@@ -38,6 +39,7 @@ use self::keys::Tail;
 pub use self::keys::{BlockKey, BlockKeys, PlanKey, PlanKeys};
 pub use self::names::{NameError, check_name, check_prefix};
 pub use self::outline::Outline;
+pub use self::reads::{Makers, Reads};
 use self::rows::Rows;
 use self::table::Table;
 pub use self::template::{Each, Template, TemplateError, expand};
@@ -91,7 +93,8 @@ pub struct Block {
     /// From submission, as the planner wrote it.
     pub deadline: Millis,
     pub priority: u8,
-    /// The earliest deadline and highest priority among this block and all that need its outputs.
+    /// The earliest deadline and highest priority among this block and all that may need any of its
+    /// outputs. Leases are cut by these, so that a lot has one whichever of its tasks are needed.
     pub urgent_deadline: Millis,
     pub urgent_priority: u8,
     pub verify: bool,

@@ -10,6 +10,7 @@ mod names;
 mod orders;
 mod packs;
 mod seals;
+mod urgency;
 
 use std::thread::Builder;
 

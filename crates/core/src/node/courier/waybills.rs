@@ -78,7 +78,7 @@ impl Node {
                 let urgency = self
                     .plan_of(task)
                     .zip(self.ledger.task(task))
-                    .map(|(known, cell)| known.urgency(known.plan.block(task.index), cell));
+                    .map(|(known, cell)| known.homeward(task.index, cell));
                 let (due, priority) = urgency.map_or((due, priority), |it| (it.due, it.priority));
                 add(&mut stakes, Stake { node, due, priority, tasks: 1, work: 0 });
             }
@@ -106,8 +106,8 @@ impl Node {
                 for (tasks, cell) in self.ledger.tasks(plan, tasks) {
                     let holder = cell.holder().filter(|_| cell.results().next().is_none());
                     let Some(node) = holder else { continue };
-                    for (tasks, block) in known.plan.by_block(tasks) {
-                        let (urgency, tasks) = (known.urgency(block, cell), tasks.len() as u32);
+                    for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
+                        let tasks = tasks.len() as u32;
                         let work = self.ledger.expected(block).runtime.saturating_mul(tasks.into());
                         let (due, priority) = (urgency.due, urgency.priority);
                         add(&mut stakes, Stake { node, due, priority, tasks, work });

@@ -1,0 +1,112 @@
+//! What some tasks read, and which tasks of a plan make it, decided on the templates where it can be.
+
+use std::ops::Range;
+
+use super::axis::Axis;
+use super::overlap::may_overlap;
+use super::template::{Hole, Source, Template};
+use super::{Block, Plan};
+
+/// The names that neighbouring tasks of one block read through one entry of `inputs`, or through all
+/// of them if the plan is a table.
+pub struct Reads<'p> {
+    plan: &'p Plan,
+    tasks: Range<u32>,
+    template: Option<&'p Template>,
+}
+
+/// The tasks of a plan that make any of some names.
+pub enum Makers {
+    Exactly(Vec<Range<u32>>),
+    /// Only the names themselves can tell which of these.
+    Among(Vec<Range<u32>>),
+}
+
+impl Plan {
+    /// The tasks must be of one block.
+    pub fn reads(&self, tasks: Range<u32>) -> Vec<Reads<'_>> {
+        let reads = |template| Reads { plan: self, tasks: tasks.clone(), template };
+        match self.table {
+            Some(_) => vec![reads(None)],
+            None => {
+                self.locate(tasks.start).0.inputs.iter().map(|(_, it)| reads(Some(it))).collect()
+            }
+        }
+    }
+}
+
+impl Reads<'_> {
+    fn is_whole_block(&self) -> bool {
+        self.plan.block(self.tasks.start).tasks == self.tasks
+    }
+
+    /// Those that give different strings, unless all do.
+    fn combinations(&self, template: &Template) -> Range<u32> {
+        let [first, last] = [self.tasks.start, self.tasks.end - 1].map(|t| self.plan.locate(t).1);
+        first..1 + if template.varies() { last } else { first }
+    }
+
+    /// What all the names start with.
+    pub fn prefix(&self) -> &str {
+        self.template.map_or("", |template| &template.head)
+    }
+
+    /// At most how many names [`Self::for_each`] gives.
+    pub fn count(&self) -> u64 {
+        let (tasks, each) = match self.template {
+            Some(template) => (self.combinations(template).len(), template.variants()),
+            None => (self.tasks.len(), self.plan.block(self.tasks.start).input_count),
+        };
+        tasks as u64 * u64::from(each)
+    }
+
+    pub fn for_each(&self, mut visit: impl FnMut(&str)) {
+        match (self.template, &self.plan.table) {
+            (Some(template), _) if self.is_whole_block() => {
+                template.all().for_each(|it| visit(&it))
+            }
+            (Some(template), _) => {
+                let names = self.combinations(template).flat_map(|it| template.expand(it));
+                names.for_each(|name| visit(&name));
+            }
+            (None, table) => {
+                let rows = table.iter().flat_map(|t| self.tasks.clone().map(|task| t.inputs(task)));
+                rows.flatten().for_each(visit);
+            }
+        }
+    }
+
+    /// Looks only at the blocks that `matter`.
+    pub fn makers_in(&self, plan: &Plan, matters: impl Fn(&Block) -> bool) -> Makers {
+        let (mut makers, mut exact) = (Vec::new(), true);
+        for (k, block) in plan.blocks.iter().enumerate().filter(|(_, block)| matters(block)) {
+            match self.template.zip(plan.templates.get(k)) {
+                Some((input, output)) if !may_overlap(input, &output.name) => continue,
+                Some((input, output)) => {
+                    exact &= self.is_whole_block() && covers(input, &output.name)
+                }
+                None => exact = false,
+            }
+            makers.push(block.tasks.clone());
+        }
+        if exact { Makers::Exactly(makers) } else { Makers::Among(makers) }
+    }
+}
+
+/// Whether it is certain that `input` gives every string that `output` does.
+fn covers(input: &Template, output: &Template) -> bool {
+    let includes = |(own, other): (&Hole, &Hole)| {
+        let has_values = match (&own.axis, &other.axis) {
+            (
+                &Axis::Numbers { first, last, width },
+                &Axis::Numbers { first: from, last: to, width: padding },
+            ) => first <= from && to <= last && width == padding,
+            (axis, Axis::Words(words)) => words.list.iter().all(|it| axis.contains(it.as_bytes())),
+            (Axis::Words(_), Axis::Numbers { .. }) => false,
+        };
+        own.source != Source::Repeat && own.tail == other.tail && has_values
+    };
+    input.head == output.head
+        && input.holes.len() == output.holes.len()
+        && input.holes.iter().zip(&output.holes).all(includes)
+}
