@@ -15,7 +15,8 @@ pub struct Options {
     /// The time between checks of promise 5 within one long contact.
     pub recheck: Millis,
     /// Passes every message and restarted record through its encoding, compares hashes on every
-    /// read, and has nodes check their invariants.
+    /// read, and has nodes check their invariants. A task's output then also takes a sync before the
+    /// node hears of it, as in the daemon.
     pub thorough: bool,
     /// Holds each `crash` back until the node is writing, when it does the most harm.
     pub aim_crashes: bool,

@@ -121,7 +121,12 @@ impl World {
             (Event::Finished { job, output: self.stage(id), blob }, Some(hash))
         };
         self.record_run(id, running, output);
-        self.handle(id, event);
+        if !self.setting.options.thorough || matches!(event, Event::Aborted(_)) {
+            return self.handle(id, event);
+        }
+        self.handle(id, Event::Exited(job));
+        let latency = self.sync_time(id);
+        self.later(id, latency, Stimulus::OutputSynced(event));
     }
 
     pub(super) fn stop_job(&mut self, id: NodeId, job: JobId) {

@@ -66,6 +66,7 @@ pub enum Stimulus {
     /// An event that counts only while the process is in this session.
     FromPeer(NodeId, Session, Event),
     JobEnds(JobId),
+    OutputSynced(Event),
     Scrub,
     MeasureDisk,
 }
@@ -165,6 +166,7 @@ impl World {
             Stimulus::Synced(step) => self.synced(id, step),
             Stimulus::FromPeer(peer, session, event) => self.hear(id, peer, session, event),
             Stimulus::JobEnds(job) => self.end_job(id, job),
+            Stimulus::OutputSynced(event) => self.handle(id, event),
             Stimulus::Scrub => self.scrub(id),
             Stimulus::MeasureDisk => {
                 let metadata_bytes = self.hosts[id].disk.measure_metadata();
