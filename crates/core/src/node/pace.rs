@@ -11,9 +11,9 @@ pub const SLOWEST_TEMPO: Millis = 20 * SECOND;
 /// How often a kind of chatter may go at once before it has to keep to its period.
 const BURST: u64 = 16;
 const CHORE_BEATS: u64 = 30;
-/// Chores go through every open plan. With this long between them for each, they take the same
-/// small share of the time however many there are.
-const CHORE_REST_A_PLAN: Millis = 10;
+/// Chores go through every open plan, and every pack that has yet to travel. With this long between
+/// them for each, they take the same small share of the time however large the backlog is.
+const CHORE_REST_AN_ITEM: Millis = 10;
 const STATUS_BEATS: u64 = 6;
 /// On a well-connected node, a beat of the allowance for bursts takes this long for each peer.
 const BEAT_A_PEER: Millis = 5;
@@ -28,8 +28,8 @@ pub struct Pace {
     pub status: Pacer,
     pub wants: Pacer,
     pub last_chores: Option<Millis>,
-    /// How many plans were open then.
-    pub open_plans: usize,
+    /// How many open plans and travelling packs they had to go through.
+    pub chore_items: usize,
     pub last_status: Millis,
 }
 
@@ -42,7 +42,7 @@ impl Default for Pace {
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
             last_chores: None,
-            open_plans: 0,
+            chore_items: 0,
             last_status: 0,
         }
     }
@@ -68,7 +68,8 @@ impl Pace {
     }
 
     pub fn next_chores(&self) -> Millis {
-        let rest = (self.open_plans as Millis * CHORE_REST_A_PLAN).min(CHORE_BEATS * SLOWEST_TEMPO);
+        let rest =
+            (self.chore_items as Millis * CHORE_REST_AN_ITEM).min(CHORE_BEATS * SLOWEST_TEMPO);
         self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 
