@@ -78,8 +78,8 @@ only ever drain towards landers.
 | 2 | 3 | 100 |
 | 1 | 3 | 100 |
 
-Handing back took three tries. With one lander only 51 results came at first, because the rovers took tidy tokens, which stay below a lander's. Then the
-room was given back to raw data as soon as the tasks were accepted elsewhere, so a shortage now holds it too. Then results that the lander had evicted
+Handing back took three corrections. With one lander only 51 results came at first, because the rovers took tidy tokens, which stay below a lander's. With two landers the last
+results took seven hours. On reading, the room went back to raw data as soon as the tasks were accepted elsewhere, so a shortage now holds it too. The two changes were measured only together. Then results that the lander had evicted
 drained back to it and pushed out others, at 290 MB an hour, so those now come as guests.
 
 ## Partial packs

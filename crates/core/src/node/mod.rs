@@ -14,6 +14,7 @@ mod custody;
 mod departed;
 mod directory;
 mod duties;
+mod eviction;
 mod execute;
 mod failures;
 mod files;

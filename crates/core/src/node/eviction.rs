@@ -1,0 +1,231 @@
+//! Which copies are deleted to make room, and in what order.
+
+use super::Node;
+use super::inspect::Chances;
+use super::room::Tenant;
+use super::shelf::Stored;
+use crate::fleet::Role;
+use crate::ids::{NameKey, PackId};
+use crate::io::Notice;
+use crate::ledger::copies::Arrived;
+use crate::ledger::task::{Marks, TaskCell};
+use crate::pack::Lineage;
+use crate::policy::Usage;
+use crate::time::{MINUTE, Millis, SECOND};
+
+/// An eviction frees one part in this many extra, so that the shelf is not searched for every item.
+const EXTRA_SHARE: u64 = 50;
+/// A rover's memory follows the items on its shelf, so it caches no more than this many.
+const ROVER_ITEMS: usize = 30_000;
+
+/// Clients have this long to read a result that they were told of.
+const TIME_TO_READ: Millis = 10 * MINUTE;
+/// Room for raw data that has yet to come leaves only this long, in which the notice gets out.
+const TIME_TO_TELL: Millis = 5 * SECOND;
+
+/// How far an eviction goes among the copies that may be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Cached,
+    /// Also those that this node has a use for.
+    Needed,
+    /// Also those that a planner has pinned here.
+    Pinned,
+    /// Also results that clients may be about to read.
+    Announced,
+    /// Also those that were announced a moment ago, as all are by a start, but not in this step.
+    Told,
+}
+
+impl Tenant {
+    fn reach(self) -> Reach {
+        match self {
+            Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
+            Self::Repair | Self::Asked => Reach::Needed,
+            Self::Output => Reach::Pinned,
+            Self::Instrument => Reach::Told,
+        }
+    }
+}
+
+impl Node {
+    /// New bytes reach the disk before the node hears of them. So where the file system runs out
+    /// before the allowance does, their room has to be made ahead of time.
+    pub(super) fn clear_file_system(&mut self, file_system_bytes: u64) {
+        let ample = self.reserve().clamp(file_system_bytes / 4, file_system_bytes / 2);
+        for (reach, free) in [
+            (Reach::Cached, ample),
+            (Reach::Needed, ample / 4),
+            (Reach::Pinned, ample / 4),
+            (Reach::Announced, ample / 16),
+        ] {
+            let short = |node: &Self| node.shelf.used_bytes + free > file_system_bytes;
+            if short(self) {
+                self.evict_while(reach, short);
+            }
+        }
+    }
+
+    /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
+    pub(super) fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        if bytes > self.room_for(tenant) {
+            self.free_stowed_room(bytes);
+        }
+        let most = self.room_for(tenant);
+        if bytes > most {
+            return Err(most);
+        }
+        let short = |node: &Self, bytes: u64| node.taken_bytes() + bytes > node.capacity();
+        if short(self, bytes) {
+            self.drop_partials_while(Self::is_needless, |node| short(node, bytes));
+        }
+        if short(self, bytes) {
+            let ample = bytes + self.capacity() / EXTRA_SHARE;
+            self.evict_while(Reach::Cached, |node| short(node, ample));
+        }
+        if short(self, bytes) {
+            self.drop_partials_while(|_, _| true, |node| short(node, bytes));
+        }
+        // What this node has a use for comes back, so it must not go unless that makes the room.
+        let would_do = |node: &Self| {
+            let spares = node.unread_spares(tenant.reach());
+            let within = spares.filter(|stored| node.is_within(tenant.reach(), stored));
+            let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
+            node.taken_bytes() - freed + bytes <= node.capacity()
+        };
+        if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
+            for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told] {
+                if short(self, bytes) && reach <= tenant.reach() {
+                    self.evict_while(reach, |node| short(node, bytes));
+                }
+            }
+        }
+        if short(self, bytes) {
+            Err(self.capacity().saturating_sub(self.taken_bytes()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Shrinks the cache if the disk has shrunk, or if the node knows too many names.
+    pub(super) fn trim(&mut self) {
+        self.free_stowed_room(0);
+        let over = |node: &Self| node.taken_bytes() > node.capacity();
+        // A copy that is being read, or may be about to be, can go soon. Pins wait for that.
+        let only_pins =
+            |node: &Self| node.shelf.packs().all(|stored| !stored.spare || node.is_pinned(stored));
+        for reach in [Reach::Cached, Reach::Needed, Reach::Pinned] {
+            if over(self) && (reach < Reach::Pinned || only_pins(self)) {
+                self.evict_while(reach, over);
+            }
+        }
+        if self.spec().role == Role::Rover && self.shelf.item_count > ROVER_ITEMS {
+            self.evict_while(Reach::Cached, |node| node.shelf.item_count > ROVER_ITEMS / 10 * 8);
+        }
+    }
+
+    /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
+    pub(super) fn evict_unused(&mut self, age: Millis, chosen: Vec<PackId>) {
+        let stored = chosen.into_iter().filter_map(|pack| self.shelf.in_memory(pack));
+        let unused = stored.filter(|stored| {
+            let Usage { arrived, last_read, .. } = stored.usage;
+            stored.spare
+                && self.is_secure(stored)
+                && arrived.max(last_read) + age < self.now
+                && !self.slots.reads(stored.manifest.id)
+                && !self.needs(stored)
+        });
+        let unused: Vec<_> = unused.map(|stored| stored.manifest.id).collect();
+        unused.into_iter().for_each(|pack| self.evict(pack));
+    }
+
+    /// Whether the pack has two keepers that are in touch, so that no repair will need this copy.
+    fn is_secure(&self, stored: &Stored) -> bool {
+        let cell = self.ledger.pack(stored.manifest.id);
+        cell.is_some_and(|cell| self.custody.suspects().is_secure(cell))
+    }
+
+    fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
+        let policy = self.policy.borrow();
+        let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
+        let mut spare: Vec<_> =
+            self.unread_spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
+        drop(policy);
+        spare.sort_unstable();
+        for (_, pack) in spare {
+            if !pressed(self) {
+                break;
+            } else if self.shelf.get(pack).is_some_and(|stored| self.is_within(reach, stored)) {
+                self.evict(pack);
+            }
+        }
+    }
+
+    /// The copies that may be deleted, and that nobody is reading or about to read.
+    fn unread_spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
+        let grace = match reach {
+            Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
+            Reach::Announced => TIME_TO_TELL,
+            Reach::Told => 0,
+        };
+        self.shelf.packs().filter(move |stored| {
+            stored.spare
+                && stored.announced.is_none_or(|at| at + grace <= self.now)
+                && !self.disk.untold.contains(&stored.manifest.id)
+                && !self.slots.reads(stored.manifest.id)
+        })
+    }
+
+    fn is_within(&self, reach: Reach, stored: &Stored) -> bool {
+        match reach {
+            Reach::Cached => !self.needs(stored),
+            Reach::Needed => !self.is_pinned(stored),
+            Reach::Pinned | Reach::Announced | Reach::Told => true,
+        }
+    }
+
+    fn is_pinned(&self, stored: &Stored) -> bool {
+        stored.manifest.items.iter().any(|item| self.requests.is_pinned(NameKey::of(&item.name)))
+    }
+
+    /// Whether this node has a use for a pack that it is allowed to delete.
+    pub(super) fn needs(&self, stored: &Stored) -> bool {
+        let manifest = &stored.manifest;
+        let awaited = |&node: &_| {
+            let own = manifest.id.start.node == self.me;
+            node == self.me
+                || own && self.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
+        };
+        self.addressees(manifest).iter().any(awaited)
+            || self.is_pinned(stored)
+            || manifest.items.iter().any(|item| self.is_input_of_duty(&item.name))
+    }
+
+    /// Whether the pack has a result of a plan submitted here that may yet be accepted. Planners
+    /// hear of a result only once it is both accepted and here, so such a pack must come back.
+    fn has_yet_to_announce(&self, pack: PackId) -> bool {
+        let items = self.shelf.get(pack).into_iter().flat_map(|stored| &stored.manifest.items);
+        items.filter_map(|item| item.lineage()).any(|Lineage { task, run, .. }| {
+            let is_open = |cell: &TaskCell| {
+                !cell.closed
+                    && !cell.marked(*run, Marks::REFUSED)
+                    && !Chances::of(self).deadlocked(cell)
+            };
+            self.ledger.header(task.plan).is_some_and(|header| header.homes.contains(&self.me))
+                && self.ledger.task(*task).is_none_or(|cell| is_open(cell))
+        })
+    }
+
+    /// The only place where a sound copy is deleted.
+    pub(super) fn evict(&mut self, pack: PackId) {
+        let Some(cell) = self.ledger.pack(pack).cloned() else { return };
+        let Some(keepers) = self.custody.suspects().releases(&cell, self.me) else { return };
+        if cell.arrival(self.me) == Some(Arrived::Here) {
+            let state =
+                if self.has_yet_to_announce(pack) { Arrived::Lost } else { Arrived::Evicted };
+            self.ledger.add_to_pack(pack, cell.report(self.me, state));
+        }
+        self.notice(Notice::Evicted { pack, keepers });
+        self.unshelve(pack);
+    }
+}
