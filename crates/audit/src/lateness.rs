@@ -1,5 +1,6 @@
 //! Why a task was late, as far as the evidence tells.
 
+use corvid_core::ids::{NodeId, PackId};
 use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
@@ -57,31 +58,51 @@ impl Auditor {
         let submitted = self.tasks.plans[task.plan].at;
         let since =
             inputs.iter().try_fold(submitted, |since, input| Some(since.max(made(input)?.1)));
-        let Some(since) = since.filter(|&since| since + self.tasks.block(task).runtime <= due)
-        else {
+        let runtime = self.tasks.block(task).runtime;
+        let Some(since) = since.filter(|&since| since + runtime <= due) else {
             let needs_tasks = inputs.iter().any(|input| matches!(input, Source::Task(_)));
-            return if needs_tasks { Cause::Upstream } else { Cause::NoInput };
+            let fits_at_all = submitted + runtime <= due;
+            return if needs_tasks && fits_at_all { Cause::Upstream } else { Cause::TooLong };
         };
 
         let lost_disk = |node| self.disk_losses.iter().any(|&(lost, at)| lost == node && at <= due);
         if self.lease.grants_of(task).any(|grant| grant.epoch == 0 && lost_disk(grant.holder)) {
             return Cause::LeaseWait;
         }
-        if self.progress.journeys[task].runs.iter().any(|run| run.ended <= due) {
+        // A run that its node stopped at the deadline, or at the scenario's end, has not failed.
+        if self.progress.journeys[task].runs.iter().any(|run| run.ended < due) {
             return Cause::Failed;
         }
         let lead = inputs.get(self.tasks.block(task).lead as usize).and_then(made);
         let first_holder = || self.lease.grants_of(task).next().map(|grant| grant.holder);
-        let node =
-            lead.map(|(node, _)| node).or_else(first_holder).unwrap_or(self.tasks.home(task));
-        if self.progress.slots_in_use(node, since, due)
-            >= BUSY * f64::from(self.fleet.node(node).slots)
-        {
+        let home = self.tasks.home(task);
+        let node = lead.map(|(node, _)| node).or_else(first_holder).unwrap_or(home);
+
+        // That node could have run it from when it knew of the plan until its last way home.
+        let last = self.ceiling.departure(node, due, home).unwrap_or(due).max(since);
+        let heard = self.ceiling.heard(task.plan, (home, submitted), node).unwrap_or(Millis::MAX);
+        if heard > since + (last - since) / 2 {
+            return Cause::PlanUnheard;
+        }
+        let slots = f64::from(self.fleet.node(node).slots);
+        if self.progress.slots_in_use(node, since.max(heard), last) >= BUSY * slots {
             Cause::NoSlot
         } else if self.lease.grants_of(task).any(|grant| grant.epoch > 0) {
             Cause::LeaseWait
+        } else if self.lacked_an_input(task, node, last.saturating_sub(runtime)) {
+            Cause::InputElsewhere
         } else {
-            Cause::NotStarted
+            Cause::TokenElsewhere
         }
+    }
+
+    /// Whether an input that another node made was not on this one by then. A copy that has been
+    /// deleted since counts as one that never came.
+    fn lacked_an_input(&self, task: Task, node: NodeId, by: Millis) -> bool {
+        let names = self.tasks.plans[task.plan].plan.inputs(task.index);
+        let was_here = |pack: PackId| {
+            pack.start.node == node || self.copies.held_since(node, pack).is_some_and(|at| at <= by)
+        };
+        names.iter().any(|name| !self.packs_of(name).into_iter().any(was_here))
     }
 }

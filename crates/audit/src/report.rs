@@ -20,7 +20,7 @@ pub struct Report {
     pub accepted: u64,
     pub ceiling: Bound,
     pub by_plan: BTreeMap<String, PlanTally>,
-    pub by_priority: BTreeMap<u8, Tally>,
+    pub by_priority: BTreeMap<u8, PriorityTally>,
     pub deliveries: Deliveries,
     pub flagged: u64,
     pub wait_s: Percentiles,
@@ -69,6 +69,15 @@ pub struct Tally {
     pub tasks: u64,
     pub on_time: u64,
     pub accepted: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct PriorityTally {
+    #[serde(flatten)]
+    pub tally: Tally,
+    pub wait_s: Percentiles,
+    /// For the same tasks, if only their runtimes and the contacts from their raw data held them up.
+    pub least_wait_s: Percentiles,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -142,8 +151,14 @@ pub enum Cause {
     LeaseWait,
     /// The node with its input was busy, and nobody else took it in time.
     NoSlot,
-    /// The node with its input had a free slot, but lacked the token or another input.
-    NotStarted,
+    /// Its inputs existed, but with less time left than it takes to run.
+    TooLong,
+    /// News of the plan could not reach the node with its input until most of its time was gone.
+    PlanUnheard,
+    /// The node with its lead input had a free slot, but another input had not come.
+    InputElsewhere,
+    /// The node with all its inputs had a free slot, so its token was on another.
+    TokenElsewhere,
     /// Its runs failed or were killed.
     Failed,
     /// It ran in time, but its only copy was lost.
@@ -279,7 +294,10 @@ impl fmt::Display for Cause {
             Self::Upstream => "upstream",
             Self::LeaseWait => "lease wait",
             Self::NoSlot => "no slot",
-            Self::NotStarted => "not started",
+            Self::TooLong => "too long",
+            Self::PlanUnheard => "plan unheard",
+            Self::InputElsewhere => "input elsewhere",
+            Self::TokenElsewhere => "token elsewhere",
             Self::Failed => "failed",
             Self::ResultLost => "result lost",
             Self::MissedContact => "missed contact",

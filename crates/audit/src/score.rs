@@ -86,7 +86,7 @@ impl Auditor {
                 let of_plan = report.by_plan.entry(plan.def().name.clone()).or_default();
                 of_plan.tally += tally;
                 of_plan.home.clone_from(&home);
-                *report.by_priority.entry(block.priority).or_default() += tally;
+                report.by_priority.entry(block.priority).or_default().tally += tally;
             }
         }
         Tally { tasks: report.tasks, on_time: report.on_time, accepted: report.accepted } = all;
@@ -126,13 +126,32 @@ impl Auditor {
         });
     }
 
+    /// When each task would end if it started as soon as its inputs existed, anywhere.
+    fn earliest_ends(&self) -> PerTask<Millis> {
+        let mut ends = PerTask::<Millis>::new(&self.tasks);
+        self.tasks.in_dependency_order(|task, inputs| {
+            let exists = |input: &Source| match *input {
+                Source::Raw(raw) => raw.at,
+                Source::Task(input) => ends[input],
+                Source::Missing => 0,
+            };
+            let start = inputs.iter().map(exists).fold(self.tasks.plans[task.plan].at, Millis::max);
+            ends[task] = start.saturating_add(self.tasks.block(task).runtime);
+        });
+        ends
+    }
+
     /// How long the accepted tasks waited, and why the late ones were late.
     fn count_waits(&self, report: &mut Report) {
-        let mut waits = Vec::new();
+        let mut waits = BTreeMap::<u8, (Vec<_>, Vec<_>)>::new();
+        let done_at = self.earliest_ends();
         let mut late = BTreeMap::<_, BTreeMap<Cause, u64>>::new();
         self.review_tasks(|task, ready, cause| {
             if let (Some(ready), Some(at)) = (ready, self.progress.journeys[task].final_at) {
-                waits.push(at.saturating_sub(ready));
+                let (actual, least) = waits.entry(self.tasks.block(task).priority).or_default();
+                let home_at = self.ceiling.earliest(task.plan, task.index).unwrap_or(0);
+                actual.push(at.saturating_sub(ready));
+                least.push(home_at.max(done_at[task]).min(at).saturating_sub(ready));
             }
             if let Some(cause) = cause {
                 let block = (task.plan, self.tasks.plans[task.plan].plan.block_index(task.index));
@@ -140,7 +159,11 @@ impl Auditor {
                 *report.late.entry(cause).or_default() += 1;
             }
         });
-        report.wait_s = Percentiles::of(waits);
+        report.wait_s = Percentiles::of(waits.values().flat_map(|(all, _)| all).copied().collect());
+        for (priority, (actual, least)) in waits {
+            let tally = report.by_priority.entry(priority).or_default();
+            (tally.wait_s, tally.least_wait_s) = (Percentiles::of(actual), Percentiles::of(least));
+        }
         let describe = |((place, block), late): ((usize, usize), _)| {
             let plan = &self.tasks.plans[place].plan;
             let tasks = &plan.blocks()[block].tasks;

@@ -23,10 +23,10 @@ export const CAUSES = {
   upstream: ["Upstream", "A task that it needs did not finish in time."],
   lease_wait: ["Lease wait", "Its token had to be claimed, or went to a node that lost its disk."],
   no_slot: ["No slot", "The node with its input was busy, and nobody else took it in time."],
-  not_started: [
-    "Not started",
-    "The node with its input had a free slot, but lacked the token or another input.",
-  ],
+  too_long: ["Too long", "Its inputs existed, but with less time left than it takes to run."],
+  plan_unheard: ["Plan unheard", "News of the plan could not reach the node with its input in time."],
+  input_elsewhere: ["Input elsewhere", "The node with its lead input lacked another."],
+  token_elsewhere: ["Token elsewhere", "The node with its inputs had a free slot, but not its token."],
   failed: ["Failed", "Its runs failed or were killed."],
   result_lost: ["Result lost", "It ran in time, but its only copy was lost."],
   missed_contact: [

@@ -10,6 +10,7 @@ mod walk;
 mod workload;
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use corvid_core::ids::{NameKey, NodeId};
 use corvid_core::ledger::decrees::Seal;
@@ -42,6 +43,8 @@ pub struct Ceiling {
     /// To each submitting node.
     #[serde(skip)]
     arrivals: BTreeMap<NodeId, Arrivals>,
+    #[serde(skip)]
+    groups: Groups,
 }
 
 /// From when a task's plan and raw data all exist until the data can be at the submitting node.
@@ -56,6 +59,8 @@ pub struct LeastWaits {
 struct Submitted {
     earliest: Vec<Millis>,
     on_time: Vec<bool>,
+    /// When each node can first hear of it. Only late tasks need that.
+    heard: OnceLock<Vec<Option<Millis>>>,
 }
 
 impl Ceiling {
@@ -112,6 +117,7 @@ impl Ceiling {
             compute_load: work / (capacity::power(&fleet.nodes) * *duration as f64).max(1.0),
             submissions,
             arrivals,
+            groups,
         }
     }
 
@@ -124,6 +130,22 @@ impl Ceiling {
     /// appears, or has no path there.
     pub fn earliest(&self, submission: usize, task: u32) -> Option<Millis> {
         Some(self.submissions[submission].earliest[task as usize]).filter(|&at| at != NEVER)
+    }
+
+    /// When `node` can first hear of a submission that was made there and then.
+    pub fn heard(
+        &self,
+        submission: usize,
+        (home, at): (NodeId, Millis),
+        node: NodeId,
+    ) -> Option<Millis> {
+        self.submissions[submission].heard.get_or_init(|| self.groups.spread(home, at))
+            [node.index()]
+    }
+
+    /// The last moment at which something can leave `from`, and be at `home` by that time.
+    pub fn departure(&self, from: NodeId, by: Millis, home: NodeId) -> Option<Millis> {
+        self.arrivals.get(&home)?.latest(from, by)
     }
 
     /// When something that `from` has at time `at` can be at `home`, a submitting node.

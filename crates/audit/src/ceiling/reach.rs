@@ -12,6 +12,7 @@ use petgraph::unionfind::UnionFind;
 const STEP: Millis = 30 * SECOND;
 
 /// Who is connected to whom, over time.
+#[derive(Debug)]
 pub(super) struct Groups {
     nodes: usize,
     last_step: u32,
@@ -19,6 +20,7 @@ pub(super) struct Groups {
 }
 
 /// Steps in which no link changes.
+#[derive(Debug)]
 struct Era {
     steps: Range<u32>,
     /// Each linked node after a label for its group, sorted.
@@ -94,6 +96,23 @@ impl Groups {
         }
         Arrivals { by_node }
     }
+
+    /// For each node, when it can first have what `source` has at that time.
+    pub fn spread(&self, source: NodeId, at: Millis) -> Vec<Option<Millis>> {
+        let mut heard = vec![None; self.nodes];
+        heard[source.index()] = Some(at);
+        let first = self.eras.partition_point(|era| era.steps.end <= step_of(at));
+        for Era { steps, members } in &self.eras[first..] {
+            let now = at.max(Millis::from(steps.start) * STEP);
+            for group in members.chunk_by(|a, b| a.0 == b.0) {
+                let nodes = || group.iter().map(|&(_, node)| usize::from(node));
+                if nodes().any(|node| heard[node].is_some()) {
+                    nodes().for_each(|node| _ = heard[node].get_or_insert(now));
+                }
+            }
+        }
+        heard
+    }
 }
 
 fn members(nodes: usize, links: impl Iterator<Item = (u16, u16)>) -> Vec<(u16, u16)> {
@@ -124,6 +143,12 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
+    /// The last moment at which something can leave `from`, and be at the target by that time.
+    pub fn latest(&self, from: NodeId, by: Millis) -> Option<Millis> {
+        let leg = self.by_node[from.index()].iter().find(|leg| leg.arrive <= step_of(by))?;
+        Some(by.min(Millis::from(leg.leave_by + 1) * STEP))
+    }
+
     pub fn earliest(&self, from: NodeId, at: Millis) -> Option<Millis> {
         let legs = &self.by_node[from.index()];
         let in_time = &legs[..legs.partition_point(|leg| leg.leave_by >= step_of(at))];

@@ -1,5 +1,6 @@
 //! Slot time goes where it brings the most results home in time.
 
+use corvid_audit::report::Cause;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -34,6 +35,9 @@ fn a_task_that_cannot_be_on_time_goes_last_whatever_its_priority_and_still_finis
         block("hopeless", 1, "6h", "1h", "priority = 9") + &block("short", 25, "30s", "3h", "");
     let report = on_one_slot(&plan, 8)?;
     assert_eq!((report.on_time, report.accepted), (25, 26));
+    assert_eq!(report.late, [(Cause::TooLong, 1)].into());
+    let short = &report.by_priority[&5];
+    assert!(short.least_wait_s.p99 == 30.0 && short.wait_s.p50 > 12.0 * 30.0, "{short:?}");
     Ok(())
 }
 
@@ -43,8 +47,8 @@ fn a_higher_priority_waits_only_as_long_as_it_can() -> Outcome {
     let high = block("high", 60, "1m", "3h", "priority = 6");
     for (low, at_least) in [(50, 50), (300, 90)] {
         let report = on_one_slot(&(high.clone() + &block("low", low, "1m", "130m", "")), 7)?;
-        assert_eq!(report.by_priority[&6].on_time, 60);
-        assert!(report.by_priority[&5].on_time >= at_least, "{:?}", report.by_priority);
+        assert_eq!(report.by_priority[&6].tally.on_time, 60);
+        assert!(report.by_priority[&5].tally.on_time >= at_least, "{:?}", report.by_priority);
     }
     Ok(())
 }
@@ -55,7 +59,7 @@ fn many_short_tasks_displace_long_ones_of_their_own_priority_but_not_of_a_higher
     let report = on_one_slot(&(short.clone() + &block("long", 4, "1h", "5h", "")), 5)?;
     assert!(report.on_time > 850, "{}", report.on_time);
     let report = on_one_slot(&(short + &block("long", 4, "1h", "5h", "priority = 6")), 5)?;
-    assert_eq!(report.by_priority[&6].on_time, 4);
+    assert_eq!(report.by_priority[&6].tally.on_time, 4);
     Ok(())
 }
 
@@ -71,7 +75,7 @@ fn a_rover_whose_cut_is_foreseen_runs_what_can_still_get_home() -> Outcome {
     let archives = world.ids(["archive-1", "archive-2", "archive-3", "archive-4"]);
     world.connect_all(&archives, FAST);
     world.run_for(5 * HOUR)?;
-    assert_eq!(audited(world).by_priority[&5].on_time, 200);
+    assert_eq!(audited(world).by_priority[&5].tally.on_time, 200);
     Ok(())
 }
 
@@ -140,5 +144,27 @@ fn a_team_that_is_cut_off_whole_is_claimed_from_by_one_heir() -> Outcome {
     let report = audited(world);
     assert!(report.leases.claimed > 0);
     assert_eq!(report.on_time, 120);
+    Ok(())
+}
+
+#[test]
+fn the_report_tells_late_news_from_a_missing_input() -> Outcome {
+    let contacts = "start,end,a,b,rate\n0,14400,lander-1,lander-2,10000000\n\
+                    0,14400,lander-1,lander-3,10000000\n3550,3640,lander-1,rover-1,250000\n\
+                    0,14400,lander-1,rover-2,300000\n";
+    let produce = |node, name, size| {
+        format!(
+            "[[produce]]\nnode = '{node}'\nname = '{name}'\nsize = '{size}'\nfrom = '1s'\nto = '1s'\n"
+        )
+    };
+    let data = produce("rover-1", "far/1", "1 GB")
+        + &produce("rover-2", "near/1", "2 GB")
+        + &produce("lander-1", "map", "1 GB");
+    let plan = block("unheard", 1, "1m", "1h", "inputs = ['far/{i}']\nnear = 'rover-1'")
+        + &block("short", 1, "1m", "1h", "inputs = ['near/{i}', 'map']\nnear = 'rover-2'");
+    let script = Script::new().with(&data).file("contacts.csv", contacts);
+    let mut world = script.rovers(2, "64 GB").landers(3).submit("lander-1", &plan).start();
+    world.run_for(2 * HOUR)?;
+    assert_eq!(audited(world).late, [(Cause::PlanUnheard, 1), (Cause::InputElsewhere, 1)].into());
     Ok(())
 }
