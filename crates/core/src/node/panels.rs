@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
-use super::seating::{Choosing, Outlook, Sighting};
+use super::seating::{Choosing, ORDINARY_GAP, Outlook, Sighting};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::Shared;
@@ -35,6 +35,8 @@ struct Panel {
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
     bid: Option<(Bid, Millis)>,
+    /// How long this start's last term took to open.
+    took: Option<Millis>,
     /// Until then, a term that works is left as it is.
     stays_until: Millis,
     /// Since when the members that are linked here could open a term, but not accept in this one.
@@ -48,11 +50,12 @@ impl Panels {
     }
 
     pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
-        let panel = self.touch(PanelId::of(&header.witnesses));
+        let id = PanelId::of(&header.witnesses);
+        let panel = self.all.entry(id).or_default();
         panel.plans.insert(plan);
         let rank = (header.submitted / SEASON, header.tasks);
         if panel.foremost.is_none_or(|(best, _)| best < rank) {
-            panel.foremost = Some((rank, plan));
+            self.touch(id).foremost = Some((rank, plan));
         }
     }
 
@@ -136,7 +139,9 @@ impl Node {
             && let Some(opened) =
                 bid.open(&terms, panel.answers(id, &self.ledger), || panel.findings(&self.ledger))
         {
-            let stay = (LEAST_STAY * (self.now - since)).min(self.fleet.silence / 4);
+            // One slow opening may only have waited for a member that was cut off.
+            let before = panel.took.replace(self.now - since).unwrap_or(ORDINARY_GAP / LEAST_STAY);
+            let stay = LEAST_STAY * before.min(self.now - since);
             (panel.stays_until, panel.stalled_since) = (self.now + stay, None);
             return self.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
         }
