@@ -7,7 +7,7 @@ use super::seating::{Choosing, ORDINARY_GAP, Outlook, Sighting};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::Shared;
-use crate::ledger::terms::{Answer, Bid, PanelId, Terms};
+use crate::ledger::terms::{Answer, Bid, PanelId, TermId, Terms};
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::time::{Millis, SECOND, SOL};
 
@@ -35,6 +35,8 @@ struct Panel {
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
     bid: Option<(Bid, Millis)>,
+    /// The open term, and since when on the local clock it is known here.
+    opened: (Option<TermId>, Millis),
     /// How long this start's last term took to open.
     took: Option<Millis>,
     /// Until then, a term that works is left as it is.
@@ -88,6 +90,11 @@ impl Panel {
 }
 
 impl Node {
+    /// What a term seats.
+    pub fn start_id(&self) -> StartId {
+        self.start
+    }
+
     pub(super) fn terms_changed(&mut self, id: PanelId) {
         let plans = Vec::from_iter(self.panels.touch(id).plans.iter().copied());
         for plan in plans {
@@ -129,7 +136,11 @@ impl Node {
         let founding =
             || Some(Shared::new(Terms::of(panel.header(&self.ledger)?.witnesses.clone())));
         let Some(terms) = self.ledger.terms(id).cloned().or_else(founding) else { return };
-        self.drop_spent_testimony(id, panel, &terms);
+        let opened = terms.opened().map(|term| term.id);
+        if panel.opened.0 != opened {
+            panel.opened = (opened, self.now);
+        }
+        self.drop_spent_testimony(id, panel);
         // What an old disk says before its node has met anyone would only unsettle the others.
         if !self.caught_up() || !terms.parties().contains(&self.me) {
             return;
@@ -171,6 +182,8 @@ impl Node {
         let choosing = Choosing {
             quorum: self.habits.quorum,
             homes: panel.header(&self.ledger).map_or(&[], |header| &header.homes),
+            term_age: self.now - panel.opened.1,
+            lost_after: self.fleet.silence,
             candidates: &|| self.candidates(),
             share_fate: &|a, b| self.share_fate(a, b),
         };
@@ -217,8 +230,8 @@ impl Node {
     }
 
     /// Testimony is large, and of no use once the term that asked for it is open or moot.
-    fn drop_spent_testimony(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
-        let opened = terms.opened().map(|term| term.id);
+    fn drop_spent_testimony(&mut self, id: PanelId, panel: &Panel) {
+        let (opened, _) = panel.opened;
         let answers = panel.answers(id, &self.ledger);
         let spent = answers.filter(|answer| answer.testimony.is_some() && answer.to <= opened);
         for answer in Vec::from_iter(spent.map(|it| Answer { testimony: None, ..it.clone() })) {

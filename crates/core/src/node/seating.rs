@@ -41,7 +41,11 @@ pub struct Choosing<'a> {
     pub quorum: Quorum,
     /// Those of the panel's foremost plan.
     pub homes: &'a [NodeId],
-    /// All other nodes, nearest first.
+    /// How long this start has known the open term, or has run if it knows none.
+    pub term_age: Millis,
+    /// The fleet's `silence`, after which a node is taken for lost.
+    pub lost_after: Millis,
+    /// All other nodes that are not retired, nearest first.
     pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
     /// Whether one cut is likely to part both nodes from this one.
     pub share_fate: &'a dyn Fn(NodeId, NodeId) -> bool,
@@ -175,10 +179,15 @@ impl Outlook {
         };
         let others = LazyCell::new(choosing.candidates);
         let all = || known.iter().chain(std::iter::once(&others).flat_map(|others| others.iter()));
+        // Older news may be the last of a node that was dropped because it was destroyed.
+        let is_eligible = |&&(node, seen): &&(NodeId, Sighting)| {
+            let is_fresh = seen.is_linked || seen.silence < choosing.term_age;
+            self.is_present(&seen) && (is_fresh || voters.contains(&node))
+        };
         let mut members: Vec<StartId> = Vec::new();
         let is_new = |members: &[StartId], node| members.iter().all(|start| start.node != node);
         while members.len() < size {
-            let free = || all().filter(|(node, it)| is_new(&members, *node) && self.is_present(it));
+            let free = || all().filter(is_eligible).filter(|(node, _)| is_new(&members, *node));
             let is_apart = |&&(node, _): &&(NodeId, Sighting)| {
                 is_witness(node) || !members.iter().any(|it| (choosing.share_fate)(it.node, node))
             };
@@ -188,7 +197,10 @@ impl Outlook {
         // Those that are present must stay a majority.
         let least = LEAST_MEMBERS.min(size).min((2 * members.len()).saturating_sub(1));
         while members.len() < least {
-            let absent = all().filter(|(node, it)| is_new(&members, *node) && !it.is_retired);
+            // A group that is most of the fleet is not merely cut off from a long-silent node.
+            let is_most = others.len() + 1 < 2 * members.len();
+            let is_lost = |seen: &Sighting| is_most && seen.silence >= choosing.lost_after;
+            let absent = all().filter(|(node, it)| is_new(&members, *node) && !is_lost(it));
             let absent = absent.filter(|(node, it)| it.start.is_some() || is_witness(*node));
             let likeliest = absent.min_by_key(|(node, it)| (!voters.contains(node), it.silence));
             let Some(&(node, seen)) = likeliest else { break };

@@ -3,6 +3,7 @@
 //! A plan's id covers its witnesses. If two nodes that have not heard from each other are given the
 //! same plan, it is one plan only if they choose alike. So a node chooses a standing panel, the
 //! fleet's or its basin's, unless that would leave the plan waiting on nodes that it rarely reaches.
+//! The witnesses open a panel's first term, and later terms replace any that are lost.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,12 +14,14 @@ use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
 use crate::ledger::terms::PanelId;
 use crate::plan::PlanDef;
-use crate::time::{MINUTE, Millis, SOL};
+use crate::time::{HOUR, MINUTE, Millis, SOL};
 
 /// Any three of four can open the first term.
 const WITNESSES: usize = LEAST_MEMBERS;
 /// A node that is usually reached within this long counts as at hand.
 const AT_HAND: Millis = 15 * MINUTE;
+/// Less history than this says little about whom a node usually meets.
+const ENOUGH_HISTORY: Millis = HOUR;
 
 pub struct Choice {
     /// Sorted.
@@ -142,16 +145,20 @@ impl Node {
         };
         let is_at_hand = |node| node == self.me || waits.get(&node).is_some_and(|&w| w <= AT_HAND);
         let is_rover = |node| self.fleet.role(node) == Role::Rover;
-        if !most_are(&|node| self.clocks.silence(node, self.now) < self.fleet.silence) {
+        if !most_are(&|node| self.clocks.silence(node, self.now) < self.fleet.silence.max(SOL)) {
             return false;
         }
         // Landers are not cut off, and a term follows them, so it is enough to reach one.
         let anchored = (opened.is_some() || most_are(&|node| self.is_lander(node)))
             && witnesses.iter().any(|&node| self.is_lander(node) && is_at_hand(node));
-        // Knowing nothing of the contacts, a rover trusts its team, if the fleet has room for teams.
+        let is_heard = |node| {
+            self.clocks.last_heard(node, self.now).is_some_and(|(_, age)| age < ORDINARY_GAP)
+        };
+        // A rover that knows nothing at all trusts its team, if the fleet has room for teams.
         let has_teams = self.fleet.ids().filter(|&node| is_rover(node)).count() >= 2 * WITNESSES;
         let is_blind = waits.len() < 2 && !(is_rover(self.me) && has_teams);
-        anchored || is_blind || most_are(&is_at_hand)
+        let is_new = self.now < ENOUGH_HISTORY && self.forecast.contacts.is_empty();
+        anchored || is_blind || is_new && most_are(&is_heard) || most_are(&is_at_hand)
     }
 
     /// A panel of this node's that has a term already. Its other witnesses choose it too.

@@ -11,4 +11,5 @@ mod operating;
 mod plans;
 mod python;
 mod support;
+mod terms;
 mod twins;

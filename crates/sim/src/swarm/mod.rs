@@ -7,6 +7,7 @@
 mod case;
 mod fleet;
 mod progress;
+mod terms;
 mod weather;
 mod work;
 
@@ -15,6 +16,7 @@ use corvid_core::time::{HOUR, Millis};
 use corvid_formats::Scenario;
 
 pub use self::case::Case;
+pub use self::terms::check_terms;
 use crate::Simulation;
 
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +48,7 @@ impl Case {
             // The next storm may strike in its first instant.
             run_safely(&mut world, calm_ends - 1)?;
             progress::check_repair(&world).map_err(Failure::Unrepaired)?;
+            check_terms(&world).map_err(Failure::Unrepaired)?;
             world.declare_repaired();
         }
         let mut until = self.healed_at;

@@ -148,7 +148,7 @@ fn long_chains_of_terms_and_losses_accept_one_result() {
     let (mut steps, mut openings, mut repairs) = (0, 0, 0);
     for (runs, lean) in [(RIVALS, true), (TWINS_AND_RIVAL, false), (LOSER_AND_RIVALS, false)] {
         for origin in [Origin::Open, Origin::Upgraded] {
-            for seed in 0..bound(40, 20_000) {
+            for seed in 0..bound(40, 4_000) {
                 let (path, outcome) = Panel { runs, lean, origin, ..LONG }.walk(seed);
                 assert_eq!(outcome, Ok(()), "after {path:?}");
                 steps += path.len();

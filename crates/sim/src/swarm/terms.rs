@@ -1,0 +1,41 @@
+//! What a calm must have done for acceptance, before the next loss.
+
+use corvid_core::Node;
+use corvid_core::ledger::terms::PanelId;
+use corvid_core::ledger::{Shard, ShardKey};
+
+use crate::Simulation;
+
+/// A term cannot do with fewer members, so a smaller fleet leaves a destroyed node its seat.
+const LEAST_MEMBERS: usize = 4;
+
+/// In every panel, all living nodes hold one open term. It seats no earlier start of theirs, and no
+/// destroyed node that another could replace.
+pub fn check_terms(world: &Simulation) -> Result<(), String> {
+    let fleet = &world.scenario().fleet;
+    let living = Vec::from_iter(fleet.ids().filter_map(|id| world.node(id)));
+    let headers = living.iter().flat_map(|node| node.ledger().shards());
+    for (key, shard) in headers {
+        let (ShardKey::Header(plan), Shard::Header(header)) = (key, shard) else { continue };
+        let terms_at = |node: &Node| node.ledger().terms(PanelId::of(&header.witnesses)).cloned();
+        let terms = terms_at(living[0]);
+        let open = terms.as_ref().filter(|it| it.proposed.is_empty()).and_then(|it| it.opened());
+        let is_sound = open.is_some_and(|term| {
+            term.seats.iter().all(|&seat| match world.node(seat.node) {
+                Some(node) => node.start_id() == seat,
+                None => living.len() < LEAST_MEMBERS,
+            })
+        });
+        // Two survivors of three may have to wait for an operator.
+        let may_wait = living.len() < 3 && living.len() < fleet.nodes.len();
+        if !(is_sound && living.iter().all(|node| terms_at(node) == terms) || may_wait) {
+            let live = terms.iter().flat_map(|terms| terms.live());
+            let seats = live.map(|term| Vec::from_iter(term.seats.iter().map(|it| it.to_string())));
+            let (seats, witnesses) = (Vec::from_iter(seats), &header.witnesses);
+            return Err(format!(
+                "after the calm, plan {plan} with witnesses {witnesses:?} has terms of {seats:?}"
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! The right to accept moves with the fleet.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Command;
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const RESTART: FaultKind = FaultKind::Crash { lasting: SECOND };
+
+/// A plan whose task `i` runs once `raw/i` is put.
+fn plan(tasks: u32) -> String {
+    format!(
+        "[[tasks]]\nname = 'out/{{i}}'\neach = {{ i = '1..{tasks}' }}\nkind = 'work'\n\
+         inputs = ['raw/{{i}}']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '9d'\nnear = 'lander-1'\n"
+    )
+}
+
+/// Whether a task whose input is put on this node now is accepted in time.
+fn accepts(world: &mut Simulation, node: NodeId, task: u32, patience: Millis) -> bool {
+    world.put_now(node, &format!("raw/{task}"), 1_000).unwrap();
+    world.wait_for(patience, |world| world.audit().is_final(&format!("out/{task}"))).unwrap()
+}
+
+fn voters(world: &Simulation, at: NodeId) -> Vec<NodeId> {
+    world.node(at).unwrap().ledger().voters(world.plan_id(0).unwrap())
+}
+
+/// A linked fleet that has accepted its first task, with `lander-1` as the home.
+fn fleet(rovers: u32, landers: u32, head: &str) -> (Simulation, NodeId) {
+    let script = Script::new().rovers(rovers, "1 GB").landers(landers);
+    let mut world = script.submit("lander-1", &format!("{head}\n{}", plan(20))).start();
+    let [home] = world.ids(["lander-1"]);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    assert!(accepts(&mut world, home, 1, HOUR));
+    world.run_for(MINUTE).unwrap();
+    (world, home)
+}
+
+#[test]
+fn acceptance_resumes_unaided_when_any_member_is_destroyed_and_all_others_restart() -> Outcome {
+    for (rovers, landers) in [(3, 1), (3, 2), (5, 3)] {
+        for place in 1..(rovers + landers).min(6) as usize {
+            let (mut world, home) = fleet(rovers, landers, "");
+            let mut members = voters(&world, home);
+            world.inject(members.remove(place), FaultKind::Destroy);
+            members.into_iter().for_each(|node| world.inject(node, RESTART));
+            world.run_for(MINUTE)?;
+            assert!(accepts(&mut world, home, 2, HOUR), "{rovers}, {landers}, {place}");
+            audited(world);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_fleet_of_three_needs_the_destroyed_node_retired_once_another_restarts() -> Outcome {
+    let (mut world, home) = fleet(2, 1, "");
+    let [lost] = world.ids(["rover-2"]);
+    world.inject(lost, FaultKind::Destroy);
+    world.inject(home, RESTART);
+    world.run_for(MINUTE)?;
+    assert!(!accepts(&mut world, home, 2, 10 * HOUR));
+    world.command(home, Command::Retire(lost))?;
+    assert!(world.wait_for(MINUTE, |world| world.audit().is_final("out/2"))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn members_are_lost_one_after_another_until_no_witness_but_the_home_is_left() -> Outcome {
+    for head in ["", "witnesses = ['lander-1', 'rover-{5..7}']"] {
+        let (mut world, home) = fleet(7, 3, head);
+        for task in 2..=13 {
+            let members = voters(&world, home);
+            let wipe = FaultKind::Wipe { lasting: MINUTE };
+            world.inject(members[1], if task % 2 == 0 { FaultKind::Destroy } else { wipe });
+            world.inject(home, RESTART);
+            world.run_for(MINUTE)?;
+            let is_accepted = accepts(&mut world, home, task, 4 * HOUR);
+            let ledger = world.node(home).unwrap().ledger();
+            let task = TaskId { plan: world.plan_id(0).unwrap(), index: task - 1 };
+            assert!(is_accepted, "{:?} in {:?}", ledger.task(task), ledger.terms_of(task.plan));
+            world.run_for(5 * HOUR)?;
+            assert_eq!(world.audit().unrepaired(), []);
+            assert_eq!(corvid_sim::swarm::check_terms(&world), Ok(()));
+            world.declare_repaired();
+        }
+        assert_eq!(voters(&world, home).len(), 4);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
+    let script = Script::new().rovers(10, "1 GB").landers(3);
+    let mut world = script.submit("rover-8", &plan(1).replace("lander-1", "rover-8")).start();
+    let team = world.ids(["rover-6", "rover-7", "rover-8", "rover-9", "rover-10"]);
+    world.run_for(MINUTE).unwrap();
+    world.connect_all(&team, FAST);
+    assert!(accepts(&mut world, team[2], 1, HOUR));
+    audited(world);
+}
+
+#[test]
+fn one_file_is_one_plan_at_two_landers_of_which_only_one_knows_of_a_retirement() -> Outcome {
+    let submit = |node| format!("[[submit]]\nat = '1h'\nnode = '{node}'\nplan = 'twice.toml'\n");
+    let mut world = (Script::new().rovers(5, "1 GB").landers(3).submit("lander-1", &plan(1)))
+        .file("twice.toml", &format!("name = 'twice'\n{}", plan(1).replace("out/", "again/")))
+        .with(&(submit("lander-1") + &submit("lander-3")))
+        .start();
+    let (all, [home, lost]) =
+        (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["lander-1", "lander-2"]));
+    world.connect_all(&all, FAST);
+    world.run_for(30 * MINUTE)?;
+    world.cut_all(&all);
+    world.run_for(10 * MINUTE)?;
+    world.command(home, Command::Retire(lost))?;
+    world.run_for(HOUR)?;
+    for node in world.ids(["lander-1", "lander-3"]) {
+        assert!(world.node(node).unwrap().ledger().header(world.plan_id(1).unwrap()).is_some());
+    }
+    Ok(())
+}
+
+/// A term is shared, so a change of term costs a few bytes for each plan and no message.
+#[test]
+fn a_change_of_term_costs_little_for_each_of_many_open_plans() -> Outcome {
+    const PLANS: u64 = 300;
+    let mut script = Script::new().rovers(4, "1 GB").landers(3);
+    for plan_number in 0..PLANS {
+        script = script.submit("lander-1", &plan(2).replace("out/", &format!("{plan_number}/")));
+    }
+    let mut world = script.start();
+    let (all, [home]) = (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["lander-1"]));
+    world.connect_all(&all, FAST);
+    world.put_now(home, "raw/1", 1_000)?;
+    world.run_for(6 * HOUR)?;
+    assert!((0..PLANS).all(|number| world.audit().is_final(&format!("{number}/1"))));
+    let (before, lost) = (world.metadata_bytes(), *voters(&world, home).last().unwrap());
+    world.command(home, Command::Retire(lost))?;
+    world.run_for(MINUTE)?;
+    assert!(!voters(&world, home).contains(&lost));
+    let each = (world.metadata_bytes() - before) / PLANS / all.len() as u64;
+    assert!(each < 100, "each node was sent {each} bytes for each plan");
+    Ok(())
+}
