@@ -73,12 +73,20 @@ class Holding(TypedDict):
     tasks: int
 
 
+class Repeat(TypedDict):
+    of: str
+    number: int
+    last: int | None
+    every_s: float
+
+
 class PlanStatus(TypedDict):
     plan: str
     name: str
     submitters: list[str]
     homes: list[Peer]
     submitted_s: float
+    repeat: Repeat | None
     tasks: int
     counts: Counts
     flagged: int

@@ -139,7 +139,7 @@ impl Client {
         json(self.request(Method::POST, &["redo"]).query(&query).json(redo)).await
     }
 
-    pub async fn take_over(&self, plan: &str) -> Result<Done> {
+    pub async fn take_over(&self, plan: &str) -> Result<TakenOver> {
         let query = OrderQuery { plan: plan.to_owned() };
         json(self.request(Method::POST, &["takeovers"]).query(&query)).await
     }

@@ -103,9 +103,7 @@ impl Auditor {
             Evidence::Refused => self.refusals.entry(node).or_default().add(at),
             Evidence::Submitted { submission, plan } => {
                 self.tasks.submitted(at, node, submission, plan);
-                for (at, node, notice) in std::mem::take(&mut self.early_mints) {
-                    self.observe(at, node, Evidence::Told(notice));
-                }
+                self.replay_early_mints();
             }
             Evidence::Stored(manifest) => self.stored(at, node, &manifest),
             Evidence::Dropped(pack) => self.dropped(at, node, pack),
@@ -156,6 +154,12 @@ impl Auditor {
             Evidence::Rejoined { peer, took, metadata_bytes } => {
                 self.agreement.rejoined(at, [node, peer], took, metadata_bytes, &self.fleet);
             }
+        }
+    }
+
+    fn replay_early_mints(&mut self) {
+        for (at, node, notice) in std::mem::take(&mut self.early_mints) {
+            self.observe(at, node, Evidence::Told(notice));
         }
     }
 
@@ -258,6 +262,11 @@ impl Auditor {
                 self.lease.grant(at, grant, holder, &self.tasks, &mut self.findings);
             }
             Notice::Keeps { pack, number } => self.copies.took_token(node, pack, number),
+            Notice::Repeat { plan, standing, number } => {
+                if self.tasks.repeated(plan, standing, number) {
+                    self.replay_early_mints();
+                }
+            }
             Notice::TookOver(plan) => {
                 self.tasks.plan(plan).into_iter().for_each(|plan| self.took_over(at, node, plan));
             }

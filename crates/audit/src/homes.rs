@@ -44,7 +44,9 @@ impl Homes {
                 && let submission = &scenario.submissions[plan]
                 && submission.node != request.node
             {
-                homes.join(plan, request.node, submission.plan.task_count());
+                for plan in scenario.repeats(plan, 0..=u32::MAX) {
+                    homes.join(plan, request.node, submission.plan.task_count());
+                }
             }
         }
         homes

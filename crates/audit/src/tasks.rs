@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NameKey, NodeId, PlanId, TaskId};
 use corvid_core::io::Order;
-use corvid_core::plan::{Block, Plan};
+use corvid_core::plan::{Block, Plan, Repeat, StandingId};
 use corvid_core::time::Millis;
 use corvid_formats::scenario::{Ask, Scenario, Submission};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -68,9 +68,11 @@ impl Tasks {
             tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
         }
         for request in &scenario.requests {
-            let Ask::Order { submission, tasks: ranges, order } = &request.ask else { continue };
-            for task in
-                ranges.iter().cloned().flatten().map(|index| Task { plan: *submission, index })
+            let Ask::Order { submission, repeats, tasks: ranges, order } = &request.ask else {
+                continue;
+            };
+            let of = |plan| ranges.iter().cloned().flatten().map(move |index| Task { plan, index });
+            for task in scenario.repeats(*submission, repeats.clone().unwrap_or(0..=0)).flat_map(of)
             {
                 match order {
                     Order::Cancel => drop(tasks.cancelled.insert(task)),
@@ -84,8 +86,24 @@ impl Tasks {
 
     pub fn submitted(&mut self, at: Millis, node: NodeId, place: usize, id: PlanId) {
         if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
+            let standing = self.plans[place].plan.def().repeat().map(|repeat| repeat.standing);
             self.plans[place].at = at;
+            for submitted in &mut self.plans[place..] {
+                match submitted.plan.def().repeat() {
+                    Some(it) if Some(it.standing) == standing => submitted.at = it.begins(at),
+                    _ => break,
+                }
+            }
         }
+    }
+
+    /// Learns the id of a later repeat, and tells whether that is news.
+    pub fn repeated(&mut self, id: PlanId, standing: StandingId, number: u32) -> bool {
+        let is_it =
+            |it: &Repeat| (it.standing, it.number) == (standing, number) && number > it.first;
+        let place =
+            self.plans.iter().position(|known| known.plan.def().repeat().is_some_and(is_it));
+        place.is_some_and(|place| self.ids.insert(id, place).is_none())
     }
 
     /// Notes raw data, unless the name is known.

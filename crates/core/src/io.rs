@@ -12,7 +12,7 @@
 
 pub mod gate;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ use crate::ids::{Hash, JobId, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
 use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
-use crate::plan::{NameError, PlanDef};
+use crate::plan::{NameError, PlanDef, StandingId};
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 use crate::vault::Vault;
@@ -154,6 +154,13 @@ pub enum Command {
     Retire(NodeId),
     /// Makes this node the plan's leading home.
     TakeOver(PlanId),
+    /// An order for these repeats of the standing plan that `plan` belongs to, made yet or not.
+    OrderRepeats {
+        plan: PlanId,
+        numbers: RangeInclusive<u32>,
+        tasks: Vec<Range<u32>>,
+        order: Order,
+    },
 }
 
 /// Declares that the raw data which this node has had under a prefix is all there will be.
@@ -324,6 +331,8 @@ pub enum Notice {
     Keeps { pack: PackId, number: u32 },
     /// This node took over as the plan's home.
     TookOver(PlanId),
+    /// This node has taken up that repeat of a standing plan. It is repeated after a restart.
+    Repeat { plan: PlanId, standing: StandingId, number: u32 },
     /// This node fails tasks of that kind which others finish, and takes none for a while.
     Unfit(String),
 }

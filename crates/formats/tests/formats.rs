@@ -243,7 +243,9 @@ fn a_scenario_lists_what_happens_in_order() {
         scenario.requests.is_sorted_by_key(|request| request.at) && scenario.requests.len() == 11
     );
     let cancelled = scenario.requests.iter().find_map(|request| match &request.ask {
-        Ask::Order { submission: 0, tasks, order: Order::Cancel } => Some(tasks.clone()),
+        Ask::Order { submission: 0, repeats: None, tasks, order: Order::Cancel } => {
+            Some(tasks.clone())
+        }
         _ => None,
     });
     assert_eq!(cancelled.unwrap(), [0..3, 6..9]);

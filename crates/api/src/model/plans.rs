@@ -119,3 +119,10 @@ pub enum FeedKind {
     /// It may not be accepted yet, and this node is one of its `deliver` nodes.
     Delivered,
 }
+
+/// A takeover that is now fsynced on the answering node, and spreads from there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TakenOver {
+    /// The plan's id.
+    pub plan: String,
+}

@@ -201,8 +201,9 @@ pub struct PlanStatus {
     /// Where its results go: its submitters, and any node that took it over. The first leads it.
     #[serde(default)]
     pub homes: Vec<Peer>,
-    /// Since the mission's start.
+    /// Since the mission's start. For a repeat it is when that begins, which may be yet to come.
     pub submitted_s: f64,
+    pub repeat: Option<Repeat>,
     pub tasks: u32,
     pub counts: Counts,
     /// Tasks with two results that differ, or one gathered from a short list, in any state.
@@ -217,6 +218,17 @@ pub struct PlanStatus {
     pub witnesses: Vec<Peer>,
     /// Who holds the waiting tasks, most first.
     pub holders: Vec<Holding>,
+}
+
+/// A plan's place in a standing plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Repeat {
+    /// The standing plan's name.
+    pub of: String,
+    pub number: u32,
+    /// The number of the last repeat, if there is one.
+    pub last: Option<u32>,
+    pub every_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

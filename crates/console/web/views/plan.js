@@ -41,7 +41,9 @@ export async function planView(source, { id, prefix, state, cause, after }) {
       link: source.live && hrefWith({ state: name, after: null }),
     });
   const age = source.live
-    ? `${span(now - plan.submitted_s)} ago`
+    ? now < plan.submitted_s
+      ? `ahead of time, to begin in ${span(plan.submitted_s - now)},`
+      : `${span(now - plan.submitted_s)} ago`
     : `${span(plan.submitted_s)} into the run`;
   return [
     heading(

@@ -14,10 +14,12 @@ use super::late::Late;
 use super::old_panel::OldPanel;
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared};
+use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
+use crate::plan::StandingId;
 
 pub const BATCH_TASKS: u32 = 2048;
 pub const SERIES_PACKS: u32 = 128;
@@ -105,6 +107,7 @@ pub enum ShardKey {
     Troubles(NodeId),
     Estimates,
     Late(PlanId),
+    StandingOrders(StandingId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -132,6 +135,7 @@ pub enum Shard {
     Troubles(Shared<Troubles>),
     Estimates(Shared<Estimates>),
     Late(Shared<Late>),
+    StandingOrders(Shared<StandingOrders>),
 }
 
 impl Shard {
@@ -149,6 +153,7 @@ impl Shard {
             | (ShardKey::Pins(_), Self::Pins(_))
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
+            | (ShardKey::StandingOrders(_), Self::StandingOrders(_))
             | (ShardKey::Troubles(_), Self::Troubles(_))
             | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
             | (ShardKey::Takeovers(_), Self::Takeovers(_))
@@ -180,6 +185,7 @@ impl Shard {
             Self::Retired(value) => value.digest(),
             Self::Release(value) => value.digest(),
             Self::Sequel(value) => value.digest(),
+            Self::StandingOrders(value) => value.digest(),
             Self::ExactRelease(value) => value.digest(),
             Self::Takeovers(value) => value.digest(),
             Self::Estimates(value) => value.digest(),
@@ -215,6 +221,9 @@ impl Shard {
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Estimates(a), Self::Estimates(b)) => a.joined(b).map(Self::Estimates),
             (Self::Late(a), Self::Late(b)) => a.joined(b).map(Self::Late),
+            (Self::StandingOrders(a), Self::StandingOrders(b)) => {
+                a.joined(b).map(Self::StandingOrders)
+            }
             (Self::Seal(a), Self::Seal(b)) => a.joined(b).map(Self::Seal),
             (Self::Roll(a), Self::Roll(b)) => a.joined(b).map(Self::Roll),
             (Self::Troubles(a), Self::Troubles(b)) => a.joined(b).map(Self::Troubles),

@@ -47,6 +47,18 @@ impl Takeovers {
         header.homes.contains(&node) && self.of(node).is_none_or(|takeover| takeover.submitter)
     }
 
+    /// Whether a planner made this node a home, as opposed to its standing in for absent ones.
+    pub fn is_chosen(&self, node: NodeId) -> bool {
+        self.of(node).is_none_or(|takeover| takeover.submitter || takeover.ordered)
+    }
+
+    /// Those of these homes, if there are any.
+    pub fn among(&self, header: &Header) -> Option<Self> {
+        let mut kept = self.clone();
+        kept.0.retain(|node, _| header.homes.contains(node));
+        (!kept.0.is_empty()).then_some(kept)
+    }
+
     /// The fact by which `node` takes the plan over.
     pub fn take(&self, header: &Header, node: NodeId, ordered: bool, at: Millis) -> Self {
         let last = self.0.values().map(|takeover| takeover.number).max();

@@ -38,7 +38,8 @@ impl Node {
 
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
         self.weigh_failures(plan, tasks.clone());
-        let Some(known) = self.plans.get(&plan) else { return };
+        let known = self.plans.get(&plan).filter(|_| !self.standing.is_pending(plan));
+        let Some(known) = known else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
         let ended = |tasks| self.agenda.within(plan, tasks).map(|(task, _)| (task, None));

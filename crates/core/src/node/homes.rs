@@ -117,7 +117,7 @@ impl Node {
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
             self.follow_leader(plan);
             if self.is_my_turn(plan) {
-                self.join_homes(plan, false);
+                self.join_homes(plan, false, self.mission_time());
             }
         }
     }
@@ -157,15 +157,35 @@ impl Node {
     pub(super) fn take_over(&mut self, plan: PlanId) -> Result<(), Refusal> {
         let header = self.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?;
         if self.ledger.takeovers(plan).precedence(header, &self.fleet)[0] != self.me {
-            self.join_homes(plan, true);
+            self.join_homes(plan, true, self.mission_time());
             self.push();
         }
         Ok(())
     }
 
-    fn join_homes(&mut self, plan: PlanId, ordered: bool) {
+    /// Carries a planner's choice of this node over from one repeat of a standing plan to the next,
+    /// unless a planner has chosen another for that since.
+    pub(super) fn follow_on_as_home(&mut self, plan: PlanId, next: PlanId) {
+        let choice = |plan| {
+            let takeovers = self.ledger.takeovers(plan);
+            let first = takeovers.precedence(self.ledger.header(plan)?, &self.fleet)[0];
+            takeovers.of(first).filter(|takeover| takeover.ordered).map(|it| (it.at, first))
+        };
+        let takeovers = self.ledger.takeovers(plan);
+        if let Some(mine @ (at, node)) = choice(plan)
+            && node == self.me
+            && choice(next).is_none_or(|other| other < mine)
+        {
+            self.join_homes(next, true, at);
+        } else if self.ledger.header(plan).is_some_and(|it| takeovers.is_submitter(it, self.me)) {
+            self.become_home(next);
+        }
+    }
+
+    fn join_homes(&mut self, plan: PlanId, ordered: bool, at: Millis) {
         let Some(header) = self.ledger.header(plan) else { return };
-        let fact = self.ledger.takeovers(plan).take(header, self.me, ordered, self.mission_time());
+        let fact = self.ledger.takeovers(plan).take(header, self.me, ordered, at);
+        self.standing.review_soon();
         self.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
         self.notice(Notice::TookOver(plan));
         self.become_home(plan);
@@ -189,8 +209,12 @@ impl Node {
         self.follow_leader(plan);
         self.open_plan(plan);
         if let (Some(before), Some(header)) = (before, self.ledger.header(plan)) {
+            let is_earlier = header.submitted < before.submitted;
             let joined = header.homes.iter().filter(|home| !before.homes.contains(home));
             self.homes_joined(plan, &Nodes::from_iter(joined.copied()));
+            if is_earlier {
+                self.note_repeat(plan);
+            }
         }
     }
 

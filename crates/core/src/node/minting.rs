@@ -17,7 +17,7 @@ use crate::ledger::task::{Site, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::plan::Plan;
 use crate::policy::Lot;
-use crate::time::Millis;
+use crate::time::{Millis, SECOND};
 
 /// The most tasks under one lease.
 pub const LOT_TASKS: u32 = 256;
@@ -49,14 +49,19 @@ impl Node {
         let (view, now) = (self.view(), self.now);
         let mut batches: BTreeMap<BatchId, Runs<TaskCell>> = BTreeMap::new();
         let mut notices = Vec::with_capacity(cuts.len());
-        for Cut { lot, tasks, leased_work, longest_runtime, anchored, hosts } in cuts {
+        // A repeat that is made ahead of time gets the leases that it would get when it begins.
+        let wait = known.header.submitted.saturating_sub(view.now);
+        let wait_s = (wait / SECOND).try_into().unwrap_or(u32::MAX);
+        for Cut { mut lot, tasks, leased_work, longest_runtime, anchored, hosts } in cuts {
+            lot.urgency.due = lot.urgency.due.saturating_sub(wait);
             let (holder, length) = self.policy.borrow_mut().place(&view, &lot);
             let holder = if self.is_retired(holder) { self.me } else { holder };
             let holder = match hosts.filter(|hosts| !hosts.is_empty() && !hosts.contains(&holder)) {
                 Some(hosts) => self.policy.borrow_mut().host(&view, &lot, &hosts),
                 None => holder,
             };
-            let lease = self.lease_for(holder, leased_work, longest_runtime, length);
+            let mut lease = self.lease_for(holder, leased_work, longest_runtime, length);
+            lease.end_s = lease.end_s.saturating_add(wait_s);
             let site = lot.site.filter(|_| anchored).map(Site::anchor);
             let cell = Shared::new(TaskCell { site, ..self.clocks.mint(holder, lease, now) });
             for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {

@@ -49,6 +49,7 @@ mod sharing;
 mod shelf;
 mod shortage;
 mod sites;
+mod standing;
 mod stems;
 mod stowed;
 mod stowing;
@@ -103,6 +104,7 @@ pub struct Node {
 
     plans: directory::Directory,
     homes: homes::Homes,
+    standing: standing::Standing,
     agenda: agenda::Agenda,
     slots: execute::Slots,
     failures: failures::Failures,
@@ -151,6 +153,7 @@ impl Node {
             shipping: courier::Shipping::default(),
             plans: directory::Directory::default(),
             homes: homes::Homes::default(),
+            standing: standing::Standing::default(),
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
             failures: failures::Failures::default(),
@@ -281,6 +284,9 @@ impl Node {
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
             Command::TakeOver(plan) => self.take_over(plan)?,
+            Command::OrderRepeats { plan, numbers, tasks, order } => {
+                self.order_repeats(plan, numbers, &tasks, &order)?
+            }
         }
         self.settle();
         Ok(reply)
@@ -291,6 +297,7 @@ impl Node {
         self.now = self.now.max(now);
         self.step.wake_at = Millis::MAX;
         self.do_chores();
+        self.repeat_in_time();
         self.repair_in_time();
         self.stow_in_time();
         self.settle();
@@ -338,6 +345,7 @@ impl Node {
             }
             ShardKey::Part(definition, _) => self.open_plan(definition.plan),
             ShardKey::Takeovers(plan) => self.follow_leader(plan),
+            ShardKey::StandingOrders(standing) => self.follow_orders(standing, 0..=u32::MAX),
             ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
             ShardKey::Packs(series) => self.packs_changed(series, range.clone()),
             ShardKey::Terms(panel) => self.terms_changed(panel),

@@ -51,7 +51,7 @@ impl Node {
         self.end_order();
     }
 
-    fn check_order(
+    pub(super) fn check_order(
         &self,
         plan: PlanId,
         tasks: &[Range<u32>],
@@ -64,7 +64,7 @@ impl Node {
         if let Order::Priority(priority) = *order { check_priority(priority) } else { Ok(()) }
     }
 
-    fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+    pub(super) fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
         let revision = (at / SECOND) as u32;
         for tasks in tasks {
             self.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, revision));

@@ -47,6 +47,7 @@ impl Node {
         known.home = self.acting_home(id).unwrap_or(known.home);
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
         self.plans.insert(id, known);
+        self.note_repeat(id);
         self.close_batches(id);
         self.quicken_for(id);
         self.await_results_of(id);

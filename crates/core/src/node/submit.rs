@@ -42,8 +42,13 @@ impl Node {
         self.submit_checked(self.now, Submission::new(plan, &[]))
     }
 
-    /// The id under which this node knows the plan.
+    /// The id under which this node knows the plan. The first repeat stands for a standing plan.
     pub fn find_plan(&self, plan: &Plan) -> Option<PlanId> {
+        if let Some(repeat) = plan.def().repeat() {
+            let mut first =
+                self.standing.chain(repeat.standing)?.plans(repeat.first..=repeat.first);
+            return first.next().map(|(_, id)| id);
+        }
         let is_same = |id: &PlanId| {
             let known = self.plans.get(id).filter(|known| known.header.name == plan.def().name);
             known.is_some_and(|known| known.plan.is_same_work(plan))
@@ -63,13 +68,43 @@ impl Node {
         let Submission { plan, bytes, apart } = submission;
         self.now = self.now.max(now);
         let tasks = plan.task_count();
+        let chain = plan.def().repeat().and_then(|repeat| self.standing.chain(repeat.standing));
+        let current = chain.map(|chain| chain.current(self.mission_time()));
         if let Some(plan) = self.find_plan(&plan) {
             // The planner expects its results here, whether or not this node heard of it first.
-            self.become_home(plan);
+            self.become_home(current.unwrap_or(plan));
             self.push();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
         }
-        self.check_outputs_unsealed(&plan)?;
+        self.check_names(&plan, &apart)?;
+        let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
+        warnings.extend(self.releases.warning(&plan));
+        warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+
+        let id = plan_id(plan.content_hash(), &witnesses);
+        // A header can outlive the only disk that had the rest, so what is missing is written anew.
+        let known_before = self.ledger.header(id).is_some();
+        let (now, repeat) = (self.mission_time(), plan.def().repeat().cloned());
+        let header = Header {
+            name: plan.def().name.clone(),
+            witnesses,
+            tasks,
+            old_parts: 0,
+            submitted: repeat.as_ref().map_or(now, |repeat| repeat.begins(now)),
+            homes: smallvec![self.me],
+        };
+        self.launch(id, plan, &bytes, header);
+        if let Some(repeat) = repeat {
+            self.make_repeats(repeat.standing);
+        }
+        self.push();
+        Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
+    }
+
+    /// Refuses a plan that would make a name which is spoken for. It is known to share none with
+    /// the plans that are `apart`.
+    pub(super) fn check_names(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<(), Refusal> {
+        self.check_outputs_unsealed(plan)?;
         // Tasks find their inputs by name, so this plan would build on the other's results.
         let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
         for id in rivals.iter().filter(|id| !apart.contains(id)) {
@@ -82,28 +117,17 @@ impl Node {
                 )));
             }
         }
-        let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
-        warnings.extend(self.releases.warning(&plan));
-        warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        Ok(())
+    }
 
-        let id = plan_id(plan.content_hash(), &witnesses);
-        // A header can outlive the only disk that had the rest, so what is missing is written anew.
-        let known_before = self.ledger.header(id).is_some();
-        self.ledger.add_definition(id, &bytes);
-        let header = Shared::new(Header {
-            name: plan.def().name.clone(),
-            witnesses,
-            tasks,
-            old_parts: 0,
-            submitted: self.mission_time(),
-            homes: smallvec![self.me],
-        });
+    /// Files a new plan, mints its tokens and takes it up.
+    pub(super) fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
+        let header = Shared::new(header);
+        self.ledger.add_definition(id, bytes);
         self.ledger.add(ShardKey::Header(id), Shard::Header(header.clone()));
         let known = Known::new(Arc::new(plan), header, &self.fleet);
         self.mint(id, &known);
         self.adopt(id, known);
-        self.push();
-        Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
     }
 }
 

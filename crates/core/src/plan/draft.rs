@@ -12,7 +12,7 @@ use super::graph::Needs;
 use super::keys::{self, PlanKeys, Tail};
 use super::rows::Rows;
 use super::table::Table;
-use super::{BlockDef, Plan, PlanDef, PlanError};
+use super::{BlockDef, Plan, PlanDef, PlanError, PlanKey, Repeat};
 use crate::fleet::Fleet;
 use crate::ids::{Hash, NodeId};
 
@@ -70,7 +70,22 @@ impl Draft {
         let keys = self.tail.plan.clone();
         drop(self);
         let plan = Plan::new(PlanDef { name, witnesses, blocks, keys }, fleet)?;
-        plan.check(fleet).map(|()| plan)
+        plan.check(fleet)?;
+        plan.check_repeats(fleet).map(|()| plan)
+    }
+
+    /// The same for the first repeat of a standing plan with that schedule.
+    pub fn into_standing(
+        self,
+        name: String,
+        witnesses: Vec<NodeId>,
+        repeat: Repeat,
+        fleet: &Fleet,
+    ) -> Result<Plan, PlanError> {
+        let blocks = (0..self.block_count()).map(|position| self.block(position)).collect();
+        let def = PlanDef { name, witnesses, blocks, keys: self.tail.plan }.into_standing(repeat);
+        let draft = Self::from_iter(def.blocks).with_keys(def.keys);
+        draft.into_templates(def.name, def.witnesses, fleet)
     }
 
     /// Makes the same checks, and gives a table if that is smaller. Every task keeps its index and
@@ -81,7 +96,10 @@ impl Draft {
         witnesses: Vec<NodeId>,
         fleet: &Fleet,
     ) -> Result<Plan, PlanError> {
+        // The next repeat is made from a repeat's templates.
+        let repeats = self.tail.plan.iter().any(|key| matches!(key, PlanKey::Repeat(_)));
         if self.block_count() >= FEWEST_BLOCKS
+            && !repeats
             && let Some(table) = self.table(
                 Plan::empty(name.clone(), witnesses.clone(), self.tail.plan.clone(), fleet),
                 fleet,

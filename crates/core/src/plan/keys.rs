@@ -16,13 +16,15 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_PLAN_BYTES, PlanError};
+use super::{MAX_PLAN_BYTES, PlanError, Repeat};
 use crate::ids::NodeId;
 use crate::packed;
 
 /// A key of the whole plan.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum PlanKey {}
+pub enum PlanKey {
+    Repeat(Repeat),
+}
 
 /// A key of one `[[tasks]]` block.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

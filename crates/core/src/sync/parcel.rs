@@ -46,6 +46,7 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::Sequel(sequel) => OTHER_SHARD_BYTES + sequel.release.most_bytes(),
         Shard::Terms(terms) => OTHER_SHARD_BYTES + terms.most_bytes(),
         Shard::Answer(answer) => OTHER_SHARD_BYTES + answer.most_bytes(),
+        Shard::StandingOrders(orders) => OTHER_SHARD_BYTES + orders.range_count() * CELL_BYTES,
         _ => OTHER_SHARD_BYTES,
     }
 }

@@ -1,4 +1,4 @@
-use corvid_api::{PlanQuery, PlanStatus, ViewQuery, words};
+use corvid_api::{PlanQuery, PlanStatus, Repeat, ViewQuery, words};
 
 use crate::exit::Outcome;
 use crate::planner::output::{self, Table};
@@ -46,6 +46,12 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         "plan",
         format!("{} ({}), from {}", status.name, status.plan, words::list(&status.submitters)),
     );
+    if let Some(Repeat { of, number, every_s, .. }) = &status.repeat {
+        text.field(
+            "repeat",
+            format!("{number} of {of}, which repeats every {}", words::span(*every_s)),
+        );
+    }
     text.field("tasks", status.tasks);
     let counts = status.counts;
     let lines = [

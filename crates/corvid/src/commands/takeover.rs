@@ -1,4 +1,4 @@
-use corvid_api::PlanQuery;
+use corvid_api::{PlanQuery, TakenOver};
 
 use crate::exit::Outcome;
 use crate::planner::Connection;
@@ -19,8 +19,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
-        client.take_over(&args.plan).await?;
-        let status = client.status(&PlanQuery { plan: args.plan, stale: true }).await?;
+        let TakenOver { plan } = client.take_over(&args.plan).await?;
+        let status = client.status(&PlanQuery { plan, stale: true }).await?;
         output.view(&status, super::status::describe)
     })
 }

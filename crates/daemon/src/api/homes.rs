@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use corvid_api::{Done, OrderQuery};
+use corvid_api::{OrderQuery, TakenOver};
 use corvid_core::io::Command;
 
 use super::extract::Query;
@@ -12,12 +12,20 @@ use super::{Api, view};
 /// Make this node a plan's leading home
 ///
 /// The plan's results are brought here, also those that are already accepted. Its other homes go on
-/// getting them too. Asking again changes nothing.
-#[utoipa::path(post, path = "/v1/takeovers", params(OrderQuery), responses((status = 200, body = Done)))]
+/// getting them too. Asking again changes nothing. The name of a standing plan stands for the repeat
+/// that is under way, and the later ones follow it.
+#[utoipa::path(post, path = "/v1/takeovers", params(OrderQuery), responses((status = 200, body = TakenOver)))]
 pub async fn take_over(
     State(api): State<Api>,
     Query(OrderQuery { plan }): Query<OrderQuery>,
-) -> Result<Json<Done>> {
-    let found = api.view(true, move |node| Ok(view::find_plan(node, &plan)?.id)).await?;
-    api.command(Command::TakeOver(found.0.answer)).await
+) -> Result<Json<TakenOver>> {
+    let found = api
+        .view(true, move |node| match view::find_repeats(node, &plan) {
+            Some(repeats) => Ok(repeats.made.first().copied().unwrap_or(repeats.current.0)),
+            None => Ok(view::find_plan(node, &plan)?.id),
+        })
+        .await?;
+    let plan = found.0.answer;
+    api.handle.command(Command::TakeOver(plan)).await??;
+    Ok(Json(TakenOver { plan: plan.to_string() }))
 }

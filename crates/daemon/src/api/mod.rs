@@ -20,6 +20,7 @@ mod plans;
 mod put;
 mod read;
 mod refusal;
+mod repeats;
 mod submit;
 mod view;
 mod why;

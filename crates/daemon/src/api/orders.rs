@@ -24,7 +24,9 @@ const BATCHES_A_TURN: u32 = 32;
 
 /// Cancel, amend, retry or withdraw tasks
 ///
-/// Answers once the order is fsynced on this node. It reaches the others with the tokens.
+/// Answers once the order is fsynced on this node. It reaches the others with the tokens. Of a
+/// standing plan `survey`, `plan` can name `survey-3`, `survey-3..5`, `survey-3..` or, for the repeat
+/// that is under way and all later ones, `survey`.
 #[utoipa::path(
     post, path = "/v1/orders", params(OrderQuery), request_body = model::Order,
     responses((status = 200, body = Ordered)),
@@ -35,6 +37,9 @@ pub async fn order(
     Posted(request): Posted<model::Order>,
 ) -> Result<Json<Ordered>> {
     let order = check(request.action)?;
+    if let Some(ordered) = api.order_repeats(&query.plan, &request.tasks, &order).await? {
+        return Ok(Json(ordered));
+    }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
     let chosen = api.study(true, take, move |(plan, definition), _| {
@@ -124,7 +129,7 @@ fn check(action: Action) -> Result<Order> {
 }
 
 /// Sorted, disjoint and not empty.
-fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
+pub fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
     let all = 0..plan.task_count();
     let none = |what: String| {
         refuse(Code::Unknown, format!("plan {} has no task {what}", plan.def().name))

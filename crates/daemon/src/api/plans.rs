@@ -70,6 +70,7 @@ fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -
         submitters: plan.submitters.iter().map(|&node| peers.peer(node).node).collect(),
         homes: plan.homes.iter().map(|&home| peers.peer(home)).collect(),
         submitted_s: view::seconds(header.submitted),
+        repeat: plan.definition.as_ref().and_then(|plan| plan.def().repeat()).map(repeat),
         tasks: header.tasks,
         counts: counts(&progress),
         flagged: progress.flagged + plan.built_on_flagged(taint),
@@ -79,6 +80,11 @@ fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -
         witnesses: plan.voters.iter().map(|&witness| peers.peer(witness)).collect(),
         holders,
     }
+}
+
+fn repeat(repeat: &corvid_core::plan::Repeat) -> corvid_api::Repeat {
+    let (of, every_s) = (repeat.name.clone(), view::seconds(repeat.period));
+    corvid_api::Repeat { of, number: repeat.number, last: repeat.last, every_s }
 }
 
 pub fn counts(progress: &Progress) -> Counts {

@@ -2,18 +2,22 @@
 
 mod ahead;
 mod pieces;
+mod repeat;
 mod sheet;
 
 use std::path::Path;
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
-use corvid_core::plan::{BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError};
+use corvid_core::plan::{
+    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, Repeat, TimeOfDay,
+};
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
+use self::repeat::{RepeatKeys, parse_deadline};
 use crate::block::{Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
 use crate::source::{Error, Flaw, Source};
@@ -25,6 +29,7 @@ struct PlanFile<Block> {
     name: String,
     #[serde(default)]
     witnesses: Vec<String>,
+    repeat: Option<RepeatKeys>,
     tasks: Vec<Block>,
 }
 
@@ -123,8 +128,12 @@ fn parse(
     finish: impl FnOnce(Draft, String, Vec<NodeId>, &Fleet) -> Result<Plan, PlanError>,
 ) -> Result<(Plan, Origins), Error> {
     let mut blocks = Blocks::default();
+    let read_repeat = |keys: Option<RepeatKeys>| {
+        keys.map(RepeatKeys::read).transpose().map_err(|flaw| locate(source, None, flaw))
+    };
     let (name, witnesses, rows) = if source.is_json() {
         let file: PlanFile<&RawValue> = source.json()?;
+        blocks.repeat = read_repeat(file.repeat)?;
         let parse =
             |texts: &[&RawValue]| texts.iter().map(|text| source.json_in(text.get())).collect();
         let take = |parsed: Result<_, _>| blocks.take_all(source, parsed?, fleet);
@@ -137,6 +146,7 @@ fn parse(
     } else {
         let pieces = Pieces::of(source);
         let file: PlanFile<TaskBlock> = pieces.get(0).toml()?;
+        blocks.repeat = read_repeat(file.repeat)?;
         blocks.take_all(source, file.tasks, fleet)?;
         let parse = |piece| pieces.get(piece).toml::<MoreTasks>();
         ahead::try_for_each(1..pieces.count(), parse, |more| {
@@ -145,9 +155,14 @@ fn parse(
         (file.name, file.witnesses, None)
     };
     let witnesses = find_witnesses(&witnesses, fleet).map_err(|flaw| locate(source, None, flaw))?;
+    let repeat = blocks.repeat.take();
     let (draft, written) = blocks.grouped();
     let origins = Origins { rows, written };
-    match finish(draft, name, witnesses, fleet) {
+    let plan = match repeat {
+        Some(repeat) => draft.into_standing(name, witnesses, repeat, fleet),
+        None => finish(draft, name, witnesses, fleet),
+    };
+    match plan {
         Ok(plan) => Ok((plan, origins)),
         Err(error) => Err(origins.explain(source, error)),
     }
@@ -173,6 +188,7 @@ struct Blocks {
     /// As in [`Origins`].
     written: Vec<usize>,
     has_each: bool,
+    repeat: Option<Repeat>,
     /// For each block written, the first with the same kind and `near`.
     groups: Vec<usize>,
     firsts: FxHashMap<(String, Option<String>), usize>,
@@ -184,7 +200,8 @@ impl Blocks {
         let key = (block.kind.clone(), block.near.clone());
         self.groups.push(*self.firsts.entry(key).or_insert(position));
         self.has_each |= !block.each.0.is_empty();
-        block.define(fleet, &mut self.draft)?;
+        let start = self.repeat.as_ref().and_then(|repeat| repeat.start);
+        block.define(fleet, start, &mut self.draft)?;
         if self.draft.block_count() > position + MAX_REPEATS {
             let cause = format!("the plan splits into more than {MAX_REPEATS} further blocks");
             return Err(Flaw::at("each", cause));
@@ -224,7 +241,12 @@ fn parse_priority(text: &str) -> Result<u8, String> {
 
 impl TaskBlock {
     /// Adds one block, or several if a variable changes what the tasks of a block must share.
-    fn define(self, fleet: &Fleet, draft: &mut Draft) -> Result<(), Flaw> {
+    fn define(
+        self,
+        fleet: &Fleet,
+        start: Option<TimeOfDay>,
+        draft: &mut Draft,
+    ) -> Result<(), Flaw> {
         let priority = self.priority.map(|Word(text)| text);
         let shared = [
             &self.kind,
@@ -256,7 +278,8 @@ impl TaskBlock {
                 kind,
                 runtime: filler.value("runtime", &self.runtime, parse_duration)?,
                 output_bytes: filler.value("output_size", &self.output_size, parse_size)?,
-                deadline: filler.value("deadline", &self.deadline, parse_duration)?,
+                deadline: filler
+                    .value("deadline", &self.deadline, |text| parse_deadline(text, start))?,
                 priority: filler
                     .optional("priority", &priority, parse_priority)?
                     .unwrap_or(DEFAULT_PRIORITY),

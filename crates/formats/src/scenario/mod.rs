@@ -5,7 +5,7 @@ mod produce;
 mod read;
 mod requests;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,7 +36,8 @@ pub struct Scenario {
     pub runtime_noise: f64,
     pub bias: Bias,
     pub production: Production,
-    /// Each distinct plan once, in the order of first submission.
+    /// Each distinct plan once, in the order of first submission. A standing plan is followed by its
+    /// later repeats that begin within `duration`.
     pub submissions: Vec<Submission>,
     /// All that planners ask of nodes, submissions included, sorted by time.
     pub requests: Vec<Request>,
@@ -68,6 +69,19 @@ impl Scenario {
         let task = self.all_tasks.producer(name)?;
         let submission = self.submissions.partition_point(|other| other.first_task <= task) - 1;
         Some((submission, task - self.submissions[submission].first_task))
+    }
+
+    /// The positions of these repeats of the standing plan that a submission belongs to, or else
+    /// just its own.
+    pub fn repeats(&self, submission: usize, numbers: RangeInclusive<u32>) -> Range<usize> {
+        let Some(own) = self.submissions[submission].plan.def().repeat() else {
+            return submission..submission + 1;
+        };
+        let first = submission - (own.number - own.first) as usize;
+        let repeats = self.submissions[first..].iter().map_while(|it| it.plan.def().repeat());
+        let all = Vec::from_iter(repeats.take_while(|it| it.standing == own.standing));
+        let below = |number| first + all.partition_point(|it| u64::from(it.number) < number);
+        below(u64::from(*numbers.start()))..below(u64::from(*numbers.end()) + 1)
     }
 
     /// All submissions as one plan, in which each starts at its [`Submission::first_task`].

@@ -26,6 +26,8 @@ use crate::values::{parse_duration, parse_rate};
 
 /// The most requests in a scenario, and the most faults.
 const MAX_EVENTS: usize = 1_000_000;
+/// The most repeats of one standing plan in a scenario, each of which the audit holds as a plan.
+const MAX_REPEATS: usize = 10_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,7 +137,7 @@ fn build(file: &ScenarioFile, files: &mut Files) -> Result<Scenario, Flaw> {
     };
 
     let mut agenda = Agenda { nodes: &nodes, requests: Vec::new() };
-    let (submissions, all_tasks) = submissions(&file.submit, &fleet, files, &mut agenda)?;
+    let (submissions, all_tasks) = submissions(&file.submit, &fleet, duration, files, &mut agenda)?;
     let mut pinned = 0;
     agenda.add("pin", &file.pin, |block, filler, _| block.asks(filler, &mut pinned))?;
     agenda.add("cancel", &file.cancel, |block, filler, at| block.asks(filler, at, &submissions))?;
@@ -227,6 +229,7 @@ impl Agenda<'_> {
 fn submissions(
     blocks: &[SubmitBlock],
     fleet: &Fleet,
+    duration: Millis,
     files: &mut Files,
     agenda: &mut Agenda,
 ) -> Result<(Vec<Submission>, Plan), Flaw> {
@@ -250,15 +253,20 @@ fn submissions(
     for Request { at, node, ask } in &mut agenda.requests {
         let Ask::Submit(k) = ask else { continue };
         let (plan, source, origins) = &read[*k];
-        *k = *numbers[*k].get_or_insert_with(|| {
+        let is_new = numbers[*k].is_none();
+        *k = *numbers[*k].get_or_insert(submissions.len());
+        if !is_new {
+            continue;
+        }
+        let repeats = repeats(plan, *at, duration, fleet);
+        for (at, plan) in repeats.map_err(|error| origins.explain(source, error))? {
             let after = |last: &Submission| last.first_task.saturating_add(last.plan.task_count());
             let first_task = submissions.last().map_or(0, after);
             all_blocks.extend_from_slice(&plan.def().blocks);
             owners.extend((0..plan.blocks().len()).map(|block| (source, origins, block)));
-            let (plan, source) = (Arc::clone(plan), Arc::clone(source));
-            submissions.push(Submission { at: *at, node: *node, plan, source, first_task });
-            submissions.len() - 1
-        });
+            let source = Arc::clone(source);
+            submissions.push(Submission { at, node: *node, plan, source, first_task });
+        }
     }
 
     let all = PlanDef { blocks: all_blocks, ..PlanDef::default() };
@@ -271,6 +279,27 @@ fn submissions(
             Err(origins.explain(source, PlanError { block: Some(block), cause, ..error }).into())
         }
     }
+}
+
+/// The plan and any later repeats that begin within `duration`, each with when it begins.
+fn repeats(
+    plan: &Arc<Plan>,
+    submitted: Millis,
+    duration: Millis,
+    fleet: &Fleet,
+) -> Result<Vec<(Millis, Arc<Plan>)>, PlanError> {
+    let Some(first) = plan.def().repeat() else { return Ok(vec![(submitted, plan.clone())]) };
+    let mut repeats = vec![(first.begins(submitted), plan.clone())];
+    for number in (first.number..=u32::MAX).skip(1) {
+        let begins = repeats[repeats.len() - 1].0.saturating_add(first.period);
+        let Some(next) = plan.repeated(number, fleet).filter(|_| begins < duration) else { break };
+        if repeats.len() == MAX_REPEATS {
+            let cause = format!("it repeats more than {MAX_REPEATS} times in the scenario");
+            return Err(PlanError { block: None, key: Some("repeat"), cause });
+        }
+        repeats.push((begins, Arc::new(next?)));
+    }
+    Ok(repeats)
 }
 
 fn faults(blocks: &[FaultBlock], nodes: &Nodes) -> Result<Vec<Fault>, Flaw> {

@@ -1,6 +1,6 @@
 //! The blocks in which planners ask something of a node.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use corvid_core::fleet::Forecast;
@@ -21,7 +21,7 @@ const MAX_NAMES: usize = 1_000_000;
 /// Every node keeps every release, so a block's prefixes share one, up to this many.
 const RELEASE_PREFIXES: usize = 1_000;
 
-/// A plan, and when and where it is first submitted.
+/// A plan, and when and where it is first submitted. For a repeat, `at` is when it begins.
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub at: Millis,
@@ -48,8 +48,13 @@ pub enum Ask {
     Submit(usize),
     /// Fetch and keep these datasets.
     Pin(Arc<[String]>),
-    /// From `[[cancel]]` and `[[amend]]`.
-    Order { submission: usize, tasks: Vec<Range<u32>>, order: Order },
+    /// From `[[cancel]]` and `[[amend]]`. With `repeats`, the submission is the first of those.
+    Order {
+        submission: usize,
+        repeats: Option<RangeInclusive<u32>>,
+        tasks: Vec<Range<u32>>,
+        order: Order,
+    },
     /// Run at most this many tasks at a time for a while.
     Throttle { slots: u32, lasting: Millis },
     /// The fleet need no longer keep the datasets whose names start with one of these.
@@ -123,14 +128,13 @@ impl PinBlock {
 
 impl CancelBlock {
     pub fn asks(&self, filler: Filler, at: Millis, known: &[Submission]) -> Result<Vec<Ask>, Flaw> {
-        let (submission, tasks) = select(filler, at, &self.plan, self.tasks.as_deref(), known)?;
-        Ok(vec![Ask::Order { submission, tasks, order: Order::Cancel }])
+        Ok(vec![select(filler, at, &self.plan, self.tasks.as_deref(), known)?(Order::Cancel)])
     }
 }
 
 impl AmendBlock {
     pub fn asks(&self, filler: Filler, at: Millis, known: &[Submission]) -> Result<Vec<Ask>, Flaw> {
-        let (submission, tasks) = select(filler, at, &self.plan, self.tasks.as_deref(), known)?;
+        let ask = select(filler, at, &self.plan, self.tasks.as_deref(), known)?;
         let deadline = filler.optional("deadline", &self.deadline, parse_duration)?;
         if self.priority.is_some_and(|priority| priority > MAX_PRIORITY) {
             return Err(Flaw::at("priority", format!("must be from 0 to {MAX_PRIORITY}")));
@@ -139,7 +143,7 @@ impl AmendBlock {
         }
         let orders =
             self.priority.map(Order::Priority).into_iter().chain(deadline.map(Order::Deadline));
-        Ok(orders.map(|order| Ask::Order { submission, tasks: tasks.clone(), order }).collect())
+        Ok(orders.map(ask).collect())
     }
 }
 
@@ -197,18 +201,21 @@ impl RetireBlock {
     }
 }
 
-/// Finds a plan by its name, and the tasks that the patterns name, or else all of them.
+/// Finds a plan by its name, and the tasks that the patterns name, or else all of them. Gives the
+/// request for any order about them.
 fn select(
     filler: Filler,
     at: Millis,
     plan: &str,
     patterns: Option<&[String]>,
     known: &[Submission],
-) -> Result<(usize, Vec<Range<u32>>), Flaw> {
+) -> Result<impl Fn(Order) -> Ask + use<>, Flaw> {
     let name = filler.text("plan", plan)?;
-    let submission =
-        known.iter().rposition(|other| other.at <= at && other.plan.def().name == name);
-    let submission = submission
+    let is_named = |other: &Submission| {
+        other.at <= at && other.plan.def().name == name && other.plan.def().repeat().is_none()
+    };
+    let plain = known.iter().rposition(is_named).map(|submission| (submission, None));
+    let (submission, repeats) = (plain.or_else(|| find_repeats(&name, at, known)))
         .ok_or_else(|| Flaw::at("plan", format!("no plan named {name:?} is submitted by then")))?;
     let plan = &known[submission].plan;
     let mut tasks = Vec::new();
@@ -225,5 +232,26 @@ fn select(
     let join = |a: Range<u32>, b: Range<u32>| {
         if b.start <= a.end { Ok(a.start..b.end) } else { Err((a, b)) }
     };
-    Ok((submission, tasks.into_iter().coalesce(join).collect()))
+    let tasks = Vec::from_iter(tasks.into_iter().coalesce(join));
+    Ok(move |order| Ask::Order {
+        submission,
+        repeats: repeats.clone(),
+        tasks: tasks.clone(),
+        order,
+    })
+}
+
+/// The first of the repeats that a name stands for at that time, and the numbers of all.
+fn find_repeats(
+    name: &str,
+    at: Millis,
+    known: &[Submission],
+) -> Option<(usize, Option<RangeInclusive<u32>>)> {
+    known.iter().enumerate().rev().find_map(|(position, submission)| {
+        let repeat = submission.plan.def().repeat()?;
+        let has_begun = submission.at <= at || repeat.number == repeat.first;
+        let numbers = repeat.numbers_named(name, repeat.number)?;
+        let is_first = *numbers.start() == repeat.number && (has_begun || name != repeat.name);
+        is_first.then_some((position, Some(numbers)))
+    })
 }

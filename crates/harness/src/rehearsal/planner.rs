@@ -1,7 +1,7 @@
 //! Makes the planners' requests through the nodes' API.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use corvid_api::{
@@ -42,8 +42,8 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<Request>) -> Result<()> {
         let verdict = match ask {
             Ask::Submit(submission) => submit(&stage, node, submission).await,
             Ask::Pin(names) => pin(&stage, node, &names).await,
-            Ask::Order { submission, tasks, order } => {
-                give_order(&stage, node, submission, &tasks, action(order)).await
+            Ask::Order { submission, repeats, tasks, order } => {
+                give_order(&stage, node, submission, repeats, &tasks, action(order)).await
             }
             Ask::Throttle { slots, lasting } => {
                 let throttle = &Throttle { slots, lasting_s: lasting as f64 / 1e3 };
@@ -89,7 +89,8 @@ async fn submit(stage: &Stage, node: NodeId, submission: usize) -> Verdict {
     let plan = PlanId(from_hex(&answer.plan).ok_or_else(garbled)?);
     if stage.plan_ids[submission].set(answer.plan).is_ok() {
         stage.saw(sent_ns, node, Evidence::Submitted { submission, plan });
-        stage.notes.lock().progress.tasks += u64::from(answer.tasks);
+        let repeats = stage.scenario.repeats(submission, 0..=u32::MAX).len();
+        stage.notes.lock().progress.tasks += u64::from(answer.tasks) * repeats as u64;
     }
     Ok(())
 }
@@ -126,6 +127,7 @@ async fn give_order(
     stage: &Stage,
     node: NodeId,
     submission: usize,
+    repeats: Option<RangeInclusive<u32>>,
     tasks: &[Range<u32>],
     action: Action,
 ) -> Verdict {
@@ -136,7 +138,12 @@ async fn give_order(
         let names: Vec<_> = tasks.iter().cloned().flatten().map(|task| plan.name(task)).collect();
         names.chunks(NAMES_A_CALL).map(|names| Selection::Names(names.to_vec())).collect()
     };
-    let id = stage.plan_ids[submission].wait().await;
+    let id = &match plan.def().repeat().zip(repeats) {
+        Some((repeat, numbers)) => {
+            format!("{}-{}..{}", repeat.name, numbers.start(), numbers.end())
+        }
+        None => stage.plan_ids[submission].wait().await.clone(),
+    };
     for tasks in selections {
         let order = &Order { tasks, action: action.clone() };
         loop {

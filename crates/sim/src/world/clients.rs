@@ -37,9 +37,13 @@ impl Request {
                 (Command::Submit(scenario.submissions[place].plan.def().clone()), Some(place))
             }
             Ask::Pin(ref names) => (Command::Pin { node, names: names.to_vec(), keep: true }, None),
-            Ask::Order { submission, ref tasks, ref order } => {
-                let (tasks, order) = (tasks.clone(), order.clone());
-                (Command::Order { plan: PlanId([0; 8]), tasks, order }, Some(submission))
+            Ask::Order { submission, ref repeats, ref tasks, ref order } => {
+                let (plan, tasks, order) = (PlanId([0; 8]), tasks.clone(), order.clone());
+                let command = match repeats.clone() {
+                    Some(numbers) => Command::OrderRepeats { plan, numbers, tasks, order },
+                    None => Command::Order { plan, tasks, order },
+                };
+                (command, Some(submission))
             }
             Ask::Throttle { slots, lasting } => (Command::Throttle { slots, lasting }, None),
             Ask::Release { ref prefixes } => {
@@ -110,7 +114,9 @@ impl World {
         if !self.is_awake(id) {
             return self.hosts[id].waiting.push(request);
         }
-        if let Command::Order { plan, .. } = &mut request.command {
+        if let Command::Order { plan, .. } | Command::OrderRepeats { plan, .. } =
+            &mut request.command
+        {
             let submissions = &self.setting.scenario.submissions;
             let find = |place: usize| self.node(id)?.find_plan(&submissions[place].plan);
             *plan = request.submission.and_then(find).unwrap_or(*plan);

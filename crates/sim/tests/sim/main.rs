@@ -20,6 +20,7 @@ mod relays;
 mod releasing;
 mod scheduling;
 mod stalls;
+mod standing;
 mod stowing;
 mod swarm;
 mod threads;

@@ -1,0 +1,93 @@
+//! Orders for the repeats of a standing plan, also for those that have yet to be made.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::runs::Lattice;
+use super::task::{Orders, TaskCell};
+use super::{Ledger, Shard, ShardKey};
+use crate::plan::StandingId;
+
+/// All that planners have said of one standing plan, earliest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StandingOrders(pub BTreeSet<StandingOrder>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StandingOrder {
+    /// As in a task's [`Orders`]. Being fixed here, it gives every node the same fact.
+    pub revision: u32,
+    /// The numbers of the first and last repeat that it concerns.
+    pub repeats: (u32, u32),
+    /// The start and end of each range of tasks. A task has the same index in every repeat.
+    pub tasks: Vec<(u32, u32)>,
+    pub setting: Setting,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Setting {
+    Cancelled(bool),
+    Priority(u8),
+    Deadline(crate::time::Millis),
+}
+
+impl Lattice for StandingOrders {
+    fn join(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+}
+
+impl StandingOrder {
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> {
+        self.tasks.iter().map(|&(start, end)| start..end)
+    }
+
+    /// What it says of each of its tasks.
+    pub fn fact(&self) -> TaskCell {
+        let mut orders = Orders::default();
+        match self.setting {
+            Setting::Cancelled(cancelled) => orders.cancelled = Some((self.revision, cancelled)),
+            Setting::Priority(priority) => orders.priority = Some((self.revision, priority)),
+            Setting::Deadline(deadline) => orders.deadline = Some((self.revision, deadline)),
+        }
+        TaskCell { orders: Some(Box::new(orders)), ..TaskCell::default() }
+    }
+}
+
+impl StandingOrders {
+    pub fn of(&self, number: u32) -> impl DoubleEndedIterator<Item = &StandingOrder> {
+        self.0.iter().filter(move |order| (order.repeats.0..=order.repeats.1).contains(&number))
+    }
+
+    pub fn range_count(&self) -> usize {
+        self.0.iter().map(|order| order.tasks.len()).sum()
+    }
+
+    /// Whether all the `tasks` of a repeat are cancelled at one stroke, so that it need not be made.
+    fn calls_off(&self, number: u32, tasks: u32) -> bool {
+        let decides = |order: &&StandingOrder| match order.setting {
+            Setting::Cancelled(cancelled) => !cancelled || order.tasks == [(0, tasks)],
+            _ => false,
+        };
+        self.of(number).rfind(decides).is_some_and(|it| it.setting == Setting::Cancelled(true))
+    }
+
+    /// The first repeat from `number` on that is not called off.
+    pub fn next_wanted(&self, number: u32, tasks: u32) -> Option<u32> {
+        // The answer changes only where some order's repeats begin or end.
+        let edges = self.0.iter().flat_map(|it| [Some(it.repeats.0), it.repeats.1.checked_add(1)]);
+        let candidates = edges.flatten().filter(|&edge| edge > number).chain([number]);
+        candidates.filter(|&candidate| !self.calls_off(candidate, tasks)).min()
+    }
+}
+
+impl Ledger {
+    pub fn standing_orders(&self, standing: StandingId) -> &StandingOrders {
+        static NONE: StandingOrders = StandingOrders(BTreeSet::new());
+        match self.unfolded(ShardKey::StandingOrders(standing)) {
+            Some(Shard::StandingOrders(orders)) => orders,
+            _ => &NONE,
+        }
+    }
+}

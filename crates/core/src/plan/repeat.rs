@@ -1,0 +1,153 @@
+//! Standing plans, which repeat at a fixed period.
+//!
+//! Each repeat is an ordinary plan, in whose blocks one variable has the repeat's number as its only
+//! value. So any repeat's definition gives all the others, and there is no further object to keep.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_SPAN, Plan, PlanDef, PlanError, PlanKey, Values};
+use crate::fleet::Fleet;
+use crate::ledger::runs::digest_of;
+use crate::time::{MINUTE, Millis};
+
+/// Every repeat leaves a header and a definition on each node, as any plan does.
+const SHORTEST_PERIOD: Millis = MINUTE;
+/// The longest name of a standing plan, which leaves room for any repeat's number.
+const MOST_NAME_BYTES: usize = 200;
+
+/// The digest of a standing plan's first repeat as it was written.
+pub type StandingId = [u8; 8];
+
+/// What makes a plan one repeat of a standing plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Repeat {
+    pub standing: StandingId,
+    /// The standing plan's name.
+    pub name: String,
+    pub variable: String,
+    pub number: u32,
+    pub first: u32,
+    /// The number of the last repeat, if there is one.
+    pub last: Option<u32>,
+    pub period: Millis,
+    /// Without this, the first repeat begins when it is submitted.
+    pub start: Option<TimeOfDay>,
+}
+
+/// Days count from the start of mission time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimeOfDay {
+    pub day: Millis,
+    pub since_midnight: Millis,
+}
+
+impl Repeat {
+    /// When this repeat begins, if the first was submitted at that mission time.
+    pub fn begins(&self, submitted: Millis) -> Millis {
+        let on_that_day = |at: TimeOfDay| submitted - submitted % at.day + at.since_midnight;
+        let later = self.period.saturating_mul((self.number - self.first).into());
+        self.start.map_or(submitted, on_that_day).saturating_add(later)
+    }
+
+    pub fn has(&self, number: u32) -> bool {
+        (self.first..=self.last.unwrap_or(u32::MAX)).contains(&number)
+    }
+
+    /// The repeats that a planner means by `survey-3`, `survey-3..5` or `survey-3..`, whether or not
+    /// they have been made. `survey` alone means the `current` one and all later ones.
+    pub fn numbers_named(&self, name: &str, current: u32) -> Option<RangeInclusive<u32>> {
+        let number = |digits: &str| digits.parse().ok().filter(|it: &u32| it.to_string() == digits);
+        let (first, last) = match name.strip_prefix(&self.name)? {
+            "" => (current, u32::MAX),
+            rest => match rest.strip_prefix('-').map(|it| (it, it.split_once("..")))? {
+                (only, None) => (number(only)?, number(only)?),
+                (_, Some((first, ""))) => (number(first)?, u32::MAX),
+                (_, Some((first, last))) => (number(first)?, number(last)?),
+            },
+        };
+        (self.has(first) && first <= last).then_some(first..=last)
+    }
+
+    fn value(&self) -> (String, Values) {
+        (self.variable.clone(), Values::range(self.number.into(), self.number.into()))
+    }
+}
+
+impl PlanDef {
+    pub fn repeat(&self) -> Option<&Repeat> {
+        self.keys.iter().map(|PlanKey::Repeat(repeat)| repeat).next()
+    }
+
+    /// Makes this the first repeat of a standing plan. Only its schedule is taken from `repeat`.
+    pub(super) fn into_standing(mut self, mut repeat: Repeat) -> Self {
+        (repeat.name, repeat.number) = (std::mem::take(&mut self.name), repeat.first);
+        self.blocks.iter_mut().for_each(|block| block.each.push(repeat.value()));
+        // Tools that save a plan may reorder the keys of `each`, and it is still the same plan.
+        let mut sorted = self.clone();
+        sorted.blocks.iter_mut().for_each(|block| block.each.sort_by(|a, b| a.0.cmp(&b.0)));
+        repeat.standing = digest_of(&(sorted.content_hash(), &repeat)).to_le_bytes();
+        self.numbered(repeat)
+    }
+
+    fn numbered(mut self, repeat: Repeat) -> Self {
+        let variables = self.blocks.iter_mut().flat_map(|block| &mut block.each);
+        variables.filter(|(name, _)| *name == repeat.variable).for_each(|it| *it = repeat.value());
+        self.name = format!("{}-{}", repeat.name, repeat.number);
+        self.keys = [PlanKey::Repeat(repeat)].into();
+        self
+    }
+}
+
+impl Plan {
+    /// Another repeat of the same standing plan, if it has one of that number. Like a plan that is
+    /// submitted now, it runs the versions of its programs that the fleet has now.
+    pub fn repeated(&self, number: u32, fleet: &Fleet) -> Option<Result<Self, PlanError>> {
+        let repeat = self.def.repeat().filter(|repeat| repeat.has(number))?;
+        let mut def = self.def.clone().numbered(Repeat { number, ..repeat.clone() });
+        for block in &mut def.blocks {
+            if let Some(kind) = fleet.kinds.get(&block.kind) {
+                block.kind_version.clone_from(&kind.version);
+            }
+        }
+        Some(Self::new(def, fleet))
+    }
+
+    /// Refuses a standing plan whose later repeats could not be taken.
+    pub(super) fn check_repeats(&self, fleet: &Fleet) -> Result<(), PlanError> {
+        let Some(repeat) = self.def.repeat() else { return Ok(()) };
+        let refuse = |cause: String| Err(PlanError::of_key("repeat", cause));
+        if !(SHORTEST_PERIOD..=MAX_SPAN).contains(&repeat.period) {
+            return refuse("`every` must be from a minute to a century".into());
+        } else if !repeat.has(repeat.number) {
+            return refuse("`last` is below `first`".into());
+        } else if repeat.start.is_some_and(|at| at.since_midnight >= at.day) {
+            return refuse("`start` is not a time of day".into());
+        } else if !(1..=MOST_NAME_BYTES).contains(&repeat.name.len()) {
+            let cause = format!("a standing plan's name must have 1 to {MOST_NAME_BYTES} bytes");
+            return Err(PlanError::of_key("name", cause));
+        }
+        let hole = format!("{{{}}}", repeat.variable);
+        for (position, block) in self.def.blocks.iter().enumerate() {
+            let flaw = |key, cause: String| Err(PlanError::of_key(key, cause).in_block(position));
+            if !block.name.contains(&hole) {
+                return flaw("name", format!("a name is bound once, so it must hold {hole}"));
+            } else if block.near.iter().chain(&block.deliver).any(|node| node.contains(&hole)) {
+                let key =
+                    if block.near.iter().any(|n| n.contains(&hole)) { "near" } else { "deliver" };
+                return flaw(key, format!("every repeat uses the same nodes, so leave out {hole}"));
+            }
+        }
+        // Names grow with the number, and where one number runs into the next they can coincide.
+        let furthest = repeat.last.unwrap_or(u32::MAX);
+        let others = [1, 10, 11].map(|later| repeat.number.saturating_add(later));
+        for number in others.into_iter().chain([furthest]).filter(|&it| it != repeat.number) {
+            let Some(other) = self.repeated(number, fleet).transpose()? else { continue };
+            if let Some(name) = other.shared_output(self) {
+                return refuse(format!("repeats {} and {number} both make {name}", repeat.number));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! Plans that repeat, and whose tokens are out before their frames are taken.
+
+use corvid_audit::Report;
+use corvid_core::ids::NodeId;
+use corvid_core::io::{Command, Order};
+use corvid_core::ledger::ShardKey;
+use corvid_core::time::{HOUR, MINUTE, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const FRAMES: u64 = 4;
+const TEAM: [&str; 2] = ["rover-3", "rover-4"];
+
+/// `plan-0` meshes the frames that rover-4 takes in the first hour of each sol. All nodes are linked.
+fn survey(repeat: &str, deadline: &str, blocks: &str) -> Simulation {
+    let plan = format!(
+        "repeat = {{ every = '1 sol', {repeat} }}\n\
+         [[tasks]]\nname = 'mesh/sol-{{sol}}/{{i}}'\neach = {{ i = '1..{FRAMES}' }}\nkind = 'work'\n\
+         inputs = ['raw/sol-{{sol}}/{{i}}']\nruntime = '10s'\noutput_size = '1 kB'\n\
+         deadline = '{deadline}'\nnear = 'rover-4'"
+    );
+    let mut script = Script::new().rovers(4, "64 GB").landers(3).submit("lander-1", &plan);
+    for sol in 0..10 {
+        let (from, to) = (sol * SOL / 1000, (sol * SOL + HOUR) / 1000);
+        script = script.with(&format!(
+            "[[produce]]\nnode = 'rover-4'\nname = 'raw/sol-{sol}/{{i}}'\nsize = '1 MB'\n\
+             each = {{ i = '1..{FRAMES}' }}\nfrom = '{from}s'\nto = '{to}s'"
+        ));
+    }
+    let mut world = script.with(blocks).start();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world
+}
+
+fn on_time<const N: usize>(report: &Report) -> [u64; N] {
+    std::array::from_fn(|sol| report.by_plan[&format!("plan-0-{sol}")].tally.on_time)
+}
+
+/// The names of the plans that the node knows, sorted.
+fn plans(world: &Simulation, node: NodeId) -> Vec<String> {
+    let ledger = world.node(node).expect("it is up").ledger();
+    let name = |(key, _)| match key {
+        ShardKey::Header(plan) => Some(ledger.header(plan)?.name.clone()),
+        _ => None,
+    };
+    let mut names = Vec::from_iter(ledger.shards().filter_map(name));
+    names.sort();
+    names
+}
+
+fn set_cut(world: &mut Simulation, side: &[NodeId], is_cut: bool) {
+    for other in world.scenario().fleet.ids().filter(|node| !side.contains(node)) {
+        for &member in side {
+            if is_cut { world.cut(member, other) } else { world.connect(member, other, FAST) }
+        }
+    }
+}
+
+#[test]
+fn a_team_that_is_cut_off_when_a_repeat_begins_runs_it_all_the_same() -> Outcome {
+    let mut world = survey("", "20h", "");
+    let team = world.ids(TEAM);
+    world.run_until(SOL - 10 * HOUR)?;
+    set_cut(&mut world, &team, true);
+    world.run_until(SOL + 2 * HOUR)?;
+    assert!((1..=FRAMES).all(|i| world.audit().was_saved(&format!("mesh/sol-1/{i}"))));
+    world.run_until(SOL + 19 * HOUR)?;
+    set_cut(&mut world, &team, false);
+    world.run_until(3 * SOL)?;
+    let report = audited(world);
+    assert_eq!((on_time(&report), report.leases.claimed), ([FRAMES; 3], 0));
+    Ok(())
+}
+
+#[test]
+fn nodes_hold_only_the_repeats_of_the_next_two_days_however_many_there_will_be() -> Outcome {
+    for (repeat, known) in [("last = 1", 2), ("last = 4000000", 3), ("", 3)] {
+        let mut world = survey(repeat, "20h", "");
+        world.run_until(5 * HOUR)?;
+        let [rover] = world.ids(["rover-1"]);
+        assert_eq!(plans(&world, rover), ["plan-0-0", "plan-0-1", "plan-0-2"][..known]);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_task_runs_before_its_repeat_begins() -> Outcome {
+    let plan = "repeat = { every = '2h', variable = 'n', first = 7, last = 9 }\n[[tasks]]\n\
+                name = 'beat/{n}'\nkind = 'work'\nruntime = '10s'\noutput_size = '1 kB'\ndeadline = '10m'";
+    let mut world = Script::new().rovers(2, "64 GB").landers(2).submit("lander-1", plan).start();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    for (name, begins) in [("beat/8", 2 * HOUR), ("beat/9", 4 * HOUR)] {
+        world.run_until(begins - MINUTE)?;
+        assert_eq!(world.audit().runners(name), []);
+    }
+    world.run_until(9 * HOUR)?;
+    let report = audited(world);
+    assert_eq!((report.tasks, report.on_time, report.most_runs), (3, 3, 1));
+    Ok(())
+}
+
+#[test]
+fn a_deadline_can_be_a_time_of_day() -> Outcome {
+    // The link home is down from before each sol's frames until 05:00, or until 07:00.
+    let mut world = survey("start = '02:00'", "06:00", "");
+    let team = world.ids(TEAM);
+    for (sol, back) in [(1, 5), (2, 7)] {
+        world.run_until(sol * SOL - HOUR)?;
+        set_cut(&mut world, &team, true);
+        world.run_until(sol * SOL + back * SOL / 24)?;
+        set_cut(&mut world, &team, false);
+    }
+    world.run_for(HOUR)?;
+    let report = audited(world);
+    assert_eq!((on_time(&report), report.accepted), ([FRAMES, FRAMES, 0], 3 * FRAMES));
+    Ok(())
+}
+
+#[test]
+fn orders_reach_one_repeat_or_all_from_then_on_also_those_not_yet_made() -> Outcome {
+    let order = |verb: &str, at: &str, keys: &str| {
+        format!("[[{verb}]]\nat = '{at}'\nnode = 'rover-1'\n{keys}\n")
+    };
+    let blocks = [
+        order("cancel", "2h", "plan = 'plan-0-1'"),
+        order("cancel", "2h", "plan = 'plan-0-4'"),
+        order("cancel", "3h", "plan = 'plan-0-2..'\ntasks = ['mesh/sol-2/1']"),
+        order("amend", "4h", "plan = 'plan-0-5'\ndeadline = '20m'"),
+        order("cancel", "6.5 sol", "plan = 'plan-0'"),
+    ];
+    let mut world = survey("", "20h", &blocks.concat());
+    world.run_until(9 * SOL + 2 * HOUR)?;
+    let [home] = world.ids(["lander-1"]);
+    // A repeat that is cancelled before it is made is never made.
+    assert_eq!(plans(&world, home), [0, 1, 2, 3, 5, 6, 7, 8].map(|sol| format!("plan-0-{sol}")));
+    let report = audited(world);
+    assert_eq!((on_time(&report), report.accepted), ([4, 0, 3, 3, 0, 1, 3, 0, 0, 0], 16));
+    Ok(())
+}
+
+#[test]
+fn an_order_that_the_home_hears_late_holds_for_a_repeat_that_it_made_meanwhile() -> Outcome {
+    let mut world = survey("", "20h", "");
+    let team @ [planner, _] = world.ids(TEAM);
+    world.run_until(SOL - HOUR)?;
+    set_cut(&mut world, &team, true);
+    let (plan, tasks) =
+        (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
+    let order =
+        |numbers, order| Command::OrderRepeats { plan, numbers, tasks: tasks.clone(), order };
+    world.command(planner, order(2..=u32::MAX, Order::Cancel))?;
+    world.run_until(SOL + 10 * HOUR)?;
+    set_cut(&mut world, &team, false);
+    world.run_until(4 * SOL + 10 * HOUR)?;
+    world.command(planner, order(5..=u32::MAX, Order::Retry))?;
+    world.run_until(7 * SOL)?;
+    assert_eq!(on_time(&audited(world)), [FRAMES, FRAMES, 0, 0, 0, FRAMES, FRAMES]);
+    Ok(())
+}
+
+#[test]
+fn a_standing_plan_outlives_its_home() -> Outcome {
+    let mut world = survey("", "20h", "");
+    world.run_until(5 * HOUR)?;
+    world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
+    world.run_until(6 * SOL)?;
+    let report = audited(world);
+    assert_eq!(on_time(&report), [FRAMES; 6]);
+    assert_eq!(report.by_plan["plan-0-5"].home.as_deref(), Some("lander-2"));
+    Ok(())
+}
+
+#[test]
+fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
+    let mut world = survey("", "4 sol", "");
+    let [home, heir] = world.ids(["lander-1", "lander-2"]);
+    world.run_until(5 * HOUR)?;
+    set_cut(&mut world, &[home], true);
+    world.run_until(3 * SOL + 5 * HOUR)?;
+    set_cut(&mut world, &[home], false);
+    world.run_until(7 * SOL)?;
+    let made = Vec::from_iter((0..=8).map(|sol| format!("plan-0-{sol}")));
+    assert!(plans(&world, home) == made && plans(&world, heir) == made);
+    // Once the home is back, the later repeats are its alone.
+    assert!(world.node(heir).is_some_and(|it| it.locate("mesh/sol-4/1").is_some()));
+    let ledger = world.node(heir).ok_or("it is up")?.ledger();
+    let last = ledger.shards().find_map(|(key, _)| match key {
+        ShardKey::Header(plan) => ledger.header(plan).filter(|it| it.name == "plan-0-8"),
+        _ => None,
+    });
+    assert_eq!(last.map(|header| &header.homes[..]), Some(&[home][..]));
+    let report = audited(world);
+    assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 7], 1));
+    Ok(())
+}
