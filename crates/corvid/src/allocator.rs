@@ -20,6 +20,8 @@ static PREFERS_SPEED: AtomicBool = AtomicBool::new(false);
 
 /// Takes all new memory from mimalloc, from now on.
 pub fn prefer_speed() {
+    // Memory that is given back is soon wanted again, and the kernel must then clear it.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     PREFERS_SPEED.store(true, Relaxed);
 }
 

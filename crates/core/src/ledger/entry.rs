@@ -30,7 +30,9 @@ impl Entry {
     pub fn change(&mut self, key: ShardKey, news: &Shard, version: u64) {
         self.shard.overlay(news);
         let before = std::mem::replace(&mut self.version, version);
-        if self.shard.run_count() <= FEW_RUNS {
+        let runs = self.shard.run_count();
+        // News that is most of a shard, as after a long absence, leaves little to tell apart.
+        if runs <= FEW_RUNS || 2 * news.run_count() > runs && runs > SLICES {
             self.slices = None;
             return;
         }

@@ -122,10 +122,9 @@ impl Shelf {
         self.packs.values().filter_map(|&slot| self.slots[slot as usize].as_ref())
     }
 
-    /// Of the packs in memory.
+    /// Of the packs in memory. The numbers are of one series, and mostly one or two.
     pub fn packs_of(&self, start: StartId, seqs: Range<u32>) -> impl Iterator<Item = PackId> {
-        let id = |seq| PackId { start, seq };
-        self.packs.range(id(seqs.start)..id(seqs.end)).map(|(&pack, _)| pack)
+        seqs.map(move |seq| PackId { start, seq }).filter(|pack| self.slot_of.contains_key(pack))
     }
 
     pub fn copies(&self, name: NameKey) -> &[Place] {
@@ -307,5 +306,28 @@ impl Shelf {
             }
         }
         Some((stored, gone))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Hash;
+    use crate::pack::{Blob, Label, Origin};
+    use crate::vault::NoVault;
+
+    #[test]
+    fn a_recount_finds_an_item_that_was_not_indexed_and_bytes_that_were_miscounted() {
+        let blob = Blob { hash: Hash::VOID, size: 5, tree: false };
+        let item = Item { name: "a".into(), blob, origin: Origin::Raw { attributes: [].into() } };
+        let (id, label) = (PackId::default(), Label { to: Vec::new(), priority: 0, due: None });
+        let mut shelf = Shelf::new(Arc::new(NoVault), 1);
+        let usage = Usage { bytes: 5, ..Usage::default() };
+        shelf.insert(Arc::new(Manifest { id, label, items: vec![item] }), usage, false);
+        assert!(shelf.check_invariants().unwrap_err().contains("number of items"));
+        shelf.index(id, 0, NameKey::of("a"));
+        assert_eq!(shelf.check_invariants(), Ok(()));
+        shelf.used_bytes += 1;
+        assert!(shelf.check_invariants().unwrap_err().contains("bytes on its shelf"));
     }
 }

@@ -234,7 +234,7 @@ impl Template {
 
     /// Calls `found(combinations, variant)` for every way in which it renders as `text`.
     pub fn matches(&self, text: &str, mut found: impl FnMut(Range<u32>, u32)) {
-        if let Some(rest) = text.as_bytes().strip_prefix(self.head.as_bytes()) {
+        if let Some(rest) = after(text.as_bytes(), &self.head) {
             match_holes(&self.holes, rest, 0, 0, &mut |combination, variant| {
                 spread(&self.unused, combination, &mut |run| found(run, variant));
             });
@@ -348,6 +348,12 @@ impl Template {
     }
 }
 
+/// As `strip_prefix`, whose call to `memcmp` costs more than comparing a byte or two.
+fn after<'t>(text: &'t [u8], literal: &str) -> Option<&'t [u8]> {
+    let (start, rest) = text.split_at_checked(literal.len())?;
+    start.iter().copied().eq(literal.bytes()).then_some(rest)
+}
+
 /// Tries every value of each hole in turn, adding its digit to the combination or the variant.
 fn match_holes(
     holes: &[Hole],
@@ -363,7 +369,7 @@ fn match_holes(
         return;
     };
     hole.axis.strip(text, |position, rest| {
-        let Some(rest) = rest.strip_prefix(hole.tail.as_bytes()) else { return };
+        let Some(rest) = after(rest, &hole.tail) else { return };
         let digit = position * hole.stride;
         let (combination, variant) = match hole.source {
             Source::Variable => (combination + digit, variant),
