@@ -171,3 +171,20 @@ fn the_demo_finishes_its_plan_and_leaves_nothing() {
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
     wait_until("every process is gone", || processes_of(&scratch).is_empty());
 }
+
+#[test]
+fn a_result_overtakes_a_large_item_on_a_real_link() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    // The item takes two hours to cross, and the task ends after five minutes.
+    let rest = "duration = '15m'\ntime_scale = 100\ndata_scale = 20\n\
+        [[produce]]\nnode = 'rover-1'\nname = 'raw/large'\nsize = '450 MB'\nfrom = '0s'\nto = '0s'";
+    let mut command = one_task(&scratch, "0,900,rover-1,lander-1,500000\n", "5m", rest);
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", printed(&output));
+    let log = event_log::read(&scratch.path().join("fleet/nodes/lander-1/events.log")).unwrap();
+    let stored = log.iter().filter_map(|entry| match &entry.event {
+        Event::Stored(pack) => Some(&*pack.items[0].name),
+        _ => None,
+    });
+    assert_eq!(stored.collect::<Vec<_>>(), ["only"]);
+}

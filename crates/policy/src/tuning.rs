@@ -83,6 +83,10 @@ pub struct Tuning {
     pub fit_packs: bool,
     /// Whether a forecast contact counts for less if it cannot carry the whole backlog.
     pub volumes: bool,
+    /// Whether a higher priority whose deadline is at stake always crosses a link first. Without this,
+    /// more tasks in all are on time on thin links, and fewer of the higher priorities: see
+    /// journal/hauling.md. Turn it off where priorities are only preferences.
+    pub strict_priority: bool,
     /// Whether to use the forecast, or only what contacts have taught.
     pub forecast: bool,
     /// A first lease's length, as a share of the time to the deadline.
@@ -132,6 +136,7 @@ impl Tuning {
             keep: Keep::Patiently,
             fit_packs: true,
             volumes: true,
+            strict_priority: true,
             forecast: true,
             lease: 0.125,
             foresight: true,
@@ -177,6 +182,7 @@ impl Tuning {
                 ("keep", "patiently") => tuning.keep = Keep::Patiently,
                 ("keep", "eagerly") => tuning.keep = Keep::Eagerly,
                 ("fit-packs", value) => tuning.fit_packs = value.parse().ok()?,
+                ("strict-links", value) => tuning.strict_priority = value.parse().ok()?,
                 ("volumes", value) => tuning.volumes = value.parse().ok()?,
                 ("cache", "fifo") => tuning.cache = Cache::Oldest,
                 ("cache", "lru") => tuning.cache = Cache::LeastRecent,

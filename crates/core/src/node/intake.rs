@@ -55,7 +55,10 @@ impl Node {
     fn take_up(&mut self, source: Source, manifest: SharedManifest) {
         let (Source { peer, custody, rank }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
-        if self.shelf.has(pack) {
+        if self.shelf.stowed.has(pack) && self.repairs.is_crowded() {
+            // Peers that repair the same loss in another order must not wake more than its share.
+            return self.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
+        } else if self.shelf.has(pack) {
             self.review_pack(pack, custody);
             return self.send_receipt(peer, pack);
         }

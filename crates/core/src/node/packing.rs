@@ -13,6 +13,7 @@ use crate::pack::{Blob, Item, Label, Manifest, Origin};
 use crate::plan::check_name;
 use crate::policy::{self, Usage};
 use crate::record::{Record, RecordKey};
+use crate::time::Millis;
 
 pub const PACK_ITEMS: usize = 512;
 /// A manifest travels in one message, ahead of which nothing can pass, and lists each result's inputs.
@@ -21,6 +22,8 @@ const PACK_INPUTS: usize = 8_192;
 #[derive(Debug, Default)]
 pub struct Packing {
     open: BTreeMap<Stream, PackId>,
+    /// When each open pack must be sealed if a peer is in reach, however busy this node is.
+    seal_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
 }
@@ -91,7 +94,7 @@ impl Node {
     /// Adds a dataset that was made here to the open pack of its stream.
     pub(super) fn append(&mut self, item: Item, label: Label, bytes: Staged) {
         let size = self.full_size(item.blob.size);
-        let policy::Packing { grade, limit } =
+        let policy::Packing { grade, limit, patience } =
             self.policy.borrow_mut().pack(&self.view(), &label, size);
         let stream = match label.is_results() {
             true => Stream::Results { to: label.to.clone(), grade },
@@ -118,6 +121,8 @@ impl Node {
         self.item_arrived(pack, index);
         if full || urgent {
             self.seal(&stream);
+        } else if let Some(patience) = patience {
+            self.packing.seal_by.entry(stream).or_insert(self.now.saturating_add(patience));
         }
     }
 
@@ -146,6 +151,7 @@ impl Node {
     }
 
     fn seal(&mut self, stream: &Stream) {
+        self.packing.seal_by.remove(stream);
         let Some(pack) = self.packing.open.remove(stream) else { return };
         let stored = self.shelf.get_mut(pack).expect("an open pack is on the shelf");
         stored.open = false;
@@ -172,6 +178,11 @@ impl Node {
         if waiting && (wanted || self.is_due(self.pace.seal.ready_at(self.is_busy()))) {
             self.pace.seal.spend(self.now);
             self.seal_all();
+        } else if waiting {
+            let due = self.packing.seal_by.iter().filter(|&(_, &by)| by <= self.now);
+            let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
+            due.iter().for_each(|stream| self.seal(stream));
+            self.is_due(self.packing.seal_by.values().copied().min().unwrap_or(Millis::MAX));
         }
     }
 

@@ -42,6 +42,11 @@ impl Repairs {
         self.waiting.remove(pack);
     }
 
+    /// Whether packs are waiting for others to leave memory.
+    pub fn is_crowded(&self) -> bool {
+        !self.waiting.is_empty() && self.room() == 0
+    }
+
     fn room(&self) -> usize {
         AWAKE_ITEMS.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
     }

@@ -62,6 +62,8 @@ pub struct Packing {
     pub grade: u64,
     /// The pack is sealed at this size. A larger item has a pack to itself.
     pub limit: u64,
+    /// While a peer is in reach, the pack waits for more items for no longer than this.
+    pub patience: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

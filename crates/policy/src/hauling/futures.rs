@@ -99,6 +99,10 @@ fn seconds(time: Millis) -> f32 {
     time as f32 / SECOND as f32
 }
 
+fn bytes_per_s(contact: &Contact) -> f64 {
+    contact.a_to_b_bps.min(contact.b_to_a_bps).max(1) as f64 / 8.0
+}
+
 fn draw(key: impl std::hash::Hash) -> u64 {
     let hash = FxBuildHasher.hash_one(key);
     (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24
@@ -160,7 +164,10 @@ impl Futures {
             }
             last_end = last_end.max(contact.end);
             let futures = self.futures_with(contact, *backlog_bytes);
-            let (ends, delay) = ([contact.a, contact.b], seconds(contact.delay));
+            // A pack waits for half of what the contact carries of the backlog.
+            let length = seconds(contact.end.saturating_sub(contact.start));
+            let turn = (*backlog_bytes as f32 / bytes_per_s(contact) as f32).min(length) / 2.0;
+            let (ends, delay) = ([contact.a, contact.b], seconds(contact.delay) + turn);
             let mut at = contact.start.max(*now);
             while at < contact.end.min(horizon) {
                 let begins = at == contact.start;
@@ -175,8 +182,8 @@ impl Futures {
 
     /// The futures in which the contact happens, and has room for a given pack of the backlog.
     fn futures_with(&self, contact: &Contact, backlog_bytes: u64) -> u16 {
-        let bps = contact.a_to_b_bps.min(contact.b_to_a_bps) as f64;
-        let volume = bps / 8.0 * f64::from(seconds(contact.end.saturating_sub(contact.start)));
+        let volume =
+            bytes_per_s(contact) * f64::from(seconds(contact.end.saturating_sub(contact.start)));
         let chance = RELIABILITY * (volume / backlog_bytes.max(1) as f64).min(1.0);
         let luck = draw((contact.start, contact.a, contact.b));
         // The same share of the futures, but other ones for each contact.
@@ -304,4 +311,91 @@ fn shuffled_waits(seed: u64) -> Times {
     let mut order: [usize; FUTURES] = std::array::from_fn(|k| k);
     order.sort_by_cached_key(|&k| draw((draw(seed), k)));
     order.map(wait_quantile)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ME: NodeId = NodeId(0);
+    const HOME: NodeId = NodeId(1);
+    const NEAR: NodeId = NodeId(2);
+    const OTHER: NodeId = NodeId(3);
+
+    /// Five minutes at 8 Mbit/s, which carry 300 MB.
+    fn contact(a: NodeId, b: NodeId, minute: u64) -> Contact {
+        let (start, bps) = (minute * MINUTE, 8_000_000);
+        let end = start + 5 * MINUTE;
+        Contact { start, end, a, b, a_to_b_bps: bps, b_to_a_bps: bps, delay: 0, loss: 0.0 }
+    }
+
+    fn knowledge(forecast: &[Contact]) -> Knowledge<'_> {
+        let nodes = vec![Whereabouts::default(); 4];
+        let foreseen = if forecast.is_empty() { 0 } else { FUTURES };
+        Knowledge { me: ME, now: 0, nodes, forecast, foreseen, backlog_bytes: 0 }
+    }
+
+    /// In how many futures the delay is under so many minutes.
+    fn within(delays: Times, minutes: u64) -> usize {
+        delays.iter().filter(|&&delay| delay < seconds(minutes * MINUTE)).count()
+    }
+
+    #[test]
+    fn contacts_count_only_in_the_order_of_time() {
+        let forecast = [contact(NEAR, HOME, 10), contact(OTHER, NEAR, 20), contact(ME, OTHER, 90)];
+        let mut futures = Futures::draw(&knowledge(&forecast));
+        assert!((13..=14).contains(&within(futures.delays(NEAR, HOME, 0), 11)));
+        assert_eq!(within(futures.delays(NEAR, HOME, 0), 10), 0);
+        assert_eq!(futures.delays(OTHER, HOME, 0), NEVER);
+        assert_eq!(futures.delays(NEAR, HOME, 16 * MINUTE), NEVER);
+    }
+
+    #[test]
+    fn a_copy_that_needs_the_same_contact_as_another_adds_nothing() {
+        let forecast = [contact(OTHER, NEAR, 10), contact(NEAR, HOME, 60)];
+        let mut futures = Futures::draw(&knowledge(&forecast));
+        let [near, other] = [NEAR, OTHER].map(|node| futures.delays(node, HOME, 0));
+        assert!(within(other, 61) > 0);
+        assert_eq!(earliest(&near, &other), near);
+    }
+
+    #[test]
+    fn a_peer_whose_only_way_is_back_through_this_node_has_none() {
+        let forecast = [contact(NEAR, ME, 10), contact(ME, HOME, 60)];
+        let mut futures = Futures::draw(&knowledge(&forecast));
+        assert_eq!(futures.delays(NEAR, HOME, 0), NEVER);
+        assert!(within(futures.delays(ME, HOME, 0), 61) >= 13);
+    }
+
+    #[test]
+    fn a_contact_counts_for_the_share_of_the_backlog_that_it_can_carry() {
+        let forecast = [contact(NEAR, HOME, 10)];
+        let crowded = Knowledge { backlog_bytes: 1_200_000_000, ..knowledge(&forecast) };
+        let delays = Futures::draw(&crowded).delays(NEAR, HOME, 0);
+        assert!((3..=4).contains(&within(delays, 15)) && within(delays, 12) == 0);
+    }
+
+    #[test]
+    fn a_missing_node_is_counted_on_only_if_the_forecast_foresaw_its_absence() {
+        let forecast = [contact(NEAR, HOME, 60)];
+        for (excused, expected) in [(true, 13..=14), (false, 1..=4)] {
+            let mut knowledge = knowledge(&forecast);
+            knowledge.nodes[HOME.index()] =
+                Whereabouts { missing: 10 * HOUR, excused, ..Whereabouts::default() };
+            let delays = Futures::draw(&knowledge).delays(NEAR, HOME, 0);
+            assert!(expected.contains(&within(delays, 61)), "{delays:?}");
+        }
+    }
+
+    #[test]
+    fn with_no_forecast_two_ways_are_quicker_than_either() {
+        let mut knowledge = knowledge(&[]);
+        knowledge.nodes[NEAR.index()].neighbours = &[(HOME, 60)];
+        knowledge.nodes[OTHER.index()].neighbours = &[(HOME, 60)];
+        let mut futures = Futures::draw(&knowledge);
+        let [near, other] = [NEAR, OTHER].map(|node| futures.delays(node, HOME, 0));
+        let mean_minutes = |delays: Times| delays.iter().sum::<f32>() / FUTURES as f32 / 60.0;
+        assert!((58.0..62.0).contains(&mean_minutes(near)));
+        assert!((20.0..42.0).contains(&mean_minutes(earliest(&near, &other))));
+    }
 }

@@ -17,7 +17,7 @@ const MUCH_SOONER: f64 = 1.3;
 /// It must be this many times sooner while under this share of the disk is waiting to drain.
 const FAR_SOONER: f64 = 3.0;
 const PRESSED_SHARE: u64 = 3;
-/// Or if it has this many times the room.
+/// An equal also takes over if it has this many times the room.
 const MUCH_ROOMIER: u64 = 8;
 /// A node with less than one part in this many of its disk to offer is nearly full.
 const NEARLY_FULL: u64 = 16;
@@ -25,7 +25,7 @@ const NEARLY_FULL: u64 = 16;
 const BACKLOGGED: u64 = 8;
 /// The node where a pack landed is given this many times its mean wait for another.
 const LANDED_WAITS: u64 = 6;
-/// A pack looks for a better placed keeper once it has waited for this share of it.
+/// A pack looks for a better placed keeper once it has waited for this share of the `silence`.
 const SOONER_SHARE: u64 = 12;
 /// Its maker has a third copy made after this share, and may then delete its own.
 const THIRD_SHARE: u64 = 4;
@@ -86,15 +86,10 @@ pub fn duty(
     if !cargo.sound && keeper && (!cargo.leaving || theirs > mine) {
         return Some(Duty::SecondCopy);
     }
-    // A cached copy cannot be deleted while a keeper is silent. If such copies fill the only way
-    // between two landers, the other keeper can never send its own.
+    // A cached copy cannot be deleted while a keeper is silent, so it goes up to take that one's place.
     let is_silent = |keeper| view.silence(keeper) > view.fleet.silence;
-    if !cargo.sound && cargo.cell.keepers().any(is_silent) {
-        // With both keepers silent, an equal's token would not free this copy.
-        let would_free = is_nearly_full(view) && !cargo.cell.keepers().all(is_silent);
-        if theirs > mine || would_free && !cargo.leaving {
-            return Some(Duty::SecondCopy);
-        }
+    if !cargo.sound && theirs > mine && cargo.cell.keepers().any(is_silent) {
+        return Some(Duty::SecondCopy);
     }
     if wants_further_copy(view, peer, load, cargo) {
         return Some(Duty::FurtherCopy);
@@ -108,13 +103,15 @@ pub fn duty(
             Some(landed) => sends_last_copy(view, landed, peer, cargo).then_some(Duty::Relay),
         };
     }
-    if keeper && !cargo.leaving && is_stuck(view, cargo) && leads_to_archive(routes, view, peer) {
+    let has_no_way_up = || {
+        let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
+        is_stuck(view, cargo) && met.all(|&(node, _)| view.role(node) <= mine)
+    };
+    let is_equal = keeper && !cargo.leaving && theirs == mine;
+    if is_equal && has_no_way_up() && is_way_out(routes, view, peer, cargo) {
         return Some(Duty::Relay);
     }
-    let may_pass_on = keeper
-        && !cargo.leaving
-        && theirs == mine
-        && (!cargo.label.is_results() || view.load.room_bytes == 0);
+    let may_pass_on = is_equal && (!cargo.label.is_results() || view.load.room_bytes == 0);
     (may_pass_on && is_better_keeper(tuning, routes, view, peer, load, cargo))
         .then_some(Duty::Relay)
 }
@@ -136,15 +133,6 @@ fn sends_last_copy(view: &View<'_>, landed: NodeId, peer: NodeId, cargo: &Cargo<
             || is_nearly_full(view)
             || view.absences.is_overdue(landed)
             || is_waiting && cargo.waited >= its_usual_time())
-}
-
-/// Whether this is a lander that meets no archive, and the peer a lander that is nearer to one.
-fn leads_to_archive(routes: &mut Routes, view: &View<'_>, peer: NodeId) -> bool {
-    let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
-    let mut delay = |node| routes.delay(view, node, Target::Above(Role::Lander));
-    [view.me, peer].map(|node| view.role(node)) == [Role::Lander; 2]
-        && met.all(|&(node, _)| view.role(node) != Role::Archive)
-        && delay(peer) < delay(view.me)
 }
 
 fn is_nearly_full(view: &View<'_>) -> bool {

@@ -1,5 +1,6 @@
 //! Which bytes cross which link, in what order, and how items are packed for that.
 
+mod effect;
 mod futures;
 mod keeping;
 mod ladder;
@@ -22,6 +23,8 @@ use crate::tuning::{Haul, Tuning};
 const USUAL_SILENCE_SHARE: u64 = 24;
 /// In a fleet of more nodes than this, one that was never heard of is in a distant basin.
 const LARGE_FLEET: usize = 200;
+/// A node's neighbours have backlogs too, so its own is taken this many times.
+const RIVALS: u64 = 3;
 /// The share of the futures that follow a forecast which has always been right.
 const MOST_FORESEEN: f64 = 0.8;
 
@@ -48,8 +51,7 @@ impl Hauler {
         match tuning.haul {
             Haul::Ladder => ladder::carry(tuning, routes, view, peer, load, cargo),
             Haul::Worth => {
-                let question =
-                    Question { tuning, routes, view, peer, load, link: cargo.link, cargo };
+                let question = Question { tuning, routes, view, peer, load, cargo };
                 question.answer(|routes| self.futures(tuning, routes, view, peer))
             }
         }
@@ -98,6 +100,6 @@ fn knowledge<'a>(tuning: &Tuning, routes: &mut Routes, view: &'a View<'_>) -> Kn
         nodes: view.fleet.ids().map(whereabouts).collect(),
         forecast: &view.forecast.contacts,
         foreseen: (MOST_FORESEEN * trust * FUTURES as f64).round() as usize,
-        backlog_bytes: if tuning.volumes { view.links.awaited_bytes() } else { 0 },
+        backlog_bytes: if tuning.volumes { view.links.awaited_bytes() * RIVALS } else { 0 },
     }
 }

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use corvid_core::pack::{Label, size_class};
 use corvid_core::policy::{Packing, View};
-use corvid_core::time::{HOUR, Millis};
+use corvid_core::time::{HOUR, Millis, SECOND};
 use rustc_hash::FxBuildHasher;
 
 use crate::tuning::{Haul, Tuning};
@@ -18,6 +18,10 @@ const PACKS_A_CONTACT: u64 = 16;
 const LEAST_SHARE: u64 = 8;
 /// The deadlines in a pack differ by at most about this share of the time that is left.
 const DUE_SHARE: u64 = 4;
+/// The contact that is under way may be the last in time, so a result waits for company for only
+/// this share of its time.
+const PATIENCE_SHARE: u64 = 100;
+const LEAST_PATIENCE: Millis = SECOND;
 /// Results are a backlog if a node that awaits them is unheard of for this share of that time.
 const BACKLOG_SHARE: u64 = 16;
 /// Or, on the ladder, for this long.
@@ -27,7 +31,7 @@ pub fn packing(tuning: &Tuning, view: &View<'_>, label: &Label, bytes: u64) -> P
     let most = if label.is_results() { RESULT_PACK_BYTES } else { tuning.raw_pack_bytes };
     let usual = view.links.usual_contact_bytes().filter(|_| tuning.fit_packs);
     let limit = usual.map_or(most, |it| (it / PACKS_A_CONTACT).clamp(most / LEAST_SHARE, most));
-    let Some(due) = label.due else { return Packing { grade: 0, limit } };
+    let Some(due) = label.due else { return Packing { grade: 0, limit, patience: None } };
     let is_away = |patience| label.to.iter().any(|&node| view.silence(node) > patience);
     let grade = match tuning.haul {
         Haul::Ladder => {
@@ -40,7 +44,8 @@ pub fn packing(tuning: &Tuning, view: &View<'_>, label: &Label, bytes: u64) -> P
             FxBuildHasher.hash_one((label.priority, due_class(due, left), size))
         }
     };
-    Packing { grade, limit }
+    let left = due.checked_sub(view.now).filter(|_| tuning.haul == Haul::Worth);
+    Packing { grade, limit, patience: left.map(|left| (left / PATIENCE_SHARE).max(LEAST_PATIENCE)) }
 }
 
 /// All that is late is alike.

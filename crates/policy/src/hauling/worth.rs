@@ -8,11 +8,12 @@ use std::hash::BuildHasher;
 
 use corvid_core::ids::NodeId;
 use corvid_core::plan::MAX_PRIORITY;
-use corvid_core::policy::{Cargo, Carry, Link, Load, Stake, View};
+use corvid_core::policy::{Cargo, Carry, Load, Stake, View};
 use corvid_core::time::{MINUTE, Millis, SECOND};
 use rustc_hash::FxBuildHasher;
 
-use super::futures::{FUTURES, Futures, Times, earliest};
+use super::effect::Effect;
+use super::futures::{FUTURES, Futures, earliest};
 use super::keeping::{self, Duty};
 use super::ladder::is_on_the_way;
 use crate::routes::{FAR, Routes, Target};
@@ -22,9 +23,10 @@ use crate::tuning::Tuning;
 const AT_STAKE: f64 = 1.0 / FUTURES as f64;
 /// Where no deadline is at stake, one step of priority is worth this many times the gain.
 const PRIORITY_STEP: f64 = 1.25;
-/// A copy that rescues no result must save this share of its delay, and this share of its time.
-const HASTE: f64 = 0.1;
-const THRIFT: f64 = 0.004;
+/// Promised work could also be done here, so it gains only this share of the time saved.
+const PROMISED_SHARE: f64 = 0.25;
+/// A destination is taken to be there while it is missed for under this share of the `silence`.
+const MISSED_SHARE: u64 = 48;
 /// A pack has been left to better placed holders for too long after this many times their delay.
 const STUCK_DELAYS: f64 = 3.0;
 /// A node's need counts for this much when the pack only gets closer to it.
@@ -70,32 +72,20 @@ pub struct Question<'a> {
     pub view: &'a View<'a>,
     pub peer: NodeId,
     pub load: &'a Load,
-    pub link: Link,
     pub cargo: &'a Cargo<'a>,
 }
 
-/// What one more copy does for a result, over all futures. Times are in seconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Effect {
-    /// The share of the futures in which it is on time only with that copy.
-    rescued: f64,
-    /// How much sooner it arrives in the mean, as far as that is before its deadline.
-    saved: f64,
-    /// The mean delay without the copy, up to the deadline.
-    delay: f64,
+/// The share of an on-time result that each task of a stake gains.
+struct Gain {
+    stake: Stake,
+    each: f64,
+    /// Their deadline may depend on it.
+    is_decisive: bool,
 }
 
-impl Effect {
-    fn of(without: &Times, copy: &Times, left: f32) -> Self {
-        let (mut rescued, mut saved, mut delay) = (0.0, 0.0, 0.0);
-        for (&without, &copy) in without.iter().zip(copy) {
-            let without = without.min(left);
-            rescued += f32::from(u8::from(without >= left && copy < left));
-            saved += (without - copy).max(0.0);
-            delay += without;
-        }
-        let mean = |sum: f32| f64::from(sum) / FUTURES as f64;
-        Self { rescued: mean(rescued), saved: mean(saved), delay: mean(delay) }
+impl Gain {
+    fn of(stake: Stake, each: f64) -> Self {
+        Self { stake, each, is_decisive: each >= AT_STAKE }
     }
 }
 
@@ -111,9 +101,9 @@ impl Question<'_> {
     ) -> Option<Carry> {
         let Self { view, peer, load, cargo, .. } = self;
         let duty = keeping::duty(self.tuning, self.routes, view, peer, load, cargo);
-        let as_result = self.awaiting().next().and_then(|_| {
+        let as_result = awaiting(view, cargo).next().and_then(|_| {
             let futures = futures(self.routes);
-            self.awaiting().filter_map(|to| self.as_result(futures, to)).min()
+            awaiting(view, cargo).filter_map(|to| self.as_result(futures, to)).min()
         });
         let ranks = [as_result, self.as_input(), self.as_promised(), self.as_copy(duty)];
         let Rank { tier, order } = ranks.into_iter().flatten().min().or_else(|| self.as_spare())?;
@@ -128,17 +118,8 @@ impl Question<'_> {
             && cargo.bytes <= keeping::room(self.load, cargo)
     }
 
-    fn awaiting<'c>(&self) -> impl Iterator<Item = NodeId> + use<'c>
-    where
-        Self: 'c,
-    {
-        let (me, cargo) = (self.view.me, self.cargo);
-        let awaits = |to: &NodeId| *to != me && cargo.cell.awaited_by(*to);
-        cargo.label.to.iter().copied().filter(awaits).collect::<Vec<_>>().into_iter()
-    }
-
     fn as_result(&mut self, futures: &mut Futures, to: NodeId) -> Option<Rank> {
-        let Self { view, peer, cargo, link, .. } = *self;
+        let Self { view, peer, cargo, .. } = *self;
         let is_relay = to != peer;
         if is_relay && view.silence(to) >= view.fleet.silence {
             return None;
@@ -154,10 +135,10 @@ impl Question<'_> {
         let mut delays = |node| futures.delays(node, to, view.now);
         let mine = delays(view.me);
         let without = others().fold(mine, |best, node| earliest(&best, &delays(node)));
-        let crossing = seconds(link.time_for(cargo.bytes)) as f32;
+        let crossing = seconds(cargo.link.time_for(cargo.bytes)) as f32;
         let copy = delays(peer).map(|delay| delay + if is_relay { crossing } else { 0.0 });
 
-        let typical = Effect::of(&without, &copy, seconds(view.fleet.silence) as f32);
+        let typical = Effect::of(&without, &copy, seconds(view.fleet.silence));
         let is_stuck = seconds(cargo.waited) > STUCK_DELAYS * typical.delay;
         let mut mean_delay = |node| self.routes.delay(view, node, Target::Node(to));
         let (my_delay, their_delay) = (mean_delay(view.me), mean_delay(peer));
@@ -165,19 +146,26 @@ impl Question<'_> {
             && (is_stuck || typical.saved > 0.0 && others().all(|it| their_delay < mean_delay(it)));
         let is_only_way = !is_relay || leads || cargo.bystander;
 
+        let is_held = others().any(|node| node == peer);
+        // No spare copy helps while it is the destination that is missing.
+        let is_present = view.absences.missed_for(to) < view.fleet.silence / MISSED_SHARE;
+        let mut is_spare = false;
         let worth = |stake: &Stake| {
-            let left = seconds(stake.due.checked_sub(view.now).filter(|&left| left > 0)?);
-            let Effect { rescued, saved, delay } = Effect::of(&without, &copy, left as f32);
-            let enough = HASTE * delay.min(left / 4.0) + THRIFT * left;
-            let is_worth_it = rescued > 0.0 || saved > enough;
-            let can_be_on_time = copy.iter().any(|&delay| f64::from(delay) < left);
-            let gain = (rescued + saved / left).max(f64::MIN_POSITIVE);
-            (is_worth_it || is_only_way && can_be_on_time).then_some((*stake, gain))
+            let left = stake.due.checked_sub(view.now).filter(|&left| left > 0)?;
+            let effect = Effect::of(&without, &copy, seconds(left));
+            let spare = !is_held && is_present && effect.is_close();
+            is_spare |= spare;
+            let is_sent =
+                !is_held && effect.is_worth_a_copy() || (is_only_way || spare) && effect.hope > 0.0;
+            let is_decisive = !is_relay || effect.may_rescue();
+            is_sent.then(|| Gain { stake: *stake, each: effect.gain(), is_decisive })
         };
-        let timely = self.timely(cargo.results.iter().filter_map(worth), !is_relay);
+        let timely = self.timely(cargo.results.iter().filter_map(worth));
         // With no known way to that node, any peer may be one.
         let is_lost = my_delay >= FAR && mine.iter().all(|delay| delay.is_infinite());
-        timely.or_else(|| (is_only_way || is_lost).then(|| self.late(cargo.label.priority)))
+        timely.or_else(|| {
+            (is_only_way || is_lost || is_spare).then(|| self.late(cargo.label.priority))
+        })
     }
 
     /// The worth of the pack to the tasks that wait for it on the peer, or beyond it.
@@ -202,10 +190,10 @@ impl Question<'_> {
             let slots = view.fleet.nodes.get(node.index()).map_or(1, |spec| spec.slots.max(1));
             for stake in cargo.readers.iter().filter(|it| it.node == node && view.now < it.due) {
                 let slack = (stake.due - view.now).saturating_sub(stake.work / u64::from(slots));
-                gains.push((*stake, share * (mine as f64 / slack.max(1) as f64).min(1.0)));
+                gains.push(Gain::of(*stake, share * (mine as f64 / slack.max(1) as f64).min(1.0)));
             }
         }
-        let timely = self.timely(gains.into_iter(), false);
+        let timely = self.timely(gains);
         // A planner's request has no deadline, but somebody waits for it.
         let is_for_tasks = || cargo.readers.iter().any(|it| cargo.wanted_by.contains(&it.node));
         timely.or_else(|| {
@@ -223,7 +211,7 @@ impl Question<'_> {
             return Some(self.late(stake.priority));
         };
         let wait = self.routes.delay(self.view, self.view.me, Target::Node(self.peer));
-        self.timely([(stake, (wait as f64 / left as f64).min(1.0))].into_iter(), false)
+        self.timely([Gain::of(stake, PROMISED_SHARE * (wait as f64 / left as f64).min(1.0))])
     }
 
     fn as_copy(&mut self, duty: Option<Duty>) -> Option<Rank> {
@@ -236,9 +224,9 @@ impl Question<'_> {
             Duty::SecondCopy => {
                 // A result that is home but has one copy waits for nothing else to be accepted.
                 let timely = cargo.results.iter().filter(|stake| view.now < stake.due);
-                let is_home = self.awaiting().next().is_none();
-                let gains = timely.filter(|_| is_home).map(|&stake| (stake, AT_STAKE));
-                if let Some(rank) = self.timely(gains, true) {
+                let is_home = awaiting(view, cargo).next().is_none();
+                let gains = timely.filter(|_| is_home).map(|&stake| Gain::of(stake, AT_STAKE));
+                if let Some(rank) = self.timely(gains) {
                     return Some(rank);
                 }
                 Tier::SecondCopy
@@ -269,19 +257,20 @@ impl Question<'_> {
         })
     }
 
-    /// Ranks a pack by what each task of each stake gains. On its `last_hop` all is at stake.
-    fn timely(&self, gains: impl Iterator<Item = (Stake, f64)>, last_hop: bool) -> Option<Rank> {
-        let (now, link) = (self.view.now, self.link);
+    /// Ranks a pack by what it gains tasks that can be on time.
+    fn timely(&self, gains: impl IntoIterator<Item = Gain>) -> Option<Rank> {
+        let (now, link) = (self.view.now, self.cargo.link);
         let (mut worth, mut first) = (None, None);
-        for (stake, gain) in gains {
+        for Gain { stake, each, is_decisive } in gains {
             let weight = PRIORITY_STEP.powi(stake.priority.into());
-            *worth.get_or_insert(0.0) += gain * f64::from(stake.tasks) * weight;
+            *worth.get_or_insert(0.0) += each * f64::from(stake.tasks) * weight;
             // In a long contact, what is passed over can wait for a large part of its time.
             let left = stake.due - now;
-            if last_hop || gain.max(link.left as f64 / left as f64) >= AT_STAKE {
+            if is_decisive || link.left as f64 >= AT_STAKE * left as f64 {
                 // What is due after the contact has ended may have other ways, so it goes by worth.
                 let due = if left <= link.left { stake.due / MINUTE } else { u64::MAX };
-                let key = (lowness(stake.priority), due.min((1 << 26) - 2));
+                let low = if self.tuning.strict_priority { lowness(stake.priority) } else { 0 };
+                let key = (low, due.min((1 << 26) - 2));
                 first = Some(first.map_or(key, |first| key.min(first)));
             }
         }
@@ -297,15 +286,21 @@ impl Question<'_> {
         Rank { tier: Tier::Late, order }
     }
 
-    /// Twenty-six bits: the most for each byte first, in steps of a half, and then in an order
-    /// peculiar to this link. A team that comes back from a cut has the same backlog on every rover,
-    /// and its links must not all carry the same packs.
+    /// Twenty-six bits: the most for each byte first, in steps of about a half. A team that comes back
+    /// from a cut has the same backlog on every rover, and its links must not all carry the same
+    /// packs. So equals go with this node's own first, and then in an order peculiar to this link.
     fn by_worth(&self, worth: f64) -> u64 {
         let density = (worth / self.cargo.bytes.max(1) as f64) as f32;
         let step = u64::from(!density.to_bits() >> 22) & 0x1ff;
         let shuffle = FxBuildHasher.hash_one((self.view.me, self.peer, self.cargo.pack));
-        step << 16 | shuffle >> 8 & 0xffff
+        let is_foreign = self.cargo.pack.start.node != self.view.me;
+        step << 17 | u64::from(is_foreign) << 16 | shuffle >> 8 & 0xffff
     }
+}
+
+/// The other nodes that still await the pack.
+fn awaiting(view: &View<'_>, cargo: &Cargo<'_>) -> impl Iterator<Item = NodeId> {
+    cargo.label.to.iter().copied().filter(|&to| to != view.me && cargo.cell.awaited_by(to))
 }
 
 fn lowness(priority: u8) -> u64 {

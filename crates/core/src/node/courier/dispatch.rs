@@ -3,12 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::waybills::Waybills;
+use super::sweeps::Sweeps;
+use super::waybills::{Holders, Waybills};
+use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::Node;
+use crate::node::homes::Nodes;
 use crate::node::peers::Peer;
 use crate::pack::{Item, Label, Lineage, Manifest};
+use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
 use crate::time::{Millis, SECOND};
 use crate::wire::{Message, Outcome};
@@ -22,6 +26,9 @@ const PATIENCE: u64 = 4;
 pub struct Shipping {
     withheld: Withheld,
     pub(super) waybills: Waybills,
+    sweeps: Sweeps,
+    /// The packs to think again about at the next dispatch.
+    changed: Vec<PackId>,
 }
 
 /// The packs that are kept from some peer because another is about to have them, each with when
@@ -83,15 +90,34 @@ impl Links for Node {
 
 impl Node {
     pub(in crate::node) fn reconsider(&mut self, pack: PackId) {
-        self.peers.values_mut().for_each(|peer| peer.courier.consider(pack));
+        self.shipping.changed.push(pack);
+    }
+
+    /// Tells each courier of the changed packs that may concern its peer.
+    fn pass_on_changes(&mut self) {
+        let mut packs = self.requests.take_newly_wanted();
+        packs.iter().for_each(|&pack| self.shipping.waybills.forget_readers(pack));
+        packs.append(&mut self.shipping.changed);
+        packs.extend(self.shipping.withheld.take_due(self.now));
+        packs.sort_unstable();
+        packs.dedup();
+        let role = self.spec().role;
+        for pack in packs {
+            let is_pressing = self.is_pressing(pack);
+            self.shipping.sweeps.set_pressing(pack, is_pressing);
+            let concerns_all = is_pressing
+                || self.custody.popular.contains(&pack)
+                || !self.requests.wanters(pack).is_empty();
+            for (&id, peer) in &mut self.peers {
+                if concerns_all || self.fleet.role(id) >= role {
+                    peer.courier.consider(pack);
+                }
+            }
+        }
     }
 
     pub(in crate::node) fn dispatch(&mut self) {
-        let wanted = self.requests.take_newly_wanted();
-        wanted.iter().for_each(|&pack| self.shipping.waybills.forget_readers(pack));
-        for pack in wanted.into_iter().chain(self.shipping.withheld.take_due(self.now)) {
-            self.reconsider(pack);
-        }
+        self.pass_on_changes();
         // What only one peer need have goes to the first, so those that are likely to be quick lead.
         let place = |(&id, Peer { courier, .. }): (&NodeId, &Peer)| {
             let is_stalled = courier.quiet_for(self.now) > self.patience(id, 0);
@@ -101,10 +127,15 @@ impl Node {
         let mut ready: Vec<_> = ready.map(place).collect();
         ready.sort_unstable();
         for (.., peer) in ready {
-            self.offer(peer);
-            // Token state goes first, and tells the peer of any pack that was released.
-            if self.sync.has_told(peer) {
-                self.consign(peer);
+            loop {
+                self.offer(peer);
+                // Token state goes first, and tells the peer of any pack that was released.
+                if self.sync.has_told(peer) {
+                    self.consign(peer);
+                }
+                if !self.peers[&peer].courier.wants_backlog() {
+                    break;
+                }
             }
         }
         self.is_due(self.shipping.withheld.next_due());
@@ -130,9 +161,9 @@ impl Node {
         let peer = self.peers.get(&to).filter(|peer| peer.courier.is_open(pack))?;
         let cell = self.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
         let stored = self.shelf.get(pack)?;
-        let bytes = stored.usage.bytes;
-        let label =
-            &Label { to: self.bound_for(&stored.manifest).into_vec(), ..stored.manifest.label };
+        let (bytes, is_pressing) = (stored.usage.bytes, self.shipping.sweeps.is_pressing(pack));
+        let bound_for = if is_pressing { self.bound_for(&stored.manifest) } else { Nodes::new() };
+        let label = &Label { to: bound_for.into_vec(), ..stored.manifest.label };
         let wanted_by = self.requests.wanters(pack);
         if peer.courier.is_too_large(bytes) && !label.to.contains(&to) && !wanted_by.contains(&to) {
             return None;
@@ -144,7 +175,10 @@ impl Node {
         let takers = takers.filter_map(|(&id, peer)| Some((id, peer.courier.window.since(pack)?)));
         let leaving_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
         let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
-        let mut holders = self.shipping.waybills.holders(pack);
+        let mut holders = Holders::new();
+        holders.extend(
+            is_pressing.then(|| self.shipping.waybills.holders(pack)).into_iter().flatten(),
+        );
         holders
             .extend(takers.filter(|&(_, since)| end_of_patience(since).is_some()).map(|it| it.0));
         let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
@@ -210,9 +244,14 @@ impl Node {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let (mut packs, sweeps) = peer.courier.take_pending();
         if sweeps {
-            packs.extend(self.custody.outbound.iter().chain(&self.custody.popular));
+            packs.extend(self.shipping.sweeps.pressing().chain(self.custody.popular.clone()));
             packs.extend(self.requests.wanted_packs().chain(peer.promises.packs()));
+            // Copies drain upwards, so a peer of a lower role takes none of the backlog.
+            let takes_backlog = self.fleet.role(to) >= self.fleet.role(self.me);
+            peer.courier.allow_backlog(if takes_backlog { self.custody.outbound.len() } else { 0 });
         }
+        let count = peer.courier.take_backlog(sweeps);
+        packs.extend(self.shipping.sweeps.backlog(to, &self.custody.outbound, count));
         if packs.is_empty() {
             return;
         }
@@ -226,6 +265,10 @@ impl Node {
         }
         withheld.into_iter().for_each(|(pack, until)| self.shipping.withheld.add(pack, until));
         let Some(Peer { courier, .. }) = self.peers.get_mut(&to) else { return };
+        // A rover takes a backlog only by exception, and the next sweep goes on from here.
+        if count > 0 && ranked.is_empty() && self.fleet.role(to) == Role::Rover {
+            courier.allow_backlog(0);
+        }
         let unknown = courier.enqueue(ranked, self.now);
         if !unknown.is_empty() {
             self.send(to, Message::Offer(unknown));
@@ -263,10 +306,25 @@ impl Node {
     /// Has every peer's courier start over, on fresh knowledge of the packs.
     pub(in crate::node) fn renew_couriers(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
+        self.shipping.sweeps.relax(|pack| self.custody.outbound.contains(&pack));
         let (outbound, incoming) = (&self.custody.outbound, &self.incoming);
         self.shipping
             .waybills
             .renew(|pack| outbound.contains(&pack) || incoming.contains_key(&pack));
+    }
+
+    /// Whether any peer may be one that the pack should not miss.
+    fn is_pressing(&self, pack: PackId) -> bool {
+        let (Some(stored), Some(cell)) = (self.shelf.in_memory(pack), self.ledger.pack(pack))
+        else {
+            return false;
+        };
+        let label = &stored.manifest.label;
+        self.habits.flood
+            || !self.custody.suspects().is_secure(cell)
+            || cell.kept_by(self.me) && self.is_crowded_out()
+            || !label.is_results() && label.priority > DEFAULT_PRIORITY
+            || self.bound_for(&stored.manifest).iter().any(|&node| cell.awaited_by(node))
     }
 
     pub(in crate::node) fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod lore;
+mod sweeps;
 mod waybills;
 mod window;
 
@@ -19,6 +20,8 @@ use crate::wire::Outcome;
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
+/// How many packs of a backlog are considered at a time.
+const BACKLOG_PACKS: usize = 256;
 /// A queue shorter than this is about to run out.
 const SHORT_QUEUE: usize = 64;
 /// How long it is remembered that the peer took a pack as cache.
@@ -28,8 +31,8 @@ const CACHED_MEMORY: Millis = 2 * HOUR;
 pub struct Courier {
     pub window: Window,
     stock: FxHashMap<PackId, Stock>,
-    /// Those that are unanswered, each with when it was made.
-    offers: VecDeque<(Millis, Vec<PackId>)>,
+    /// Those that are unanswered, each with when it was made, and its packs with their ranks.
+    offers: VecDeque<(Millis, Vec<(PackId, u64)>)>,
     /// By rank. The policy is asked again when a pack's turn comes.
     queue: BTreeSet<(u64, PackId)>,
     /// Packs to consider before the next dispatch.
@@ -39,8 +42,10 @@ pub struct Courier {
     cached: FxHashMap<PackId, Millis>,
     /// The smallest pack that the peer has lately had no room for.
     no_room_for: Option<u64>,
-    /// Every pack that may have to travel has been considered.
+    /// Every pressing pack has been considered.
     swept: bool,
+    /// How many more of the other packs that may have to travel are to be.
+    backlog: usize,
 }
 
 /// What is known of a pack on the peer.
@@ -121,7 +126,7 @@ impl Courier {
 
     /// The packs that are on their way, or in line to be.
     pub fn workload(&self) -> impl Iterator<Item = PackId> {
-        let offered = self.offers.iter().flat_map(|(_, packs)| packs).copied();
+        let offered = self.offers.iter().flat_map(|(_, packs)| packs).map(|&(pack, _)| pack);
         offered.chain(self.queue.iter().map(|&(_, pack)| pack)).chain(self.window.packs())
     }
 
@@ -131,14 +136,31 @@ impl Courier {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.swept || !self.pending.is_empty() || self.can_consign()
+        !self.swept || !self.pending.is_empty() || self.wants_backlog() || self.can_consign()
+    }
+
+    fn wants_backlog(&self) -> bool {
+        self.backlog > 0 && self.is_running_out()
+    }
+
+    /// Has this many packs of the backlog considered, as the link runs out of others.
+    pub fn allow_backlog(&mut self, packs: usize) {
+        self.backlog = packs;
+    }
+
+    /// How many packs of the backlog to consider now. A sweep always begins with some.
+    pub fn take_backlog(&mut self, sweeps: bool) -> usize {
+        let packs =
+            if sweeps || self.wants_backlog() { self.backlog.min(BACKLOG_PACKS) } else { 0 };
+        self.backlog -= packs;
+        packs
     }
 
     fn can_consign(&self) -> bool {
         self.queue.first().is_some_and(|&(rank, _)| self.window.admits(rank))
     }
 
-    /// The packs to consider, and whether every other that may have to travel must be too.
+    /// The packs to consider, and whether every pressing one must be too.
     pub fn take_pending(&mut self) -> (Vec<PackId>, bool) {
         let sweeps = !std::mem::replace(&mut self.swept, true);
         if sweeps {
@@ -156,16 +178,17 @@ impl Courier {
                 Entry::Occupied(_) => _ = self.queue.insert((rank, pack)),
                 Entry::Vacant(slot) if unknown.len() < OFFER_PACKS => {
                     slot.insert(Stock::Asked);
-                    unknown.push(pack);
+                    unknown.push((pack, rank));
                 }
                 Entry::Vacant(_) => {}
             }
         }
+        unknown.sort_unstable();
+        let packs = unknown.iter().map(|&(pack, _)| pack).collect();
         if !unknown.is_empty() {
-            unknown.sort_unstable();
-            self.offers.push_back((now, unknown.clone()));
+            self.offers.push_back((now, unknown));
         }
-        unknown
+        packs
     }
 
     /// The next pack in line, if the window has room for it.
@@ -176,11 +199,11 @@ impl Courier {
     /// Gives the packs that were asked about.
     pub fn answered(&mut self, lacks: &[bool]) -> Vec<PackId> {
         let (_, packs) = self.offers.pop_front().unwrap_or_default();
-        for (&pack, &lacks) in packs.iter().zip(lacks) {
+        for (&(pack, rank), &lacks) in packs.iter().zip(lacks) {
             self.stock.insert(pack, if lacks { Stock::Lacks } else { Stock::Has });
-            self.consider(pack);
+            self.queue.insert((rank, pack));
         }
-        packs
+        packs.into_iter().map(|(pack, _)| pack).collect()
     }
 
     /// Tells whether the pack was on its way to `peer`.
