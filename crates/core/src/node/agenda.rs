@@ -22,6 +22,7 @@ pub struct Agenda {
     pub parcels: Parcels,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
+    pub arrears: super::duties::Arrears,
 }
 
 /// A task whose token this node holds, and that has yet to be run.

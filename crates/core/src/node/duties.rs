@@ -1,9 +1,12 @@
 //! Keeping the agenda in line with the tokens that this node holds and the inputs that it has.
 
+mod arrears;
+
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+pub use self::arrears::Arrears;
 use super::Node;
 use super::agenda::{Duty, State};
 use super::known::Inputs;
@@ -36,12 +39,23 @@ impl Node {
         self.contacts.status_wanted = true;
     }
 
+    /// Queues some of the tasks that had to wait, and asks for another step if any are left.
+    pub(super) fn work_off_arrears(&mut self) {
+        while let Some((plan, tasks)) = self.agenda.arrears.next() {
+            self.review_duties(plan, tasks);
+        }
+        if self.agenda.arrears.end_step() {
+            self.is_due(self.now + 1);
+        }
+    }
+
     pub(super) fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
         self.weigh_failures(plan, tasks.clone());
         let known = self.plans.get(&plan).filter(|_| !self.standing.is_pending(plan));
         let Some(known) = known else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
+        let mut arrears = std::mem::take(&mut self.agenda.arrears);
         let ended = |tasks| self.agenda.within(plan, tasks).map(|(task, _)| (task, None));
         for (tasks, cell) in self.ledger.tasks(plan, tasks) {
             let held = cell.holder() == Some(self.me);
@@ -58,6 +72,11 @@ impl Node {
             for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
                 if !cell.needs_run(block.verify, self.attempts()) {
                     updates.extend(ended(tasks));
+                    continue;
+                }
+                // Only new duties can wait, so that none is ever out of date.
+                let is_new = || self.agenda.within(plan, tasks.clone()).next().is_none();
+                if tasks.len() > 1 && is_new() && arrears.defer(plan, tasks.clone()) {
                     continue;
                 }
                 let demand = block.demand(&self.fleet);
@@ -94,6 +113,7 @@ impl Node {
                 }
             }
         }
+        self.agenda.arrears = arrears;
         for (task, duty) in updates {
             self.requests.stale |= duty.is_some_and(|duty| duty.state == State::Short);
             if duty.is_none() {

@@ -131,6 +131,7 @@ impl Node {
             self.slots.throttle = None;
         }
         self.lend_urgency();
+        self.work_off_arrears();
         self.fill_slots();
     }
 

@@ -80,3 +80,28 @@ fn parts_that_an_earlier_version_mixed_give_way_to_a_sound_copy() {
     bench.submit(5, &rows());
     assert_every_node_reads_the_plan(&mut bench, id);
 }
+
+#[test]
+fn a_huge_plan_is_queued_over_several_steps() {
+    let mut bench = Bench::new();
+    let huge = block("huge", 500_000, &["raw/node-0/{i}"], false);
+    bench.submit(0, &plan(0..4, vec![huge]));
+    let queued = |bench: &Bench| {
+        let report = bench.hosts[0].node.inspect(0).report(corvid_core::ids::NodeId(0));
+        report.queued_tasks.unwrap()
+    };
+    assert!(queued(&bench) < 250_000);
+    (0..2).for_each(|_| bench.wait(1));
+    assert_eq!(queued(&bench), 500_000);
+}
+
+#[test]
+fn a_plan_whose_results_no_node_could_hold_is_refused() {
+    let mut bench = Bench::new();
+    for (tasks, inputs, fits) in [(1, 200_001, false), (2_500, 2_500, false), (2_000, 2_000, true)]
+    {
+        let wide = block("wide", tasks, &[&format!("raw/{{1..{inputs}}}")], false);
+        let reply = bench.command(0, corvid_core::io::Command::Submit(plan(0..4, vec![wide])));
+        assert_eq!(reply.is_ok(), fits, "{reply:?}");
+    }
+}
