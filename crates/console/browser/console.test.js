@@ -132,7 +132,7 @@ browserTest("a node asks for its credential, and says what it cannot know", asyn
   await child.ended;
   await sees(page, "The node does not answer.");
   await sees(page, "1 dataset, 3 B", "away");
-  await rig.node(second);
+  const keeper = await rig.node(second);
   put(second, "two");
   await rig.node(first);
   await sees(page, "All data on this node is saved");
@@ -140,6 +140,12 @@ browserTest("a node asks for its credential, and says what it cannot know", asyn
   await follow(page, "Flags");
   await page.locator(".side").nth(1).waitFor();
   await sees(page, HOSTILE, "flags");
+
+  await follow(page, "Only one copy");
+  await sees(page, "Every known pack is on two nodes");
+  keeper.child.kill("SIGKILL");
+  await page.locator(".card", { hasText: "Copies out of contact" }).getByText("lander-2").waitFor();
+  assert.equal(await page.getByText("Every known pack is on two nodes").count(), 0);
 });
 
 browserTest(
@@ -191,6 +197,27 @@ browserTest(
   },
 );
 
+browserTest("a simulation's page tells of wrong results that nobody noticed", async (rig) => {
+  const nodes = `[[node]]\nname = "n-{1..4}"\nrole = "rover"\nstorage = "1 GB"\nslots = 1\n`;
+  rig.file("fleet.toml", `name = "f"\nmax_drift_ppm = 1\nkind.k.synthetic = true\n${nodes}`);
+  const links = [2, 3, 4].map((peer) => `0,3600,n-1,n-${peer},1000000\n`);
+  rig.file("contacts.csv", `start,end,a,b,rate\n${links.join("")}`);
+  rig.file("plan.json", planText("p", "k", "raw/1"));
+  rig.file(
+    "scenario.toml",
+    `fleet = "fleet.toml"\ncontacts = "contacts.csv"\nduration = "1h"
+    produce = [{ node = "n-1", name = "raw/1", size = "1 kB", from = "1m", to = "1m" }]
+    submit = [{ at = "0s", node = "n-1", plan = "plan.json" }]
+    fault = [{ at = "0s", node = "n-{1..4}", kind = "wrong-results", share = 1.0, for = "1h" }]`,
+  );
+  rig.corvid("sim", "scenario.toml", "--html", "trial.html");
+  const page = await rig.open(pathToFileURL(join(rig.dir, "trial.html")).href);
+  for (const tab of ["Report", "Plans", "Flags"]) {
+    await follow(page, tab);
+    await sees(page, "1 wrong result accepted undetected");
+  }
+});
+
 browserTest("a simulation's page agrees with its report, and loads nothing", async (rig) => {
   cpSync(join(ROOT, "examples/faults"), rig.dir, { recursive: true });
   const late = `\n[[tasks]]\nname = ${JSON.stringify(HOSTILE)}\nkind = "stereo"\ninputs = ["raw/rover-1/5/9"]\n`;
@@ -212,6 +239,8 @@ browserTest("a simulation's page agrees with its report, and loads nothing", asy
   await sees(page, `${HOSTILE} was not on time. Raw data behind it did not exist in time.`);
   await follow(page, "Fleet");
   await page.getByRole("row", { name: /rover-4.*heard .* ago 2 0 B/ }).waitFor();
+  await follow(page, "Plans");
+  await sees(page, `${report.accepted - report.on_time} after the deadline`);
   for (const [tab, text] of [
     ["Fleet", "7 nodes"],
     ["Only one copy", "Across the fleet"],

@@ -1,5 +1,7 @@
 //! One seed's scenario, as the files that a user would write.
 
+mod needs;
+
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use rand::rngs::SmallRng;
@@ -18,6 +20,8 @@ const FINISH_TIME: Millis = 96 * HOUR;
 
 /// With one seed in this many, a loss of data is the loss of a plan's home.
 const HOME_LOST_EVERY: u64 = 5;
+/// One seed in this many gives its tasks needs, and wrong estimates.
+const NEEDS_EVERY: u64 = 3;
 
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
@@ -123,6 +127,9 @@ impl Case {
         }
         files.insert(0, ("scenario.toml".into(), scenario + &work.blocks + &weather.faults));
         files.extend(work.plans);
+        if seed.is_multiple_of(NEEDS_EVERY) {
+            needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
+        }
 
         let everyone = roster.names.len();
         Self {

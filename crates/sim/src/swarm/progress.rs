@@ -123,10 +123,12 @@ impl Group<'_> {
         let runners = audit.runners(&name);
         let may_fail = block.kind == BROKEN || block.kind == FLAKY;
         let inputs = plan.inputs(task);
+        let demand = block.demand(&self.world.scenario().fleet);
+        let hosts = self.nodes.iter().filter(|&&node| demand.fits(node)).count();
         if audit.was_cancelled(&name)
             || (may_fail && !runners.is_empty() && !self.has(&name))
             || !inputs.iter().all(|input| self.has(input))
-            || !self.nodes.iter().any(|&node| self.world.scenario().fleet.node(node).slots > 0)
+            || hosts == 0
         {
             return Ok(());
         }
@@ -151,6 +153,7 @@ impl Group<'_> {
             && !is_gone
             && inputs.iter().all(is_settled)
             && !(may_fail && block.verify)
+            && !(block.verify && demand.is_choosy() && hosts < 2)
             && !audit.was_flagged(&name);
         if may_be_accepted && !audit.is_final(&name) {
             return stuck("is saved, but not accepted and readable at its home");
