@@ -63,6 +63,10 @@ One check was too strict. With seals in the swarm, 5 of the first 1,800 seeds re
 had taken an unsaved frame before the seal, so the gather rightly went without it, while the audit expected it. The audit now allows a gather
 to lack exactly the inputs that its sealing node can have forgotten, and all five pass.
 
+The wider swarm found three more faults of the checks, and none of the node's copies. The audit did not count the acknowledgment of a keeper that
+later lost released data. The swarm asked for a second copy of released data. And in 4 of 10,800 seeds it asked a wiped or new home to announce a result that a release
+had deleted. The simulator had one too: it salvaged a rotten open pack without the item that had just joined it.
+
 ## Seeds as regression tests
 
 Six swarm seeds stood for five old stalls, and would have gone on passing under a new policy without meeting them. One had a script already,

@@ -33,6 +33,12 @@ impl Auditor {
         !packs.is_empty() && packs.into_iter().all(|pack| self.is_released(pack))
     }
 
+    /// Whether a release has had a copy of a dataset of this name deleted.
+    pub fn was_deleted_on_release(&self, name: &str) -> bool {
+        let mut copies = self.packs_of(name).into_iter().filter_map(|pack| self.copies.of(pack));
+        copies.any(|copies| !copies.discharged.is_empty())
+    }
+
     /// Whether any node has said that a dataset of this name is saved.
     pub fn was_saved(&self, name: &str) -> bool {
         self.packs_of(name).into_iter().any(|pack| self.saved.is_saved(pack))

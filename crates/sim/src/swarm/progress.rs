@@ -144,9 +144,10 @@ impl Group<'_> {
         let is_settled = |input: &String| {
             self.world.scenario().producer(input).is_none() || audit.is_final(input)
         };
-        // A node that takes over cannot gather a result that a planner has had deleted.
-        let is_gone =
-            home != Some(submission.node) && audit.was_released(&name) && !self.has(&name);
+        // A node that takes over, or has lost its disk, cannot gather what a planner has had deleted.
+        let is_new_home = home != Some(submission.node)
+            || lost_data_since(self.world, submission.node, submission.at);
+        let is_gone = is_new_home && audit.was_deleted_on_release(&name);
         // Votes are never reopened, so a flagged task may stay split until a planner steps in.
         let may_be_accepted = self.has_quorum
             && home.is_some_and(|home| self.nodes.contains(&home))
