@@ -1,5 +1,7 @@
 //! The chance that a result gets home by its deadline, by when and where it is made.
 
+mod vicinity;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use corvid_core::policy::View;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use rustc_hash::FxHashMap;
 
+use self::vicinity::Vicinity;
 use crate::routes::{FAR, Routes, Target};
 
 /// A chance is kept as the last moments of this many equally likely ways home.
@@ -86,25 +89,31 @@ pub struct Ways {
     use_forecast: bool,
     forecast: Arc<Forecast>,
     forecast_end: Millis,
+    vicinity: Vicinity,
     /// The landers that the searches did without, because they are overdue.
     lost: Vec<NodeId>,
-    searches: FxHashMap<(NodeId, Millis), Leads>,
+    /// By home, deadline, and whether the search kept to the vicinity.
+    searches: FxHashMap<(NodeId, Millis, bool), Leads>,
     /// The latest search for the ways to this node, and until when it goes.
     news: (Millis, Leads),
 }
 
 impl Ways {
     pub fn new(use_forecast: bool) -> Self {
-        let (forecast, lost, searches, news) = Default::default();
-        Self { use_forecast, forecast, forecast_end: 0, lost, searches, news }
+        let (forecast, vicinity, lost, searches, news) = Default::default();
+        Self { use_forecast, forecast, forecast_end: 0, vicinity, lost, searches, news }
     }
 
     /// Forgets the searches that no longer hold.
     pub fn refresh(&mut self, view: &View<'_>) {
         let is_lost = |&node: &_| view.role(node) > Role::Rover && view.absences.is_overdue(node);
         let lost: Vec<_> = view.fleet.ids().filter(is_lost).collect();
-        if !Arc::ptr_eq(&self.forecast, view.forecast) || lost != self.lost {
+        let is_new = !Arc::ptr_eq(&self.forecast, view.forecast);
+        if is_new {
             self.forecast_end = view.forecast.contacts.iter().map(|c| c.end).max().unwrap_or(0);
+            self.vicinity = Vicinity::of(view.me, view.forecast, view.fleet.nodes.len());
+        }
+        if is_new || lost != self.lost {
             (self.forecast, self.lost) = (view.forecast.clone(), lost);
             self.searches.clear();
         } else if self.searches.len() > KEPT_SEARCHES {
@@ -129,16 +138,22 @@ impl Ways {
         let trusted = self.use_forecast && covered && from != home && !self.lost.contains(&home);
         let by = due - due % GRAIN;
         let leads = (trusted && view.now < by).then(|| {
+            let is_near = self.vicinity.has(from) && self.vicinity.has(home);
             let search = || {
                 search(
                     &self.forecast,
+                    is_near.then_some(&self.vicinity),
                     view,
                     &self.lost,
                     home,
                     view.now.max(by.saturating_sub(LOOKBACK))..by,
                 )
             };
-            self.searches.entry((home, by)).or_insert_with(search).get(from.index()).copied()
+            self.searches
+                .entry((home, by, is_near))
+                .or_insert_with(search)
+                .get(from.index())
+                .copied()
         });
         let foreseen = leads.flatten().map(|all| all.map(|lead| left - f64::from(lead) * 1e3));
         Way { foreseen, ..Way::after(left, delay) }
@@ -147,12 +162,15 @@ impl Ways {
     /// The chance, by the forecast, of clearly later news from that node than there is.
     pub fn news_expected(&mut self, view: &View<'_>, from: NodeId, silence: f64) -> f64 {
         let by = view.now - view.now % NEWS_GRAIN;
-        if !self.use_forecast || self.forecast_end < by {
+        if !self.use_forecast || self.forecast_end < by || !self.vicinity.has(from) {
             return 1.0;
         }
         if self.news.0 != by || self.news.1.is_empty() {
             let since = by.saturating_sub(LOOKBACK);
-            self.news = (by, search(&self.forecast, view, &self.lost, view.me, since..by));
+            self.news = (
+                by,
+                search(&self.forecast, Some(&self.vicinity), view, &self.lost, view.me, since..by),
+            );
         }
         let within = (silence * NEWS_SHARE - (view.now - by) as f64) / 1e3;
         let leads = self.news.1.get(from.index()).into_iter().flatten();
@@ -188,6 +206,7 @@ struct Open {
 /// Goes back from the deadline, and raises each node's chance at every contact with a better placed one.
 fn search(
     forecast: &Forecast,
+    vicinity: Option<&Vicinity>,
     view: &View<'_>,
     lost: &[NodeId],
     home: NodeId,
@@ -199,7 +218,10 @@ fn search(
     *at_home = 1.0;
     let before = &forecast.contacts[..forecast.contacts.partition_point(|c| c.start < due)];
     let mut events = Vec::new();
-    for (index, Contact { start, end, a, b, delay, .. }) in before.iter().enumerate() {
+    let near = vicinity.into_iter().flat_map(Vicinity::contacts);
+    let all = (0..before.len()).take_while(|_| vicinity.is_none());
+    for index in near.take_while(|&index| index < before.len()).chain(all) {
+        let Contact { start, end, a, b, delay, .. } = &before[index];
         let last = due.min(*end).saturating_sub(delay + MINUTE.min((end - start) / 2));
         if last > since.max(*start) && !lost.contains(a) && !lost.contains(b) {
             events.extend([(last, true, index), (*start, false, index)]);
