@@ -25,7 +25,7 @@ impl Node {
         for plan in self.plans.open_ids() {
             self.close_batches(plan);
         }
-        self.pace.chore_items = self.plans.open().count() + self.custody.outbound.len();
+        self.pace.rest_from_chores(self.plans.open().count(), self.custody.outbound.len());
         if !self.plans.open().any(|(plan, _)| self.sync.takes_plan(plan)) {
             self.custody.popular.clear();
         }

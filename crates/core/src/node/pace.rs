@@ -13,7 +13,8 @@ const BURST: u64 = 16;
 const CHORE_BEATS: u64 = 30;
 /// Chores go through every open plan, and every pack that has yet to travel. With this long between
 /// them for each, they take the same small share of the time however large the backlog is.
-const CHORE_REST_AN_ITEM: Millis = 10;
+const CHORE_REST_A_PLAN: Millis = 40;
+const CHORE_REST_A_PACK: Millis = 10;
 const STATUS_BEATS: u64 = 6;
 /// On a well-connected node, a beat of the allowance for bursts takes this long for each peer.
 const BEAT_A_PEER: Millis = 5;
@@ -28,8 +29,8 @@ pub struct Pace {
     pub status: Pacer,
     pub wants: Pacer,
     pub last_chores: Option<Millis>,
-    /// How many open plans and travelling packs they had to go through.
-    pub chore_items: usize,
+    /// The least time until the next.
+    chore_rest: Millis,
     pub last_status: Millis,
 }
 
@@ -42,7 +43,7 @@ impl Default for Pace {
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
             last_chores: None,
-            chore_items: 0,
+            chore_rest: 0,
             last_status: 0,
         }
     }
@@ -67,10 +68,13 @@ impl Pace {
         self.tempo = tempo;
     }
 
+    pub fn rest_from_chores(&mut self, plans: usize, packs: usize) {
+        let rest = plans as Millis * CHORE_REST_A_PLAN + packs as Millis * CHORE_REST_A_PACK;
+        self.chore_rest = rest.min(CHORE_BEATS * SLOWEST_TEMPO);
+    }
+
     pub fn next_chores(&self) -> Millis {
-        let rest =
-            (self.chore_items as Millis * CHORE_REST_AN_ITEM).min(CHORE_BEATS * SLOWEST_TEMPO);
-        self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
+        self.last_chores.map_or(0, |last| last + self.chore_rest.max(CHORE_BEATS * self.tempo))
     }
 
     pub fn next_status(&self) -> Millis {
