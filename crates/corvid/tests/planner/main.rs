@@ -10,6 +10,7 @@ mod http;
 mod operating;
 mod plans;
 mod python;
+mod standing;
 mod support;
 mod terms;
 mod twins;

@@ -1,0 +1,61 @@
+//! Standing plans, from a planner's shell.
+
+use crate::support::Basin;
+
+fn plan(repeat: &str, name: &str, deadline: &str) -> String {
+    format!(
+        "name = 'survey'\nrepeat = {{ {repeat} }}\n[[tasks]]\nname = '{name}'\nkind = 'copy'\n\
+         inputs = ['raw/{{sol}}']\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '{deadline}'"
+    )
+}
+
+#[test]
+fn a_plan_repeats_and_its_repeats_are_amended_cancelled_and_moved() {
+    let basin = Basin::of(4);
+    basin.write("survey.toml", plan("every = '1m', first = 1, last = 60", "copy/{sol}", "1h"));
+    (1..=2).for_each(|sol| basin.put("r2", &format!("raw/{sol}"), &format!("frame {sol}")));
+    basin.run("r1", "submit survey.toml").exits(0).says("submitted survey-1");
+    basin.run("r1", "submit survey.toml").exits(0).says("already submitted");
+    basin.run("r1", "status survey").exits(2).says("is of a standing plan");
+    basin.run("r1", "wait survey-2 --timeout 60s").exits(0).says("2 of survey");
+    assert_eq!(basin.run("r1", "get copy/2").exits(0).out, "frame 2");
+
+    basin.until("r3", "status survey-42", |ran| ran.code == 0);
+    basin.run("r3", "amend survey-41.. copy/41 --priority 9").exits(0);
+    basin.run("r3", "cancel survey-40").exits(0);
+    basin.run("r3", "cancel survey-60").exits(0);
+    basin.run("r3", "cancel survey-61").exits(2);
+    basin.run("r3", "withdraw survey --reason wrong").exits(2).says("one repeat at a time");
+    let task = |node, sol: u32, key: &str, wanted: serde_json::Value| {
+        let words = format!("tasks survey-{sol} --json");
+        basin.until(node, &words, |ran| ran.code == 0 && ran.json()["answer"][0][key] == wanted);
+    };
+    task("r1", 40, "state", "cancelled".into());
+    task("r1", 40, "priority", 5.into());
+    task("r1", 42, "priority", 9.into());
+
+    basin.run("r4", "takeover survey").exits(0);
+    let leads = |ran: &crate::support::Ran| ran.json()["answer"]["homes"][0]["node"] == "r4";
+    basin.until("r1", "status survey-42 --json", leads);
+    basin.run("r2", "cancel survey").exits(0);
+    task("r4", 42, "state", "cancelled".into());
+}
+
+#[test]
+fn a_standing_plan_that_could_not_repeat_is_refused() {
+    let basin = Basin::of(2);
+    for (repeat, name, deadline, cause) in [
+        ("every = '1 sol'", "copy", "1h", "must hold {sol}"),
+        ("every = '1s'", "copy/{sol}", "1h", "from a minute"),
+        ("every = '1 sol', first = 3, last = 2", "copy/{sol}", "1h", "below `first`"),
+        ("every = '1 sol', first = 1", "copy/{sol}{1..11}", "1h", "both make copy/111"),
+        ("every = '1 sol'", "copy/{sol}", "18:00", "with a `start`"),
+        ("every = '5h', start = '06:00'", "copy/{sol}", "1h", "whole sols or days"),
+        ("every = '1 sol', start = '24:00'", "copy/{sol}", "1h", "from 00:00 to 23:59"),
+        ("every = '1 sol', until = 3", "copy/{sol}", "1h", "until"),
+    ] {
+        basin.write("survey.toml", plan(repeat, name, deadline));
+        basin.run("r1", "submit survey.toml").exits(2).says("survey.toml").says(cause);
+    }
+    assert!(basin.run("r1", "status --json").names().is_empty());
+}
