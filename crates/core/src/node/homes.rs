@@ -16,6 +16,7 @@ use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::pack::Manifest;
+use crate::plan::Block;
 use crate::time::{Millis, SOL};
 use crate::vault::PackSet;
 
@@ -24,6 +25,8 @@ use crate::vault::PackSet;
 const TURNS_A_SILENCE: u64 = 24;
 /// Unless a node has come or gone, all plans are reviewed only this many times in a turn.
 const REVIEWS_A_TURN: u64 = 12;
+/// A home that is a rover is waited for no longer than one part in this many of a deadline.
+const PATIENCES_A_DEADLINE: u64 = 4;
 /// Planners still come for the results of a plan of this age, however short its deadlines were.
 const RECENT: Millis = 2 * SOL;
 
@@ -43,14 +46,20 @@ impl Homes {
         self.absent.contains(&node)
     }
 
-    /// How many nodes are before `me` in line to take the plan over. The order follows from
+    /// The nodes that are before `me` in line to take the plan over. The order follows from
     /// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
     /// in their basin. Of these, landers have the room and the links, and witnesses the votes.
-    fn place_in_line(&self, me: NodeId, header: &Header, ledger: &Ledger, fleet: &Fleet) -> u64 {
+    fn ahead_in_line(
+        &self,
+        me: NodeId,
+        header: &Header,
+        ledger: &Ledger,
+        fleet: &Fleet,
+    ) -> impl Iterator<Item = NodeId> {
         let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
         let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
         let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
-        let rank = |node: NodeId| {
+        let rank = move |node: NodeId| {
             let role = match fleet.role(node) {
                 Role::Lander => 0,
                 Role::Archive => 1,
@@ -58,7 +67,7 @@ impl Homes {
             };
             (!close.contains(&node), role, !header.witnesses.contains(&node), node)
         };
-        fleet.ids().filter(|&node| !self.is_absent(node) && rank(node) < rank(me)).count() as u64
+        fleet.ids().filter(move |&node| !self.is_absent(node) && rank(node) < rank(me))
     }
 }
 
@@ -124,17 +133,39 @@ impl Node {
 
     fn is_my_turn(&mut self, plan: PlanId) -> bool {
         let known = &self.plans[&plan];
-        if !known.header.homes.iter().all(|&home| self.homes.is_absent(home)) {
+        let homes = &known.header.homes;
+        let are_absent = homes.iter().all(|&home| self.homes.is_absent(home));
+        let is_lost = |&home: &NodeId| self.homes.is_absent(home) || self.may_be_lost(home, known);
+        if !homes.iter().all(is_lost) {
             self.homes.vacant.remove(&plan);
             return false;
         }
         let vacant_for = self.now - *self.homes.vacant.entry(plan).or_insert(self.now);
-        let place = || self.homes.place_in_line(self.me, &known.header, &self.ledger, &self.fleet);
+        // A lander keeps many of the results anyway, so only a lander acts on a mere suspicion.
+        let may_act = |node| are_absent || self.fleet.role(node) == Role::Lander;
+        let place = || {
+            let ahead = self.homes.ahead_in_line(self.me, &known.header, &self.ledger, &self.fleet);
+            ahead.filter(|&node| may_act(node)).count() as u64
+        };
         // An old disk may not show that another node has taken over.
         self.caught_up()
+            && may_act(self.me)
             && self.sync.takes_plan(plan)
             && vacant_for >= place() * (self.fleet.silence / TURNS_A_SILENCE)
             && self.needs_a_home(plan, known)
+    }
+
+    /// A rover is overdue only after the longest usual cut, and by then the deadlines may have passed.
+    /// It goes on leading the plan until then, but the results are gathered elsewhere too.
+    fn may_be_lost(&self, home: NodeId, known: &Known) -> bool {
+        let (missed_for, now) = (self.absences.missed_for(home), self.mission_time());
+        let Some(age) = now.checked_sub(known.header.submitted) else { return false };
+        let is_at_risk = |block: &Block| {
+            age < block.deadline && missed_for > block.deadline / PATIENCES_A_DEADLINE
+        };
+        self.fleet.role(home) == Role::Rover
+            && missed_for > self.fleet.silence / TURNS_A_SILENCE
+            && known.live_blocks(now).any(is_at_risk)
     }
 
     /// The results of a plan that was old when its homes were last heard of stay where they have come

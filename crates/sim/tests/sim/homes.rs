@@ -132,6 +132,20 @@ fn a_lander_gathers_the_plan_of_a_rover_that_stays_away_and_hands_it_the_results
 }
 
 #[test]
+fn the_plan_of_a_destroyed_rover_is_on_time_long_before_the_rover_is_overdue() -> Outcome {
+    let mut world = half_done(Script::new(), "rover-1")?;
+    let ([heir, ..], [lost, mate, ..]) = (world.ids(LANDERS), world.ids(ROVERS));
+    world.inject(lost, FaultKind::Destroy);
+    take_frames(&mut world, FRAMES / 2 + 1..=FRAMES)?;
+    world.run_for(5 * HOUR)?;
+    assert_eq!(homes(&world, mate), [lost]);
+    world.run_for(3 * HOUR)?;
+    assert_eq!(homes(&world, mate), [lost, heir]);
+    assert_eq!(audited(world).on_time, u64::from(FRAMES));
+    Ok(())
+}
+
+#[test]
 fn the_plan_passes_down_the_line_as_one_home_after_another_is_retired() -> Outcome {
     let mut world = half_done(Script::new(), "lander-1")?;
     take_frames(&mut world, FRAMES / 2 + 1..=FRAMES)?;
