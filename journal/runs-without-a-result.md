@@ -54,6 +54,11 @@ counts if the same node has lost it before. A task that always kills costs seven
 loss would cost four, but two power cuts during one long task would then cost it an attempt, and its neighbour in the
 other slot too.
 
+Seven was not proof either. One swarm seed, with 42 crashes among tasks of up to nine minutes, lost a sound task seven
+times on three rovers, and it failed for good. While nodes go down that often, no count tells the two cases apart, but
+time does. So any node that has seen the losses stand for three hours retries the task, once. A task that always kills
+costs up to six more deaths then.
+
 ### No room
 
 A plan is not refused for its `output_size`, which is only an estimate. After one run has shown the size, the task goes

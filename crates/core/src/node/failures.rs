@@ -224,6 +224,7 @@ impl Node {
     /// Ends the rests that are over, and with each round of chores excuses the runs that would now fit.
     pub(super) fn review_failures(&mut self) {
         self.end_rests();
+        self.retry_lost_tasks();
         if self.failures.cramped.is_empty() || self.pace.last_chores != Some(self.now) {
             return;
         }

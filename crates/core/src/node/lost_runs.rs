@@ -1,23 +1,37 @@
 //! Runs that end with no verdict: the node went down, or could not carry them out.
 //!
 //! That happens to sound tasks too, so a lost run is excused until its task has a record of them. The
-//! task then runs alone, so that no neighbour can share the blame.
+//! task then runs alone, so that no neighbour can share the blame. Even that is no proof while nodes
+//! go down often, so some hours later any node gives the task one more round of attempts.
 //!
 //! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
 //! list to be durable, so one that takes the node down at once is missed. But the node then knows
 //! that it did not stop cleanly, and for a while its jobs do wait.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use crate::ids::{NodeId, RunId, TaskId};
 use crate::io::Write;
-use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::record::{Record, RecordKey};
+use crate::time::{HOUR, Millis};
 
 /// A task that has lost this many runs is under suspicion.
 const INNOCENT_LOSSES: usize = 2;
 /// So many jobs wait for the disk after a crash. Their results are durable by the next crash, so
 /// the task that causes it is among them sooner or later.
 const CAREFUL_JOBS: u32 = 1024;
+
+/// A task is retried once its losses have stood from one look to the next.
+const LOOKING_GAP: Millis = 3 * HOUR;
+
+/// The tasks with lost runs that count, as of the last look.
+#[derive(Debug, Default)]
+struct Suspects {
+    tasks: BTreeSet<TaskId>,
+    looked: Millis,
+}
 
 /// The list on disk.
 #[derive(Debug, Default)]
@@ -26,6 +40,7 @@ pub struct Roster {
     written: Option<Vec<TaskId>>,
     careful_jobs: u32,
     closed: bool,
+    suspects: Suspects,
 }
 
 impl Roster {
@@ -63,7 +78,36 @@ pub fn must_run_alone(cell: &TaskCell) -> bool {
     losses(cell).count() >= INNOCENT_LOSSES
 }
 
+/// The fact that gives a task its attempts back, unless it has been retried before.
+fn retrial(cell: &TaskCell) -> Option<TaskCell> {
+    let is_lost = |run: &&Run| run.marks.has(Marks::LOST);
+    if cell.runs.iter().filter(is_lost).any(|run| run.marks.has(Marks::REFUSED)) {
+        return None;
+    }
+    let runs = cell.failures().filter(is_lost).map(|run| Run { marks: Marks::REFUSED, ..*run });
+    Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
+}
+
 impl Node {
+    pub(super) fn retry_lost_tasks(&mut self) {
+        if self.now < self.roster.suspects.looked + LOOKING_GAP {
+            return;
+        }
+        let mut found = Vec::new();
+        for (plan, known) in self.plans.open() {
+            for (tasks, cell) in self.ledger.tasks(plan, 0..known.plan.task_count()) {
+                let Some(fact) = retrial(cell) else { continue };
+                found.extend(tasks.map(|index| (TaskId { plan, index }, fact.clone())));
+            }
+        }
+        let tasks = found.iter().map(|&(task, _)| task).collect();
+        let earlier =
+            std::mem::replace(&mut self.roster.suspects, Suspects { tasks, looked: self.now });
+        found.retain(|(task, _)| earlier.tasks.contains(task));
+        found.into_iter().for_each(|(task, fact)| self.ledger.add_to_task(task, fact));
+        self.settle();
+    }
+
     pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
         let Some(cell) = self.ledger.task(task).filter(|cell| !cell.closed) else { return };
         // Any node can go down once, whatever it runs.

@@ -5,7 +5,7 @@ use corvid_core::io::{Event, Job, Staged};
 use corvid_core::node::inspect::Stage;
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
-use corvid_core::time::SECOND;
+use corvid_core::time::{HOUR, SECOND};
 
 use crate::bench::{Bench, KIND, NODES};
 use crate::{block, plan};
@@ -121,6 +121,21 @@ fn a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish() {
         assert_eq!([Stage::Failed, Stage::Accepted].map(|stage| count(&bench, id, stage)), [1, 18]);
         let view = bench.hosts[0].node.inspect(0);
         assert!(view.failures(TaskId { plan: id, index: 9 }, "bad/1").len() >= 3);
+    }
+}
+
+#[test]
+fn a_task_that_was_lost_too_often_gets_one_more_round_hours_later() {
+    for (end, stage, most) in [(End::Well, Stage::Accepted, 0), (End::Kills, Stage::Failed, 6)] {
+        let (mut bench, id) = linked(vec![block("t", 1, &[], false)]);
+        play(&mut bench, 100, |_, _| End::Kills);
+        assert_eq!(count(&bench, id, Stage::Failed), 1);
+        let mut deaths = 0;
+        for _ in 0..8 {
+            bench.wait(3 * HOUR);
+            deaths += play(&mut bench, 40, |_, _| end);
+        }
+        assert!(deaths <= most && count(&bench, id, stage) == 1, "{deaths} deaths");
     }
 }
 
