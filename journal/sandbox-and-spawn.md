@@ -67,6 +67,34 @@ Refusing `socket` with seccomp closes UDP and Unix sockets too, on every kernel.
 Landlock the node refuses to start: failing each task instead would use up its attempts across the
 fleet, and running it unconfined would expose the keys silently.
 
+## Memory that is really used
+
+The first limit was `RLIMIT_DATA` on each process, and the sum of their resident sizes. Under 200 MB, a
+program of 10 MB could not start 40 threads, since each untouched stack counted. Under 500 MB, six workers
+that shared a table of 100 MB were killed.
+
+| option | verdict |
+| --- | --- |
+| A cgroup for each run | Exact and immediate, but an unprivileged node has none unless it is delegated one. |
+| The peak resident size at exit | It counts mapped inputs, which the kernel can drop. |
+| **Proportional shares of anonymous and shared pages, polled** | Needs no privilege. The kernel's counters are read first, and pages are walked only if their sum is over the limit. |
+
+Polling lets a task overshoot, so the gap shrinks to 5 ms near the limit, and tasks are first in line for the
+kernel's own killer. A burst that is over between two checks goes unseen, where the old limit refused it.
+
+## A private /dev/shm
+
+Process pools need POSIX semaphores. Opening the machine's `/dev/shm` would show tasks each other's files, and
+keep what a killed one left. A namespace for each run would cost far more than the run. So a warden enters one
+mount namespace at its first real program, inside a user namespace if it must, and empties the tmpfs only when
+`statvfs` shows that it was used. The runner's tests pass as root and as `nobody`.
+
+The tiny program ran on both builds side by side, five times for 5 s, on a machine at a load of about 50. A run
+cost 447 to 598 µs of processor time before, and 475 to 610 µs with all of the above: about 4% more.
+
+Where namespaces are forbidden the folder stays closed. It also does when the node's own files are under
+`/dev/shm`, because a Landlock rule on the new tmpfs would cover anything mounted back beneath it.
+
 ## Left open
 
 - Landlock does not cover `chmod` or `utimes`, and denying them breaks `cp -p` and `tar`.
