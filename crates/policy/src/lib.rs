@@ -118,6 +118,10 @@ impl Policy for Scheduler {
         self.hauler.carry(&self.tuning, &mut self.routes, view, (peer, load), cargo)
     }
 
+    fn suspects(&self, view: &View<'_>, holder: NodeId, span: Millis) -> bool {
+        self.tuning.claims != Claims::Priced || prices::is_missed(view, holder, span)
+    }
+
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim> {
         let picks = match (self.tuning.work, self.tuning.claims) {
             _ if view.load.slots == 0 => Vec::new(),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::Node;
 use super::known::{Inputs, Known};
 use super::minting::LOT_TASKS;
-use crate::ids::{NameKey, NodeId, PlanId};
+use crate::ids::{NameKey, NodeId, PlanId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::BatchId;
 use crate::ledger::runs::ranges_of;
@@ -93,6 +93,7 @@ impl Node {
         // An earlier start's results may have gone with its disk, and their inputs with them.
         let restarted =
             self.clocks.beacons(self.now).any(|b| b.start.node == self.me && b.start != self.start);
+        let (view, is_busy) = (self.view(), self.agenda.has_ready());
         for (plan, known) in self.plans.open() {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
             let cells = |&number: &u32| self.ledger.tasks(plan, BatchId { plan, number }.tasks());
@@ -105,6 +106,12 @@ impl Node {
                     continue;
                 };
                 for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
+                    // A busy fleet's leases mostly run out on holders that are working through them.
+                    let span = urgency.due.saturating_sub(known.header.submitted);
+                    let is_plain = holder != self.me && cell.site.is_none();
+                    if is_busy && is_plain && !self.policy.borrow().suspects(&view, holder, span) {
+                        continue;
+                    }
                     let demand = block.demand(&self.fleet);
                     // A wide task is claimed as one that takes a single slot for longer.
                     let runtime =
@@ -112,7 +119,7 @@ impl Node {
                     let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
                     let claimable = self.claimable(known, tasks, block, cell).into_iter();
                     let by_keepers = claimable.flat_map(|(tasks, inputs)| {
-                        let parts = self.by_keepers(known, tasks, block).into_iter();
+                        let parts = self.by_keepers(plan, tasks).into_iter();
                         parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
                     });
                     for (tasks, inputs, keepers) in by_keepers {
@@ -123,7 +130,8 @@ impl Node {
                             work: runtime * tasks.len() as u64,
                             runtime,
                             keepers: heirs.unwrap_or(keepers),
-                            span: urgency.due.saturating_sub(known.header.submitted),
+                            span,
+                            delivers: !known.plan.deliver(tasks.start).is_empty(),
                             overdue,
                             misplaced: self.is_misplaced(known, tasks.start, cell),
                             complete: inputs == Inputs::All,
@@ -141,18 +149,13 @@ impl Node {
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
-    fn by_keepers(
-        &self,
-        known: &Known,
-        tasks: Range<u32>,
-        block: &Block,
-    ) -> Vec<(Range<u32>, Keepers)> {
+    fn by_keepers(&self, plan: PlanId, tasks: Range<u32>) -> Vec<(Range<u32>, Keepers)> {
         let mut parts: Vec<(Range<u32>, Keepers)> = Vec::new();
         let mut first = tasks.start;
         while first < tasks.end {
             let end = (first + 1).next_multiple_of(HEIR_TASKS).min(tasks.end);
-            let lead = (block.input_count > 0).then(|| known.plan.input(first, block.lead));
-            let pack = lead.and_then(|lead| self.ledger.pack(self.locate(&lead)?.1.pack));
+            let pack =
+                self.lead_pack(TaskId { plan, index: first }).and_then(|it| self.ledger.pack(it));
             let mut keepers = pack.into_iter().flat_map(|cell| cell.keepers());
             let keepers = [keepers.next(), keepers.next()];
             match parts.last_mut() {

@@ -59,6 +59,9 @@ pub trait Policy: Send {
         cargo: &Cargo<'_>,
     ) -> Option<Carry>;
 
+    /// Whether a node that has work of its own might claim from this holder, in a plan of this span.
+    fn suspects(&self, view: &View<'_>, holder: NodeId, span: Millis) -> bool;
+
     /// Which lots with ended leases to claim.
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim>;
 

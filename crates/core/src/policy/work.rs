@@ -124,6 +124,8 @@ pub struct Orphan {
     pub overdue: Millis,
     /// The lead inputs were made here, and the tokens never came: the holder cannot run them.
     pub misplaced: bool,
+    /// Other nodes than its home want the results.
+    pub delivers: bool,
     /// Every input is here.
     pub complete: bool,
 }

@@ -13,6 +13,7 @@ use corvid_core::time::{HOUR, MINUTE, Millis};
 use super::demand::{self, Group};
 use super::desk::Desk;
 use super::market::Rule;
+use super::standing::{Standing, neighbours, span};
 use super::supply::{LONGEST_CUT, Outlet, Shift, stays_away};
 use super::ways::{Way, mean_delay};
 use crate::claiming::{Pick, turn};
@@ -34,6 +35,10 @@ const REACTION: Millis = 15 * MINUTE;
 const LAG_SHARE: f64 = 0.6;
 /// A node that is not the heir waits this share of a plan's span for each place in the order of heirs.
 const GRACE_SHARE: f64 = 24.0;
+/// Silences that differ by less than this share began together.
+const TOGETHER: f64 = 0.3;
+/// The heir counts on this many times as much of its neighbours' time if they have plenty.
+const IDLE_HELP: f64 = 3.0;
 /// How long a queue a node fills with work that nobody else is going to do.
 const STOCK: Millis = 2 * HOUR;
 /// A holder that is silent for this many times a plan's span is presumed lost.
@@ -54,50 +59,15 @@ struct Stake {
     parts: Vec<Pick>,
 }
 
-/// The time that the plan allowed, up to a day. Every patience here is a share of it.
-fn span(orphan: &Orphan) -> Millis {
-    orphan.span.min(24 * HOUR)
-}
-
-/// How long this node has been out of touch with both the plan's home and most of its usual company.
-fn cut_off_for(view: &View<'_>, orphan: &Orphan) -> Millis {
-    // A home that is alone can accept nothing until the holders are back in reach too.
-    let others = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
-    let alone_for = || others.map(|&(node, _)| view.silence(node)).min().unwrap_or(0);
-    let home = orphan.urgency.home;
-    view.absences.cut_off_for().min(if home == view.me { alone_for() } else { view.silence(home) })
-}
-
-fn is_connected(view: &View<'_>, orphan: &Orphan) -> bool {
-    cut_off_for(view, orphan) < span(orphan) / 8
-}
-
-/// The part of the holder's silence that is not this node's own.
-fn missed_for(view: &View<'_>, orphan: &Orphan) -> Millis {
-    view.silence(orphan.holder).saturating_sub(cut_off_for(view, orphan))
-}
-
-/// Whether this node comes first among those that could run the tasks and have been heard of since
-/// the holder was. Those are the keepers of the input, or everybody if there is none.
-fn is_heir(view: &View<'_>, orphan: &Orphan) -> bool {
-    let absence = view.silence(orphan.holder).max(span(orphan) / 4);
-    let is_fit = |&node: &NodeId| {
-        node != orphan.holder
-            && view.fleet.nodes.get(node.index()).is_some_and(|spec| spec.slots > 0)
-            && view.silence(node) < absence / 2 + absence / 4
-            && !view.absences.is_overdue(node)
-    };
-    let order = |&node: &NodeId| (node == orphan.urgency.home, view.role(node), u16::MAX - node.0);
-    let heir = match orphan.keepers {
-        [None, None] => view.fleet.ids().filter(is_fit).max_by_key(order),
-        keepers => keepers.into_iter().flatten().filter(is_fit).max_by_key(order),
-    };
-    heir.is_none_or(|heir| heir == view.me)
+/// Whether a holder has been silent for long enough that a busy node might claim from it.
+pub fn is_missed(view: &View<'_>, holder: NodeId, span: Millis) -> bool {
+    view.silence(holder) > LEAST_LAG.min(span / LEAST_LAG_SHARE)
+        || view.retired_for(holder).is_some()
 }
 
 /// The work that no holder is going to do. What can be on time is taken whole, and the rest as far
 /// as this node has time for it.
-pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
+pub fn abandoned(view: &View<'_>, standing: &Standing<'_>, orphans: &[Orphan]) -> Vec<Pick> {
     let rate = rate(view, view.me, &view.load);
     let queued: Millis = view.load.lanes.iter().map(|lane| lane.ready).sum();
     let is_idle = view.load.running == 0 && queued == 0;
@@ -105,9 +75,9 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
     let is_trifle = is_idle && owed as f64 <= rate * TRIFLE as f64;
     let is_abandoned = |orphan: &Orphan| {
         let (span, silence) = (span(orphan), view.silence(orphan.holder));
-        let (connected, due) = (is_connected(view, orphan), orphan.urgency.due);
+        let (connected, due) = (standing.is_connected(orphan), orphan.urgency.due);
         // The others wait in case the heir cannot run the tasks, or has no time for them.
-        let is_heir = is_heir(view, orphan);
+        let is_heir = standing.is_heir(orphan);
         let turn = if is_heir { 0.0 } else { turn(view, orphan.urgency.home).max(1.0) };
         let grace = (turn * span as f64 / GRACE_SHARE) as Millis;
         let patience = match connected {
@@ -123,7 +93,13 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
             && silence < span / 8
             && orphan.overdue.min(view.now.saturating_sub(due)) > patience / 2 + grace;
         let cheap = is_heir && connected && is_trifle && orphan.overdue.min(silence) > span / 16;
+        // With no home to bring them to, the results only had to wait for as long as they were due.
+        let homeless = connected
+            && due <= view.now
+            && standing.is_home_away(orphan)
+            && silence > span / 2 + grace;
         orphan.holder == view.me
+            || homeless
             || orphan.misplaced
             || (unaware || retired) && orphan.overdue >= grace
             || lost
@@ -143,9 +119,15 @@ pub fn abandoned(view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
 
 impl Desk<'_> {
     /// The work of silent holders that would be lost by waiting any longer, but for the `taken`.
-    pub fn at_risk(&mut self, orphans: &[Orphan], taken: &[Pick], outlet: Outlet) -> Vec<Pick> {
+    pub fn at_risk(
+        &mut self,
+        standing: &Standing<'_>,
+        orphans: &[Orphan],
+        taken: &[Pick],
+        outlet: Outlet,
+    ) -> Vec<Pick> {
         let view = self.view;
-        let stakes = self.stakes(orphans, taken);
+        let stakes = self.stakes(standing, orphans, taken);
         if stakes.is_empty() {
             return Vec::new();
         }
@@ -155,12 +137,18 @@ impl Desk<'_> {
             demand::groups(&[lane], view.now).remove(0)
         };
         let groups: Vec<Group> = stakes.iter().map(group).collect();
+        let outlet =
+            Outlet { rate: outlet.rate * (1.0 + (IDLE_HELP - 1.0) * outlet.slack), ..outlet };
         let (mut market, [side]) = self.open([(view.me, &view.load, outlet)], &groups);
         self.bid_all(&mut market, &side);
         let shifts = &side.supply.shifts;
         let bid = |(group, (&(.., beyond), stake)): (&Group, (&Key, &Stake))| {
             let (left, doubt) = (group.left(view.now), stake.doubted / group.ready);
-            let way = self.way_of_claim(group);
+            // With no way home, the result is still wanted on time by the nodes in reach.
+            let way = match standing.is_home_away(&orphans[stake.parts[0].0]) {
+                true => Way::after(left, left / 4.0),
+                false => self.way(view.me, group),
+            };
             let weight = self.weights.on_time(group);
             let repeat = if beyond { 0.0 } else { REPEAT };
             let value = |(chance, shift): (f64, &Shift)| {
@@ -189,19 +177,17 @@ impl Desk<'_> {
         picks
     }
 
-    /// With no way home from here, the result is still wanted on time by the nodes in reach.
-    fn way_of_claim(&mut self, group: &Group) -> Way {
-        let (view, left) = (self.view, group.left(self.view.now));
-        let lag = mean_delay(self.routes, view, view.me, group.urgency.home).unwrap_or(0.0);
-        let is_away = view.absences.missed_for(group.urgency.home) as f64 > (2.0 * lag).min(left);
-        if is_away { Way::after(left, left / 4.0) } else { self.way(view.me, group) }
-    }
-
-    fn stakes(&mut self, orphans: &[Orphan], taken: &[Pick]) -> BTreeMap<Key, Stake> {
+    fn stakes(
+        &mut self,
+        standing: &Standing<'_>,
+        orphans: &[Orphan],
+        taken: &[Pick],
+    ) -> BTreeMap<Key, Stake> {
         let view = self.view;
         let is_open = |&(index, orphan): &(usize, &Orphan)| {
             view.now < orphan.urgency.due
-                && missed_for(view, orphan) > 0
+                && (orphan.delivers || !standing.is_home_away(orphan))
+                && standing.missed_for(orphan.holder, orphan) > 0
                 && taken.binary_search_by_key(&index, |&(taken, _)| taken).is_err()
         };
         let mut open: Vec<_> = orphans.iter().enumerate().filter(is_open).collect();
@@ -210,11 +196,11 @@ impl Desk<'_> {
         for held in open.chunk_by(|(_, a), (_, b)| a.holder == b.holder) {
             let mut before = 0.0;
             for lot in held.chunk_by(|(_, a), (_, b)| a.urgency == b.urgency) {
-                let (away, doubt, can_do) = self.doubt(lot[0].1);
+                let (away, doubt, can_do) = self.doubt(standing, lot[0].1);
                 for &(index, orphan) in lot {
                     let within = ((can_do - before).max(0.0) as Millis).min(orphan.work);
                     before += orphan.work as f64;
-                    if !is_connected(view, orphan) || !is_heir(view, orphan) {
+                    if !standing.is_connected(orphan) || !standing.is_heir(orphan) {
                         continue;
                     }
                     for (work, beyond) in [(within, false), (orphan.work - within, true)] {
@@ -235,21 +221,26 @@ impl Desk<'_> {
 
     /// The chance that the holder is cut off, the chance that it then delivers nothing in time, and
     /// the most work that it can have done by the deadline.
-    fn doubt(&mut self, orphan: &Orphan) -> (f64, f64, f64) {
+    fn doubt(&mut self, standing: &Standing<'_>, orphan: &Orphan) -> (f64, f64, f64) {
         let (view, holder, urgency) = (self.view, orphan.holder, orphan.urgency);
         let (silence, left) = (view.silence(holder) as f64, (urgency.due - view.now) as f64);
         let least_lag = LEAST_LAG.min(span(orphan) / LEAST_LAG_SHARE).max(1) as f64;
         let usual = mean_delay(self.routes, view, holder, view.me).unwrap_or(0.0);
         let lag = (LAG_SHARE * usual).min(span(orphan) as f64 / 8.0).max(least_lag);
-        let by_chance = (-(missed_for(view, orphan) as f64) / lag).exp();
+        let by_chance = (-(standing.missed_for(orphan.holder, orphan) as f64) / lag).exp();
         let is_cut = |otherwise: f64| AWAY / (AWAY + (1.0 - AWAY) * otherwise);
         // A cut that the forecast foresaw will most likely end when the forecast says.
         let expected = self.ways.news_expected(view, holder, silence);
         let surprise = is_cut(by_chance.max(1.0 - expected)) / is_cut(by_chance);
         let way = self.ways.way(self.routes, view, holder, urgency.home, urgency.due);
         let back = way.chance(0.0, 0.0) * (1.0 - surprise * stays_away(silence, left));
-        let spec = view.fleet.nodes.get(holder.index());
-        let rate = spec.map_or(0.0, |spec| f64::from(spec.slots) * spec.speed);
+        // Those that fell silent with the holder are most likely with it, and share its work.
+        let is_with_it = |&node: &NodeId| {
+            view.silence(node).abs_diff(view.silence(holder)) as f64 <= TOGETHER * silence
+        };
+        let company = neighbours(view, holder).filter(is_with_it).chain([holder]);
+        let specs = company.filter_map(|node| view.fleet.nodes.get(node.index()));
+        let rate: f64 = specs.map(|spec| f64::from(spec.slots) * spec.speed).sum();
         (is_cut(by_chance), 1.0 - back, HOLDER_SHARE * rate * (silence + left))
     }
 }

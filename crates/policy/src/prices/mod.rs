@@ -10,6 +10,7 @@ mod heirs;
 mod market;
 mod outlets;
 mod ranking;
+mod standing;
 mod supply;
 mod trading;
 mod ways;
@@ -19,9 +20,11 @@ use corvid_core::policy::{Freight, LaneId, Load, Orphan, View};
 use corvid_core::time::Millis;
 
 use self::desk::Desk;
+pub use self::heirs::is_missed;
 use self::market::Rule;
 use self::outlets::Outlets;
 use self::ranking::Ranking;
+use self::standing::Standing;
 use self::ways::Ways;
 use crate::claiming::Pick;
 use crate::routes::Routes;
@@ -74,9 +77,12 @@ impl Prices {
     }
 
     pub fn claim(&mut self, routes: &mut Routes, view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
-        let mut picks = heirs::abandoned(view, orphans);
+        let standing = Standing::new(view);
+        let mut picks = heirs::abandoned(view, &standing, orphans);
         let outlet = self.outlets.of(view, view.me, view.me);
-        picks.extend(Desk::new(view, routes, &mut self.ways).at_risk(orphans, &picks, outlet));
+        picks.extend(
+            Desk::new(view, routes, &mut self.ways).at_risk(&standing, orphans, &picks, outlet),
+        );
         // The parts of one orphan are claimed together, from its back.
         picks.sort_unstable();
         picks.dedup_by(|(next, work), (first, sum)| {

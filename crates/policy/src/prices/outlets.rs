@@ -17,15 +17,16 @@ const LIFE: Millis = 30 * MINUTE;
 const TURNAROUND: f64 = 0.5;
 /// How busy the peers are follows about this many of their reports.
 const OBSERVATIONS: f64 = 30.0;
-/// They have plenty of time below the first of these shares, and none above the second.
-const IDLE: f64 = 0.35;
-const BUSY: f64 = 0.6;
+/// They have plenty of time above the first of these shares, and none below the second.
+const IDLE: f64 = 0.65;
+const BUSY: f64 = 0.4;
 
 #[derive(Default)]
 pub struct Outlets {
     since: Millis,
-    /// The share of their time that the peers met lately have had work for.
-    busy: f64,
+    /// The share of their time that the peers met lately have had no work for.
+    free: f64,
+    seen: f64,
     /// For each node, its neighbours with the rate that each lends it and the mean wait for each.
     lent: FxHashMap<NodeId, Vec<(NodeId, f64, f64)>>,
 }
@@ -41,7 +42,7 @@ impl Outlets {
         let (rate, waits) = others
             .fold((0.0, 0.0), |(sum, waits), &(_, rate, wait)| (sum + rate, waits + rate * wait));
         let turnaround = if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 };
-        Outlet { rate, turnaround, slack: ((BUSY - self.busy) / (BUSY - IDLE)).clamp(0.0, 1.0) }
+        Outlet { rate, turnaround, slack: ((self.free - BUSY) / (IDLE - BUSY)).clamp(0.0, 1.0) }
     }
 
     /// Notes how much of a peer's time is spoken for, until the last deadline that it has work for.
@@ -50,7 +51,8 @@ impl Outlets {
         let left = timely().map(|lane| lane.id.urgency.due - view.now).max().unwrap_or(1);
         let work: Millis = timely().map(|lane| lane.ready + lane.waiting).sum();
         let busy = work as f64 / (rate(view, peer, load) * left as f64).max(1.0);
-        self.busy += (busy.min(1.0) - self.busy) / OBSERVATIONS;
+        self.seen = OBSERVATIONS.min(self.seen + 1.0);
+        self.free += ((1.0 - busy).max(0.0) - self.free) / self.seen;
     }
 }
 

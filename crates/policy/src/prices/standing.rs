@@ -1,0 +1,85 @@
+//! Whether a silence is the holder's or this node's own, and who inherits from a holder.
+
+use std::collections::BTreeSet;
+
+use corvid_core::fleet::Role;
+use corvid_core::ids::NodeId;
+use corvid_core::policy::{Orphan, View};
+use corvid_core::time::{HOUR, Millis};
+
+/// How well this node is in touch with the fleet.
+pub struct Standing<'a> {
+    view: &'a View<'a>,
+    /// The age of its news of most of the nodes around it, or of most of the landers among them.
+    cut_off_for: Millis,
+    /// The age of its latest news of any neighbour.
+    alone_for: Millis,
+}
+
+/// The time that the plan allowed, up to a day. Every patience of an heir is a share of it.
+pub fn span(orphan: &Orphan) -> Millis {
+    orphan.span.min(24 * HOUR)
+}
+
+pub fn neighbours<'a>(view: &'a View<'_>, node: NodeId) -> impl Iterator<Item = NodeId> + 'a {
+    view.profile(node).into_iter().flat_map(|profile| &profile.neighbours).map(|&(node, _)| node)
+}
+
+impl<'a> Standing<'a> {
+    pub fn new(view: &'a View<'a>) -> Self {
+        // A team is cut off together, and can be most of what each of its rovers meets.
+        let near = neighbours(view, view.me).flat_map(|node| neighbours(view, node).chain([node]));
+        let near: BTreeSet<_> = near.filter(|&node| view.retired_for(node).is_none()).collect();
+        let of_most = |least: Role| {
+            let nodes = near.iter().filter(|&&node| view.role(node) >= least);
+            let mut ages: Vec<_> = nodes.map(|&node| view.silence(node)).collect();
+            ages.sort_unstable();
+            ages.get(ages.len() / 2).copied()
+        };
+        let widely = [Role::Rover, Role::Lander].into_iter().filter_map(of_most).min();
+        let cut_off_for = view.absences.cut_off_for().max(widely.unwrap_or(0));
+        let alone_for = neighbours(view, view.me).map(|node| view.silence(node)).min().unwrap_or(0);
+        Self { view, cut_off_for, alone_for }
+    }
+
+    /// How long this node has been out of touch with both the plan's home and most of the fleet. A home
+    /// that is alone can accept nothing until others are back in reach.
+    fn away_for(&self, orphan: &Orphan) -> Millis {
+        let (view, home) = (self.view, orphan.urgency.home);
+        self.cut_off_for.min(if home == view.me { self.alone_for } else { view.silence(home) })
+    }
+
+    pub fn is_connected(&self, orphan: &Orphan) -> bool {
+        self.away_for(orphan) < span(orphan) / 8
+    }
+
+    /// The part of a node's silence that is not this node's own.
+    pub fn missed_for(&self, node: NodeId, orphan: &Orphan) -> Millis {
+        self.view.silence(node).saturating_sub(self.away_for(orphan))
+    }
+
+    /// Whether the plan's home is away, and not this node.
+    pub fn is_home_away(&self, orphan: &Orphan) -> bool {
+        self.missed_for(orphan.urgency.home, orphan) > span(orphan) / 8
+    }
+
+    /// Whether this node comes first among those that could run the tasks and have been heard of since
+    /// the holder was. Those are the keepers of the input, or everybody if there is none.
+    pub fn is_heir(&self, orphan: &Orphan) -> bool {
+        let view = self.view;
+        let absence = view.silence(orphan.holder).max(span(orphan) / 4);
+        let is_fit = |&node: &NodeId| {
+            node != orphan.holder
+                && view.fleet.nodes.get(node.index()).is_some_and(|spec| spec.slots > 0)
+                && view.silence(node) < absence / 4 * 3
+                && !view.absences.is_overdue(node)
+        };
+        let order =
+            |&node: &NodeId| (node == orphan.urgency.home, view.role(node), u16::MAX - node.0);
+        let heir = match orphan.keepers {
+            [None, None] => view.fleet.ids().filter(is_fit).max_by_key(order),
+            keepers => keepers.into_iter().flatten().filter(is_fit).max_by_key(order),
+        };
+        heir.is_none_or(|heir| heir == view.me)
+    }
+}
