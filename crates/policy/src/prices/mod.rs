@@ -71,6 +71,7 @@ impl Prices {
         freight: &[Freight],
     ) -> Vec<(LaneId, Millis)> {
         self.outlets.observe(view, peer, load);
+        self.ways.set_slack(self.outlets.slack());
         let mine = (view.me, &view.load, self.outlets.of(view, view.me, peer));
         let theirs = (peer, load, self.outlets.of(view, peer, view.me));
         Desk::new(view, routes, &mut self.ways).trade([mine, theirs], freight, self.sharing)

@@ -42,7 +42,11 @@ impl Outlets {
         let (rate, waits) = others
             .fold((0.0, 0.0), |(sum, waits), &(_, rate, wait)| (sum + rate, waits + rate * wait));
         let turnaround = if rate > 0.0 { TURNAROUND * waits / rate } else { 0.0 };
-        Outlet { rate, turnaround, slack: ((self.free - BUSY) / (IDLE - BUSY)).clamp(0.0, 1.0) }
+        Outlet { rate, turnaround, slack: self.slack() }
+    }
+
+    pub fn slack(&self) -> f64 {
+        ((self.free - BUSY) / (IDLE - BUSY)).clamp(0.0, 1.0)
     }
 
     /// Notes how much of a peer's time is spoken for, until the last deadline that it has work for.

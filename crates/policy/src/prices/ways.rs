@@ -26,7 +26,9 @@ const BRIEF: Millis = 30 * MINUTE;
 /// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
 const DOUBT: f64 = 0.02;
 /// A way that is quicker than usual rests on few contacts, and loses up to this share of its chance.
-const CAUTION: f64 = 0.2;
+/// The more time the fleet has to spare, the less such caution costs.
+const BUSY_CAUTION: f64 = 0.03;
+const IDLE_CAUTION: f64 = 0.2;
 /// How far before a deadline the forecast is searched.
 const LOOKBACK: Millis = 48 * HOUR;
 /// A forecast that ends more than this long before a deadline says nothing about it.
@@ -47,6 +49,7 @@ const KEPT_SEARCHES: usize = 64;
 pub struct Way {
     foreseen: Option<[f64; WAYS]>,
     usual: [f64; WAYS],
+    caution: f64,
 }
 
 impl Way {
@@ -58,7 +61,7 @@ impl Way {
                 / WAYS as f64
         };
         let usual = mean(&self.usual);
-        let trusted = 1.0 - DOUBT - CAUTION * (1.0 - usual);
+        let trusted = 1.0 - DOUBT - self.caution * (1.0 - usual);
         self.foreseen.map_or(usual, |lasts| trusted * mean(&lasts) + DOUBT * usual)
     }
 
@@ -74,7 +77,8 @@ impl Way {
 
     /// For a result that is wanted where it is made, or whose way is unknown.
     pub fn after(left: f64, mean_delay: f64) -> Self {
-        Self { foreseen: None, usual: DELAYS.map(|delays| left - delays * mean_delay) }
+        let usual = DELAYS.map(|delays| left - delays * mean_delay);
+        Self { foreseen: None, usual, caution: 0.0 }
     }
 
     pub fn is_foreseen(&self) -> bool {
@@ -87,6 +91,7 @@ type Leads = Vec<[u32; WAYS]>;
 
 pub struct Ways {
     use_forecast: bool,
+    caution: f64,
     forecast: Arc<Forecast>,
     forecast_end: Millis,
     vicinity: Vicinity,
@@ -101,7 +106,13 @@ pub struct Ways {
 impl Ways {
     pub fn new(use_forecast: bool) -> Self {
         let (forecast, vicinity, lost, searches, news) = Default::default();
-        Self { use_forecast, forecast, forecast_end: 0, vicinity, lost, searches, news }
+        let caution = BUSY_CAUTION;
+        Self { use_forecast, caution, forecast, forecast_end: 0, vicinity, lost, searches, news }
+    }
+
+    /// Takes note of the fleet's spare time, from 0 for none to 1 for plenty.
+    pub fn set_slack(&mut self, slack: f64) {
+        self.caution = BUSY_CAUTION + (IDLE_CAUTION - BUSY_CAUTION) * slack;
     }
 
     /// Forgets the searches that no longer hold.
@@ -156,7 +167,7 @@ impl Ways {
                 .copied()
         });
         let foreseen = leads.flatten().map(|all| all.map(|lead| left - f64::from(lead) * 1e3));
-        Way { foreseen, ..Way::after(left, delay) }
+        Way { foreseen, caution: self.caution, ..Way::after(left, delay) }
     }
 
     /// The chance, by the forecast, of clearly later news from that node than there is.
