@@ -16,6 +16,9 @@ use crate::routes::Routes;
 /// The first shift is at most this share of the horizon, and of the time to the nearest deadline.
 const FIRST_SHARE: f64 = 32.0;
 const NEAREST_SHARE: f64 = 4.0;
+/// It is also at most this share of the time that the ready work needs, unless results take longer
+/// to get home anyway. Work that fits in one shift sees no gain in being shared.
+const BACKLOG_SHARE: f64 = 8.0;
 /// The shifts reach this many times as far as the work needs, so that it can be put off.
 const HEADROOM: f64 = 1.5;
 /// A node counts as cut off once it has had no news of home for this many mean delays.
@@ -112,8 +115,9 @@ impl<'a> Desk<'a> {
     }
 
     /// Where the first shift ends, and where the last does.
-    fn span(&self, parties: &[Party<'_>], groups: &[Vec<Group>], more: &[Group]) -> (f64, f64) {
+    fn span(&mut self, parties: &[Party<'_>], groups: &[Vec<Group>], more: &[Group]) -> (f64, f64) {
         let (mut horizon, mut nearest, mut shortest) = (1.0_f64, f64::MAX, f64::MAX);
+        let mut finest = f64::MAX;
         for (&(node, load, _), groups) in parties.iter().zip(groups) {
             // A node with no slots has all its work to give away, as if it were very slow.
             let rate = rate(self.view, node, load).max(0.1);
@@ -130,20 +134,29 @@ impl<'a> Desk<'a> {
                     nearest = nearest.min(left);
                 }
             }
+            let backlog = groups.iter().map(|group| group.ready).sum::<f64>() / rate;
+            for group in groups.iter().filter(|group| group.ready > 0.0 && node == self.view.me) {
+                finest = finest.min((backlog / BACKLOG_SHARE).max(self.lag(group)));
+            }
             // A claim is put off for as long as it can be.
             let busy = if more.is_empty() { HEADROOM * (arrived + timely) } else { due };
             horizon = horizon.max(busy.min(due)).max(HEADROOM * (timely.min(due) + late));
         }
-        let first = (horizon / FIRST_SHARE).min(nearest / NEAREST_SHARE);
+        let first = (horizon / FIRST_SHARE).min(nearest / NEAREST_SHARE).min(finest);
         let first = first.max(shortest.min(nearest) / 2.0).max(1.0);
         (first, horizon.max(2.0 * first))
+    }
+
+    /// How long the group's results take to get home from the party that is furthest from it.
+    fn lag(&mut self, group: &Group) -> f64 {
+        let delay = |&node: &NodeId| mean_delay(self.routes, self.view, node, group.urgency.home);
+        self.parties.iter().filter_map(delay).fold(0.0, f64::max)
     }
 
     /// What the group's work is worth in each of a party's shifts.
     pub fn values(&mut self, supply: &Supply, group: &Group) -> Vec<f64> {
         let (view, home, left) = (self.view, group.urgency.home, group.left(self.view.now));
-        let delays = self.parties.iter().map(|&node| mean_delay(self.routes, view, node, home));
-        let lag = delays.flatten().fold(0.0, f64::max);
+        let lag = self.lag(group);
         // A node that is cut off has a way home only if the cut ends in time.
         let silence = view.absences.cut_off_for().min(view.silence(home)) as f64;
         let is_cut_off = silence > CUT_OFF_DELAYS * lag.max(LEAST_DELAY as f64);
