@@ -76,6 +76,10 @@ pub struct Tuning {
     pub pick: Choice,
     pub share: Choice,
     pub claims: Claims,
+    /// A unit of work is worth this many times as much as one of the next lower priority. At 2, high
+    /// priorities gain 0.7% when slots are short, and all tasks together lose 3%: see journal/prices.md.
+    /// Raise it where one task of a higher priority matters more than ten of a lower.
+    pub priority_step: f64,
     pub cache: Cache,
     pub haul: Haul,
     pub keep: Keep,
@@ -131,6 +135,7 @@ impl Tuning {
             pick: Choice::Prices,
             share: Choice::Prices,
             claims: Claims::Priced,
+            priority_step: 1.5,
             cache: Cache::Frequent,
             haul: Haul::Worth,
             keep: Keep::Patiently,
@@ -171,6 +176,9 @@ impl Tuning {
         for setting in words {
             match setting.split_once('=')? {
                 ("preempt", value) => tuning.preempt = value.parse().ok()?,
+                ("priority-step", value) => {
+                    tuning.priority_step = value.parse().ok().filter(|s| (1.0..=4.0).contains(s))?
+                }
                 ("pick", value) => tuning.pick = Choice::parse(value)?,
                 ("share", value) => tuning.share = Choice::parse(value)?,
                 ("claims", "priced") => tuning.claims = Claims::Priced,

@@ -6,13 +6,11 @@ use corvid_core::plan::MAX_PRIORITY;
 use corvid_core::policy::{Freight, Lane, LaneId, Urgency};
 use corvid_core::time::Millis;
 
-/// A unit of work is worth this many times as much as one of the next lower priority.
-const PRIORITY_STEP: f64 = 1.5;
 /// Within a priority, every result counts the same, so a unit of a short task is worth more than
 /// one of a long task. This is the greatest such factor.
 const MOST_SHORTNESS: f64 = 64.0;
-/// What late work of the lowest priority is worth, beside work on time.
-const LATE: f64 = 1e-4;
+/// What late work of the highest priority is worth, beside the lowest on time.
+const LATE: f64 = 4e-3;
 /// Lanes bid together if their times to the deadline differ by less than this factor.
 const ALIKE: f64 = 1.12;
 /// With more groups than this, that factor is squared.
@@ -71,11 +69,12 @@ pub fn groups(lanes: &[Lane], now: Millis) -> Vec<Group> {
 pub struct Weights {
     /// For each priority, its longest runtime and the weight that goes with it.
     levels: [(f64, f64); MAX_PRIORITY as usize + 1],
+    step: f64,
 }
 
 impl Weights {
     /// The longest tasks of a priority outweigh the shortest of any lower one.
-    pub fn among<'a>(groups: impl Iterator<Item = &'a Group>, now: Millis) -> Self {
+    pub fn among<'a>(groups: impl Iterator<Item = &'a Group>, step: f64, now: Millis) -> Self {
         let mut runtimes = [(f64::MAX, 0.0_f64); MAX_PRIORITY as usize + 1];
         for group in groups.filter(|group| now < group.urgency.due) {
             let (shortest, longest) = &mut runtimes[level(group)];
@@ -84,10 +83,10 @@ impl Weights {
         let mut next = 1.0;
         let levels = runtimes.map(|(shortest, longest)| {
             let weight = next;
-            next *= PRIORITY_STEP * (longest / shortest).clamp(1.0, MOST_SHORTNESS);
+            next *= step * (longest / shortest).clamp(1.0, MOST_SHORTNESS);
             (longest, weight)
         });
-        Self { levels }
+        Self { levels, step }
     }
 
     pub fn on_time(&self, group: &Group) -> f64 {
@@ -95,9 +94,8 @@ impl Weights {
         weight * (longest / group.task_work).clamp(1.0, MOST_SHORTNESS)
     }
 
-    /// At the highest priority, this is still far less than the lowest is worth on time.
     pub fn late(&self, group: &Group) -> f64 {
-        LATE * PRIORITY_STEP.powi(level(group) as i32)
+        LATE * self.step.powi(level(group) as i32 - i32::from(MAX_PRIORITY))
     }
 }
 

@@ -45,6 +45,7 @@ pub struct Desk<'a> {
     pub routes: &'a mut Routes,
     pub ways: &'a mut Ways,
     pub weights: Weights,
+    step: f64,
     parties: Vec<NodeId>,
 }
 
@@ -76,10 +77,10 @@ impl Side {
 }
 
 impl<'a> Desk<'a> {
-    pub fn new(view: &'a View<'a>, routes: &'a mut Routes, ways: &'a mut Ways) -> Self {
+    pub fn new(view: &'a View<'a>, routes: &'a mut Routes, ways: &'a mut Ways, step: f64) -> Self {
         ways.refresh(view);
-        let weights = Weights::among([].iter(), view.now);
-        Self { view, routes, ways, weights, parties: Vec::new() }
+        let weights = Weights::among([].iter(), step, view.now);
+        Self { view, routes, ways, weights, step, parties: Vec::new() }
     }
 
     pub fn way(&mut self, node: NodeId, group: &Group) -> Way {
@@ -94,7 +95,8 @@ impl<'a> Desk<'a> {
         more: &[Group],
     ) -> (Market, [Side; N]) {
         let groups = parties.map(|(_, load, _)| demand::groups(&load.lanes, self.view.now));
-        self.weights = Weights::among(groups.iter().flatten().chain(more), self.view.now);
+        self.weights =
+            Weights::among(groups.iter().flatten().chain(more), self.step, self.view.now);
         self.parties = parties.iter().map(|&(node, ..)| node).collect();
         let span = self.span(&parties, &groups, more);
         let supplies: [_; N] = std::array::from_fn(|k| {

@@ -33,6 +33,7 @@ use crate::tuning::{Choice, Tuning};
 pub struct Prices {
     picking: Rule,
     sharing: Rule,
+    priority_step: f64,
     ways: Ways,
     outlets: Outlets,
     ranking: Ranking,
@@ -44,6 +45,7 @@ impl Prices {
         Self {
             picking: rule(tuning.pick),
             sharing: rule(tuning.share),
+            priority_step: tuning.priority_step,
             ways: Ways::new(tuning.forecast),
             outlets: Outlets::default(),
             ranking: Ranking::default(),
@@ -57,7 +59,8 @@ impl Prices {
             return ready().next();
         }
         if !self.ranking.holds(view) {
-            self.ranking = Desk::new(view, routes, &mut self.ways).rank(self.picking);
+            self.ranking =
+                Desk::new(view, routes, &mut self.ways, self.priority_step).rank(self.picking);
         }
         ready().min_by_key(|&lane| self.ranking.place(lane))
     }
@@ -74,7 +77,11 @@ impl Prices {
         self.ways.set_slack(self.outlets.slack());
         let mine = (view.me, &view.load, self.outlets.of(view, view.me, peer));
         let theirs = (peer, load, self.outlets.of(view, peer, view.me));
-        Desk::new(view, routes, &mut self.ways).trade([mine, theirs], freight, self.sharing)
+        Desk::new(view, routes, &mut self.ways, self.priority_step).trade(
+            [mine, theirs],
+            freight,
+            self.sharing,
+        )
     }
 
     pub fn claim(&mut self, routes: &mut Routes, view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {
@@ -82,7 +89,8 @@ impl Prices {
         let mut picks = heirs::abandoned(view, &standing, orphans);
         let outlet = self.outlets.of(view, view.me, view.me);
         picks.extend(
-            Desk::new(view, routes, &mut self.ways).at_risk(&standing, orphans, &picks, outlet),
+            Desk::new(view, routes, &mut self.ways, self.priority_step)
+                .at_risk(&standing, orphans, &picks, outlet),
         );
         // The parts of one orphan are claimed together, from its back.
         picks.sort_unstable();

@@ -5,7 +5,7 @@ use corvid_core::ledger::ShardKey;
 use corvid_core::ledger::estimates::Estimate;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Options, Script, Simulation};
+use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
 
@@ -56,9 +56,7 @@ fn a_correction_does_not_wait_for_the_pace_that_other_estimates_set() {
     };
     let plan = block("t", "15ms", 9) + &block("never", "60s", 0);
     let script = Script::new().with("runtime_factor = 100").rovers(4, "64 GB");
-    // This way of sharing stocks any idle peer, so what is left to wait for is the news.
-    let options = Options { policy: "escrow,share=ladder".into(), ..Options::default() };
-    let mut world = script.submit("rover-1", &plan).start_with(options);
+    let mut world = script.submit("rover-1", &plan).start();
     world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
     world.run_for(10 * MINUTE).unwrap();
     world.put_now(NodeId(0), "raw/t", 1_000).unwrap();
