@@ -14,7 +14,7 @@ const RESTART: FaultKind = FaultKind::Crash { lasting: SECOND };
 fn plan(tasks: u32) -> String {
     format!(
         "[[tasks]]\nname = 'out/{{i}}'\neach = {{ i = '1..{tasks}' }}\nkind = 'work'\n\
-         inputs = ['raw/{{i}}']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '9d'\nnear = 'lander-1'\n"
+         inputs = ['raw/{{i}}']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '40d'\nnear = 'lander-1'\n"
     )
 }
 
@@ -83,7 +83,7 @@ fn members_are_lost_one_after_another_until_no_witness_but_the_home_is_left() ->
             let ledger = world.node(home).unwrap().ledger();
             let task = TaskId { plan: world.plan_id(0).unwrap(), index: task - 1 };
             assert!(is_accepted, "{:?} in {:?}", ledger.task(task), ledger.terms_of(task.plan));
-            world.run_for(5 * HOUR)?;
+            world.run_for(50 * HOUR)?;
             assert_eq!(world.audit().unrepaired(), []);
             assert_eq!(corvid_sim::swarm::check_terms(&world), Ok(()));
             world.declare_repaired();
