@@ -1,5 +1,8 @@
 # Votes name runs, not hashes
 
+[Acceptance by terms](acceptance-by-terms.md) has since replaced the stamps, the wariness and the fixed
+panel that this entry describes. Votes still name runs. The files that it names are at 3942560.
+
 A result is accepted when a majority of the plan's witnesses vote for it. This entry records what a
 vote is, why that is safe, and where it stops. The rules are in `crates/core/src/ledger/voting.rs`
 and `panel.rs`.

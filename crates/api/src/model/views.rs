@@ -215,6 +215,7 @@ pub struct PlanStatus {
     pub late: u32,
     /// Until the earliest deadline of a task that is still on its way. Negative when late.
     pub due_in_s: Option<f64>,
+    /// The nodes that vote on its results now.
     pub witnesses: Vec<Peer>,
     /// Who holds the waiting tasks, most first.
     pub holders: Vec<Holding>,

@@ -95,7 +95,7 @@ impl<'a> Nemesis<'a> {
         self.session
             .wait_until(REPAIR_PATIENCE_S, |history| history.repair(&fault) < NEVER)
             .await?;
-        // No call tells when a witness has caught up, so it gets the minute of promise 5.
+        // No call tells when a new term has seated the node, so it gets the minute of promise 5.
         self.session.sleep(60.0).await;
         Ok(())
     }
