@@ -24,10 +24,13 @@ pub struct Panels {
     all: BTreeMap<PanelId, Panel>,
     /// Those to be reviewed, each with when on the local clock.
     due: BTreeMap<PanelId, Millis>,
+    has_standing: bool,
 }
 
 #[derive(Debug, Default)]
 struct Panel {
+    /// Empty until a plan names them, or they are this node's standing panel.
+    witnesses: Vec<NodeId>,
     plans: BTreeSet<PlanId>,
     /// The one whose home should have most seats: the largest of the latest [`SEASON`].
     foremost: Option<((Millis, u32), PlanId)>,
@@ -51,13 +54,19 @@ impl Panels {
         self.all.entry(id).or_default()
     }
 
+    fn add(&mut self, witnesses: Vec<NodeId>) -> &mut Panel {
+        let panel = self.touch(PanelId::of(&witnesses));
+        panel.witnesses = witnesses;
+        panel
+    }
+
     pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
         let id = PanelId::of(&header.witnesses);
         let panel = self.all.entry(id).or_default();
         panel.plans.insert(plan);
         let rank = (header.submitted / SEASON, header.tasks);
         if panel.foremost.is_none_or(|(best, _)| best < rank) {
-            self.touch(id).foremost = Some((rank, plan));
+            self.add(header.witnesses.clone()).foremost = Some((rank, plan));
         }
     }
 
@@ -118,6 +127,10 @@ impl Node {
 
     /// Every change of the ledger must have been reacted to, or an answer could leave out a plan.
     pub(super) fn review_panels(&mut self) {
+        // Only a panel that has a term can replace a lost witness, so this one waits for no plan.
+        if self.caught_up() && !std::mem::replace(&mut self.panels.has_standing, true) {
+            self.own_standing_panel().map(|witnesses| self.panels.add(witnesses));
+        }
         let due = self.panels.due.extract_if(.., |_, at| *at <= self.now);
         for id in Vec::from_iter(due.map(|(id, _)| id)) {
             let Some(mut panel) = self.panels.all.remove(&id) else { continue };
@@ -133,9 +146,8 @@ impl Node {
     }
 
     fn review_panel(&mut self, id: PanelId, panel: &mut Panel) {
-        let founding =
-            || Some(Shared::new(Terms::of(panel.header(&self.ledger)?.witnesses.clone())));
-        let Some(terms) = self.ledger.terms(id).cloned().or_else(founding) else { return };
+        let founding = || Shared::new(Terms::of(panel.witnesses.clone()));
+        let terms = self.ledger.terms(id).cloned().unwrap_or_else(founding);
         let opened = terms.opened().map(|term| term.id);
         if panel.opened.0 != opened {
             panel.opened = (opened, self.now);
@@ -200,7 +212,7 @@ impl Node {
         };
         let propose = || terms.propose(self.start, seats(), outlook.starts(), outlook.retired());
         let again =
-            [turn_at, outlook.changes_in.map(|span| self.now + span), Some(panel.stays_until)];
+            [turn_at, outlook.changes_in().map(|span| self.now + span), Some(panel.stays_until)];
         let again = again.into_iter().flatten().filter(|&at| at > self.now).min();
         (is_called_for.then(propose).flatten(), again)
     }

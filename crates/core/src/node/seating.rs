@@ -55,34 +55,37 @@ pub struct Choosing<'a> {
 pub struct Outlook {
     me: NodeId,
     nodes: BTreeMap<NodeId, Sighting>,
-    /// A longer silence makes a node absent. `None` where links are steady, and only they count.
-    patience: Option<Millis>,
-    /// How soon a node becomes absent by a lost link alone.
-    pub changes_in: Option<Millis>,
+    /// A longer silence makes a node absent.
+    patience: Millis,
+    /// Links are steady here, so a node that has no link and sends no news is soon absent.
+    is_steady: bool,
 }
 
 impl Outlook {
     pub fn new(me: NodeId, nodes: BTreeMap<NodeId, Sighting>, terms: &Terms, steady: bool) -> Self {
-        let mut outlook = Self { me, nodes, patience: None, changes_in: None };
-        if steady && outlook.can_settle(terms) {
-            let unlinked = outlook.nodes.values().filter(|seen| !seen.is_linked);
-            let left = unlinked.filter_map(|seen| STEADY_GAP.checked_sub(seen.unlinked_for));
-            outlook.changes_in = left.filter(|&left| left > 0).min();
-            return outlook;
-        }
+        let mut outlook = Self { me, nodes, patience: 0, is_steady: steady };
         // Silence is measured against that of a quorum. So a node that is itself cut off misses
         // nobody, and neither does one in a fleet where all news is slow.
         let is_enough = |&age: &Millis| outlook.are_enough(terms, |seen| seen.silence <= age);
         let horizon = outlook.nodes.values().map(|seen| seen.silence).filter(is_enough).min();
-        outlook.patience = Some(ORDINARY_GAP + 2 * horizon.unwrap_or(0));
+        outlook.patience = ORDINARY_GAP + 2 * horizon.unwrap_or(0);
+        outlook.is_steady &= outlook.can_settle(terms);
         outlook
     }
 
+    /// How soon a node may become absent by a lost link.
+    pub fn changes_in(&self) -> Option<Millis> {
+        let unlinked = self.nodes.values().filter(|seen| self.is_steady && !seen.is_linked);
+        let left = unlinked.map(|seen| STEADY_GAP.saturating_sub(seen.unlinked_for));
+        left.filter(|&left| left > 0).min()
+    }
+
     fn is_present(&self, seen: &Sighting) -> bool {
-        let is_recent = match self.patience {
-            Some(patience) => seen.silence < patience,
-            None => seen.unlinked_for < STEADY_GAP,
-        };
+        // News from after the link was lost shows that the node is reached by way of others.
+        let has_gone = self.is_steady
+            && seen.unlinked_for >= STEADY_GAP
+            && seen.silence + STEADY_GAP / 2 >= seen.unlinked_for;
+        let is_recent = seen.silence < self.patience && !has_gone;
         seen.start.is_some() && !seen.is_retired && (seen.is_linked || is_recent)
     }
 

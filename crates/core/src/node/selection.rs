@@ -59,6 +59,16 @@ impl Node {
         Choice { witnesses, warnings }
     }
 
+    /// The standing panel, sorted, if this node is one of its witnesses. In a fleet with landers
+    /// those see to it, which spares every rover a search of the forecast.
+    pub(super) fn own_standing_panel(&self) -> Option<Vec<NodeId>> {
+        let is_left_to_others =
+            !self.is_lander(self.me) && self.fleet.ids().any(|node| self.is_lander(node));
+        let mut panel = (!is_left_to_others).then(|| self.standing_panel(&BTreeMap::new()))??;
+        panel.sort_unstable();
+        (panel.len() > 1 && panel.contains(&self.me)).then_some(panel)
+    }
+
     /// More landers than one panel takes serve several basins, and the first may be far from here.
     fn standing_panel(&self, waits: &BTreeMap<NodeId, Millis>) -> Option<Vec<NodeId>> {
         let landers: Vec<_> = self.fleet.ids().filter(|&node| self.is_lander(node)).collect();

@@ -32,8 +32,11 @@ pub fn check_terms(world: &Simulation) -> Result<(), String> {
             let live = terms.iter().flat_map(|terms| terms.live());
             let seats = live.map(|term| Vec::from_iter(term.seats.iter().map(|it| it.to_string())));
             let (seats, witnesses) = (Vec::from_iter(seats), &header.witnesses);
+            let starts = Vec::from_iter(living.iter().map(|node| node.start_id().to_string()));
+            let agree = living.iter().filter(|node| terms_at(node) == terms).count();
             return Err(format!(
-                "after the calm, plan {plan} with witnesses {witnesses:?} has terms of {seats:?}"
+                "after the calm, plan {plan} with witnesses {witnesses:?} has terms of {seats:?} \
+                 on {agree} of the starts {starts:?}"
             ));
         }
     }

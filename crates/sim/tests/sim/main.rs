@@ -23,6 +23,7 @@ mod stalls;
 mod standing;
 mod stowing;
 mod swarm;
+mod terms;
 mod threads;
 mod waking;
 

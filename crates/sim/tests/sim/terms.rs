@@ -95,6 +95,23 @@ fn members_are_lost_one_after_another_until_no_witness_but_the_home_is_left() ->
 }
 
 #[test]
+fn two_first_witnesses_may_be_lost_in_turn_before_there_is_any_plan() -> Outcome {
+    let mut world = (Script::new().rovers(4, "1 GB").landers(3))
+        .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
+        .with("[[submit]]\nat = '3h'\nnode = 'lander-1'\nplan = 'late.toml'")
+        .start();
+    let [home, lander, rover] = world.ids(["lander-1", "lander-2", "rover-1"]);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    for lost in [lander, rover] {
+        world.run_for(HOUR)?;
+        world.inject(lost, FaultKind::Destroy);
+    }
+    assert!(accepts(&mut world, home, 1, 2 * HOUR));
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
     let script = Script::new().rovers(10, "1 GB").landers(3);
     let mut world = script.submit("rover-8", &plan(1).replace("lander-1", "rover-8")).start();
