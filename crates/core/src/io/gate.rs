@@ -209,7 +209,8 @@ impl<T> Gate<T> {
 }
 
 fn is_for_clients(notice: &Notice) -> bool {
-    matches!(notice, Notice::Final { .. } | Notice::Delivered { .. } | Notice::Retired(_))
+    use Notice::{Delivered, Final, Retired, Saved};
+    matches!(notice, Final { .. } | Delivered { .. } | Saved(_) | Retired(_))
 }
 
 #[cfg(test)]

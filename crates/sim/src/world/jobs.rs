@@ -37,8 +37,8 @@ impl World {
             if !disk.is_rotten(extent.pack) {
                 return self.breach(id, format!("ran {} without the bytes of {name}", job.name));
             }
-            self.report_rot(id, extent.pack);
-            return self.handle(id, Event::Aborted(job.id));
+            // Not in the middle of a step, whose other jobs and messages have yet to go.
+            return self.later(id, 1, Stimulus::JobMetRot(job.id, extent.pack));
         }
         let speed = self.setting.scenario.fleet.node(id).speed;
         if let Some(excess) = self.overcommitment(id, job.share) {

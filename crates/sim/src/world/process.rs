@@ -66,6 +66,7 @@ pub enum Stimulus {
     /// An event that counts only while the process is in this session.
     FromPeer(NodeId, Session, Event),
     JobEnds(JobId),
+    JobMetRot(JobId, PackId),
     OutputSynced(Event),
     Scrub,
     MeasureDisk,
@@ -167,6 +168,10 @@ impl World {
             Stimulus::FromPeer(peer, session, event) => self.hear(id, peer, session, event),
             Stimulus::JobEnds(job) => self.end_job(id, job),
             Stimulus::OutputSynced(event) => self.handle(id, event),
+            Stimulus::JobMetRot(job, pack) => {
+                self.report_rot(id, pack);
+                self.handle(id, Event::Aborted(job));
+            }
             Stimulus::Scrub => self.scrub(id),
             Stimulus::MeasureDisk => {
                 let metadata_bytes = self.hosts[id].disk.measure_metadata();

@@ -125,19 +125,11 @@ impl World {
     }
 
     fn release(&mut self, id: NodeId, step: StepNumber) {
-        let mut jobs = Vec::new();
         while self.process(id).writer.gate.durable() < step {
             for (effect, session) in self.commit_one(id) {
-                match effect {
-                    // Last, since a job that meets rot brings on another release.
-                    Effect::Run(_) | Effect::Stop(_) | Effect::Suspend(_) | Effect::Resume(_) => {
-                        jobs.push(effect)
-                    }
-                    _ => self.carry_out(id, effect, session),
-                }
+                self.carry_out(id, effect, session);
             }
         }
-        jobs.into_iter().for_each(|effect| self.carry_out(id, effect, None));
     }
 
     /// At a power cut, some of the waiting steps reach the disk, and some of their effects get out.
