@@ -82,6 +82,11 @@ impl Script {
     }
 
     pub fn start_with(self, options: Options) -> Simulation {
+        self.start_exactly(Options { thorough: true, ..options })
+    }
+
+    /// Not thorough unless the options say so, for a test that times the nodes and not the checks.
+    pub fn start_exactly(self, options: Options) -> Simulation {
         let scenario = format!(
             "fleet = \"fleet.toml\"\ncontacts = \"contacts.csv\"\nduration = \"10d\"\nseed = {}\n{}",
             self.seed, self.blocks
@@ -94,8 +99,7 @@ impl Script {
         files.extend(self.files);
         files.push(("contacts.csv".into(), "start,end,a,b,rate\n".into()));
         let scenario = Scenario::from_files(&files).unwrap_or_else(|error| panic!("{error}"));
-        Simulation::new(scenario, Options { thorough: true, ..options })
-            .unwrap_or_else(|error| panic!("{error}"))
+        Simulation::new(scenario, options).unwrap_or_else(|error| panic!("{error}"))
     }
 }
 

@@ -80,7 +80,10 @@ impl<T> Gate<T> {
                     self.unsynced
                         .extend(record.shard_keys().map(|it| (RecordKey::Shard(it), step)));
                 }
-                Record::OpenItem { .. } | Record::Partial(_) | Record::Clocks(_) => {}
+                Record::OpenItem { .. }
+                | Record::Partial(_)
+                | Record::Clocks(_)
+                | Record::Running(_) => {}
                 _ => self.opaque = step,
             }
         }

@@ -3,7 +3,7 @@
 use std::error::Error;
 
 use corvid_core::time::{MINUTE, SECOND};
-use corvid_sim::Script;
+use corvid_sim::{Options, Script};
 
 use crate::{FAST, Outcome, audited};
 
@@ -29,7 +29,7 @@ fn later_plans_cost_about_the_same(input: impl Fn(u64) -> String) -> Outcome {
         let submit = format!("[[submit]]\nat = '{}s'\nnode = 'lander-1'\nplan = '{k}.toml'", k + 1);
         script = script.file(&format!("{k}.toml"), &tasks).with(&submit);
     }
-    let mut world = script.start();
+    let mut world = script.start_exactly(Options::default());
     let [rover, lander] = world.ids(["rover-1", "lander-1"]);
     world.connect(rover, lander, FAST);
     world.put_now(rover, "raw/first", 10)?;
