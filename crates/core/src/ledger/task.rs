@@ -29,7 +29,8 @@ pub struct TaskCell {
     pub same: SmallVec<[(RunId, RunId); 0]>,
     /// The most distinct outputs that any node has seen for it, if that is more than one.
     pub mismatches: u8,
-    pub votes: SmallVec<[Vote; 2]>,
+    /// Few cells have any for long, and room for two in each was a twentieth of a rover's memory.
+    pub votes: SmallVec<[Vote; 0]>,
     pub orders: Option<Box<Orders>>,
 }
 
