@@ -35,6 +35,9 @@ and 99.1% for `home-down`, whose worst has 97.2%. That seed has 97.9% with no fa
 is saved in each run, and duplicates are at most 1.5%. The three parts were not measured apart. In the second row,
 5,997 of seed 1's late tasks were at the new home and waited for votes, since a dead witness was never replaced.
 
+After later changes to hauling, scheduling and metadata, both regimes have 99.3% over the six seeds, at 1.28 and 1.46 kB a task.
+Duplicates have risen to 1.6% in each, and two `home-lost` seeds and one `home-down` seed are over 2%.
+
 ## Options that were not built
 
 - **Rewrite the labels.** A manifest is immutable, and copies of it are on many nodes.
@@ -65,8 +68,18 @@ that result's prefix. The check now leaves out a result of a moved plan that was
 The history check's epilogue retires a lander that is a plan's home, and requires exactly one other node to announce
 and serve all its results. That held on eight real processes.
 
-## Left open
+## A home that is a rover
 
-A rover is overdue only after the longest cut that the fleet has seen, or 30 hours. If a rover that is a home is
-destroyed, a plan with a deadline of one sol is therefore late at its successor, unless someone runs `takeover` or
-`retire`. Acting at a share of the deadline would fix that, at the cost of a second home in most ordinary cuts.
+A rover is overdue only after the longest cut that the fleet has seen, or 30 hours. So the plan of a destroyed rover, with a
+deadline of one sol, would be late as a whole at its successor. A lander now joins the homes once the rover has been missed for
+a quarter of a deadline. The rover still leads until it is overdue, so scheduling does not change.
+
+The price is a second home in ordinary cuts. Where two teams submit a plan at a rover and are cut off for 30 hours, on seeds 1 to 4:
+
+| A lander joins | On time | Metadata a task | Link bytes over raw bytes |
+| --- | --: | --: | --: |
+| when the rover is overdue (b7c0537) | 97.35% | 1.16 kB | 3.83 |
+| after a quarter of a deadline (de2f2c0) | 97.35% | 1.47 kB | 4.10 |
+
+The two commits also differ by a few minutes of other changes. The gain was shown only in a test of seven nodes, where all of a
+destroyed rover's plan is on time. A quarter more metadata in such a cut was judged a fair price for not losing a whole plan.

@@ -72,6 +72,16 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(Refused, "knows no plan"):
             self.node.take_over("nothing")
 
+    def test_a_standing_plan_is_cancelled_from_one_repeat_on(self):
+        task = {**example.PLAN["tasks"][0], "name": "daily/{sol}/{site}"}
+        task["inputs"] = ["never"]
+        self.node.submit({"name": "daily", "repeat": {"every": "10h"}, "tasks": [task]})
+        self.node.cancel("daily-2..")
+        for number, cancelled in [(1, 0), (2, 3), (3, 3)]:
+            status = self.node.status(f"daily-{number}")["answer"]
+            self.assertEqual(status["repeat"]["number"], number)
+            self.assertEqual(status["counts"]["cancelled"], cancelled)
+
     def test_a_bad_forecast_or_retirement_is_refused(self):
         with self.assertRaisesRegex(Refused, "not a contact trace"):
             self.node.publish(__file__)

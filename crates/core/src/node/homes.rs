@@ -181,6 +181,7 @@ impl Node {
         };
         last_heard < known.header.submitted.saturating_add(RECENT)
             || known.live_blocks(last_heard).next().is_some()
+            || self.has_repeats_to_come(plan)
             || self.shelf.packs().any(|stored| is_stranded(&stored.manifest))
     }
 

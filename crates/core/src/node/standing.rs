@@ -146,6 +146,21 @@ impl Node {
         self.is_due(self.standing.next_review);
     }
 
+    /// Whether this is the latest repeat of a standing plan that goes on. After a long pause it is old,
+    /// and yet it needs a home to make the next.
+    pub(super) fn has_repeats_to_come(&self, plan: PlanId) -> bool {
+        let mut chains = self.standing.chains.values().filter(|chain| chain.latest.0 == plan);
+        chains.any(|chain| self.next_repeat(chain, chain.latest.1.number).is_some())
+    }
+
+    /// The number of the first repeat after that one which is to be made.
+    fn next_repeat(&self, chain: &Chain, after: u32) -> Option<u32> {
+        let (plan, repeat) = &chain.latest;
+        let (orders, tasks) =
+            (self.ledger.standing_orders(repeat.standing), self.ledger.header(*plan)?.tasks);
+        orders.next_wanted(after.checked_add(1)?, tasks).filter(|&number| repeat.has(number))
+    }
+
     /// Gives the mission time at which to make the next, if that is up to this node.
     pub(super) fn make_repeats(&mut self, standing: StandingId) -> Option<Millis> {
         let mut after = self.standing.chain(standing)?.latest.1.number;
@@ -154,9 +169,7 @@ impl Node {
             let chain = self.standing.chain(standing)?;
             let (latest, Repeat { period, .. }) = chain.latest;
             let known = self.plans.get(&latest).filter(|known| known.home == self.me)?;
-            let orders = self.ledger.standing_orders(standing);
-            let number = orders.next_wanted(after.checked_add(1)?, known.header.tasks);
-            let number = number.filter(|&number| chain.latest.1.has(number))?;
+            let number = self.next_repeat(chain, after)?;
             let ahead = self.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
             let begins = chain.beginning_of(number);
             if begins.saturating_sub(ahead) > self.mission_time() {

@@ -43,7 +43,7 @@ pub struct Progress {
     pub nodes_up: usize,
     pub raw_items: u64,
     pub tasks: u64,
-    /// Accepted, and read back from the submitting node.
+    /// Accepted, and read back from a node.
     pub results: u64,
 }
 

@@ -111,13 +111,9 @@ fn note(stage: &Stage, node: NodeId, host_ns: u64, result: &Announced, read: Has
         // The client was told two things, and the audit must hear both.
         stage.saw(host_ns, node, Evidence::Told(result.notice(result.hash)));
     }
-    let submitted_here = || {
-        let submission = stage.scenario.producer(&result.name);
-        submission.is_some_and(|(index, _)| stage.scenario.submissions[index].node == node)
-    };
-    let counts = result.is_final && submitted_here();
     let mut notes = stage.notes.lock();
     notes.unread_results -= 1;
+    let counts = result.is_final && notes.accepted.insert(result.task);
     notes.progress.results += u64::from(counts);
 }
 

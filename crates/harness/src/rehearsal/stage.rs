@@ -1,11 +1,12 @@
 //! What the players share: the fleet, who is up, and their notes.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use corvid_api::{Client, Code, Problem};
 use corvid_audit::evidence::Evidence;
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
 use parking_lot::Mutex;
@@ -55,6 +56,8 @@ pub struct Notes {
     pub unread_results: u64,
     pub missed_feed_events: u64,
     pub mishaps: Vec<String>,
+    /// The tasks whose final result has been read on any node.
+    pub accepted: HashSet<TaskId>,
     pub progress: Progress,
 }
 

@@ -173,6 +173,17 @@ fn a_standing_plan_outlives_its_home() -> Outcome {
 }
 
 #[test]
+fn a_standing_plan_goes_on_after_a_pause_in_which_its_home_was_lost() -> Outcome {
+    let pause = "[[cancel]]\nat = '1m'\nnode = 'lander-1'\nplan = 'plan-0-2..7'";
+    let mut world = survey("", "20h", pause);
+    world.run_until(5 * SOL)?;
+    world.inject(world.ids(["lander-1"])[0], FaultKind::Destroy);
+    world.run_until(9 * SOL)?;
+    assert_eq!(on_time::<9>(&audited(world))[2..], [0, 0, 0, 0, 0, 0, FRAMES]);
+    Ok(())
+}
+
+#[test]
 fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
     let mut world = survey("", "4 sol", "");
     let [home, heir] = world.ids(["lander-1", "lander-2"]);
