@@ -13,6 +13,8 @@ use crate::time::Millis;
 pub struct Parcel {
     pub tasks: BTreeSet<TaskId>,
     pub work: Millis,
+    /// The size of the pack when a task was last sorted. Asking the vault would read its manifest.
+    pub pack_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -42,13 +44,14 @@ impl Parcels {
     }
 
     /// Sorts up to so many of the tasks that have become ready since the last call, the last first.
-    pub fn sort(&mut self, most: usize, lead_pack: impl Fn(TaskId) -> Option<PackId>) {
+    pub fn sort(&mut self, most: usize, lead_pack: impl Fn(TaskId) -> Option<(PackId, u64)>) {
         for (task, (lane, work)) in std::iter::from_fn(|| self.unsorted.pop_last()).take(most) {
-            let pack = lead_pack(task);
+            let (pack, bytes) = lead_pack(task).unzip();
             self.packs.insert(task, pack);
             let parcel = self.parcels.entry((lane, pack)).or_default();
             parcel.tasks.insert(task);
             parcel.work += work;
+            parcel.pack_bytes = bytes.unwrap_or(0);
         }
     }
 

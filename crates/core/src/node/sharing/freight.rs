@@ -36,7 +36,8 @@ impl Lading<'_> {
 impl Node {
     pub(super) fn sort_parcels(&mut self) {
         let mut parcels = std::mem::take(&mut self.agenda.parcels);
-        parcels.sort(SORTED_TASKS, |task| self.lead_pack(task));
+        let with_size = |pack| Some((pack, self.shelf.get(pack)?.usage.bytes));
+        parcels.sort(SORTED_TASKS, |task| self.lead_pack(task).and_then(with_size));
         self.agenda.parcels = parcels;
     }
 
@@ -50,7 +51,7 @@ impl Node {
 
     /// Leaves out what is on its way to another peer.
     pub(super) fn lading(&self, to: NodeId) -> Lading<'_> {
-        let bytes = |pack: PackId| {
+        let bytes = |pack: PackId, noted: u64| {
             // Its maker keeps a pack for as long as it has room.
             let has = pack.start.node == to
                 || self.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
@@ -60,11 +61,14 @@ impl Node {
             match has {
                 true => Some(0),
                 false if is_promised() => None,
-                false => Some(self.shelf.get(pack).map_or(0, |stored| stored.usage.bytes)),
+                false => {
+                    Some(self.shelf.in_memory(pack).map_or(noted, |stored| stored.usage.bytes))
+                }
             }
         };
         let parcels = self.agenda.parcels.iter().filter_map(|(lane, pack, parcel)| {
-            Some((Freight { lane, work: parcel.work, bytes: pack.map_or(Some(0), bytes)? }, parcel))
+            let bytes = pack.map_or(Some(0), |pack| bytes(pack, parcel.pack_bytes))?;
+            Some((Freight { lane, work: parcel.work, bytes }, parcel))
         });
         let mut parcels: Vec<_> = parcels.collect();
         parcels
