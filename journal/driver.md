@@ -16,6 +16,9 @@ A failed commit ends the whole start: links, tasks and memory. Retrying is unsaf
 failed fsync Linux reports the next one as a success. Restarting takes the path that a crash takes,
 which is tested far more than any recovery path could be.
 
+[bogging-down.md](bogging-down.md) replaces the single queue with a gate that knows what each message
+reveals, and takes payload out of the commit.
+
 ## Transfers
 
 Requests and chunk lengths go on the message lane, and only dataset bytes on the payload lane.
