@@ -37,7 +37,7 @@ pub trait Links {
     /// The share of its latest contacts that the forecast foretold, from 0 to 1.
     fn forecast_share(&self) -> f64;
 
-    /// The results here that other nodes await. It takes time to count them.
+    /// The results here that other nodes await, and that can be on time. It takes time to count them.
     fn awaited_bytes(&self) -> u64;
 }
 

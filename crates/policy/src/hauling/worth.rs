@@ -7,7 +7,7 @@
 use std::hash::BuildHasher;
 
 use corvid_core::ids::NodeId;
-use corvid_core::plan::MAX_PRIORITY;
+use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY};
 use corvid_core::policy::{Cargo, Carry, Load, Stake, View};
 use corvid_core::time::{MINUTE, Millis, SECOND};
 use rustc_hash::FxBuildHasher;
@@ -19,14 +19,16 @@ use super::ladder::is_on_the_way;
 use crate::routes::{FAR, Routes, Target};
 use crate::tuning::Tuning;
 
-/// A pack is at stake if it gains each task this much: as much as one future's rescue.
+/// An input is at stake if it gains each task this much: as much as one future's rescue.
 const AT_STAKE: f64 = 1.0 / FUTURES as f64;
-/// Where no deadline is at stake, one step of priority is worth this many times the gain.
+/// Where priority is not strict, one step of it is worth this many times the gain.
 const PRIORITY_STEP: f64 = 1.25;
 /// Promised work could also be done here, so it gains only this share of the time saved.
 const PROMISED_SHARE: f64 = 0.25;
 /// A destination is taken to be there while it is missed for under this share of the `silence`.
 const MISSED_SHARE: u64 = 48;
+/// A contact is long if it will last for this share of a task's time.
+const LONG_SHARE: u64 = 3;
 /// A pack has been left to better placed holders for too long after this many times their delay.
 const STUCK_DELAYS: f64 = 3.0;
 /// A node's need counts for this much when the pack only gets closer to it.
@@ -40,7 +42,7 @@ const POPULAR_ROOM: u64 = 20;
 /// What a pack buys, most valuable first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
-    /// A deadline may depend on it. Priority is strict here.
+    /// A deadline may depend on it.
     AtStake,
     /// It saves time for tasks that have enough.
     Helpful,
@@ -199,7 +201,10 @@ impl Question<'_> {
         timely.or_else(|| {
             is_asked.then(|| match is_for_tasks() {
                 true => self.late(cargo.label.priority),
-                false => Rank { tier: Tier::Helpful, order: self.by_worth(1.0) },
+                false => {
+                    let order = lowness(cargo.label.priority) << 52 | self.by_worth(1.0);
+                    Rank { tier: Tier::Helpful, order }
+                }
             })
         })
     }
@@ -211,7 +216,8 @@ impl Question<'_> {
             return Some(self.late(stake.priority));
         };
         let wait = self.routes.delay(self.view, self.view.me, Target::Node(self.peer));
-        self.timely([Gain::of(stake, PROMISED_SHARE * (wait as f64 / left as f64).min(1.0))])
+        let each = PROMISED_SHARE * (wait as f64 / left as f64).min(1.0);
+        self.timely([Gain { stake, each, is_decisive: false }])
     }
 
     fn as_copy(&mut self, duty: Option<Duty>) -> Option<Rank> {
@@ -259,26 +265,24 @@ impl Question<'_> {
 
     /// Ranks a pack by what it gains tasks that can be on time.
     fn timely(&self, gains: impl IntoIterator<Item = Gain>) -> Option<Rank> {
-        let (now, link) = (self.view.now, self.cargo.link);
-        let (mut worth, mut first) = (None, None);
+        let Self { view, cargo, tuning, .. } = self;
+        let (mut worth, mut first) = (0.0, None::<Rank>);
         for Gain { stake, each, is_decisive } in gains {
-            let weight = PRIORITY_STEP.powi(stake.priority.into());
-            *worth.get_or_insert(0.0) += each * f64::from(stake.tasks) * weight;
+            worth += each * f64::from(stake.tasks) * PRIORITY_STEP.powi(stake.priority.into());
+            let left = stake.due - view.now;
             // In a long contact, what is passed over can wait for a large part of its time.
-            let left = stake.due - now;
-            if is_decisive || link.left as f64 >= AT_STAKE * left as f64 {
-                // What is due after the contact has ended may have other ways, so it goes by worth.
-                let due = if left <= link.left { stake.due / MINUTE } else { u64::MAX };
-                let low = if self.tuning.strict_priority { lowness(stake.priority) } else { 0 };
-                let key = (low, due.min((1 << 26) - 2));
-                first = Some(first.map_or(key, |first| key.min(first)));
-            }
+            let is_at_stake = is_decisive || cargo.link.left >= left / LONG_SHARE;
+            // A shared input also serves the tasks of other priorities that may come to the peer.
+            let priority =
+                if cargo.popular && !is_at_stake { DEFAULT_PRIORITY } else { stake.priority };
+            let low = if tuning.strict_priority { lowness(priority) } else { 0 };
+            // What is due after the contact has ended may have other ways, so it goes by worth.
+            let due = if left <= cargo.link.left { stake.due / MINUTE } else { u64::MAX };
+            let tier = if is_at_stake { Tier::AtStake } else { Tier::Helpful };
+            let rank = Rank { tier, order: low << 52 | due.min((1 << 26) - 2) << 26 };
+            first = Some(first.map_or(rank, |first| first.min(rank)));
         }
-        let order = self.by_worth(worth?);
-        Some(match first {
-            Some((low, due)) => Rank { tier: Tier::AtStake, order: low << 52 | due << 26 | order },
-            None => Rank { tier: Tier::Helpful, order },
-        })
+        first.map(|rank| Rank { order: rank.order | self.by_worth(worth), ..rank })
     }
 
     fn late(&self, priority: u8) -> Rank {

@@ -29,6 +29,7 @@ pub struct Shipping {
     sweeps: Sweeps,
     /// The packs to think again about at the next dispatch.
     changed: Vec<PackId>,
+    renewed_at: Millis,
 }
 
 /// The packs that are kept from some peer because another is about to have them, each with when
@@ -79,12 +80,13 @@ impl Links for Node {
     }
 
     fn awaited_bytes(&self) -> u64 {
-        let awaited_bytes = |&pack: &PackId| {
+        let awaited_bytes = |pack: PackId| {
             let (stored, cell) = (self.shelf.in_memory(pack)?, self.ledger.pack(pack)?);
-            let mut to = stored.manifest.label.to.iter();
-            to.any(|&to| cell.awaited_by(to)).then_some(stored.usage.bytes)
+            let Label { to, due, .. } = &stored.manifest.label;
+            let is_awaited = to.iter().any(|&to| cell.awaited_by(to));
+            (is_awaited && *due > Some(self.mission_time())).then_some(stored.usage.bytes)
         };
-        self.custody.outbound.iter().filter_map(awaited_bytes).sum()
+        self.shipping.sweeps.pressing().filter_map(awaited_bytes).sum()
     }
 }
 
@@ -303,9 +305,12 @@ impl Node {
         }
     }
 
-    /// Has every peer's courier start over, on fresh knowledge of the packs.
+    /// Has the couriers start over, on fresh knowledge of the packs.
     pub(in crate::node) fn renew_couriers(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.courier.forget(self.now));
+        // A contact that began since the last time has had its sweep, and most end before the next.
+        let last = std::mem::replace(&mut self.shipping.renewed_at, self.now);
+        let lasting = self.peers.values_mut().filter(|peer| peer.since <= last);
+        lasting.for_each(|peer| peer.courier.forget(self.now));
         self.shipping.sweeps.relax(|pack| self.custody.outbound.contains(&pack));
         let (outbound, incoming) = (&self.custody.outbound, &self.incoming);
         self.shipping
