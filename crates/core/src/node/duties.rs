@@ -39,7 +39,7 @@ impl Node {
         self.contacts.status_wanted = true;
     }
 
-    /// Queues some of the tasks that had to wait, and asks for another step if any are left.
+    /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
     pub(super) fn work_off_arrears(&mut self) {
         while let Some((plan, tasks)) = self.agenda.arrears.next() {
             self.review_duties(plan, tasks);
@@ -74,9 +74,7 @@ impl Node {
                     updates.extend(ended(tasks));
                     continue;
                 }
-                // Only new duties can wait, so that none is ever out of date.
-                let is_new = || self.agenda.within(plan, tasks.clone()).next().is_none();
-                if tasks.len() > 1 && is_new() && arrears.defer(plan, tasks.clone()) {
+                if arrears.defer(plan, tasks.clone()) {
                     continue;
                 }
                 let demand = block.demand(&self.fleet);

@@ -90,8 +90,8 @@ fn a_huge_plan_is_queued_over_several_steps() {
         let report = bench.hosts[0].node.inspect(0).report(corvid_core::ids::NodeId(0));
         report.queued_tasks.unwrap()
     };
-    assert!(queued(&bench) < 250_000);
-    (0..2).for_each(|_| bench.wait(1));
+    assert!(queued(&bench) < 60_000);
+    (0..10).for_each(|_| bench.wait(1));
     assert_eq!(queued(&bench), 500_000);
 }
 

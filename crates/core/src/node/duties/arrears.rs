@@ -1,42 +1,48 @@
-//! Held tasks that have yet to be put on the agenda.
+//! Held tasks whose duties have yet to be brought up to date.
 //!
-//! A node can be given millions at once, and would answer nobody while it queued them all.
+//! A node can hold millions, and one plan, input or corrected estimate can change them all. It would
+//! answer nobody while it went through them at once. A duty that has ended never waits here.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::ids::PlanId;
+use rangemap::RangeSet;
 
-/// About so many tasks are queued in one step, which takes a few hundredths of a second.
-const TASKS_A_STEP: usize = 200_000;
-/// Fewer than this never wait, so that a small plan is not held up behind a huge one.
+use crate::ids::{PlanId, TaskId};
+
+/// About so many tasks are reviewed in one step, which takes a tenth of a second at most.
+const TASKS_A_STEP: u32 = 50_000;
+/// Fewer than this never wait, so that a job or a small plan is not held up behind a huge one.
 const FEW_TASKS: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Arrears {
-    waiting: VecDeque<(PlanId, Range<u32>)>,
-    queued: usize,
+    waiting: RangeSet<TaskId>,
+    reviewed: u32,
 }
 
 impl Arrears {
     /// Whether these tasks must wait for a later step. They are then kept for it.
     pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>) -> bool {
-        let must_wait = self.queued >= TASKS_A_STEP && tasks.len() >= FEW_TASKS;
+        let must_wait = self.reviewed >= TASKS_A_STEP && tasks.len() >= FEW_TASKS;
         match must_wait {
-            true => self.waiting.push_back((plan, tasks)),
-            false => self.queued += tasks.len(),
+            true => self.waiting.insert(TaskId::range(plan, tasks)),
+            false => self.reviewed = self.reviewed.saturating_add(tasks.len() as u32),
         }
         must_wait
     }
 
-    /// The next tasks to queue, while this step has room for more.
+    /// The next tasks to review, while this step has room for more.
     pub fn next(&mut self) -> Option<(PlanId, Range<u32>)> {
-        (self.queued < TASKS_A_STEP).then(|| self.waiting.pop_front())?
+        let room = TASKS_A_STEP.checked_sub(self.reviewed).filter(|&room| room > 0)?;
+        let Range { start, end } = self.waiting.first()?.clone();
+        let tasks = start.index..end.index.min(start.index + room);
+        self.waiting.remove(TaskId::range(start.plan, tasks.clone()));
+        Some((start.plan, tasks))
     }
 
     /// Tells whether any tasks still wait.
     pub fn end_step(&mut self) -> bool {
-        self.queued = 0;
+        self.reviewed = 0;
         !self.waiting.is_empty()
     }
 }
