@@ -55,8 +55,22 @@ on the commit was built first, and `tests/stuck_sync.rs` showed one output stopp
 tokens. But a job that waited for its output's sync would hold its slot, so `Event::Exited` frees the slot
 first. This was not what bogged landers down, and its gain on the machines was not measured by itself.
 
-Its cost: `Saved` notices first lingered for a second, because a status message no longer forced a
-commit. That showed as 20 to 45% fewer small items a second, and they now call for a commit.
+`Saved` notices first lingered, because a status message no longer forced a commit. The end of a trickle
+was then saved after 1 s in place of 0.15 s, so they now call for a commit.
+
+Throughput is not settled. These are single runs on a two-core virtual machine whose speed varied by half,
+of 3942560 against a build that also had other changes:
+
+| | 3942560 | after |
+| --- | --- | --- |
+| 1 kB items a second, 500 to a call | 84,000; 69,000 | 61,000; 67,000 |
+| The same, one to a call | 14,900; 10,200 | 7,800; 9,800 |
+| 4 MB items, MB/s | 170; 192 | 163; 169 |
+| Tiny results a second | 1,016 | 797 |
+
+On a busy 32-core machine, single items took 13 to 20% less CPU than before, so any loss there is in waiting,
+perhaps for the extra trip to a syncing thread. For tiny results, the driver's threads took a quarter less CPU
+and the engine twice as much, much of it in the agenda.
 
 ## The result
 
