@@ -189,6 +189,12 @@ impl Terms {
         self.proposed.last().or(self.opened())
     }
 
+    /// How many terms in a row have been proposed since one is known to have opened.
+    pub fn attempts(&self) -> u32 {
+        let opened = self.opened().map_or(TermId::FIRST - 1, |term| term.id.number);
+        self.proposed.last().map_or(0, |term| term.id.number.saturating_sub(opened))
+    }
+
     /// The terms that are not moot, lowest first.
     pub fn live(&self) -> impl DoubleEndedIterator<Item = &Term> {
         self.opened().into_iter().chain(&self.proposed)

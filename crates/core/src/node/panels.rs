@@ -13,6 +13,9 @@ use crate::time::{Millis, SECOND, SOL};
 
 /// How long each member leaves the one before it to end a stall, when enough are linked to do so.
 const TURN: Millis = 2 * SECOND;
+/// Another node's proposal is left alone for a [`TURN`] that doubles with each attempt, up to this
+/// often. Otherwise two nodes that cannot see each other would outbid each other for ever.
+const MOST_DOUBLINGS: u32 = 11;
 /// Votes wait while a term is changed. So a term that works stays for this many times as long as
 /// it took to open.
 const LEAST_STAY: u64 = 3;
@@ -40,6 +43,8 @@ struct Panel {
     bid: Option<(Bid, Millis)>,
     /// The open term, and since when on the local clock it is known here.
     opened: (Option<TermId>, Millis),
+    /// The same for the highest term.
+    highest: (Option<TermId>, Millis),
     /// How long this start's last term took to open.
     took: Option<Millis>,
     /// Until then, a term that works is left as it is.
@@ -131,13 +136,17 @@ impl Node {
         if self.caught_up() && !std::mem::replace(&mut self.panels.has_standing, true) {
             self.own_standing_panel().map(|witnesses| self.panels.add(witnesses));
         }
+        let version = self.ledger.version();
         let due = self.panels.due.extract_if(.., |_, at| *at <= self.now);
         for id in Vec::from_iter(due.map(|(id, _)| id)) {
             let Some(mut panel) = self.panels.all.remove(&id) else { continue };
             self.review_panel(id, &mut panel);
             self.panels.all.insert(id, panel);
         }
-        self.settle();
+        // All votes wait for these few facts, so they do not wait for the pace.
+        if self.ledger.version() != version {
+            self.push();
+        }
         // This node's own step waits for others, so it calls for no review at once.
         self.panels.due.values_mut().filter(|at| **at == 0).for_each(|at| *at = self.now + TURN);
         if let Some(&next) = self.panels.due.values().min() {
@@ -151,6 +160,10 @@ impl Node {
         let opened = terms.opened().map(|term| term.id);
         if panel.opened.0 != opened {
             panel.opened = (opened, self.now);
+        }
+        let highest = terms.highest().map(|term| term.id);
+        if panel.highest.0 != highest {
+            panel.highest = (highest, self.now);
         }
         self.drop_spent_testimony(id, panel);
         // What an old disk says before its node has met anyone would only unsettle the others.
@@ -187,6 +200,12 @@ impl Node {
         terms: &Terms,
         outlook: &Outlook,
     ) -> (Option<(Terms, Bid)>, Option<Millis>) {
+        let is_anothers = terms.proposed.last().is_some_and(|term| term.proposer.node != self.me);
+        let left_until = panel.highest.1 + (TURN << terms.attempts().min(MOST_DOUBLINGS));
+        if is_anothers && self.now < left_until {
+            panel.stalled_since = None;
+            return (None, Some(left_until));
+        }
         let turn = outlook.turn_to_end_stall(terms);
         panel.stalled_since = turn.map(|_| panel.stalled_since.unwrap_or(self.now));
         let turn_at = panel.stalled_since.zip(turn).map(|(since, turn)| since + turn * TURN);

@@ -72,8 +72,8 @@ fn a_cut_off_pair_reads_provisional_results() {
     let near = [("mesh/{i}", "copy", "each = { i = '0..2' }\ninputs = ['raw/{i}']\nnear = 'r1'")];
     basin.submit("r1", "sol", &near).exits(0);
     basin.run("r1", "wait sol --until saved --timeout 60s").exits(0);
-    // Two of four witnesses cannot open the first term, so nobody has voted.
-    basin.run("r1", "why mesh/0").says("is saved, and voting resumes once");
+    // Their votes are missing, or their answers if the cut came before the first term opened.
+    basin.run("r1", "why mesh/0").says("is saved, and").says("r3 (heard").says("r4 (heard");
     assert_eq!(basin.run("r1", "get mesh/0").exits(0).says("provisional").out, "frame 0");
     basin.run("r1", "get --plan sol -o out").exits(3);
     basin.run("r1", "get --plan sol -o out --provisional").exits(0);
