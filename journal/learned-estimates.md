@@ -68,3 +68,13 @@ factor on all of them cancels. Some errors even helped it. What learning gave it
   planner's. Leases that were minted before a correction keep their length.
 - Only finished runs teach. Three tasks that are a hundred times too long must end before anything changes.
 - The default time limit of a run still follows the planner's estimate.
+
+## Corrections that flapped
+
+The benchmark of tiny tasks used more processor time than before, all of it in the agenda. We guessed that the new
+sharing handed tasks to and fro, but in the simulator it moved 9,000 of 50,000, and the ladder 21,000. On real processes on
+a crowded machine it moved 973,000. Runs of a few milliseconds swung between 10 and 57 with the load, which is gross by any
+tolerance, so there were 290 corrections. After each, a node compared its queue in the new units with its peers' in the old.
+
+A correction now stands for a quarter of a second, and twice as long for each that follows soon. On the same machine, one run
+each, that gave 9 corrections, 27,000 tasks moved, and 2,600 results a second instead of 900. Tasks of a minute never meet the rule.

@@ -26,6 +26,10 @@ const FIRMER: usize = 4;
 /// a correction it lets twice as many runs pass before it objects to less than this ratio.
 const GROSS: f64 = 2.5;
 const MOST_OBJECTIONS: u32 = 8;
+/// Very short runs vary with the machine's load by more than that. So a correction stands for at least
+/// this long, which doubles with each that follows soon after the last, up to so many times.
+const LEAST_LIFE: Millis = 250;
+const MOST_DOUBLINGS: u32 = 10;
 const MOST_CLASSES: usize = 256;
 
 #[derive(Debug, Default)]
@@ -37,6 +41,22 @@ struct Tally {
     ratios: Vec<[f32; 2]>,
     objections: u32,
     runs_to_pass: u32,
+    /// The latest correction that a run has met, and when the first did.
+    standing: (Option<Correction>, Millis),
+    doublings: u32,
+}
+
+impl Tally {
+    /// Whether the `known` correction has stood for long enough to be replaced.
+    fn may_replace(&mut self, known: Option<Correction>, now: Millis) -> bool {
+        let (last, since) = self.standing;
+        if known != last {
+            let is_soon = last.is_some() && now - since < 4 * (LEAST_LIFE << self.doublings);
+            self.doublings = if is_soon { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
+            self.standing = (known, now);
+        }
+        known.is_none() || now - self.standing.1 >= LEAST_LIFE << self.doublings
+    }
 }
 
 impl Measurements {
@@ -46,11 +66,15 @@ impl Measurements {
         class: Class,
         ratios: [f64; 2],
         known: Option<Correction>,
+        now: Millis,
     ) -> Option<(u8, [Factor; 2])> {
         if self.0.len() >= MOST_CLASSES && !self.0.contains_key(&class) {
             self.0.clear();
         }
         let tally = self.0.entry(class).or_default();
+        if !tally.may_replace(known, now) {
+            return None;
+        }
         tally.ratios.push(ratios.map(|ratio| ratio as f32));
         tally.runs_to_pass = tally.runs_to_pass.saturating_sub(1);
         let runs = Some(tally.ratios.len()).filter(|runs| TALLIES.contains(runs))?;
@@ -101,7 +125,7 @@ impl Node {
         let time = ratio(ran, block.runtime) * self.spec().speed;
         let (class, ratios) = (Class::of(block), [time, ratio(output_bytes, block.output_bytes)]);
         let known = self.ledger.correction(class);
-        if let Some((runs, factors)) = self.slots.measurements.add(class, ratios, known) {
+        if let Some((runs, factors)) = self.slots.measurements.add(class, ratios, known, self.now) {
             self.ledger.correct(class, runs, factors);
             // The pace of its chatter was set by the wrong estimates too.
             self.push();
@@ -125,5 +149,26 @@ impl Node {
         self.contacts.status_wanted = true;
         stale.into_iter().for_each(|(plan, tasks)| self.review_duties(plan, tasks));
         self.set_tempo();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A run a millisecond, of which every other hundred take five times as long.
+    #[test]
+    fn runs_that_swing_with_the_load_are_corrected_ever_less_often() {
+        let (mut measurements, mut known, mut times) = (Measurements::default(), None, Vec::new());
+        for now in 0..60_000 {
+            let ratios = [if now / 100 % 2 == 0 { 10.0 } else { 50.0 }, 1.0];
+            if let Some((runs, factors)) = measurements.add(Class::default(), ratios, known, now) {
+                let mut correction = Correction::default();
+                (correction.runs, correction.factors) = (runs, factors);
+                known = Some(correction);
+                times.push(now);
+            }
+        }
+        assert!(times[0] < 10 && (3..=10).contains(&times.len()), "{times:?}");
     }
 }
