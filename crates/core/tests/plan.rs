@@ -147,6 +147,27 @@ fn has_cycle(tasks: &[Task]) -> bool {
     !left.is_empty()
 }
 
+/// Whether an input that no task makes lies under a task that is built on no name under its own.
+fn reads_inside(tasks: &[Task]) -> bool {
+    let inputs_of: BTreeMap<&str, _> = tasks.iter().map(|task| (&*task.1, &task.3)).collect();
+    let gathers = |folder: &str| {
+        let mut upstream = BTreeSet::from([folder]);
+        for _ in tasks {
+            let inputs = upstream.iter().filter_map(|name| inputs_of.get(name).copied()).flatten();
+            let all = BTreeSet::from_iter(inputs.map(String::as_str).chain([folder]));
+            if std::mem::replace(&mut upstream, all) == upstream {
+                break;
+            }
+        }
+        upstream.iter().any(|name| name.starts_with(&format!("{folder}/")))
+    };
+    let unmade = tasks.iter().flat_map(|task| &task.3).filter(|it| !inputs_of.contains_key(&***it));
+    let folders = unmade.filter_map(|input| {
+        input.rmatch_indices('/').map(|(at, _)| &input[..at]).find(|it| inputs_of.contains_key(it))
+    });
+    BTreeSet::from_iter(folders).into_iter().any(|folder| !gathers(folder))
+}
+
 proptest! {
     #![proptest_config(Config { cases: 1_500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() })]
 
@@ -190,7 +211,7 @@ proptest! {
         let sound_names = tasks.iter().flat_map(|t| t.3.iter().chain([&t.1])).all(|n| check_name(n).is_ok());
         let plan = Plan::new(def, &fleet()).unwrap();
         prop_assert_eq!(plan.check_graph().is_ok(), sound_graph);
-        prop_assert_eq!(plan.check(&fleet()).is_ok(), sound_graph && sound_names);
+        prop_assert_eq!(plan.check(&fleet()).is_ok(), sound_graph && sound_names && !reads_inside(&tasks));
     }
 
     #[test]

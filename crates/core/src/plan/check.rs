@@ -5,7 +5,7 @@ use super::graph::Budget;
 use super::index::ByHead;
 use super::{
     BlockDef, MAX_LISTED_INPUTS, MAX_NAME_BYTES, MAX_PLAN_BYTES, MAX_WIDE_INPUTS, NARROW_INPUTS,
-    Plan, PlanError, Templates, same_version,
+    Plan, PlanError, Templates, Values, same_version,
 };
 use crate::fleet::Fleet;
 use crate::needs::Demand;
@@ -37,6 +37,15 @@ pub(super) fn check_size(encoded_bytes: usize) -> Result<(), PlanError> {
     Ok(())
 }
 
+/// Whether the input has a star that is not written `{*}`, or a variable whose value is just one.
+fn has_wildcard(input: &str, def: &BlockDef) -> bool {
+    let is_star = |(name, values): &(String, Values)| {
+        matches!(values, Values::List(words) if words.iter().any(|word| word == "*"))
+            && input.contains(&format!("{{{name}}}"))
+    };
+    input.contains('*') && input.replace("{*}", "").contains('*') || def.each.iter().any(is_star)
+}
+
 impl Plan {
     /// The checks that only the submitting node makes: kinds, nodes, names used twice, cycles.
     pub fn check(&self, fleet: &Fleet) -> Result<(), PlanError> {
@@ -49,7 +58,8 @@ impl Plan {
             self.check_block(def, templates, fleet).map_err(|error| error.in_block(k))?;
         }
         self.check_width(self)?;
-        self.check_graph()
+        self.check_graph()?;
+        self.check_inputs_outside(self)
     }
 
     /// Refuses a plan whose results no node could hold or send.
@@ -138,6 +148,13 @@ impl Plan {
         templates.name.check_names().map_err(|error| PlanError::of_key("name", error))?;
         for (_, input) in &templates.inputs {
             input.check_names().map_err(|error| PlanError::of_key("inputs", error))?;
+        }
+        if let Some(input) = def.inputs.iter().find(|input| has_wildcard(input, def)) {
+            let cause = format!(
+                "the input {input:?} holds a *, which matches nothing; list the names, as in \
+                 {{0..9}} or {{3,5,7}}, or write {{*}} for a star that is part of the name"
+            );
+            return Err(PlanError::of_key("inputs", cause));
         }
         for (key, nodes) in [("near", templates.near.as_slice()), ("deliver", &templates.deliver)] {
             let mut names = nodes.iter().flat_map(|node| node.all());

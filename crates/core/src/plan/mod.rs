@@ -12,6 +12,7 @@ mod dozing;
 mod draft;
 mod graph;
 mod index;
+mod inside;
 mod keys;
 mod names;
 mod outline;

@@ -1,4 +1,4 @@
-//! Strings with `{variable}` and `{1..9}` holes, filled in by index and matched back to it.
+//! Strings with `{variable}`, `{1..9}` and `{3,5,7}` holes, filled in by index and matched back to it.
 //!
 //! Two mixed-radix numbers pick one string of a template: the *combination* of the block's
 //! variables, and the *variant* of the template's own ranges. Both count last digit fastest.
@@ -26,6 +26,8 @@ pub enum TemplateError {
     RepeatedVariable(String),
     #[error("{{{0}}} is neither a variable of `each` nor a range; write {{{{{0}}}}} to keep it")]
     Unknown(String),
+    #[error("the list {{{0}}} has an item that is empty or a range; write each value out")]
+    BadList(String),
     #[error("a brace has no partner; write {{{{ or }}}} for the brace itself")]
     LoneBrace,
     #[error("more than {MAX_TASKS} combinations")]
@@ -136,7 +138,7 @@ pub struct Template {
 }
 
 impl Template {
-    /// Reads a name. `{{` and `}}` stand for braces.
+    /// Reads a name. `{{` and `}}` stand for braces, and `{*}` for a star. A list counts as a range.
     pub fn name(text: &str, each: &Each) -> Result<Self, TemplateError> {
         let mut template = Self::blank();
         let mut rest = text;
@@ -152,6 +154,8 @@ impl Template {
             (inside, rest) = braced(rest).ok_or(TemplateError::LoneBrace)?;
             match Values::parse_range(inside) {
                 Some(range) => template.push_range(Axis::new(&range)?)?,
+                None if inside == "*" => template.end().push('*'),
+                None if inside.contains(',') => template.push_range(list(inside)?)?,
                 None => template.push_variable(inside, each)?,
             }
         }
@@ -291,7 +295,7 @@ impl Template {
         Self { head: String::new(), holes: Vec::new(), unused: Vec::new(), variants: 1 }
     }
 
-    fn end(&mut self) -> &mut String {
+    pub(super) fn end(&mut self) -> &mut String {
         self.holes.last_mut().map_or(&mut self.head, |hole| &mut hole.tail)
     }
 
@@ -438,6 +442,15 @@ fn spread(digits: &[Digit], base: u32, found: &mut impl FnMut(Range<u32>)) {
     }
 }
 
+/// Reads `3,5,7`.
+fn list(text: &str) -> Result<Axis, TemplateError> {
+    let items = Vec::from_iter(text.split(',').map(|item| item.trim().to_owned()));
+    if items.iter().any(|item| item.is_empty() || Values::parse_range(item).is_some()) {
+        return Err(TemplateError::BadList(text.into()));
+    }
+    Axis::new(&Values::List(items))
+}
+
 /// Splits `{inside}rest`.
 fn braced(text: &str) -> Option<(&str, &str)> {
     let (inside, rest) = text.split_at(text.get(1..)?.find(['{', '}'])? + 1);
@@ -459,7 +472,7 @@ fn multiply(a: u32, b: u32) -> Result<u32, TemplateError> {
 
 /// The text that [`Template::name`] reads as just this name.
 pub(super) fn escape_name(name: &str) -> String {
-    name.replace('{', "{{").replace('}', "}}")
+    name.replace('{', "{{").replace('}', "}}").replace('*', "{*}")
 }
 
 /// The text that [`Template::argument`] reads as just this argument.

@@ -1,5 +1,7 @@
 //! A plan as a spreadsheet, with one row a task.
 
+use std::ops::Range;
+
 use super::TaskBlock;
 use crate::block::{Variables, Word};
 use crate::source::{Error, Flaw, Source, json_cause};
@@ -68,6 +70,29 @@ fn list(row: &Row, column: &str, separates: fn(char) -> bool) -> Result<Vec<Stri
     } else if cell.contains(['"', '\'', '“', '”']) {
         Err(format!("{column}: to quote words, write a JSON list such as [\"a b\", \"c\"]"))
     } else {
-        Ok(cell.split(separates).filter(|word| !word.is_empty()).map(Into::into).collect())
+        let mut lists = lists(cell).filter(|_| column != "args").peekable();
+        let mut in_list = |at: usize| {
+            while lists.next_if(|list| list.end <= at).is_some() {}
+            lists.peek().is_some_and(|list| list.contains(&at))
+        };
+        let mut at = 0;
+        let words = cell.split(|c: char| {
+            at += c.len_utf8();
+            separates(c) && !in_list(at - c.len_utf8())
+        });
+        Ok(words.filter(|word| !word.is_empty()).map(Into::into).collect())
     }
+}
+
+/// Where the cell has single braces, inside which a comma does not end a name.
+fn lists(cell: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut braces = cell.match_indices('{').map(|(at, _)| at).peekable();
+    std::iter::from_fn(move || {
+        loop {
+            let open = braces.next()?;
+            if braces.next_if_eq(&(open + 1)).is_none() {
+                return Some(open..open + cell[open..].find('}')?);
+            }
+        }
+    })
 }
