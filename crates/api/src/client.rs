@@ -152,6 +152,15 @@ impl Client {
         self.post(&["releases"], release).await
     }
 
+    /// Tells what the release would cover, and changes nothing.
+    pub async fn preview_release(&self, release: &Release) -> Result<View<ReleasePreview>> {
+        self.post(&["releases", "preview"], release).await
+    }
+
+    pub async fn usage(&self, query: &UsageQuery) -> Result<View<Usage>> {
+        self.ask(&["usage"], query).await
+    }
+
     pub async fn seal(&self, seal: &Seal) -> Result<Sealed> {
         self.post(&["seals"], seal).await
     }

@@ -6,6 +6,7 @@ mod fleet;
 mod history;
 mod plans;
 mod problem;
+mod usage;
 mod views;
 
 pub use data::*;
@@ -14,4 +15,5 @@ pub use fleet::*;
 pub use history::*;
 pub use plans::*;
 pub use problem::*;
+pub use usage::*;
 pub use views::*;

@@ -1,6 +1,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::{Counts, Peer, TaskState};
+
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -28,6 +30,37 @@ pub enum Selection {
     /// Those whose names start with this.
     Prefix(String),
     Names(Vec<String>),
+    /// By index: from the first of each pair up to, but not including, the second. They must rise.
+    Ranges(Vec<[u32; 2]>),
+}
+
+/// The tasks that pass a filter now. An order for the `ranges` is for just these, even if they move on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Selected {
+    pub counts: Counts,
+    pub ranges: Vec<[u32; 2]>,
+}
+
+/// An input of a waiting task that is not on the answering node. Its holder may have it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Lack {
+    pub name: String,
+    /// That of the task which makes it. Absent for raw data.
+    pub state: Option<TaskState>,
+    /// The answering node has heard that it exists.
+    pub exists: bool,
+    /// Where it was made or seen, or else where it is expected.
+    pub place: Option<Peer>,
+}
+
+/// A plan that the answering node would take. Nothing is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Checked {
+    pub name: String,
+    pub tasks: u32,
+    /// The node already has a plan of equal content.
+    pub known_before: bool,
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -65,7 +98,7 @@ pub struct Redo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ordered {
     pub plan: String,
-    /// How many tasks it applies to.
+    /// How many tasks it applies to. For a retry, those that had failed or were cancelled.
     pub tasks: u32,
     /// How many more it named that were already accepted, which only a withdrawal affects.
     pub too_late: u32,

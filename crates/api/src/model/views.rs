@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::State;
+use super::{Lack, State};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct View<T> {
@@ -106,6 +106,10 @@ pub struct TasksQuery {
     pub prefix: String,
     /// Only tasks in this state.
     pub state: Option<TaskState>,
+    /// Only tasks whose run token this node holds.
+    pub holder: Option<String>,
+    /// Only the waiting tasks that depend on a failed or cancelled one of the plan, or only the others.
+    pub stuck: Option<bool>,
     /// `next` of the page before.
     pub after: Option<String>,
     /// At most this many rows. The default is 1,000.
@@ -361,6 +365,15 @@ pub struct Why {
     pub sentence: String,
     pub task: Option<Task>,
     pub datasets: Vec<Dataset>,
+    /// How many of a waiting task's first 10,000 inputs are not on the answering node.
+    #[serde(default)]
+    pub lacking: u32,
+    /// Twelve of those at most, the furthest from existing first.
+    #[serde(default)]
+    pub lacks: Vec<Lack>,
+    /// A failed or cancelled task on which a waiting one depends, however indirectly.
+    #[serde(default)]
+    pub stuck_behind: Option<String>,
 }
 
 /// Which program, node and inputs made a result.

@@ -76,10 +76,7 @@ impl Node {
             self.push();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
         }
-        self.check_names(&plan, &apart)?;
-        let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
-        warnings.extend(self.releases.warning(&plan));
-        warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        let Choice { witnesses, warnings } = self.weigh(&plan, &apart)?;
 
         let id = plan_id(plan.content_hash(), &witnesses);
         // A header can outlive the only disk that had the rest, so what is missing is written anew.
@@ -99,6 +96,22 @@ impl Node {
         }
         self.push();
         Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
+    }
+
+    /// The warnings that submitting the plan would give, or `None` if this node knows it already.
+    pub fn check_submission(&self, new: &Submission) -> Result<Option<Vec<String>>, Refusal> {
+        if self.find_plan(&new.plan).is_some() {
+            return Ok(None);
+        }
+        Ok(Some(self.weigh(&new.plan, &new.apart)?.warnings))
+    }
+
+    fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
+        self.check_names(plan, apart)?;
+        let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
+        warnings.extend(self.releases.warning(plan));
+        warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        Ok(Choice { witnesses, warnings })
     }
 
     /// Refuses a plan that would make a name which is spoken for. It is known to share none with

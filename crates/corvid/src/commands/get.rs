@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use corvid_api::{
-    Client, Code, Content, Error, GetQuery, ReadOutcome, ReadRequest, TaskState, TasksQuery,
-    ViewQuery, limits, words,
+    Client, Code, Content, DatasetsQuery, Error, GetQuery, Origin, Page, ReadOutcome, ReadRequest,
+    State, TaskState, TasksQuery, ViewQuery, limits, words,
 };
 use corvid_core::time::Millis;
 use corvid_formats::values::show_size;
@@ -17,16 +17,17 @@ use crate::planner::output::{self, Output};
 use crate::planner::patience::Patience;
 use crate::planner::{self, Connection, Freshness};
 
-/// Read a dataset, or all of a plan's results, fetching from other nodes if need be
+/// Read a dataset, all under a prefix or all of a plan's results, fetching from other nodes if need be
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid get hazard/sol-3/rover-7/0 -o hazard.png
   corvid get notes/sol-3 | less
   corvid get --plan sol-3 --prefix hazard/ -o results/
+  corvid get --prefix raw/rover-7/sol-3/ -o frames/
   corvid get raw/rover-9/sol-1/4 -o frame --timeout 6h")]
 pub struct Args {
     /// The dataset's name
-    #[arg(required_unless_present = "plan", conflicts_with = "plan")]
+    #[arg(required_unless_present_any = ["plan", "prefix"], conflicts_with = "plan")]
     name: Option<String>,
     /// Where to write; a tree of files becomes a folder [default: standard output]
     #[arg(short, long, value_name = "PATH", required_if_eq("json", "true"))]
@@ -34,14 +35,14 @@ pub struct Args {
     /// Write this plan's accepted results under --out, each at its name
     #[arg(long, requires = "out")]
     plan: Option<String>,
-    /// With --plan: only results whose names start with this
-    #[arg(long, conflicts_with = "name")]
+    /// Write the datasets on this node whose names start with this; with --plan, only such results
+    #[arg(long, conflicts_with = "name", requires = "out")]
     prefix: Option<String>,
-    /// With --plan: also results that are not yet accepted, as NAME.provisional
+    /// With --plan or --prefix: also results that are not yet accepted, as NAME.provisional
     #[arg(long, conflicts_with = "name")]
     provisional: bool,
     /// Choose one side of a flagged name, by its hash or the start of it
-    #[arg(long, conflicts_with = "plan")]
+    #[arg(long, conflicts_with_all = ["plan", "prefix"])]
     hash: Option<String>,
     /// Read results even if they are withdrawn
     #[arg(long)]
@@ -59,10 +60,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    args.connection.clone().run(async |client, output| match (&args.name, &args.plan, &args.out) {
-        (Some(name), ..) => get_one(client, output, &args, name).await,
-        (None, Some(plan), Some(folder)) => get_plan(client, output, &args, plan, folder).await,
-        _ => unreachable!("clap requires a name, or --plan and --out"),
+    args.connection.clone().run(async |client, output| match (&args.name, &args.out) {
+        (Some(name), _) => get_one(client, output, &args, name).await,
+        (None, Some(folder)) => get_many(client, output, &args, folder).await,
+        _ => unreachable!("clap requires a name, or --out"),
     })
 }
 
@@ -118,7 +119,7 @@ async fn name_full_disk(client: &Client, output: Output) {
 
 #[derive(Default, Serialize)]
 struct Report {
-    /// Accepted results that are now in the folder.
+    /// Accepted results, and raw data, that are now in the folder.
     accepted: u64,
     provisional: u64,
     /// Tasks with no result, or none that is accepted unless --provisional was given.
@@ -133,39 +134,50 @@ struct Report {
     failures: Vec<String>,
 }
 
-async fn get_plan(
+/// The plan's tasks, or else the datasets on the node. Raw data is as final as an accepted result.
+async fn list(
     client: &Client,
-    output: Output,
     args: &Args,
-    plan: &str,
-    folder: &Path,
-) -> Outcome {
-    let mut query = TasksQuery {
-        plan: plan.to_owned(),
-        prefix: args.prefix.clone().unwrap_or_default(),
-        limit: Some(limits::ITEMS),
-        stale: args.freshness.stale,
-        ..TasksQuery::default()
-    };
+    after: Option<String>,
+) -> anyhow::Result<Page<(String, TaskState)>> {
+    let (prefix, limit) = (args.prefix.clone().unwrap_or_default(), Some(limits::ITEMS));
+    let stale = args.freshness.stale;
+    if let Some(plan) = args.plan.clone() {
+        let query = TasksQuery { plan, prefix, after, limit, stale, ..TasksQuery::default() };
+        let Page { rows, next } = client.tasks(&query).await?.answer;
+        return Ok(Page { rows: rows.into_iter().map(|it| (it.name, it.state)).collect(), next });
+    }
+    let query = DatasetsQuery { prefix, after, limit, stale, ..DatasetsQuery::default() };
+    let Page { rows, next } = client.datasets(&query).await?.answer;
+    // A flagged name has a row for each of its sides.
+    let names = rows.chunk_by(|a, b| a.name == b.name).map(|sides| {
+        let is_final =
+            sides.iter().any(|it| it.origin != Origin::Result || it.state == State::Accepted);
+        (sides[0].name.clone(), if is_final { TaskState::Accepted } else { TaskState::Local })
+    });
+    Ok(Page { rows: names.collect(), next })
+}
+
+async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
     let layout = Layout { taken: HashSet::new(), suffix: ".result".into() };
     let mut writer = Writer { client, args, folder, layout, report: Report::default() };
     let bar = output::spinner(String::new());
     // Where a result goes can depend on any other name, so all are listed first.
-    let mut pages: Vec<Vec<String>> = Vec::new();
+    let (mut pages, mut after) = (Vec::new(), None);
     loop {
-        let page = client.tasks(&query).await?.answer;
-        page.rows.iter().for_each(|task| writer.layout.add(&task.name));
+        let page = list(client, args, after).await?;
+        page.rows.iter().for_each(|(name, _)| writer.layout.add(name));
         let (wanted, unfinished): (Vec<_>, Vec<_>) =
-            page.rows.into_iter().partition(|task| match task.state {
+            page.rows.into_iter().partition(|(_, state)| match state {
                 TaskState::Accepted => true,
                 TaskState::Local | TaskState::Saved => args.provisional,
                 _ => false,
             });
-        let due = unfinished.iter().filter(|task| task.state != TaskState::Skipped);
+        let due = unfinished.iter().filter(|(_, state)| *state != TaskState::Skipped);
         writer.report.unfinished += due.count() as u64;
-        pages.push(wanted.into_iter().map(|task| task.name).collect());
-        query.after = page.next;
-        if query.after.is_none() {
+        pages.push(Vec::from_iter(wanted.into_iter().map(|(name, _)| name)));
+        after = page.next;
+        if after.is_none() {
             break;
         }
     }
@@ -192,24 +204,31 @@ async fn get_plan(
     if report.accepted + report.provisional > 0 {
         download::sync(folder)?;
     }
-    show(output, &report, folder)?;
+    let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
+    show(output, &report, noun, folder)?;
+    if args.plan.is_none() {
+        output.note("These are the datasets on this node. Other nodes may have more.");
+    }
     if report.elsewhere > 0 {
         name_full_disk(client, output).await;
     }
     Ok(match report {
         _ if !report.failures.is_empty() || report.withdrawn > 0 => Exit::Failed,
         Report { unfinished: 0, elsewhere: 0, accepted: 0, provisional: 0, .. } => {
-            return Err(Exit::BadInput.because(anyhow!("no task of {plan} has that prefix")));
+            return Err(match &args.plan {
+                Some(plan) => Exit::BadInput.because(anyhow!("no task of {plan} has that prefix")),
+                None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
+            });
         }
         Report { unfinished: 0, elsewhere: 0, .. } => Exit::Done,
         _ => Exit::NotYet,
     })
 }
 
-fn show(output: Output, report: &Report, folder: &Path) -> Outcome {
+fn show(output: Output, report: &Report, noun: &str, folder: &Path) -> Outcome {
     report.failures.iter().for_each(|failure| output.note(format!("error: {failure}")));
     output.show(report, |text| {
-        let accepted = words::count(report.accepted, "accepted result");
+        let accepted = words::count(report.accepted, noun);
         text.line(format!("{accepted} in {}", folder.display()));
         let others = [
             (report.provisional, "provisional, written as NAME.provisional"),

@@ -51,6 +51,7 @@ mod takeover;
 mod tasks;
 mod throttle;
 mod unpin;
+mod usage;
 mod wait;
 mod whereabouts;
 mod why;
@@ -118,6 +119,7 @@ commands! {
     Put => put,
     Get => get,
     Ls => ls,
+    Usage => usage,
     Where => whereabouts,
     Lineage => lineage,
     Pin => pin,

@@ -1,7 +1,9 @@
-use corvid_api::{Release, Released, limits, words};
+use corvid_api::{Client, Release, Released, limits, words};
 use corvid_core::plan::{check_name, check_prefix};
+use corvid_formats::values::show_size;
 
 use crate::exit::{OrBadInput, Outcome};
+use crate::planner::output::Output;
 use crate::planner::{self, Connection};
 
 /// Let the fleet delete data that is no longer needed
@@ -12,6 +14,7 @@ use crate::planner::{self, Connection};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid release --prefix 'raw/rover-{1..60}/sol-3/'
+  corvid release --prefix raw/rover-7/ --dry-run
   corvid release maps/draft-1 maps/draft-2")]
 pub struct Args {
     /// Dataset names; a range such as {0..9} stands for several
@@ -20,6 +23,9 @@ pub struct Args {
     /// Every dataset whose name starts with this, which must end in /; repeatable, and takes ranges
     #[arg(long)]
     prefix: Vec<String>,
+    /// Tell what it would cover on this node, and release nothing
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -30,6 +36,9 @@ pub fn run(args: Args) -> Outcome {
         // A bad name should stop the command before any is released.
         names.iter().try_for_each(|name| check_name(name)).or_bad_input()?;
         prefixes.iter().try_for_each(|p| check_prefix(p)).or_bad_input()?;
+        if args.dry_run {
+            return preview(client, output, &Release { names, prefixes }).await;
+        }
         let named = names.chunks(limits::ITEMS).map(|names| (names, &[][..]));
         let prefixed = prefixes.chunks(limits::ITEMS).map(|prefixes| (&[][..], prefixes));
         let mut all = Released { datasets: 0, deleted: 0 };
@@ -45,4 +54,24 @@ pub fn run(args: Args) -> Outcome {
         output.note("Other nodes follow once they hear of it.");
         exit
     })
+}
+
+async fn preview(client: &Client, output: Output, release: &Release) -> Outcome {
+    let view = client.preview_release(release).await?;
+    let preview = &view.answer;
+    let exit = output.show(&view, |text| {
+        let (datasets, size) =
+            (words::count(preview.datasets, "dataset"), show_size(preview.bytes));
+        text.line(format!("it would release {datasets} of {size} on this node"));
+        preview.examples.iter().for_each(|name| text.line(format!("  {name}")));
+        if let more @ 1.. = preview.datasets - preview.examples.len() as u64 {
+            text.line(format!("  and {more} more"));
+        }
+        if !preview.read_by.is_empty() {
+            let plans = words::list(preview.read_by.iter());
+            text.line(format!("unfinished plans read some of it, which stays until then: {plans}"));
+        }
+    });
+    output.note("Nothing was released. Other nodes may have more that it would cover.");
+    exit
 }

@@ -18,6 +18,12 @@ pub struct Args {
     /// Only tasks in this state
     #[arg(long, value_parser = state())]
     state: Option<TaskState>,
+    /// Only tasks that this node holds
+    #[arg(long, value_name = "NODE")]
+    holder: Option<String>,
+    /// Only waiting tasks that depend on a failed or cancelled one
+    #[arg(long)]
+    stuck: bool,
     #[command(flatten)]
     freshness: Freshness,
     #[command(flatten)]
@@ -34,6 +40,8 @@ pub fn run(args: Args) -> Outcome {
         plan: args.plan,
         prefix: args.prefix.unwrap_or_default(),
         state: args.state,
+        holder: args.holder,
+        stuck: args.stuck.then_some(true),
         after: None,
         limit: Some(limits::ITEMS),
         stale: args.freshness.stale,

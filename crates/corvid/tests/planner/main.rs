@@ -9,6 +9,7 @@ mod homes;
 mod http;
 mod operating;
 mod plans;
+mod prefixes;
 mod python;
 mod standing;
 mod support;

@@ -15,6 +15,7 @@ use corvid_core::fleet::Forecast;
 use corvid_core::io::{Command, Reply, Sealing};
 use corvid_core::ledger::decrees;
 use corvid_core::node::inspect::Inspector;
+use corvid_core::plan::{check_name, check_prefix};
 use corvid_formats::{Source, TraceOptions, parse_trace};
 use futures_util::stream;
 
@@ -33,14 +34,7 @@ pub async fn release(
     State(api): State<Api>,
     Posted(Release { names, prefixes }): Posted<Release>,
 ) -> Result<Json<Released>> {
-    match names.len() + prefixes.len() {
-        0 => return Err(invalid("the release names nothing")),
-        1..=limits::ITEMS => {}
-        _ => {
-            let message = format!("one call releases at most {} names and prefixes", limits::ITEMS);
-            return Err(refuse(Code::TooLarge, message));
-        }
-    }
+    check_release(&names, &prefixes)?;
     let command = Command::Release { prefixes: prefixes.clone(), names: names.clone() };
     let catalogs = api.handle.change(|node, now| {
         let before = node.inspect(now).catalog();
@@ -53,6 +47,19 @@ pub async fn release(
     })
     .await;
     Ok(Json(Released { datasets: before, deleted: before.saturating_sub(after) }))
+}
+
+pub fn check_release(names: &[String], prefixes: &[String]) -> Result<()> {
+    match names.len() + prefixes.len() {
+        0 => return Err(invalid("the release names nothing")),
+        1..=limits::ITEMS => {}
+        _ => {
+            let message = format!("one call releases at most {} names and prefixes", limits::ITEMS);
+            return Err(refuse(Code::TooLarge, message));
+        }
+    }
+    prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
+    Ok(names.iter().try_for_each(|name| check_name(name))?)
 }
 
 /// Declare that nothing more will be put under a prefix
@@ -130,8 +137,7 @@ fn describe(node: &Inspector) -> model::Forecast {
 #[utoipa::path(post, path = "/v1/retirements", request_body = Retire, responses((status = 200, body = Done)))]
 pub async fn retire(State(api): State<Api>, Posted(request): Posted<Retire>) -> Result<Json<Done>> {
     let Retire { node: name, linked } = request;
-    let unknown = || invalid(format!("the fleet has no node {name:?}"));
-    let lost = api.handle.fleet().find(&name).ok_or_else(unknown)?;
+    let lost = api.node_named(&name)?;
     let retired = api.handle.change(move |node, now| {
         // It cannot be undone, and a node that is in contact is more likely a slip than lost.
         if !linked && node.inspect(now).report(lost).linked {

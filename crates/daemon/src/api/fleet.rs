@@ -7,14 +7,22 @@ use axum::extract::State;
 use corvid_api::{
     Contact, Done, Health, Lane, NodeStatus, Throttle, Timeline, VERSION, View, ViewQuery,
 };
+use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::time::Millis;
 
 use super::Api;
 use super::extract::{self, Binary, Posted, Query};
-use super::refusal::Result;
+use super::refusal::{Result, invalid};
 use super::view::{self, Answer};
 use crate::handle::on_disk;
+
+impl Api {
+    pub fn node_named(&self, name: &str) -> Result<NodeId> {
+        let unknown = || invalid(format!("the fleet has no node {name:?}"));
+        self.handle.fleet().find(name).ok_or_else(unknown)
+    }
+}
 
 /// Check that the node is up
 ///

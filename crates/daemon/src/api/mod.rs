@@ -22,6 +22,7 @@ mod read;
 mod refusal;
 mod repeats;
 mod submit;
+mod usage;
 mod view;
 mod why;
 
@@ -148,12 +149,16 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(plans::stuck))
         .routes(routes!(history::history))
         .routes(routes!(plans::tasks))
+        .routes(routes!(plans::selection))
         .routes(routes!(plans::failures))
         .routes(routes!(plans::flags))
         .routes(routes!(orders::order))
         .routes(routes!(orders::redo))
         .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))
+        .routes(routes!(usage::preview_release))
+        .routes(routes!(usage::usage))
+        .routes(routes!(submit::check))
         .routes(routes!(decrees::seal))
         .routes(routes!(decrees::publish, decrees::forecast))
         .routes(routes!(decrees::retire))

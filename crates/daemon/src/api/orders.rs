@@ -42,12 +42,11 @@ pub async fn order(
     }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
+    let retries = matches!(order, Order::Retry);
     let chosen = api.study(true, take, move |(plan, definition), _| {
         let tasks = select(&definition, &request.tasks)?;
-        let count = |wanted: Stage| {
-            let runs = tasks.iter().flat_map(|tasks| plan.stages(tasks.clone()));
-            runs.filter(|(_, stage)| *stage == wanted).map(|(run, _)| run.len() as u32).sum::<u32>()
-        };
+        let counts = plan.count(&tasks);
+        let count = |stage| counts.get(&stage).copied().unwrap_or(0);
         // An order is a fact about tokens, so it would silently miss those that are not here.
         if let unknown @ 1.. = count(Stage::Unknown) {
             let tasks = words::count(unknown, "task");
@@ -56,8 +55,11 @@ pub async fn order(
             return Err(refuse(Code::NotHere, message));
         }
         let too_late = if withdraws { 0 } else { count(Stage::Accepted) };
-        let named: u32 = tasks.iter().map(|tasks| tasks.len() as u32).sum();
-        let ordered = Ordered { plan: plan.id.to_string(), tasks: named - too_late, too_late };
+        let affected = match retries {
+            true => count(Stage::Failed) + count(Stage::Cancelled),
+            false => counts.values().sum::<u32>() - too_late,
+        };
+        let ordered = Ordered { plan: plan.id.to_string(), tasks: affected, too_late };
         Ok((plan.id, tasks, ordered))
     });
     let (plan, tasks, ordered) = chosen.await?.answer?;
@@ -142,6 +144,15 @@ pub fn select(plan: &Plan, selection: &Selection) -> Result<Vec<Range<u32>>> {
                 Err(none(format!("that starts with {prefix:?}")))
             } else {
                 Ok(tasks)
+            }
+        }
+        Selection::Ranges(pairs) => {
+            let rise = pairs.as_flattened().is_sorted() && pairs.iter().all(|[from, to]| from < to);
+            match pairs.last() {
+                Some(&[_, end]) if rise && end <= all.end => {
+                    Ok(pairs.iter().map(|&[from, to]| from..to).collect())
+                }
+                _ => Err(invalid(format!("give one range or more, rising from 0 to {}", all.end))),
             }
         }
         Selection::Names(names) if names.is_empty() => Err(invalid("the order names no task")),

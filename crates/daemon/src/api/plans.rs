@@ -7,11 +7,14 @@ use axum::Json;
 use axum::extract::State;
 use corvid_api::{
     AsOf, Code, Counts, Failure, Flag, FlagsQuery, Holding, NameQuery, Page, PlanQuery, PlanStatus,
-    Side, Stuck, Task, TasksQuery, View, ViewQuery,
+    Selected, Side, Stuck, Task, TasksQuery, View, ViewQuery,
 };
 use corvid_core::ids::TaskId;
+use corvid_core::ledger::runs::ranges_of;
 use corvid_core::ledger::task::Marks;
-use corvid_core::node::inspect::{Inspector, PlanState, Progress, Stage, Taint, flagged_names};
+use corvid_core::node::inspect::{
+    Inspector, PlanState, Progress, Stage, Taint, TaskFilter, flagged_names,
+};
 
 use super::Api;
 use super::extract::{self, Query};
@@ -108,7 +111,7 @@ pub fn counts(progress: &Progress) -> Counts {
 pub async fn stuck(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<Stuck> {
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let stuck = api.study(query.stale, take, |(plan, _), _| Stuck {
-        stuck: plan.stuck(),
+        stuck: plan.stuck_tasks().len() as u32,
         counts: counts(&plan.progress()),
     });
     Ok(Json(stuck.await?))
@@ -120,10 +123,11 @@ pub async fn tasks(State(api): State<Api>, Query(query): Query<TasksQuery>) -> A
     let limit = extract::page_size(query.limit)?;
     let from = query.after.as_deref().map_or(Ok(0), str::parse);
     let from = from.map_err(|_| invalid("after must be the `next` of an earlier page"))?;
-    let in_state = move |stage| query.state.is_none_or(|state| state == view::task_state(stage));
+    let filter = task_filter(&api, &query)?;
+    let TaskFilter { stage, holder, .. } = filter;
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let found = api.study(query.stale, take, move |(plan, _), _| {
-        let indices = plan.search(from, &query.prefix, in_state);
+        let indices = plan.search(from, &filter);
         Vec::from_iter(indices.take(limit + 1).map(|index| TaskId { plan: plan.id, index }))
     });
     let mut tasks = found.await?.answer;
@@ -131,9 +135,37 @@ pub async fn tasks(State(api): State<Api>, Query(query): Query<TasksQuery>) -> A
     tasks.truncate(limit);
     // A task may have moved on since the search.
     let row = move |node: &Inspector, task| {
-        node.task(task).filter(|task| in_state(task.stage)).map(|task| view::task(node, task))
+        let filter = TaskFilter { stage, holder, ..TaskFilter::default() };
+        let task = node.task(task).filter(|task| filter.admits(task.stage, task.holder));
+        task.map(|task| view::task(node, task))
     };
     Ok(Json(api.rows(query.stale, tasks, row).await?.into_page(next)))
+}
+
+/// Count the tasks that a listing would give on all its pages, and name them for an order
+#[utoipa::path(get, path = "/v1/selection", params(TasksQuery), responses((status = 200, body = View<Selected>)))]
+pub async fn selection(
+    State(api): State<Api>,
+    Query(query): Query<TasksQuery>,
+) -> Answer<Selected> {
+    if query.after.is_some() || query.limit.is_some() {
+        return Err(invalid("a selection has no pages, so leave out `after` and `limit`"));
+    }
+    let filter = task_filter(&api, &query)?;
+    let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
+    let selected = api.study(query.stale, take, move |(plan, _), _| {
+        let tasks = ranges_of(plan.search(0, &filter));
+        let progress = Progress { counts: plan.count(&tasks), ..Progress::default() };
+        let ranges = tasks.iter().map(|tasks| [tasks.start, tasks.end]).collect();
+        Selected { counts: counts(&progress), ranges }
+    });
+    Ok(Json(selected.await?))
+}
+
+fn task_filter(api: &Api, query: &TasksQuery) -> Result<TaskFilter> {
+    let holder = query.holder.as_ref().map(|name| api.node_named(name)).transpose()?;
+    let stage = query.state.map(view::stage);
+    Ok(TaskFilter { prefix: query.prefix.clone(), stage, holder, stuck: query.stuck })
 }
 
 /// List a task's failed runs

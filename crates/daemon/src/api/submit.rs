@@ -3,12 +3,13 @@
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use corvid_api::{SubmitQuery, Submitted, limits};
+use corvid_api::{Checked, SubmitQuery, Submitted, limits};
 use corvid_core::io::Reply;
 use corvid_core::node::{Node, Shortage, Submission};
 use corvid_core::plan::Plan;
 use corvid_formats::values::show_size;
 use corvid_formats::{Source, parse_compact_plan};
+use tokio::sync::SemaphorePermit;
 
 use super::Api;
 use super::extract::{self, Query};
@@ -32,31 +33,67 @@ pub async fn submit(
     Query(SubmitQuery { file }): Query<SubmitQuery>,
     body: Body,
 ) -> Result<Json<Submitted>> {
-    let _turn = match body.size_hint().upper() {
-        Some(..=SMALL_PLAN_BYTES) => api.small_plans.acquire().await.expect("it is never closed"),
-        _ => api.bulk_turn().await,
-    };
-    let text = extract::collect(body, limits::PLAN_BYTES).await?;
-    let fleet = api.handle.fleet().clone();
-    // A few lines can stand for millions of tasks, so even a small plan is checked off the runtime.
-    let parsed = on_disk(u64::MAX, move || {
-        let source = Source::from_bytes(file, &text)?;
-        drop(text);
-        parse_compact_plan(&source, &fleet)
-    });
-    api.submit(parsed.await.map_err(invalid)?).await
+    let _turn = api.plan_turn(body.size_hint().upper()).await;
+    api.submit(api.read_plan(file, body).await?).await
+}
+
+/// Check a plan without submitting it
+///
+/// It is refused, or warned of, as a submission would be, but for the room on this node's disk.
+#[utoipa::path(
+    post, path = "/v1/plans/check", params(SubmitQuery),
+    request_body(content = String, content_type = "text/plain"),
+    responses((status = 200, body = Checked)),
+)]
+pub async fn check(
+    State(api): State<Api>,
+    Query(SubmitQuery { file }): Query<SubmitQuery>,
+    body: Body,
+) -> Result<Json<Checked>> {
+    let _turn = api.plan_turn(body.size_hint().upper()).await;
+    let plan = api.read_plan(file, body).await?;
+    let (name, tasks) = (plan.def().name.clone(), plan.task_count());
+    let submission = api.prepare(plan).await?;
+    let warnings = api.handle.query(move |node, _| node.check_submission(&submission)).await??;
+    let known_before = warnings.is_none();
+    Ok(Json(Checked { name, tasks, known_before, warnings: warnings.unwrap_or_default() }))
 }
 
 impl Api {
-    /// The plan must be checked and compact.
-    pub async fn submit(&self, plan: Plan) -> Result<Json<Submitted>> {
-        let name = plan.def().name.clone();
+    async fn plan_turn(&self, bytes: Option<u64>) -> SemaphorePermit<'_> {
+        match bytes {
+            Some(..=SMALL_PLAN_BYTES) => {
+                self.small_plans.acquire().await.expect("it is never closed")
+            }
+            _ => self.bulk_turn().await,
+        }
+    }
+
+    async fn read_plan(&self, file: String, body: Body) -> Result<Plan> {
+        let text = extract::collect(body, limits::PLAN_BYTES).await?;
+        let fleet = self.handle.fleet().clone();
+        // A few lines can stand for millions of tasks, so even a small plan is checked off the runtime.
+        let parsed = on_disk(u64::MAX, move || {
+            let source = Source::from_bytes(file, &text)?;
+            drop(text);
+            parse_compact_plan(&source, &fleet)
+        });
+        parsed.await.map_err(invalid)
+    }
+
+    async fn prepare(&self, plan: Plan) -> Result<Submission> {
         let work = u64::from(plan.task_count()) * BYTES_A_TASK;
         let (outputs, plan) = on_disk(work, move || (plan.outputs_outline().clone(), plan)).await;
         let rivals = move |node: &Node, now| node.inspect(now).definitions_within(&outputs);
         let rivals = self.handle.peek(rivals).await?;
         let work = if rivals.is_empty() { work } else { u64::MAX };
-        let submission = on_disk(work, move || Submission::new(plan, &rivals)).await;
+        Ok(on_disk(work, move || Submission::new(plan, &rivals)).await)
+    }
+
+    /// The plan must be checked and compact.
+    pub async fn submit(&self, plan: Plan) -> Result<Json<Submitted>> {
+        let name = plan.def().name.clone();
+        let submission = self.prepare(plan).await?;
         let submit = |node: &mut Node, now| {
             node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
         };

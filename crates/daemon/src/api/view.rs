@@ -166,6 +166,19 @@ pub fn task_state(stage: Stage) -> TaskState {
     }
 }
 
+pub fn stage(state: TaskState) -> Stage {
+    match state {
+        TaskState::Unknown => Stage::Unknown,
+        TaskState::Waiting => Stage::Waiting,
+        TaskState::Failed => Stage::Failed,
+        TaskState::Cancelled => Stage::Cancelled,
+        TaskState::Skipped => Stage::Skipped,
+        TaskState::Local => Stage::Local,
+        TaskState::Saved => Stage::Saved,
+        TaskState::Accepted => Stage::Accepted,
+    }
+}
+
 pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
     model::Task {
         plan: report.id.plan.to_string(),

@@ -5,7 +5,7 @@ use corvid_api::words::{count, list, span};
 use corvid_api::{Code, NameQuery, View, Why};
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::{
-    Dataset, Hold, Inspector, Stage, TaskReport, Trail, Unreadable, Wait,
+    Dataset, Hold, Inspector, Lack, Stage, TaskReport, Trail, Unreadable, Wait,
 };
 
 use super::Api;
@@ -14,6 +14,7 @@ use super::refusal::refuse;
 use super::view::{self, Answer};
 
 const NAMED_PINS: usize = 8;
+const NAMED_LACKS: usize = 12;
 
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
@@ -22,8 +23,11 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let name = query.name;
         let task = node.producer(&name).and_then(|task| node.task(task));
         let datasets = node.datasets(&name);
+        let waiting = task.as_ref().filter(|task| task.stage == Stage::Waiting).map(|task| task.id);
+        let (lacking, lacks) = waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
+        let behind = waiting.and_then(|id| node.stuck_behind(id));
         let predicate = match (&task, &datasets[..]) {
-            (Some(task), _) => about_task(node, task),
+            (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
             (None, [dataset]) if dataset.flagged => {
                 format!("is flagged, because {}", view::cause_of_flag(&name))
             }
@@ -51,13 +55,26 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             sentence: format!("{name} {predicate}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
+            lacking: lacking as u32,
+            lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
+            stuck_behind: behind.map(|(name, _)| name),
             name,
         })
     })
     .await
 }
 
-fn about_task(node: &Inspector, task: &TaskReport) -> String {
+fn lack(node: &Inspector, Lack { name, stage, exists, place }: Lack) -> corvid_api::Lack {
+    let (state, place) = (stage.map(view::task_state), place.map(|id| view::peer(node, id)));
+    corvid_api::Lack { name, state, exists, place }
+}
+
+fn about_task(
+    node: &Inspector,
+    task: &TaskReport,
+    lack: Option<&Lack>,
+    behind: Option<&(String, Stage)>,
+) -> String {
     if let Some(found) = node.withdrawal(task.id) {
         return view::withdrawal(node, found).phrase(&task.name);
     }
@@ -108,6 +125,10 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
         Wait::Producer(input, Stage::Cancelled) => {
             format!("is stuck, because its input {input} is cancelled")
         }
+        Wait::Producer(..) if let Some((name, stage)) = behind => {
+            let fate = if *stage == Stage::Failed { "failed" } else { "is cancelled" };
+            format!("is stuck behind {name}, which {fate}")
+        }
         Wait::Producer(input, _) => format!("waits for its input {input} to be made{held}"),
         Wait::Input(input) => format!("waits for its input {input} to reach this node{held}"),
         Wait::Flagged(input) => {
@@ -116,7 +137,13 @@ fn about_task(node: &Inspector, task: &TaskReport) -> String {
                 view::cause_of_flag(&input)
             )
         }
-        Wait::Holder => format!("has no result that this node has heard of{held}"),
+        Wait::Holder => {
+            let unheard = lack.filter(|lack| !lack.exists).map_or(String::new(), |lack| {
+                let place = lack.place.map(|id| format!(", which is expected on {}", who(node, id)));
+                format!(", nor has it heard of the input {}{}", lack.name, place.unwrap_or_default())
+            });
+            format!("has no result that this node has heard of{unheard}{held}")
+        }
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
         Wait::Room => {
             format!("waits for room on this node's disk, or for a node that has some{held}")

@@ -174,6 +174,28 @@ impl Catalog {
         (in_memory.count() + under.count() + named.count()) as u64
     }
 
+    /// Visits the copies that [`Self::count`] counts. It reads the manifest of each stowed pack.
+    pub fn visit(
+        &self,
+        names: &BTreeSet<String>,
+        prefixes: &[String],
+        mut visit: impl FnMut(&Item),
+    ) {
+        let under = prefixes.iter().flat_map(|prefix| self.stowed_under(prefix, ""));
+        let named = names.iter().flat_map(|name| self.vault.find(NameKey::of(name)));
+        let named = named.filter(|&pack| self.stowed.contains(pack));
+        let stowed = BTreeSet::from_iter(under.map(|(_, pack)| pack).chain(named));
+        let matches = |item: &&Item| {
+            names.contains(&*item.name) || prefixes.iter().any(|it| item.name.starts_with(it))
+        };
+        for (manifest, _) in &self.packs {
+            manifest.items.iter().filter(matches).for_each(&mut visit);
+        }
+        for manifest in stowed.into_iter().filter_map(|pack| self.vault.manifest(pack)) {
+            manifest.items.iter().filter(matches).for_each(&mut visit);
+        }
+    }
+
     /// The names that are stored with different bytes, or known to be in doubt. Some may repeat.
     pub fn clashes(&self) -> Vec<String> {
         let items = || self.packs.iter().flat_map(|(pack, _)| &pack.items);

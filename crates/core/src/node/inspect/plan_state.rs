@@ -46,6 +46,27 @@ pub struct Progress {
     pub holders: BTreeMap<NodeId, u32>,
 }
 
+/// Each part that is set must hold.
+#[derive(Clone, Debug, Default)]
+pub struct TaskFilter {
+    pub prefix: String,
+    pub stage: Option<Stage>,
+    pub holder: Option<NodeId>,
+    /// Whether it is among the [`PlanState::stuck_tasks`].
+    pub stuck: Option<bool>,
+}
+
+impl TaskFilter {
+    pub fn admits(&self, stage: Stage, holder: Option<NodeId>) -> bool {
+        self.stage.is_none_or(|it| it == stage) && self.holder.is_none_or(|it| Some(it) == holder)
+    }
+}
+
+/// The cell, if a planner is told who holds it.
+pub(super) fn held(cell: Option<&TaskCell>) -> Option<&TaskCell> {
+    cell.filter(|cell| cell.token.is_some() && !cell.skipped())
+}
+
 impl Inspector<'_> {
     pub fn plan_state(&self, id: PlanId) -> Option<PlanState> {
         self.bare_state(id).map(|state| self.defined(state))
@@ -174,18 +195,31 @@ impl PlanState {
         deadlines
     }
 
-    /// The tasks from index `from` on whose names start with `prefix`, and whose stage is wanted.
-    pub fn search(
-        &self,
-        from: u32,
-        prefix: &str,
-        wanted: impl Fn(Stage) -> bool,
-    ) -> impl Iterator<Item = u32> {
+    /// The tasks from index `from` on that pass the filter.
+    pub fn search(&self, from: u32, filter: &TaskFilter) -> impl Iterator<Item = u32> {
         let count = self.definition.as_ref().map_or(0, |plan| plan.task_count());
-        let runs = self.stages(from.min(count)..count).filter(move |&(_, stage)| wanted(stage));
-        runs.flat_map(move |(tasks, _)| {
-            self.definition.iter().flat_map(move |plan| plan.named_under(prefix, tasks.clone()))
+        let stuck = filter.stuck.map(|wanted| (wanted, self.stuck_tasks()));
+        let runs = self.runs(from.min(count)..count).filter(move |&(_, cell)| {
+            filter.admits(self.chances.stage(cell), held(cell).and_then(TaskCell::holder))
+        });
+        let named = runs.flat_map(move |(tasks, _)| {
+            let plans = self.definition.iter();
+            plans.flat_map(move |plan| plan.named_under(&filter.prefix, tasks.clone()))
+        });
+        named.filter(move |task| {
+            stuck
+                .as_ref()
+                .is_none_or(|(wanted, stuck)| stuck.binary_search(task).is_ok() == *wanted)
         })
+    }
+
+    /// How many of these tasks are at each stage.
+    pub fn count(&self, tasks: &[Range<u32>]) -> BTreeMap<Stage, u32> {
+        let mut counts = BTreeMap::new();
+        for (run, stage) in tasks.iter().flat_map(|tasks| self.stages(tasks.clone())) {
+            *counts.entry(stage).or_default() += run.len() as u32;
+        }
+        counts
     }
 
     pub fn flagged_names(&self) -> impl Iterator<Item = String> {
@@ -196,9 +230,9 @@ impl PlanState {
         })
     }
 
-    /// How many waiting tasks depend, however indirectly, on one that failed or was cancelled.
-    pub fn stuck(&self) -> u32 {
-        let Some(plan) = &self.definition else { return 0 };
+    /// The waiting tasks that depend, however indirectly, on one that failed or was cancelled, sorted.
+    pub fn stuck_tasks(&self) -> Vec<u32> {
+        let Some(plan) = &self.definition else { return Vec::new() };
         let mut hopeful = vec![false; plan.task_count() as usize];
         let mut stopped = Vec::new();
         for (tasks, stage) in self.stages(0..plan.task_count()) {
@@ -208,17 +242,18 @@ impl PlanState {
                 _ => {}
             }
         }
-        let mut stuck = 0;
+        let mut stuck = Vec::new();
         while let Some(task) = stopped.pop() {
             plan.consumers(&plan.name(task), |consumers, _| {
                 for consumer in consumers {
                     if std::mem::take(&mut hopeful[consumer as usize]) {
                         stopped.push(consumer);
-                        stuck += 1;
+                        stuck.push(consumer);
                     }
                 }
             });
         }
+        stuck.sort_unstable();
         stuck
     }
 }

@@ -17,6 +17,13 @@ pub enum Stage {
     Accepted,
 }
 
+impl Stage {
+    /// Whether only a retry makes it run.
+    pub fn is_stopped(self) -> bool {
+        matches!(self, Self::Failed | Self::Cancelled)
+    }
+}
+
 /// The runs that gave a result which is not refused, those that a claim gave up on included.
 pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED))

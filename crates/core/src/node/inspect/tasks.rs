@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::plan_state::held;
 use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, Run, TaskCell, Token};
@@ -91,7 +92,7 @@ impl<'a> Inspector<'a> {
         let (name, block, cell) =
             (known.plan.name(id.index), known.plan.block(id.index), self.cell(id));
         let amended = cell.and_then(|cell| cell.orders.as_ref()?.priority);
-        let held = cell.filter(|cell| cell.token.is_some() && !cell.skipped());
+        let held = held(cell);
         Some(TaskReport {
             id,
             kind: block.kind.clone(),

@@ -9,7 +9,7 @@ use crate::node::agenda::State;
 use crate::plan::Plan;
 
 /// The most inputs of a task that are searched for one that is missing.
-const SEARCHED_INPUTS: u32 = 10_000;
+pub(super) const SEARCHED_INPUTS: u32 = 10_000;
 
 /// The next thing that must happen for a task to be accepted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,7 +77,7 @@ impl Inspector<'_> {
             Stage::Skipped => Wait::Never(self.void_input(task, &known.plan)),
             Stage::Failed if self.chances.deadlocked(cell) => Wait::Replacement,
             Stage::Failed => Wait::Retry(cell.failures().map(|run| run.id.start.node).collect()),
-            Stage::Waiting => self.wait_to_run(task, &known.plan),
+            Stage::Waiting => self.wait_to_run(task),
             Stage::Local => standing_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
@@ -96,11 +96,8 @@ impl Inspector<'_> {
         self.node.releases.known.matches(name)
     }
 
-    fn wait_to_run(&self, task: TaskId, plan: &Plan) -> Wait {
-        let count = plan.block(task.index).input_count.min(SEARCHED_INPUTS);
-        let known = &self.node.plans[&task.plan];
-        let real = (0..count).filter(|&position| !known.is_void(task.index, position));
-        let inputs = real.map(|position| plan.input(task.index, position));
+    fn wait_to_run(&self, task: TaskId) -> Wait {
+        let inputs = self.inputs(task).map(|(_, name)| name);
         let lack = |name: &String| self.node.input_copy(task.plan, name).err();
         let absent = inputs.filter(|name| lack(name).is_some());
         if let Some(name) = absent.clone().find(|name| lack(name) == Some(Unreadable::Ambiguous)) {

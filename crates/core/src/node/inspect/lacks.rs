@@ -1,0 +1,76 @@
+//! The inputs that a waiting task may still lack.
+
+use rustc_hash::FxHashSet;
+
+use super::why::SEARCHED_INPUTS;
+use super::{Inspector, Stage, Trail};
+use crate::ids::{NodeId, TaskId};
+use crate::ledger::task::{Site, TaskCell};
+
+/// An input that is not on this node. The task's holder may have it all the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lack {
+    pub name: String,
+    /// That of the task which makes it. Raw data has none.
+    pub stage: Option<Stage>,
+    /// Whether this node has heard that it exists.
+    pub exists: bool,
+    /// Where it was made or seen, or else where it is expected.
+    pub place: Option<NodeId>,
+}
+
+impl Inspector<'_> {
+    /// How many inputs are not on this node, and the `most` that are furthest from existing.
+    pub fn lacks(&self, task: TaskId, most: usize) -> (usize, Vec<Lack>) {
+        let lead = self.node.plans[&task.plan].plan.block(task.index).lead;
+        let site = self.cell(task).and_then(|cell| cell.site);
+        let seen_on = site.filter(|&site| site == Site::of_lead(true, site.node)).map(|it| it.node);
+        let absent =
+            self.inputs(task).filter(|(_, it)| self.node.input_copy(task.plan, it).is_err());
+        let mut lacks = Vec::from_iter(absent.map(|(position, name)| {
+            let Some(maker) = self.node.supplier(task.plan, &name) else {
+                let place = seen_on.filter(|_| position == lead);
+                return Lack { name, stage: None, exists: place.is_some(), place };
+            };
+            let (cell, stage) = (self.cell(maker), self.stage(self.cell(maker)));
+            let holder = cell.and_then(TaskCell::holder).filter(|_| stage == Stage::Waiting);
+            let place = holder.or_else(|| Some(self.best_run(maker)?.0.start.node));
+            Lack { name, stage: Some(stage), exists: stage >= Stage::Local, place }
+        }));
+        lacks.sort_by_key(|lack| (!lack.stage.is_some_and(Stage::is_stopped), lack.exists));
+        let count = lacks.len();
+        lacks.truncate(most);
+        for lack in lacks.iter_mut().filter(|lack| lack.stage.is_none() && !lack.exists) {
+            if let Some(Trail::Raw { expected_on }) = self.trail(&lack.name) {
+                lack.place = expected_on;
+            }
+        }
+        (count, lacks)
+    }
+
+    /// A failed or cancelled task on which this one depends, however indirectly.
+    pub fn stuck_behind(&self, task: TaskId) -> Option<(String, Stage)> {
+        let (mut pending, mut seen) = (vec![task], FxHashSet::default());
+        let mut left = SEARCHED_INPUTS;
+        while let Some(task) = pending.pop() {
+            for (_, name) in self.inputs(task) {
+                left = left.checked_sub(1)?;
+                let Some(maker) = self.node.supplier(task.plan, &name) else { continue };
+                match self.stage(self.cell(maker)) {
+                    stage if stage.is_stopped() => return Some((name, stage)),
+                    Stage::Waiting if seen.insert(maker) => pending.push(maker),
+                    _ => {}
+                }
+            }
+        }
+        None
+    }
+
+    /// A task's inputs with their positions, leaving out those that will never exist.
+    pub(super) fn inputs(&self, task: TaskId) -> impl Iterator<Item = (u32, String)> + Clone {
+        let known = &self.node.plans[&task.plan];
+        let count = known.plan.block(task.index).input_count.min(SEARCHED_INPUTS);
+        let real = (0..count).filter(move |&position| !known.is_void(task.index, position));
+        real.map(move |position| (position, known.plan.input(task.index, position)))
+    }
+}

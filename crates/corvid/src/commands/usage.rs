@@ -1,0 +1,36 @@
+use corvid_api::UsageQuery;
+use corvid_formats::values::show_size;
+
+use crate::exit::Outcome;
+use crate::planner::{Connection, Freshness};
+
+/// Add up the datasets on a node, by folder
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  corvid usage
+  corvid usage raw/rover-7/")]
+pub struct Args {
+    /// Only names that start with this
+    prefix: Option<String>,
+    #[command(flatten)]
+    freshness: Freshness,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> Outcome {
+    let query = UsageQuery { prefix: args.prefix.unwrap_or_default(), stale: args.freshness.stale };
+    args.connection.run(async |client, output| {
+        let view = client.usage(&query).await?;
+        let usage = &view.answer;
+        output.show(&view, |text| {
+            text.row(["PREFIX", "DATASETS", "SIZE"]);
+            let folders = usage.folders.iter().map(|it| (&*it.prefix, it.datasets, it.bytes));
+            for (prefix, datasets, bytes) in
+                folders.chain([("in all", usage.datasets, usage.bytes)])
+            {
+                text.row([prefix, &datasets.to_string(), &show_size(bytes)]);
+            }
+        })
+    })
+}

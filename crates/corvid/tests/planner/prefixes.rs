@@ -1,0 +1,50 @@
+//! Working on many names at once.
+
+use crate::support::Basin;
+
+#[test]
+fn raw_data_is_added_up_read_and_previewed_by_prefix() {
+    let basin = Basin::of(2);
+    for (name, text) in [("raw/a/1", "one"), ("raw/a/2", "three"), ("raw/b/1", "x"), ("rawer", "y")]
+    {
+        basin.put("r1", name, text);
+    }
+    let usage = basin.run("r1", "usage raw/ --json").exits(0).json()["answer"].clone();
+    let folder = |prefix, datasets, bytes| serde_json::json!({ "prefix": prefix, "datasets": datasets, "bytes": bytes });
+    let folders = [folder("raw/a/", 2, 8), folder("raw/b/", 1, 1)];
+    assert_eq!(usage, serde_json::json!({ "datasets": 3, "bytes": 9, "folders": folders }));
+
+    basin.run("r1", "get --prefix raw/a/ -o out").exits(0).says("2 datasets in out");
+    assert_eq!([basin.read("out/raw/a/1"), basin.read("out/raw/a/2")], ["one", "three"]);
+    assert!(!basin.path("out/raw/b").exists());
+    basin.run("r1", "get --prefix raw/c/ -o out").exits(3).says("no dataset on this node");
+
+    basin.submit("r1", "sol", &[("t", "sort", "inputs = ['raw/a/{1,3}']")]).exits(0);
+    let preview = basin.run("r1", "release --prefix raw/a/ rawer --dry-run").exits(0);
+    preview.says("3 datasets of 9 B").says("  raw/a/2").says("until then: sol");
+    basin.run("r1", "release --prefix raw/a --dry-run").exits(2);
+    assert!(!basin.run("r1", "why raw/a/2").exits(0).mentions("released"));
+}
+
+#[test]
+fn tasks_are_listed_by_holder_and_stuck_ones_apart() {
+    let basin = Basin::of(3);
+    let blocks = [
+        ("bad", "broken", ""),
+        ("next", "copy", "inputs = ['bad']"),
+        ("last", "copy", "inputs = ['next']"),
+        ("idle/{1,2}", "copy", "inputs = ['raw/never']\nnear = 'r2'"),
+    ];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    basin.until("r1", "tasks sol --stuck --json", |ran| ran.names() == ["next", "last"]);
+    basin.run("r1", "why last").says("is stuck behind bad, which failed");
+    basin.until("r1", "tasks sol --holder r2 --prefix idle --json", |ran| ran.names().len() == 2);
+    assert!(basin.run("r1", "tasks sol --holder r3 --prefix idle --json").names().is_empty());
+    basin.run("r1", "why idle/1").says("the input raw/never, which is expected on r2");
+    basin.run("r1", "tasks sol --holder r9").exits(2).says("no node \"r9\"");
+    basin.run("r1", "retry sol").exits(0).says("retrying 1 task of");
+
+    let inside = [("tree", "copy", "inputs = ['raw/x']"), ("t", "copy", "inputs = ['tree/a']")];
+    basin.submit("r1", "inside", &inside).exits(2).says("\"tree/a\" lies inside");
+    basin.run("r1", "check plan.toml").exits(2).says("\"tree/a\" lies inside");
+}

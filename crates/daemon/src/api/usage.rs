@@ -1,0 +1,78 @@
+//! What datasets take on this node, and what a release would free.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Json;
+use axum::extract::State;
+use corvid_api::{FolderUsage, Release, ReleasePreview, Usage, UsageQuery, View, limits};
+use corvid_core::node::inspect::{Catalog, Inspector, PlanState, Stage};
+
+use super::extract::{Posted, Query};
+use super::view::Answer;
+use super::{Api, decrees};
+
+const EXAMPLES: usize = 10;
+
+/// Add up the datasets on this node under a prefix, and under each folder next below it
+#[utoipa::path(get, path = "/v1/usage", params(UsageQuery), responses((status = 200, body = View<Usage>)))]
+pub async fn usage(State(api): State<Api>, Query(query): Query<UsageQuery>) -> Answer<Usage> {
+    let _turn = api.bulk_turn().await;
+    let add_up = move |catalog: Catalog, _: &_| {
+        let (mut usage, mut folders) = (Usage::default(), BTreeMap::<String, (u64, u64)>::new());
+        let depth = query.prefix.len();
+        catalog.visit(&BTreeSet::new(), &[query.prefix], |item| {
+            (usage.datasets, usage.bytes) = (usage.datasets + 1, usage.bytes + item.blob.size);
+            if let Some(at) = item.name[depth..].find('/') {
+                let (datasets, bytes) = folders.entry(item.name[..=depth + at].into()).or_default();
+                (*datasets, *bytes) = (*datasets + 1, *bytes + item.blob.size);
+            }
+        });
+        let row = |(prefix, (datasets, bytes))| FolderUsage { prefix, datasets, bytes };
+        usage.folders = folders.into_iter().map(row).collect();
+        usage.folders.sort_by_key(|folder| Reverse(folder.bytes));
+        usage.folders.truncate(limits::ITEMS);
+        usage
+    };
+    Ok(Json(api.study(query.stale, |node| Ok(node.catalog()), add_up).await?))
+}
+
+/// Tell what a release would cover on this node, and change nothing
+#[utoipa::path(post, path = "/v1/releases/preview", request_body = Release, responses((status = 200, body = View<ReleasePreview>)))]
+pub async fn preview_release(
+    State(api): State<Api>,
+    Posted(Release { names, prefixes }): Posted<Release>,
+) -> Answer<ReleasePreview> {
+    decrees::check_release(&names, &prefixes)?;
+    let _turn = api.bulk_turn().await;
+    let take = |node: &Inspector| Ok((node.catalog(), node.plan_states()));
+    // Like the release itself, it does not wait for the node to catch up.
+    let preview = api.study(true, take, move |(catalog, plans), _| {
+        let (names, mut first) = (BTreeSet::from_iter(names), BTreeSet::new());
+        let mut preview = ReleasePreview::default();
+        catalog.visit(&names, &prefixes, |item| {
+            preview.datasets += 1;
+            preview.bytes += item.blob.size;
+            first.insert(item.name.to_string());
+            if first.len() > EXAMPLES {
+                first.pop_last();
+            }
+        });
+        let readers = plans.iter().filter(|plan| still_reads(plan, &names, &prefixes));
+        let read_by = readers.map(|plan| plan.header.name.clone()).collect();
+        ReleasePreview { examples: Vec::from_iter(first), read_by, ..preview }
+    });
+    Ok(Json(preview.await?))
+}
+
+fn still_reads(state: &PlanState, names: &BTreeSet<String>, prefixes: &[String]) -> bool {
+    let Some(plan) = &state.definition else { return false };
+    let reads = |name: &String| {
+        let mut found = false;
+        plan.consumers(name, |_, _| found = true);
+        found
+    };
+    let is_open = |stage| !matches!(stage, Stage::Accepted | Stage::Skipped | Stage::Cancelled);
+    state.stages(state.all()).any(|(_, stage)| is_open(stage))
+        && (prefixes.iter().any(|it| plan.input_under(it).is_some()) || names.iter().any(reads))
+}
