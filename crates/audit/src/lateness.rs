@@ -14,10 +14,12 @@ const BUSY: f64 = 0.85;
 impl Auditor {
     /// `ready` is when the plan and all the raw data behind the task existed.
     pub(crate) fn why_late(&self, task: Task, inputs: &[Source], ready: Option<Millis>) -> Cause {
-        let due = self.tasks.due(task).min(self.end);
+        let due = self.tasks.due(task);
         let journey = &self.progress.journeys[task];
         if self.tasks.cancelled.contains(&task) {
             Cause::Cancelled
+        } else if due > self.end {
+            Cause::NotDue
         } else if ready.is_none_or(|ready| ready > due) {
             Cause::NoInput
         } else if !self.ceiling.allows(task.plan, task.index) {

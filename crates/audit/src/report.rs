@@ -141,6 +141,8 @@ pub struct Leases {
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     Cancelled,
+    /// It is not late: the run ended before its deadline.
+    NotDue,
     /// Raw data behind it did not exist by the deadline.
     NoInput,
     /// No sequence of contacts led from its raw data to the submitting node in time.
@@ -252,9 +254,13 @@ impl fmt::Display for Report {
             "on time     {on_time} of {tasks} tasks, {of_ceiling} of what the contacts allow"
         )?;
         writeln!(f, "accepted    {accepted}, and {} flagged", self.flagged)?;
-        if !self.late.is_empty() {
-            let causes = self.late.iter().map(|(cause, count)| format!("{count} {cause}"));
-            writeln!(f, "late        {}", causes.collect::<Vec<_>>().join(", "))?;
+        let late = self.late.iter().filter(|&(&cause, _)| cause != Cause::NotDue);
+        let causes = Vec::from_iter(late.map(|(cause, count)| format!("{count} {cause}")));
+        if !causes.is_empty() {
+            writeln!(f, "late        {}", causes.join(", "))?;
+        }
+        if let Some(count) = self.late.get(&Cause::NotDue) {
+            writeln!(f, "unfinished  {count} {} when the run ended", Cause::NotDue)?;
         }
         writeln!(f, "wait        {:.0} s median, {:.0} s at p99", wait_s.p50, wait_s.p99)?;
         writeln!(f, "deliveries  {} of {} on time", deliveries.on_time, deliveries.wanted)?;
@@ -289,6 +295,7 @@ impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Cancelled => "cancelled",
+            Self::NotDue => "not yet due",
             Self::NoInput => "no input",
             Self::NoPath => "no path",
             Self::Upstream => "upstream",

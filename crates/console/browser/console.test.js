@@ -1,21 +1,11 @@
 import assert from "node:assert/strict";
 import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { ROOT, Rig, follow, sees, until } from "./rig.js";
+import { ROOT, browserTest, follow, order, sees, until } from "./rig.js";
 
 /** A legal name, made of what is special in HTML, in a script element and in an address. */
 const HOSTILE = `<img src=x onerror=alert(1)></script>"'&state=x#%zz+?`;
-
-function browserTest(title, body) {
-  test(title, async (t) => {
-    const rig = new Rig();
-    t.after(() => rig.close());
-    await body(rig);
-    assert.deepEqual(rig.mishaps, []);
-  });
-}
 
 function planText(name, kind, input) {
   const task = {
@@ -84,6 +74,7 @@ browserTest("a planner follows the demo, from the plan to its picture", async (r
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name: "Download" }).click();
   assert.equal(readFileSync(await (await download).path(), "utf8"), svg);
+  assert.match((await download).suggestedFilename(), /^raw_.*img.*\.svg$/);
 });
 
 browserTest("a node asks for its credential, and says what it cannot know", async (rig) => {
@@ -169,18 +160,14 @@ browserTest(
     await home.getByLabel("Choose a file").setInputFiles(rig.file("sheet.tsv", sheet));
     await home.getByRole("button", { name: "Submit" }).click();
     await follow(home, "sheet");
-    const order = async (words) => {
-      await home.getByRole("button", { name: `${words}…` }).click();
-      await home.getByRole("dialog").getByRole("button", { name: words }).click();
-    };
-    await order("Cancel plan");
+    await order(home, "Cancel plan", "Cancel 1 task");
     await home.getByRole("row", { name: /tiles\/é.*cancelled/ }).waitFor();
-    await order("Retry plan");
+    await order(home, "Retry plan", "Retry 1 task");
     await home.getByRole("row", { name: /tiles\/é.*waiting/ }).waitFor();
     await follow(home, "tiles/é");
-    await order("Cancel task");
+    await order(home, "Cancel task", "Cancel 1 task");
     await sees(home, "tiles/é is cancelled", "cancelled");
-    await order("Retry task");
+    await order(home, "Retry task", "Retry 1 task");
     rig.corvid("put", "--node", folders[0], "raw/frame", rig.file("frame", "pixels"));
     await sees(home, "tiles/é is accepted");
 
@@ -238,7 +225,7 @@ browserTest("a simulation's page agrees with its report, and loads nothing", asy
   await follow(page, HOSTILE);
   await sees(page, `${HOSTILE} was not on time. Raw data behind it did not exist in time.`);
   await follow(page, "Fleet");
-  await page.getByRole("row", { name: /rover-4.*heard .* ago 2 0 B/ }).waitFor();
+  await page.getByRole("row", { name: /rover-4.*destroyed.*heard .* ago 2 0 B/ }).waitFor();
   await follow(page, "Plans");
   await sees(page, `${report.accepted - report.on_time} after the deadline`);
   for (const [tab, text] of [

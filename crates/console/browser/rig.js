@@ -1,11 +1,13 @@
 // Real corvid processes and a real browser, for the tests and the timings.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { test } from "node:test";
 import { setTimeout as pause } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
@@ -46,11 +48,11 @@ export class Rig {
     return child;
   }
 
-  /** Makes a fleet with the synthetic kind `k`. The named nodes dial only each other, on free ports. */
+  /** Makes a fleet with the synthetic kind `k`, and `broken`, which fails. The named nodes dial only each other, on free ports. */
   async init(nodes, names) {
     const fleet = this.file(
       "fleet.toml",
-      `name = "test"\nmax_drift_ppm = 200\n${nodes}[kind.k]\nsynthetic = true\n`,
+      `name = "test"\nmax_drift_ppm = 200\n${nodes}[kind.k]\nsynthetic = true\n[kind.broken]\ncommand = ["false"]\n`,
     );
     this.corvid("init", fleet, "--dir", "fleet", "--time-scale", "60");
     const servers = names.flatMap(() => [createServer(), createServer()]);
@@ -129,4 +131,19 @@ export async function sees(page, text, shot) {
 
 export function follow(page, name) {
   return page.getByRole("link", { name, exact: true }).first().click();
+}
+
+export function browserTest(title, body) {
+  test(title, async (t) => {
+    const rig = new Rig();
+    t.after(() => rig.close());
+    await body(rig);
+    assert.deepEqual(rig.mishaps, []);
+  });
+}
+
+/** Gives the order behind a button, through a dialog that must ask about this many tasks. */
+export async function order(page, button, question) {
+  await page.getByRole("button", { name: `${button}…` }).click();
+  await page.getByRole("dialog").getByRole("button", { name: question, exact: true }).click();
 }

@@ -1,7 +1,7 @@
 // Building and updating the page. Strings only ever become text nodes or attribute values.
 
 const SVG_TAGS = new Set(["svg", "path"]);
-const HANDLERS = ["onclick", "onsubmit", "onchange"];
+const HANDLERS = ["onclick", "onsubmit", "onchange", "oninput"];
 
 /** Makes an element from a tag such as `div.card.wide`, optional attributes, and children. */
 export function h(selector, ...children) {

@@ -73,9 +73,10 @@ export function downloadButton(source, dataset) {
   const download = async () => {
     const bytes = await (await source.read(dataset, true)).blob();
     const url = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
+    // A file's name cannot hold folders, and its last part alone is often shared by many datasets.
     h("a", {
       href: url,
-      download: dataset.name.split("/").at(-1) + (dataset.tree ? ".tar" : ""),
+      download: dataset.name.replaceAll("/", "_") + (dataset.tree ? ".tar" : ""),
     }).click();
     URL.revokeObjectURL(url);
     return `Downloaded ${size(bytes.size)}.`;

@@ -2,7 +2,7 @@
 
 import { h } from "./dom.js";
 import { currentRoute, href, hrefWith } from "./route.js";
-import { STATES, digits, heard } from "./words.js";
+import { STATES, STUCK, digits, heard } from "./words.js";
 
 export const PAGE_ROWS = 50;
 
@@ -67,12 +67,22 @@ export function peer({ node, heard_s }) {
   return h("span", named(node), h("span.note.aside", heard(heard_s)));
 }
 
+/** A node, as a link to its row in the fleet. */
+export function peerLink({ node, heard_s }, link = href("fleet", { prefix: node })) {
+  return h("span", h("a", { href: link }, named(node)), h("span.note.aside", heard(heard_s)));
+}
+
 export function stateMark(state) {
-  return h("span.state", { title: STATES[state] }, h(`i.swatch.${state}`), state);
+  return h(
+    "span.state",
+    { title: state === "stuck" ? STUCK : STATES[state] },
+    h(`i.swatch.${state}`),
+    state,
+  );
 }
 
 export function badges(item) {
-  return ["flagged", "refused", "withdrawn", "retired"]
+  return ["flagged", "refused", "withdrawn", "retired", "destroyed"]
     .filter((key) => item[key])
     .map((key) => h("span.badge", key));
 }
@@ -89,7 +99,7 @@ export function progressBar(counts) {
   return h("div.bar", { role: "img", "aria-label": label, title: label }, states.map(piece));
 }
 
-/** Filters whose values go into the address. Each choice is `[name, label, {value: text}]`. */
+/** Filters whose values go into the address. Each choice is `[name, label, options]`, with `{value: text}` or such pairs. */
 export function filters(search, ...choices) {
   const { params } = currentRoute();
   const apply = (event) => {
@@ -103,7 +113,7 @@ export function filters(search, ...choices) {
     h(
       "select",
       { name, "aria-label": label },
-      Object.entries(options).map(([value, text]) =>
+      (Array.isArray(options) ? options : Object.entries(options)).map(([value, text]) =>
         h("option", { value, selected: params[name] === value }, text),
       ),
     );

@@ -30,6 +30,11 @@ export class Recording {
           plan().late.filter((task) => matches(task, query)),
           query,
         );
+      case "nodes":
+        return whole.nodes.map((node) => ({
+          ...node,
+          destroyed: Object.hasOwn(whole.destroyed_s, node.node),
+        }));
       case "flags":
         return pageOf(flags, query);
       case "why":
@@ -66,9 +71,10 @@ function pageOf(rows, { after, limit }) {
 }
 
 function explain(task) {
+  const fate = task.cause === "not_due" ? "was not finished" : "was not on time";
   return {
     name: task.name,
-    sentence: `${task.name} was not on time. ${CAUSES[task.cause][1]}`,
+    sentence: `${task.name} ${fate}. ${CAUSES[task.cause][1]}`,
     task,
     datasets: [],
   };

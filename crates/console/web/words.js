@@ -12,9 +12,13 @@ export const STATES = {
   unknown: "not followed by this node",
 };
 
+/** The waiting tasks that the console tells apart from the rest. */
+export const STUCK = "waits behind a failed or cancelled task";
+
 /** Why the audit found a task late: a title, and what it means. */
 export const CAUSES = {
   cancelled: ["Cancelled", "The scenario cancels it."],
+  not_due: ["Not yet due", "The run ended before its deadline."],
   no_input: ["No input", "Raw data behind it did not exist in time."],
   no_path: [
     "No path",
@@ -24,9 +28,15 @@ export const CAUSES = {
   lease_wait: ["Lease wait", "Its token had to be claimed, or went to a node that lost its disk."],
   no_slot: ["No slot", "The node with its input was busy, and nobody else took it in time."],
   too_long: ["Too long", "Its inputs existed, but with less time left than it takes to run."],
-  plan_unheard: ["Plan unheard", "News of the plan could not reach the node with its input in time."],
+  plan_unheard: [
+    "Plan unheard",
+    "News of the plan could not reach the node with its input in time.",
+  ],
   input_elsewhere: ["Input elsewhere", "The node with its lead input lacked another."],
-  token_elsewhere: ["Token elsewhere", "The node with its inputs had a free slot, but not its token."],
+  token_elsewhere: [
+    "Token elsewhere",
+    "The node with its inputs had a free slot, but not its token.",
+  ],
   failed: ["Failed", "Its runs failed or were killed."],
   result_lost: ["Result lost", "It ran in time, but its only copy was lost."],
   missed_contact: [

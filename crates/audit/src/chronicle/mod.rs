@@ -4,10 +4,13 @@
 mod fleet;
 mod plans;
 
+use std::collections::BTreeMap;
+
 use corvid_api::{Flag, History, NodeStatus, PlanStatus, Side, State, Unsaved};
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
+use corvid_formats::scenario::FaultKind;
 use serde::Serialize;
 
 pub(crate) use self::fleet::usable_contacts;
@@ -22,6 +25,8 @@ pub struct Chronicle {
     pub end_s: f64,
     pub plans: Vec<PlanRecord>,
     pub nodes: Vec<NodeStatus>,
+    /// When each node that was destroyed was, by its name.
+    pub destroyed_s: BTreeMap<String, f64>,
     pub timeline: FleetTimeline,
     pub unsaved: Unsaved,
     pub flags: Vec<Flag>,
@@ -62,10 +67,13 @@ impl Auditor {
     pub fn chronicle(&self, scenario: &Scenario, data_scale: u64) -> Chronicle {
         let (nodes, timeline, unsaved) = self.fleet_at_the_end(scenario, data_scale);
         let flagged = self.tasks.all().filter(|&task| self.accepted.is_flagged(task));
+        let faults = scenario.faults.iter();
+        let destroyed = faults.filter(|it| it.kind == FaultKind::Destroy && it.at <= self.end);
         Chronicle {
             end_s: seconds(self.end),
             plans: self.plan_records(),
             nodes,
+            destroyed_s: destroyed.map(|it| (self.node_name(it.node), seconds(it.at))).collect(),
             timeline,
             unsaved,
             flags: flagged.take(MOST_FLAGS).map(|task| self.flag(task)).collect(),

@@ -2,7 +2,7 @@
 
 import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
-import { orderButton } from "../orders.js";
+import { changes, orderButton } from "../orders.js";
 import {
   badges,
   card,
@@ -14,30 +14,50 @@ import {
   named,
   nameLink,
 } from "../parts.js";
-import { pager, peer, stateMark, table, tile } from "../parts.js";
+import { pager, peer, peerLink, stateMark, table, tile } from "../parts.js";
 import { hrefWith } from "../route.js";
-import { CAUSES, STATES, count, digits, due, span } from "../words.js";
+import { CAUSES, STATES, STUCK, count, digits, due, span } from "../words.js";
 import { outlook } from "./plans.js";
 
-const SHOWN_HOLDERS = 6;
+const LISTED = { ...STATES, stuck: STUCK };
+const NONE_STUCK = { number: 0, names: new Set() };
 
-export async function planView(source, { id, prefix, state, cause, after }) {
-  const [plan, history, tasks] = await Promise.all([
+export async function planView(source, { id, prefix, state, holder, cause, after }) {
+  // The table and the orders share this filter, so an order is for the rows that are listed.
+  const filter = { plan: id, prefix, holder, ...stateFilter(state) };
+  const [plan, history, nodes, tasks] = await Promise.all([
     source.view("status", { plan: id }),
     source.view("history", { plan: id }),
-    fullPage(source, "tasks", { plan: id, prefix, state, cause, after }).catch((error) => {
+    source.view("nodes"),
+    fullPage(source, "tasks", { ...filter, cause, after }).catch((error) => {
       if (error.code !== "not_here") throw error;
       return null;
     }),
   ]);
-  const { counts } = plan;
+  const stuck = source.live && tasks ? await findStuck(source, plan, filter, after) : NONE_STUCK;
+  const counts = { ...plan.counts, stuck: stuck.number };
+  counts.waiting = Math.max(0, counts.waiting - stuck.number);
   const now = source.asOf.mission_s;
-  const target = prefix
-    ? { plan: plan.plan, tasks: { prefix }, what: "tasks starting with", name: prefix }
-    : { plan: plan.plan, tasks: "all", what: "plan", name: plan.name };
-  const states = Object.keys(STATES).filter((name, place) => place < 4 || counts[name]);
+  const filtered = prefix || state || holder;
+  const target = {
+    plan: plan.plan,
+    choose: async () => {
+      const { counts, ranges } = await source.view("selection", filter);
+      return { counts, tasks: { ranges } };
+    },
+    what: filtered ? "listed tasks" : "plan",
+    name: plan.name,
+    scope: filtered ? ", the tasks that pass the filter, on all its pages" : ", the whole plan",
+  };
+  const listed = filter.state ? [filter.state] : Object.keys(STATES);
+  const order = (action) =>
+    source.live &&
+    tasks &&
+    listed.some((name) => plan.counts[name] && name !== "skipped" && changes(action, name)) &&
+    orderButton(source, action, target);
+  const states = Object.keys(LISTED).filter((name, place) => place < 4 || counts[name]);
   const stateTile = (name) =>
-    tile(stateMark(name), digits(counts[name]), STATES[name], {
+    tile(stateMark(name), digits(counts[name]), LISTED[name], {
       link: source.live && hrefWith({ state: name, after: null }),
     });
   const age = source.live
@@ -49,34 +69,59 @@ export async function planView(source, { id, prefix, state, cause, after }) {
     heading(
       named(plan.name),
       `${count(plan.tasks, "task")}, submitted ${age} on ${plan.submitters.join(", ")}.` +
-        (plan.homes?.length > 1 ? ` Results go to ${plan.homes.map((it) => it.node).join(", ")}.` : ""),
-      source.live && counts.failed + counts.cancelled > 0 && orderButton(source, "retry", target),
-      source.live &&
-        counts.waiting + counts.local + counts.saved > 0 &&
-        orderButton(source, "cancel", target),
+        (plan.homes?.length > 1
+          ? ` Results go to ${plan.homes.map((it) => it.node).join(", ")}.`
+          : ""),
+      order("retry"),
+      order("cancel"),
     ),
     h("div.tiles", states.map(stateTile)),
     h(
       source.live ? "div.split" : "div",
       card("Progress", outlook(plan), progressChart(plan, history, now, source.live)),
-      source.live && waitsFor(plan),
+      source.live && waitsFor(plan, nodes, source.asOf.node),
     ),
-    taskList(source, tasks),
+    taskList(source, tasks, nodes, stuck.names),
   ];
 }
 
-function waitsFor({ holders, witnesses }) {
-  const holder = ({ holder, tasks }) =>
-    h("li", peer(holder), h("span.number", digits(tasks)), meter(tasks, holders[0].tasks));
-  const more = holders.length - SHOWN_HOLDERS;
+function stateFilter(state) {
+  if (state === "stuck") return { state: "waiting", stuck: "true" };
+  return state === "waiting" ? { state, stuck: "false" } : { state };
+}
+
+/** How many of the plan's tasks are stuck, and the names of all such on this page. */
+async function findStuck(source, { counts }, filter, after) {
+  if (!counts.waiting || !(counts.failed + counts.cancelled)) return NONE_STUCK;
+  const [{ stuck }, { rows }] = await Promise.all([
+    source.view("stuck", { plan: filter.plan }),
+    fullPage(source, "tasks", { ...filter, stuck: "true", after }),
+  ]);
+  return { number: stuck, names: new Set(rows.map(({ name }) => name)) };
+}
+
+/** Holders out of contact come first, the longest silent at the top. The rest stay in order of load. */
+function waitsFor({ holders, witnesses }, nodes, me) {
+  const present = new Set([me, ...nodes.filter(({ linked }) => linked).map(({ node }) => node)]);
+  const isAway = ({ holder }) => !present.has(holder.node);
+  const silence = (it) => (isAway(it) ? (it.holder.heard_s ?? Number.MAX_VALUE) : -1);
+  const line = (it) =>
+    h(
+      "li",
+      h(
+        "span",
+        peerLink(it.holder, hrefWith({ holder: it.holder.node, after: null })),
+        isAway(it) && h("span.badge", "away"),
+      ),
+      h("span.number", digits(it.tasks)),
+      meter(it.tasks, holders[0].tasks, isAway(it) ? "local" : "plain"),
+    );
+  const away = holders.filter(isAway).length;
   return card(
     "Who holds the waiting tasks",
-    null,
-    h("ul.list", holders.slice(0, SHOWN_HOLDERS).map(holder)),
-    h(
-      "p.note",
-      holders.length ? more > 0 && `and ${count(more, "more node")}` : "No task is waiting.",
-    ),
+    holders.length > 0 && `${count(holders.length, "node")}, ${digits(away)} out of contact`,
+    h("ul.list.long", holders.toSorted((a, b) => silence(b) - silence(a)).map(line)),
+    h("p.note", !holders.length && "No task is waiting."),
     h("h3", "Witnesses"),
     h(
       "ul.list",
@@ -85,7 +130,7 @@ function waitsFor({ holders, witnesses }) {
   );
 }
 
-function taskList(source, page) {
+function taskList(source, page, nodes, stuck) {
   if (!page)
     return card(
       "Tasks",
@@ -98,7 +143,12 @@ function taskList(source, page) {
   const states = [
     "state",
     "State",
-    { "": "Any state", ...Object.fromEntries(Object.keys(STATES).map((name) => [name, name])) },
+    { "": "Any state", ...Object.fromEntries(Object.keys(LISTED).map((name) => [name, name])) },
+  ];
+  const holders = [
+    "holder",
+    "Holder",
+    [["", "Any holder"], ...nodes.map(({ node }) => [node, node])],
   ];
   const causes = [
     "cause",
@@ -111,7 +161,7 @@ function taskList(source, page) {
   const open = (task) => ["waiting", "local", "saved"].includes(task.state);
   const columns = [
     ["Task", (task) => [nameLink(task.name), badges(task)]],
-    ["State", (task) => stateMark(task.state)],
+    ["State", (task) => stateMark(stuck.has(task.name) ? "stuck" : task.state)],
     ["Kind", (task) => named(task.kind)],
     [">Priority", (task) => task.priority],
     source.live && [
@@ -120,15 +170,15 @@ function taskList(source, page) {
     ],
     source.live
       ? ["Held by", (task) => task.holder && peer(task.holder)]
-      : ["Why late", (task) => CAUSES[task.cause][0]],
+      : ["Why", (task) => CAUSES[task.cause][0]],
   ];
   return card(
-    source.live ? "Tasks" : "Late tasks",
+    source.live ? "Tasks" : "Late tasks, and those not yet due",
     !source.live && "A sample of each block and cause. The report counts them all.",
-    filters("Name starts with", source.live ? states : causes),
+    filters("Name starts with", ...(source.live ? [states, holders] : [causes])),
     page.rows.length
       ? table(columns.filter(Boolean), page.rows)
-      : empty(source.live ? "No task matches" : "No late task matches"),
+      : empty(source.live ? "No task matches" : "No such task matches"),
     pager(page.next),
   );
 }

@@ -96,7 +96,9 @@ function attention(source, plans, nodes, unsaved) {
     tile(
       "In contact",
       `${digits(others.length - away.length)} of ${digits(others.length)}`,
-      oldest ? [named(oldest.node), ` ${heard(oldest.heard_s)}`] : "no node is away",
+      oldest
+        ? [named(oldest.node), ` ${oldest.destroyed ? "was destroyed" : heard(oldest.heard_s)}`]
+        : "no node is away",
       { link: href("fleet") },
     ),
     tile(

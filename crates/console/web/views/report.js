@@ -10,6 +10,10 @@ const CHARTED_PLANS = 4;
 
 export async function reportView({ report, chronicle, title }) {
   const { tasks, on_time, ceiling, wait_s } = report;
+  const notDue = report.late.not_due ?? 0;
+  const blocks = report.late_by_block
+    .map((block) => ({ ...block, number: sum(byCount(block.late), ([, number]) => number) }))
+    .filter(({ number }) => number);
   const violations = sum(Object.values(report.violations));
   const planLink = ({ plan, name }) => h("a", { href: href("plan", { id: plan }) }, named(name));
   const chart = ({ status, history }) => {
@@ -30,7 +34,10 @@ export async function reportView({ report, chronicle, title }) {
     ),
     h(
       "div.tiles",
-      tile("On time", percent(on_time, tasks), `${digits(on_time)} of ${count(tasks, "task")}`),
+      tile("On time", percent(on_time, tasks), [
+        `${digits(on_time)} of ${count(tasks, "task")}`,
+        notDue > 0 && `; ${digits(notDue)} not yet due`,
+      ]),
       tile(
         "Of the ceiling",
         percent(on_time, ceiling.on_time),
@@ -46,16 +53,23 @@ export async function reportView({ report, chronicle, title }) {
     ),
     violations > 0 &&
       card("First violations", null, h("pre.error", report.first_violations.join("\n"))),
-    h("div.split", h("div", largest.map(chart)), h("div", causesCard(report), figuresCard(report))),
-    report.late_by_block.length > 0 && blocksCard(report),
+    h(
+      "div.split",
+      h("div", largest.map(chart)),
+      h("div", causesCard(report), figuresCard(report, chronicle)),
+    ),
+    blocks.length > 0 && blocksCard(blocks),
   ];
 }
 
+/** A task whose deadline lies past the run's end is not late. */
 function byCount(late) {
-  return Object.entries(late).sort(([, a], [, b]) => b - a);
+  return Object.entries(late)
+    .filter(([cause]) => cause !== "not_due")
+    .sort(([, a], [, b]) => b - a);
 }
 
-function causesCard({ late, tasks, on_time }) {
+function causesCard({ late }) {
   const causes = byCount(late);
   const line = ([cause, number]) =>
     h(
@@ -67,12 +81,19 @@ function causesCard({ late, tasks, on_time }) {
     );
   return card(
     "Why tasks were late",
-    count(tasks - on_time, "task"),
-    causes.length ? h("ul.list", causes.map(line)) : empty("Every task was on time"),
+    count(
+      sum(causes, ([, number]) => number),
+      "task",
+    ),
+    causes.length
+      ? h("ul.list", causes.map(line))
+      : empty(late.not_due ? "No task was late" : "Every task was on time"),
+    late.not_due > 0 &&
+      h("p.note", `${count(late.not_due, "unfinished task")} had time left when the run ended.`),
   );
 }
 
-function figuresCard(report) {
+function figuresCard(report, { destroyed_s }) {
   const { raw, deliveries } = report;
   return card(
     "Other figures",
@@ -90,6 +111,12 @@ function figuresCard(report) {
         "Raw data",
         `${count(raw.items, "item")}, ${percent(raw.saved, raw.items)} saved, ${digits(raw.refused)} refused`,
       ],
+      [
+        "Destroyed",
+        Object.entries(destroyed_s)
+          .map(([node, at]) => `${node} after ${span(at)}`)
+          .join(", "),
+      ],
       ["Flagged", count(report.flagged, "task")],
       [
         "Undetected",
@@ -106,11 +133,7 @@ function figuresCard(report) {
   );
 }
 
-function blocksCard({ late_by_block }) {
-  const blocks = late_by_block.map((block) => ({
-    ...block,
-    number: sum(Object.values(block.late)),
-  }));
+function blocksCard(blocks) {
   const columns = [
     ["Plan", (block) => named(block.plan)],
     ["Block's first task", (block) => named(block.first_task)],

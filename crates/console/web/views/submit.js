@@ -7,28 +7,34 @@ import { count } from "../words.js";
 
 /** The last attempt's outcome, as a function, since each load of the view needs fresh elements. */
 let verdict = () => null;
+/** From a click on Submit until the node refuses, or the form is next changed. Further clicks do nothing. */
+let sent = false;
+/** What was typed, which outlasts the view. */
+let draft = {};
 
 export async function submitView(source) {
   // The form needs nothing of the node, but the frame says how fresh its knowledge is.
   await source.view("timeline");
+  const keep = (event) => {
+    const { text, format, title } = Object.fromEntries(new FormData(event.currentTarget));
+    [draft, sent] = [{ text, format, title }, false];
+    event.currentTarget.elements.title.hidden = format !== "csv";
+  };
   const send = async (event) => {
     event.preventDefault();
+    if (sent) return;
     const form = event.currentTarget;
-    const { file, text, format } = Object.fromEntries(new FormData(form));
     const tell = (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
-    if (Boolean(file.name) === Boolean(text.trim())) {
-      return tell(() => h("pre.error", "Either choose a file or paste a plan."));
-    }
+    sent = true;
     tell(() => h("p.note", "Checking…"));
     try {
-      const plan = await source.post(
-        "plans",
-        { file: file.name || `plan.${format}` },
-        file.name ? file : new Blob([text]),
-      );
-      form.reset();
+      const [file, bytes] = await chosenPlan(form);
+      const plan = await source.post("plans", { file }, bytes);
+      draft = { format: draft.format };
+      for (const name of ["file", "text", "title"]) form.elements[name].value = "";
       tell(() => receipt(plan));
     } catch (error) {
+      sent = false;
       tell(() => h("pre.error", error.message));
     }
   };
@@ -42,26 +48,58 @@ export async function submitView(source) {
       "TOML, JSON, or CSV with one row a task",
       h(
         "form.stack",
-        { onsubmit: send },
+        { onsubmit: send, oninput: keep },
         h(
           "label",
           "Choose a file",
           h("input", { type: "file", name: "file", accept: ".toml,.json,.csv,.tsv" }),
         ),
-        h("label", "Or paste it", h("textarea", { name: "text", rows: 14, spellcheck: "false" })),
+        h(
+          "label",
+          "Or paste it",
+          h("textarea", { name: "text", rows: 14, spellcheck: "false" }, draft.text),
+        ),
         h(
           "div.actions",
           h(
             "select",
             { name: "format", "aria-label": "Format of the pasted plan" },
-            ["toml", "json", "csv"].map((value) => h("option", { value }, value.toUpperCase())),
+            ["toml", "json", "csv"].map((value) =>
+              h("option", { value, selected: value === draft.format }, value.toUpperCase()),
+            ),
           ),
+          h("input", {
+            name: "title",
+            value: draft.title,
+            hidden: draft.format !== "csv",
+            placeholder: "Name of the plan",
+            "aria-label": "Name of the plan",
+          }),
           h("button.primary", "Submit"),
         ),
         h("output", verdict()),
       ),
     ),
   ];
+}
+
+/** The name of the plan's file, and its bytes. */
+async function chosenPlan(form) {
+  const { file, text, format, title } = Object.fromEntries(new FormData(form));
+  if (Boolean(file.name) === Boolean(text.trim()))
+    throw new Error("Either choose a file or paste a plan.");
+  if (file.name) {
+    // A browser refuses to read a file that has changed, and in a request that looks like no answer.
+    const bytes = await file.arrayBuffer().catch(() => {
+      form.elements.file.value = "";
+      throw new Error(`${file.name} has changed or moved since it was chosen. Choose it again.`);
+    });
+    return [file.name, new Blob([bytes])];
+  }
+  // A spreadsheet has no name of its own, and takes its file's.
+  if (format === "csv" && !/^[^/]+$/.test(title.trim()))
+    throw new Error("Give the pasted plan a name, with no slash in it.");
+  return [`${format === "csv" ? title.trim() : "plan"}.${format}`, new Blob([text])];
 }
 
 function receipt({ plan, name, tasks, known_before, warnings }) {

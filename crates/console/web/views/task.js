@@ -13,7 +13,9 @@ import {
   named,
   nameLink,
   peer,
+  peerLink,
   stateMark,
+  table,
 } from "../parts.js";
 import { href } from "../route.js";
 import { count, due, size, span } from "../words.js";
@@ -22,7 +24,8 @@ const SHOWN_INPUTS = 12;
 const SHOWN_LOGS = 8;
 
 export async function taskView(source, { name }) {
-  const { sentence, task, datasets } = await source.view("why", { name });
+  const why = await source.view("why", { name });
+  const { sentence, task, datasets } = why;
   const [outputs, lineage, logs] = await Promise.all([
     Promise.all(datasets.map((dataset) => outputCard(source, dataset))),
     source.live &&
@@ -30,7 +33,8 @@ export async function taskView(source, { name }) {
       source.view("lineage", { name, elsewhere: true }).then(lineageCard, () => null),
     task && source.live && logCards(source, name),
   ]);
-  const target = { plan: task?.plan, tasks: { names: [name] }, what: "task", name };
+  const choose = () => ({ tasks: { names: [name] }, counts: { [task.state]: 1 } });
+  const target = { plan: task?.plan, choose, what: "task", name };
   const orderable = source.live && task && !["accepted", "skipped", "unknown"].includes(task.state);
   const action = ["failed", "cancelled"].includes(task?.state) ? "retry" : "cancel";
   return [
@@ -44,23 +48,48 @@ export async function taskView(source, { name }) {
       "div.split",
       h(
         "div",
+        why.lacking > 0 && lacksCard(why),
         outputs,
         source.live &&
           !datasets.length &&
           (task ? absentOutput(source, task) : absentInput(source, name)),
         logs,
       ),
-      h("div", task && taskCard(task, source.live), lineage),
+      h("div", task && taskCard(why, source.live), lineage),
     ),
   ];
 }
 
-function taskCard(task, live) {
+function lacksCard({ lacks, lacking }) {
+  const fate = ({ state, exists }) => {
+    if (state) return stateMark(state);
+    return exists ? "raw data that exists" : "raw data, not heard of yet";
+  };
+  const place = ({ place, exists }) =>
+    place ? [exists ? "on " : "expected on ", peerLink(place)] : h("span.note", "not known");
+  const more = lacking - lacks.length;
+  return card(
+    "Inputs that it may lack",
+    "They are not on this node. The task's holder may have some.",
+    table(
+      [
+        ["Input", ({ name }) => nameLink(name)],
+        ["State", fate],
+        ["Where", place],
+      ],
+      lacks,
+    ),
+    more > 0 && h("p.note", `and ${count(more, "more input")}`),
+  );
+}
+
+function taskCard({ task, stuck_behind }, live) {
   return card(
     "Task",
     null,
     facts([
-      ["State", [stateMark(task.state), badges(task)]],
+      ["State", [stateMark(stuck_behind ? "stuck" : task.state), badges(task)]],
+      ["Behind", stuck_behind && nameLink(stuck_behind)],
       ["Kind", named(task.kind)],
       ["Priority", String(task.priority)],
       // A finished task would look late once its deadline had passed.
@@ -69,7 +98,7 @@ function taskCard(task, live) {
         !(live && task.state === "accepted") &&
           (task.due_in_s < 0 ? `passed ${span(task.due_in_s)} ago` : due(task.due_in_s)),
       ],
-      ["Held by", task.holder && peer(task.holder)],
+      ["Held by", task.holder && peerLink(task.holder)],
       [
         "Lease",
         task.lease_left_s !== null &&
