@@ -1,5 +1,7 @@
 # Moving packs: forecast or history, spare copies, and pack size
 
+This is the ladder, which is now a baseline. [Hauling](hauling.md) tells what replaced it.
+
 All figures are simulated, one run each, on seeds 1 and 2 of the reference scenario (B1, B2).
 "Short" is the shortfall from the ceiling, in tasks of 400,020.
 

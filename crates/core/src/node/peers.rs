@@ -139,7 +139,7 @@ impl Node {
             Message::Status { load, taken, gauges } => {
                 self.contacts.meetings.entry(from).or_default().gauges = Some((gauges, self.now));
                 peer.load = Some(load.bounded());
-                peer.courier.retry_declined();
+                peer.courier.retry_declined(self.now);
                 if peer.level {
                     self.share(from, taken);
                 }

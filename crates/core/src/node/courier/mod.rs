@@ -15,7 +15,7 @@ pub use self::dispatch::Shipping;
 pub use self::lore::LinkLore;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
-use crate::time::{HOUR, Millis};
+use crate::time::{HOUR, Millis, SECOND};
 use crate::wire::Outcome;
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
@@ -37,7 +37,10 @@ pub struct Courier {
     queue: BTreeSet<(u64, PackId)>,
     /// Packs to consider before the next dispatch.
     pending: Vec<PackId>,
-    declined: Vec<PackId>,
+    /// The packs that the peer has put off, each with when it may be offered again.
+    declined: Vec<(PackId, Millis)>,
+    /// How long each was last left for. It doubles, since every try costs a manifest.
+    pauses: FxHashMap<PackId, Millis>,
     /// When the peer took each pack that it has lately taken as cache.
     cached: FxHashMap<PackId, Millis>,
     /// The smallest pack that the peer has lately had no room for.
@@ -110,6 +113,8 @@ impl Courier {
         // A pack that it has got since costs only a manifest, and asking again costs a round trip.
         let is_far = self.window.is_far();
         self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks);
+        self.declined.clear();
+        self.pauses.clear();
         (self.swept, self.no_room_for) = (false, None);
     }
 
@@ -117,8 +122,8 @@ impl Courier {
         self.swept = false;
     }
 
-    pub fn retry_declined(&mut self) {
-        for pack in self.declined.drain(..) {
+    pub fn retry_declined(&mut self, now: Millis) {
+        for (pack, _) in self.declined.extract_if(.., |&mut (_, at)| at <= now) {
             self.stock.remove(&pack);
             self.pending.push(pack);
         }
@@ -226,11 +231,31 @@ impl Courier {
                 Stock::Declined
             }
             Outcome::NotNow => {
-                self.declined.push(pack);
+                let pause = self.pauses.entry(pack).and_modify(|it| *it = (2 * *it).max(SECOND));
+                self.declined.push((pack, now + *pause.or_default()));
                 Stock::Declined
             }
         };
         self.stock.insert(pack, stock);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pack_that_is_always_put_off_is_tried_ever_more_rarely() {
+        let (mut courier, pack, mut tries) = (Courier::expecting(1), PackId::default(), 0);
+        for now in (0..60 * SECOND).step_by(100) {
+            courier.retry_declined(now);
+            if courier.is_open(pack) {
+                tries += 1;
+                courier.window.send(pack, 1, 0, now);
+                courier.receipted(NodeId(1), pack, &Outcome::NotNow, now);
+            }
+        }
+        assert_eq!(tries, 7);
     }
 }

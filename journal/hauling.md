@@ -1,0 +1,128 @@
+# Which bytes cross which link
+
+All figures are simulated unless they say otherwise. "On time" is a share of the roofline, and "payload" is a
+multiple of the raw data. The scheduler of tasks changed while this was built, so only rows of one table can
+be compared. Single draws move by up to half a point with any small change, and less than that is noise.
+
+## The problem
+
+Packs went in a fixed ladder of reasons, and results went to every peer with a smaller sum of mean waits. The policy
+saw no rate, no contact's length and nothing of a pack but its label. Small scripts showed four faults:
+
+- Priority had no effect on a result's way home.
+- One late result put its whole pack last.
+- Late results went before the second copy of raw data.
+- A shared input went by its size, and not by how many of the peer's tasks read it.
+
+On links at a tenth of the rate, about 4,000 tasks a draw had run in time and then missed a path that was open.
+Links carried 4.8 times the raw data in the reference survey.
+
+## The design
+
+A pack's rank is the on-time results that sending it now should add, for each byte, as in RAPID. The hard part is
+the gain of one more copy. RAPID takes the copies' delays to be independent, but five rovers of one team all wait
+for the same contact. So a node draws 16 futures, and works out in each when a pack on any node would get home. A copy gains
+what it improves on the best known copy, future by future. The search is contact graph routing run backwards, in all
+futures at once. It takes about 2% of a simulation's processor time.
+
+Nothing is booked. A booking would need the other nodes' backlogs, which arrive hours late. A contact instead counts
+in only that share of the futures which its volume is of the backlog. With no forecast, the futures are shortest paths
+over drawn waits.
+
+The ladder stays as `haul=ladder,keep=eagerly,fit-packs=false`. The two sides of a row ran on one build with the new
+transport, between `e75a22c` and `dc31cd7`.
+
+| | seeds | on time: ladder | worth | payload: ladder | worth | metadata a task, B: ladder | worth |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| `thin` | 1 to 6 | 95.6 | 96.8 | 1.92 | 2.19 | 1,262 | 1,310 |
+| `thin`, no forecast | 1, 4 | 93.0 | 95.5 | 1.87 | 2.08 | 1,222 | 1,208 |
+| `tactical` | 1 to 6 | 92.7 | 92.6 | 4.94 | 4.16 | 1,957 | 1,694 |
+| `tactical`, no forecast | 1, 4 | 86.5 | 86.0 | 4.99 | 4.23 | 1,899 | 1,573 |
+| `reference` | 1 to 6 | 99.6 | 99.6 | 4.53 | 3.86 | 1,387 | 1,276 |
+| `overload` | 1, 4 | 94.7 | 94.7 | 4.83 | 4.17 | 1,644 | 1,455 |
+| `dense`, of the ceiling | 1 | 99.2 | 99.1 | 5.33 | 4.33 | 3,562 | 3,094 |
+| `lander-lost` | 1, 4 | 98.6 | 98.8 | 4.54 | 3.93 | 1,468 | 1,261 |
+| `cut-off-teams` | 1, 4 | 95.5 | 95.4 | 4.79 | 4.11 | 1,666 | 1,397 |
+
+So it gains where links are the limit, and elsewhere it only saves bytes. Where links are fast, flooding is
+hard to beat: it finds the contacts that no forecast has. In `thin`, payload rose because idle links now make third
+copies. Raw data that its maker may delete rose from 31% to 62% there, and saved data from 92.2% to 93.7%.
+
+## What each change gained by itself
+
+| change | measured on | without | with |
+| --- | --- | --: | --: |
+| Ranked fetches and a window that follows the rate, under the ladder, against 3942560 | `thin` 1 to 6 | 94.4 | 94.9 |
+| Futures and worth, with patient keeping | `thin` 1, 2, 4, 5 | 92.9 | 93.9 |
+| A contact counts by its volume (`volumes`) | the same | 93.0 | 94.6 |
+| The backlog taken three times, for the neighbours' | `thin` 4 | 95.0 | 95.6 |
+| A node's own packs first among equals | `thin` 1, 4, 5 | 92.9 | 93.1 |
+| A lower bar for a copy that only saves time | the same | 93.1 | 93.3 |
+| Any hopeful peer gets a result that is in danger | `tactical` 1, 2, 4, 5 | 84.8 | 85.1 |
+| Results sealed within a hundredth of their time | `tactical` 2, 4, 5 | 85.5 | 85.7 |
+| Smaller packs where contacts carry little (`fit-packs`) | `thin` 1, 2, 4, 5 | 94.7 | 94.6 |
+
+Smaller packs were expected to speed up hand-overs, and did nothing for tasks. They stay because raw data was saved
+sooner: 93.4% by the end against 92.5%, and after a median of 6.2 hours against 6.9. They cost 9% more metadata in `thin`.
+
+## What failed
+
+- **Trusting the futures.** The first version sent a copy only if some future needed it. In `tactical` it lost up to 0.6 points to the ladder,
+  all of it in results that had a path. Sixteen futures miss the unforeseen contact, so near a deadline any peer now gets a spare copy.
+  That closed most of the gap. It costs metadata in `reference`, where it gains nothing: with the lower bar and the earlier sealing, seed 1 went from 1,118 to 1,406 B a task.
+- **Counting late results as rivals** for a forecast contact. A team that had been cut off then saw no hope for its timely ones.
+- **One copy outside the team, against an unforeseen cut.** One draw had lost 900 tasks that way. Over four draws it changed nothing
+  (`reference` 99.21 with it and 99.22 without, `thin` 95.0 and 95.1), and it was removed.
+- **A copy token for a much better placed relay,** so that the team would hear that a pack had left. A fifth of what leaves a returning team has left before. It gained nothing: 93.07 against 93.06.
+- **Letting promised inputs be at stake.** They took a 200 MB contact from results of a higher priority that the futures thought safe, and
+  that were then late. Promised work can also be done where it is, so it now only saves time. That shows in no total.
+
+## Priority, or the most tasks
+
+The guess was that `thin` lost its tasks to repeats and to a poor order. A count of what left two teams showed otherwise. In the hours
+before their cuts, about nine tenths of their outward links carried results, and four fifths of those were new. What was late was mostly
+20 kB results of priority 4, behind 200 kB results of priority 7.
+
+| `thin` | seed 1 | seed 3 | seed 4 | seed 5 | together |
+| --- | --: | --: | --: | --: | --: |
+| Priority strict | 97.2 | 99.2 | 95.2 | 90.4 | 95.6 |
+| `strict-links=false` | 97.5 | 99.1 | 96.8 | 93.0 | 96.7 |
+
+The roofline knows nothing of priority. A planner who sets one means it, so it stays strict, and costs a point.
+
+With the true contacts as the forecast, seeds 1, 4 and 5 had 97.4, 95.7 and 90.3, against 97.3, 95.2 and 90.2. So the rest of the gap
+is not foresight about links. Most of it is tasks that found no slot, or whose rover heard of the plan late.
+
+## Where the bytes go
+
+| `reference`, seeds 1 to 6 | times the raw data |
+| --- | --: |
+| Second copies on rovers | 0.81 |
+| To a lander, hand-overs included | 0.96 |
+| Between landers | 0.93 |
+| From rover to rover, to a better keeper or as a third copy | 0.47 |
+| Inputs sent to rovers | 0.31 |
+| Results | 0.33 |
+
+The aim was 3.3, and 3.84 misses it. The first three rows are needed if raw data is to be saved as early as before. The fourth was 0.91 under
+`keep=eagerly`, which passed the duty to any rover that would drain 1.3 times sooner, and made a third copy after two hours of a cut.
+
+| `reference`, seeds 1, 2, 4, 5 | payload | raw data that its maker may delete |
+| --- | --: | --: |
+| Eagerly | 4.81 | 99.84% |
+| With `haul=worth`, and a third copy after 12 hours by its maker only | 4.29 | 99.56% |
+| By either keeper, and the duty passes only to a rover three times sooner (chosen) | 4.14 | 99.85% |
+| The same, but the duty stays until a third of the disk is waiting | 4.04 | 99.85% |
+| The third copy after 16 hours, with other changes | 4.10 | 99.70% |
+
+The fourth row was set aside because a team that is short of links would then start to use its neighbours a day later, and raw data
+cannot be made again. With the chosen rule, eight sols of 20 rovers refused nothing, and neither did four sols on 24 GB disks.
+
+Two patches went. A pack now moves on from any node that meets no higher role, which replaces the rule for landers without an archive. The
+rule that freed cache under a silent keeper was no longer needed. The rule that sends a jam's packs on as cache stays.
+
+## A contact's cost
+
+Every contact, and every round of chores within it, asked the policy about every pack that might have to travel, and about each offered pack twice
+more. Now a contact looks at the packs that are unsaved, awaited or urgent, and at the rest 256 at a time, as its link runs out of others. A lander
+offers none of those to a rover. The pressing packs are still asked about in every contact, because their worth changes with time.
