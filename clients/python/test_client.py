@@ -1,13 +1,17 @@
-"""Needs a running fleet with the kind `sort`, and CORVID_NODE set to a node's folder.
+"""Needs a running fleet with the kind `sort`, CORVID_NODE set to a node's folder,
+and CORVID to the program.
 
-`cargo test -p corvid --test planner -- --ignored python` provides both.
+`cargo test -p corvid --test planner -- --ignored python` provides them.
 """
 
 import contextlib
 import io
 import os
+import subprocess
+import tempfile
 import typing
 import unittest
+from pathlib import Path
 
 import example
 from corvid import Client, Refused, model
@@ -81,6 +85,45 @@ class ClientTest(unittest.TestCase):
             status = self.node.status(f"daily-{number}")["answer"]
             self.assertEqual(status["repeat"]["number"], number)
             self.assertEqual(status["counts"]["cancelled"], cancelled)
+
+    def test_a_folder_gets_the_hash_that_the_command_gives_it(self):
+        with tempfile.TemporaryDirectory() as place:
+            folder = Path(place)
+            for name in ["a/b", "a.txt", "x" + "é" * 80 + "/f", "n" * 100, "a/c/d"]:
+                (folder / name).parent.mkdir(parents=True, exist_ok=True)
+                (folder / name).write_text(name)
+            (folder / "empty").mkdir()
+            stored = self.node.put("trees/one", folder)
+            put = [os.environ["CORVID"], "put", "trees/two", place]
+            subprocess.run(put, check=True, capture_output=True)
+            self.assertEqual(self.node.get("trees/two").hash, stored["hash"])
+            self.assertTrue(self.node.get("trees/one").tree)
+            self.node.put("trees/file", folder / "a.txt")
+            (folder / "link").symlink_to("a")
+            with self.assertRaisesRegex(ValueError, "is a link"):
+                self.node.put("trees/linked", folder)
+        self.assertEqual(self.node.usage("trees/")["answer"]["datasets"], 3)
+        preview = self.node.preview_release(names=["trees/file"])["answer"]
+        self.assertEqual(preview["bytes"], 5)
+
+    def test_a_plan_is_checked_and_then_amended(self):
+        task = {**example.PLAN["tasks"][0], "name": "soon/{site}", "inputs": ["never"]}
+        plan = {"name": "soon", "tasks": [task]}
+        self.assertEqual(self.node.check(plan)["tasks"], 3)
+        self.assertFalse(self.node.submit(plan)["known_before"])
+        self.assertTrue(self.node.check(plan)["known_before"])
+        with self.assertRaisesRegex(Refused, "already makes"):
+            self.node.check({**plan, "name": "rival"})
+        self.node.amend("soon", ["soon/ridge"], priority=0, deadline_s=1e6)
+        (task,) = self.node.tasks("soon", prefix="soon/ridge")
+        self.assertEqual((task["priority"], task["due_in_s"] > 9e5), (0, True))
+
+    def test_a_throttle_lowers_the_slots_until_it_is_ended(self):
+        for lasting_s, slots in [(3600, 1), (0, 2)]:
+            self.node.throttle(1, lasting_s)
+            self.assertEqual(
+                self.node.call("GET", "nodes")["answer"][0]["slots"], slots
+            )
 
     def test_a_bad_forecast_or_retirement_is_refused(self):
         with self.assertRaisesRegex(Refused, "not a contact trace"):

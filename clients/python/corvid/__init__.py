@@ -3,6 +3,7 @@
 from corvid.client import Client, Refused
 from corvid.model import (
     AsOf,
+    Checked,
     Content,
     Counts,
     Dataset,
@@ -11,16 +12,19 @@ from corvid.model import (
     PlanStatus,
     Published,
     Released,
+    ReleasePreview,
     Sealed,
     Stored,
     Submitted,
     Task,
+    Usage,
     View,
     Why,
 )
 
 __all__ = [
     "AsOf",
+    "Checked",
     "Client",
     "Content",
     "Counts",
@@ -30,11 +34,13 @@ __all__ = [
     "PlanStatus",
     "Published",
     "Refused",
+    "ReleasePreview",
     "Released",
     "Sealed",
     "Stored",
     "Submitted",
     "Task",
+    "Usage",
     "View",
     "Why",
 ]

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import tempfile
 import time
 import tomllib
 from collections.abc import Iterator, Mapping, Sequence
@@ -9,7 +10,9 @@ from pathlib import Path
 from typing import Any, BinaryIO, Literal, Self, cast
 from urllib.parse import urlencode
 
+from corvid import tree
 from corvid.model import (
+    Checked,
     Content,
     Dataset,
     FeedEvent,
@@ -17,12 +20,14 @@ from corvid.model import (
     PlanStatus,
     Published,
     Released,
+    ReleasePreview,
     Sealed,
     State,
     Stored,
     Submitted,
     Task,
     TaskState,
+    Usage,
     View,
     Why,
 )
@@ -63,15 +68,25 @@ class Client:
     def put(
         self,
         name: str,
-        data: bytes | BinaryIO,
+        data: bytes | BinaryIO | Path,
         *,
         priority: int | None = None,
         attributes: Mapping[str, str] | None = None,
     ) -> Stored:
-        """Stores raw data on this node. An open file is streamed."""
+        """Stores raw data on this node. A `Path` names a file or a folder."""
         described = json.dumps(dict(attributes or {}))
         query = {"name": name, "priority": priority, "attributes": described}
-        return cast(Stored, self._json("PUT", "data", query, data))
+        if not isinstance(data, Path):
+            return cast(Stored, self._json("PUT", "data", query, data))
+        # A folder is packed first, so that a file which cannot be read binds no name.
+        is_tree = data.is_dir()
+        with tempfile.TemporaryFile() if is_tree else data.open("rb") as file:
+            body = cast(BinaryIO, file)
+            if is_tree:
+                tree.pack(data, body)
+                body.seek(0)
+            stored = self._json("PUT", "data", {**query, "tree": is_tree}, body)
+        return cast(Stored, stored)
 
     def wait_saved(self, stored: Stored, timeout: float | None = None) -> None:
         """Returns once two nodes have these bytes, or raises `TimeoutError`."""
@@ -117,13 +132,18 @@ class Client:
         described = json.dumps(dict(attributes or {}))
         return self._rows("datasets", {"prefix": prefix, "attributes": described})
 
+    def usage(self, prefix: str = "") -> View[Usage]:
+        """What this node's datasets take under the prefix, and in each folder there."""
+        query = {"prefix": prefix, "stale": self._stale}
+        return cast(View[Usage], self.call("GET", "usage", query))
+
     def submit(self, plan: Mapping[str, Any] | str | Path) -> Submitted:
         """Submits a plan: a mapping with the keys of a plan file, or a file's path."""
-        if isinstance(plan, Mapping):
-            file, text = "plan.json", json.dumps(dict(plan)).encode()
-        else:
-            file, text = Path(plan).name, Path(plan).read_bytes()
-        return cast(Submitted, self._json("POST", "plans", {"file": file}, text))
+        return cast(Submitted, self._send_plan("plans", plan))
+
+    def check(self, plan: Mapping[str, Any] | str | Path) -> Checked:
+        """Raises `Refused` if `submit` would, and stores nothing."""
+        return cast(Checked, self._send_plan("plans/check", plan))
 
     def status(self, plan: str) -> View[PlanStatus]:
         """`plan` is a plan's id or name, here and below."""
@@ -157,9 +177,17 @@ class Client:
         return status
 
     def tasks(
-        self, plan: str, *, prefix: str = "", state: TaskState | None = None
+        self,
+        plan: str,
+        *,
+        prefix: str = "",
+        state: TaskState | None = None,
+        holder: str | None = None,
+        stuck: bool | None = None,
     ) -> Iterator[Task]:
-        return self._rows("tasks", {"plan": plan, "prefix": prefix, "state": state})
+        """`stuck` tasks wait behind a failed or cancelled one."""
+        filters = {"prefix": prefix, "state": state, "holder": holder, "stuck": stuck}
+        return self._rows("tasks", {"plan": plan, **filters})
 
     def why(self, name: str) -> View[Why]:
         query = {"name": name, "stale": self._stale}
@@ -171,6 +199,24 @@ class Client:
 
     def retry(self, plan: str, names: Sequence[str] | None = None) -> Ordered:
         return self._order(plan, names, "retry")
+
+    def amend(
+        self,
+        plan: str,
+        names: Sequence[str] | None = None,
+        *,
+        priority: int | None = None,
+        deadline_s: float | None = None,
+    ) -> Ordered:
+        """Sets a priority, a deadline counted from the plan's submission, or both."""
+        if priority is not None and priority not in range(10):
+            raise ValueError("a priority is from 0 to 9")
+        # The deadline goes first: only it can be refused, and then nothing has changed.
+        changes = {"deadline_s": deadline_s, "priority": priority}
+        actions = [{key: value} for key, value in changes.items() if value is not None]
+        if not actions:
+            raise ValueError("give a priority or a deadline")
+        return [self._order(plan, names, action) for action in actions][-1]
 
     def redo(self, plan: str, names: Sequence[str] | None, new: str) -> Submitted:
         """Runs these tasks, and those built on them, again as the plan `new`."""
@@ -194,6 +240,26 @@ class Client:
         """Lets the fleet delete these datasets. It cannot be undone."""
         body = {"names": names, "prefixes": prefixes}
         return cast(Released, self.call("POST", "releases", body=body))
+
+    def preview_release(
+        self, *, names: Sequence[str] = (), prefixes: Sequence[str] = ()
+    ) -> View[ReleasePreview]:
+        """Tells what `release` would cover on this node, and changes nothing."""
+        body = {"names": names, "prefixes": prefixes}
+        preview = self.call("POST", "releases/preview", body=body)
+        return cast(View[ReleasePreview], preview)
+
+    def throttle(
+        self,
+        slots: int,
+        lasting_s: float,
+        *,
+        after_s: float = 0,
+        node: str | None = None,
+    ) -> None:
+        """Has this node, or another, run at most `slots` tasks at a time for a while."""
+        span = {"lasting_s": lasting_s, "after_s": after_s}
+        self.call("POST", "throttle", body={"slots": slots, "node": node, **span})
 
     def publish(self, forecast: str | Path) -> Published:
         """Replaces the fleet's forecast with the contact trace in this file."""
@@ -225,7 +291,14 @@ class Client:
         text = None if body is None else json.dumps(body).encode()
         return self._json(method, path, query or {}, text)
 
-    def _order(self, plan: str, names: Sequence[str] | None, action: str) -> Ordered:
+    def _send_plan(self, path: str, plan: Mapping[str, Any] | str | Path) -> Any:
+        if isinstance(plan, Mapping):
+            file, text = "plan.json", json.dumps(dict(plan)).encode()
+        else:
+            file, text = Path(plan).name, Path(plan).read_bytes()
+        return self._json("POST", path, {"file": file}, text)
+
+    def _order(self, plan: str, names: Sequence[str] | None, action: object) -> Ordered:
         tasks = "all" if names is None else {"names": names}
         order = {"tasks": tasks, "action": action}
         return cast(Ordered, self.call("POST", "orders", {"plan": plan}, order))

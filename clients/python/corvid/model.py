@@ -51,6 +51,13 @@ class Submitted(TypedDict):
     warnings: list[str]
 
 
+class Checked(TypedDict):
+    name: str
+    tasks: int
+    known_before: bool
+    warnings: list[str]
+
+
 class Ordered(TypedDict):
     plan: str
     tasks: int
@@ -148,11 +155,21 @@ class Dataset(TypedDict):
     withdrawn: Withdrawal | None
 
 
+class Lack(TypedDict):
+    name: str
+    state: TaskState | None
+    exists: bool
+    place: Peer | None
+
+
 class Why(TypedDict):
     name: str
     sentence: str
     task: Task | None
     datasets: list[Dataset]
+    lacking: int
+    lacks: list[Lack]
+    stuck_behind: str | None
 
 
 class FeedEvent(TypedDict):
@@ -185,6 +202,25 @@ class Sealed(TypedDict):
 class Released(TypedDict):
     datasets: int
     deleted: int
+
+
+class ReleasePreview(TypedDict):
+    datasets: int
+    bytes: int
+    examples: list[str]
+    read_by: list[str]
+
+
+class FolderUsage(TypedDict):
+    prefix: str
+    datasets: int
+    bytes: int
+
+
+class Usage(TypedDict):
+    datasets: int
+    bytes: int
+    folders: list[FolderUsage]
 
 
 class Forecast(TypedDict):

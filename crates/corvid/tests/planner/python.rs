@@ -12,6 +12,7 @@ fn the_python_client_passes_its_tests() {
         .args(["-B", "-m", "unittest", "test_client"])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python"))
         .env("CORVID_NODE", basin.fleet.node("r1").dir())
+        .env("CORVID", env!("CARGO_BIN_EXE_corvid"))
         .status();
     assert!(status.expect("cannot start python3").success());
 }

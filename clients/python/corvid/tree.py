@@ -1,0 +1,55 @@
+"""A folder as the one archive that `corvid put` makes of it, so both give one hash."""
+
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+BLOCK = 512
+NAME_BYTES = 100
+# From this size on, GNU tar writes a number in base 256.
+OCTAL_LIMIT = 8**11
+
+
+def pack(folder: Path, archive: BinaryIO) -> None:
+    """Raises `ValueError` for a link or a special file.
+
+    `tarfile` writes checksums and the names of folders in another way, so it cannot serve.
+    """
+    for path in _walk(folder):
+        name, status = os.fsencode(path.relative_to(folder).as_posix()), path.lstat()
+        is_folder = stat.S_ISDIR(status.st_mode)
+        if not is_folder and not stat.S_ISREG(status.st_mode):
+            raise ValueError(f"{path} is a link or a special file")
+        if len(name) > NAME_BYTES:
+            archive.write(_header(b"././@LongLink", b"L", 0o644, len(name) + 1))
+            archive.write(name + bytes(BLOCK - len(name) % BLOCK))
+            name = name[:NAME_BYTES].decode(errors="ignore").encode()
+        if is_folder:
+            archive.write(_header(name, b"5", 0o755, 0))
+            continue
+        archive.write(_header(name, b"0", 0o644, status.st_size))
+        with path.open("rb") as file:
+            while chunk := file.read(1 << 18):
+                archive.write(chunk)
+            if file.tell() != status.st_size:
+                raise ValueError(f"{path} changed while it was read")
+        archive.write(bytes(-status.st_size % BLOCK))
+    archive.write(bytes(2 * BLOCK))
+
+
+def _walk(folder: Path) -> Iterator[Path]:
+    for path in sorted(folder.iterdir(), key=os.fsencode):
+        yield path
+        if path.is_dir() and not path.is_symlink():
+            yield from _walk(path)
+
+
+def _header(name: bytes, kind: bytes, mode: int, size: int) -> bytes:
+    length = b"%011o\0" % size if size < OCTAL_LIMIT else b"\x80" + size.to_bytes(11)
+    ids = b"%07o\0" * 3 % (mode, 0, 0)
+    head = name.ljust(NAME_BYTES, b"\0") + ids + length + b"%011o\0" % 0
+    tail = kind + bytes(NAME_BYTES) + b"ustar  \0"
+    checksum = b"%07o\0" % sum(head + b" " * 8 + tail)
+    return (head + checksum + tail).ljust(BLOCK, b"\0")
