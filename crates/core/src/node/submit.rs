@@ -12,8 +12,11 @@ use crate::ids::{Hash, NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::plan::{Draft, Plan, PlanDef};
+use crate::plan::{Draft, Plan, PlanDef, lies_inside};
 use crate::time::Millis;
+
+const SAMPLED_INPUTS: usize = 256;
+const SAMPLED_OF_TASK: u32 = 16;
 
 /// A plan from [`Draft::into_compact`] with the node's fleet, and the costly part of taking it.
 /// That can last a second, which a driver can spend on another thread.
@@ -108,10 +111,34 @@ impl Node {
 
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
         self.check_names(plan, apart)?;
+        self.check_inputs_outside(plan)?;
         let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
         warnings.extend(self.releases.warning(plan));
         warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
         Ok(Choice { witnesses, warnings })
+    }
+
+    /// Refuses an input inside the output of another plan's task. It runs on the node's thread, so it
+    /// samples: a block's first and last task stand for the rest, which come from the same templates.
+    fn check_inputs_outside(&self, plan: &Plan) -> Result<(), Refusal> {
+        let inputs = plan.blocks().iter().flat_map(|block| {
+            let positions = 0..block.input_count.min(SAMPLED_OF_TASK);
+            let tasks = [block.tasks.start, block.tasks.end - 1];
+            positions.flat_map(move |position| tasks.map(|task| plan.input(task, position)))
+        });
+        for input in inputs.take(SAMPLED_INPUTS) {
+            let mut cuts = input.rmatch_indices('/').map(|(at, _)| at);
+            let enclosing = cuts.find_map(|at| Some((at, self.producer_of(&input[..at])?)));
+            let Some((at, maker)) = enclosing else { continue };
+            let can_exist = plan.producer(&input).is_some()
+                || self.producer_of(&input).is_some()
+                || self.locate(&input).is_some()
+                || self.plans[&maker.plan].plan.input_under(&input[..=at]).is_some();
+            if !can_exist {
+                return Err(Refusal::Invalid(lies_inside(&input, &input[..at])));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a plan that would make a name which is spoken for. It is known to share none with

@@ -11,6 +11,13 @@ use super::{MAX_NAME_BYTES, Plan, PlanError};
 /// The most inputs that are followed to see what tasks gather. Past that, the plan is let through.
 const MOST_FOLLOWED: usize = 2_000_000;
 
+pub fn lies_inside(input: &str, folder: &str) -> String {
+    format!(
+        "the input {input:?} lies inside the output of the task {folder:?}, so it can never exist; \
+         read {folder:?} whole, and name the file in `args`"
+    )
+}
+
 impl Plan {
     /// Refuses an input that no task makes, and that lies under the name of a task. A task `site` that
     /// is itself built on `site/0` shows that such names are data of their own.
@@ -19,10 +26,7 @@ impl Plan {
         let mut check = |task: u32, input: &str| match search.enclosing(input) {
             None => Ok(()),
             Some(folder) => {
-                let cause = format!(
-                    "the input {input:?} lies inside the output of the task {folder:?}, so it can \
-                     never exist; read {folder:?} whole, and name the file in `args`"
-                );
+                let cause = lies_inside(input, folder);
                 Err(PlanError::of_key("inputs", cause).in_block(written.block_of(task)))
             }
         };

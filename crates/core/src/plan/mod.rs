@@ -37,6 +37,7 @@ pub use self::dozing::Dozing;
 pub use self::draft::Draft;
 use self::graph::Needs;
 use self::index::Index;
+pub use self::inside::lies_inside;
 use self::keys::Tail;
 pub use self::keys::{BlockKey, BlockKeys, PlanKey, PlanKeys};
 pub use self::names::{NameError, check_name, check_prefix};

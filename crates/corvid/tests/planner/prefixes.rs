@@ -44,6 +44,8 @@ fn tasks_are_listed_by_holder_and_stuck_ones_apart() {
     basin.run("r1", "tasks sol --holder r9").exits(2).says("no node \"r9\"");
     basin.run("r1", "retry sol").exits(0).says("retrying 1 task of");
 
+    let later = [("t/{i}", "copy", "each = { i = '1..2' }\ninputs = ['idle/{i}/a']")];
+    basin.submit("r1", "later", &later).exits(2).says("\"idle/1/a\" lies inside");
     let inside = [("tree", "copy", "inputs = ['raw/x']"), ("t", "copy", "inputs = ['tree/a']")];
     basin.submit("r1", "inside", &inside).exits(2).says("\"tree/a\" lies inside");
     basin.run("r1", "check plan.toml").exits(2).says("\"tree/a\" lies inside");
