@@ -139,6 +139,13 @@ pub enum Command {
         slots: u32,
         lasting: Millis,
     },
+    /// Has any node do that once it has heard of it, and `after` has passed since now.
+    SetThrottle {
+        node: NodeId,
+        slots: u32,
+        after: Millis,
+        lasting: Millis,
+    },
     /// Lets the fleet delete the datasets that match and that this node has heard of by now.
     Release {
         prefixes: Vec<String>,

@@ -15,12 +15,20 @@ pub struct Health {
     pub caught_up: bool,
 }
 
-/// Runs at most `slots` tasks at a time on this node for a while, as when power is low.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// Runs at most `slots` tasks at a time for a while, as when power is low. As it begins, it replaces
+/// the one before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Throttle {
     pub slots: u32,
+    /// With 0, it also withdraws the throttles that were set to begin later.
     pub lasting_s: f64,
+    /// It begins this long from now.
+    #[serde(default)]
+    pub after_s: f64,
+    /// The default is the node that is asked. Another follows once it hears of it.
+    #[serde(default)]
+    pub node: Option<String>,
 }
 
 /// The answer to a change that has nothing else to report. The change is fsynced.

@@ -24,6 +24,7 @@ pub mod standing;
 pub mod takeovers;
 pub mod task;
 pub mod terms;
+pub mod throttles;
 pub mod voting;
 mod writing;
 

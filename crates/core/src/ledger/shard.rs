@@ -18,6 +18,7 @@ use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
+use super::throttles::Throttles;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 use crate::plan::StandingId;
 
@@ -108,6 +109,8 @@ pub enum ShardKey {
     Estimates,
     Late(PlanId),
     StandingOrders(StandingId),
+    /// By the node whose slots they lower.
+    Throttles(NodeId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -136,6 +139,7 @@ pub enum Shard {
     Estimates(Shared<Estimates>),
     Late(Shared<Late>),
     StandingOrders(Shared<StandingOrders>),
+    Throttles(Shared<Throttles>),
 }
 
 impl Shard {
@@ -158,6 +162,7 @@ impl Shard {
             | (ShardKey::Release(_), Self::Release(_) | Self::Sequel(_) | Self::ExactRelease(_))
             | (ShardKey::Takeovers(_), Self::Takeovers(_))
             | (ShardKey::Estimates, Self::Estimates(_))
+            | (ShardKey::Throttles(_), Self::Throttles(_))
             | (ShardKey::Late(_), Self::Late(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
@@ -189,6 +194,7 @@ impl Shard {
             Self::ExactRelease(value) => value.digest(),
             Self::Takeovers(value) => value.digest(),
             Self::Estimates(value) => value.digest(),
+            Self::Throttles(value) => value.digest(),
             Self::Late(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
@@ -220,6 +226,7 @@ impl Shard {
             (Self::ExactRelease(a), Self::ExactRelease(b)) => a.joined(b).map(Self::ExactRelease),
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Estimates(a), Self::Estimates(b)) => a.joined(b).map(Self::Estimates),
+            (Self::Throttles(a), Self::Throttles(b)) => a.joined(b).map(Self::Throttles),
             (Self::Late(a), Self::Late(b)) => a.joined(b).map(Self::Late),
             (Self::StandingOrders(a), Self::StandingOrders(b)) => {
                 a.joined(b).map(Self::StandingOrders)

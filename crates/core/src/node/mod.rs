@@ -55,6 +55,7 @@ mod stowed;
 mod stowing;
 mod submit;
 mod suspects;
+mod throttles;
 mod upgrade;
 mod wants;
 mod witness;
@@ -107,6 +108,7 @@ pub struct Node {
     standing: standing::Standing,
     agenda: agenda::Agenda,
     slots: execute::Slots,
+    throttling: throttles::Throttling,
     failures: failures::Failures,
     roster: lost_runs::Roster,
     watch: results::Watch,
@@ -156,6 +158,7 @@ impl Node {
             standing: standing::Standing::default(),
             agenda: agenda::Agenda::default(),
             slots: execute::Slots::default(),
+            throttling: throttles::Throttling::default(),
             failures: failures::Failures::default(),
             roster: lost_runs::Roster::default(),
             watch: results::Watch::default(),
@@ -278,6 +281,9 @@ impl Node {
             Command::BeginOrder { plan, tasks, order } => self.begin_order(plan, tasks, order)?,
             Command::EndOrder => self.end_order(),
             Command::Throttle { slots, lasting } => self.throttle(slots, lasting),
+            Command::SetThrottle { node, slots, after, lasting } => {
+                self.set_throttle(node, slots, after, lasting)?
+            }
             Command::Release { prefixes, names } => self.release(prefixes, &names)?,
             Command::Seal(sealing) => reply = self.seal_prefix(sealing)?,
             Command::Publish(forecast) => self.publish(&forecast)?,
@@ -306,6 +312,7 @@ impl Node {
         // Before jobs, lest one gather without an input that is here, and again for new packs.
         self.publish_rolls();
         self.review_failures();
+        self.throttle_in_time();
         self.start_jobs();
         self.step.writes.extend(self.roster.update(self.slots.listed()));
         self.seal_in_time();
@@ -353,7 +360,7 @@ impl Node {
             ShardKey::Wants(node) => self.wants_changed(node),
             ShardKey::Pins(node) if node == self.me => self.pins_changed(),
             ShardKey::Estimates => self.estimates_changed(),
-            ShardKey::Late(_) => {}
+            ShardKey::Late(_) | ShardKey::Throttles(_) => {}
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Release(id) => self.release_heard(id),
             ShardKey::Seal(prefix) => self.seal_heard(prefix),

@@ -47,6 +47,7 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::Terms(terms) => OTHER_SHARD_BYTES + terms.most_bytes(),
         Shard::Answer(answer) => OTHER_SHARD_BYTES + answer.most_bytes(),
         Shard::StandingOrders(orders) => OTHER_SHARD_BYTES + orders.range_count() * CELL_BYTES,
+        Shard::Throttles(throttles) => OTHER_SHARD_BYTES + throttles.0.len() * CELL_BYTES,
         _ => OTHER_SHARD_BYTES,
     }
 }

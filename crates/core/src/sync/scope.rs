@@ -81,6 +81,7 @@ impl Scope {
             ShardKey::Wants(node)
             | ShardKey::Pins(node)
             | ShardKey::Profile(node)
+            | ShardKey::Throttles(node)
             | ShardKey::Troubles(node) => self.crossing.is_some() || self.around.contains(node),
             ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
             ShardKey::Terms(_) | ShardKey::Answer(..) => self.crossing.is_some(),

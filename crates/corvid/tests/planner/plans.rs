@@ -136,6 +136,23 @@ fn runs_that_differ_are_flagged_with_each_side() {
 }
 
 #[test]
+fn a_throttle_is_set_ahead_for_another_node_and_outlasts_its_restart() {
+    let basin = Basin::of(2);
+    let slots = |wanted| {
+        basin.until("r2", "nodes --json", |ran| ran.json()["answer"][1]["slots"] == wanted)
+    };
+    basin.run("r1", "throttle 0 --for 1d --after 100s --on r2").exits(0);
+    basin.run("r1", "throttle 1 --for 1d --on r2").exits(0);
+    basin.until("r2", "nodes --json", |ran| ran.json()["answer"][1]["slots"] != 2);
+    basin.restart("r2");
+    slots(0);
+    basin.run("r2", "throttle 0 --for 0s").exits(0);
+    basin.restart("r2");
+    assert_eq!(slots(2).json()["answer"][0]["slots"], 2);
+    basin.run("r1", "throttle 0 --for 1h --on r9").exits(2).says("no node");
+}
+
+#[test]
 fn a_throttled_node_runs_nothing_until_it_is_freed() {
     let basin = Basin::of(1);
     basin.run("r1", "throttle 0 --for 1d").exits(0);

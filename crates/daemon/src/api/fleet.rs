@@ -46,7 +46,9 @@ pub async fn throttle(
     Posted(throttle): Posted<Throttle>,
 ) -> Result<Json<Done>> {
     let lasting = extract::millis("lasting_s", throttle.lasting_s)?;
-    api.command(Command::Throttle { slots: throttle.slots, lasting }).await
+    let after = extract::millis("after_s", throttle.after_s)?;
+    let node = api.node_named(throttle.node.as_ref().unwrap_or(&api.handle.settings().name))?;
+    api.command(Command::SetThrottle { node, slots: throttle.slots, after, lasting }).await
 }
 
 /// Take every run and copy token that the node knows, for an audit

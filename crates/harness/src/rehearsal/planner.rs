@@ -46,7 +46,8 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<Request>) -> Result<()> {
                 give_order(&stage, node, submission, repeats, &tasks, action(order)).await
             }
             Ask::Throttle { slots, lasting } => {
-                let throttle = &Throttle { slots, lasting_s: lasting as f64 / 1e3 };
+                let throttle =
+                    &Throttle { slots, lasting_s: lasting as f64 / 1e3, ..Throttle::default() };
                 stage
                     .ask(node, |client| async move { client.throttle(throttle).await })
                     .await
