@@ -23,6 +23,10 @@ const HOME_LOST_EVERY: u64 = 5;
 /// One seed in this many gives its tasks needs, and wrong estimates.
 const NEEDS_EVERY: u64 = 3;
 
+/// One case in this many is a chain of losses over many sols, with this many more storms.
+const CHAIN_EVERY: u64 = 10;
+const CHAIN_STORMS: u64 = 4;
+
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
 #[derive(Clone, Debug)]
@@ -83,7 +87,10 @@ impl Case {
         let is_dispute = dice.chance(0.3);
         let policy = if is_dispute { dice.pick(&WASTEFUL) } else { corvid_policy::DEFAULT };
         let (mut now, mut calms, mut may_lose) = (0, Vec::new(), true);
-        for storms_left in (0..dice.between(1, 3)).rev() {
+        let is_chain = seed % CHAIN_EVERY == CHAIN_EVERY - 1;
+        weather.may_destroy_again = is_chain;
+        let storms = dice.between(1, 3) + if is_chain { CHAIN_STORMS } else { 0 };
+        for storms_left in (0..storms).rev() {
             let storm = now..now + dice.span(HOUR, 10 * HOUR);
             now = storm.end;
             work.add(dice, &roster, &weather.alive, &storm);
@@ -91,7 +98,7 @@ impl Case {
             if is_dispute {
                 weather.dispute(dice, &storm);
             }
-            if may_lose && dice.chance(0.6) {
+            if may_lose && (dice.chance(0.6) || is_chain) {
                 let home = work.home.filter(|_| seed.is_multiple_of(HOME_LOST_EVERY));
                 weather.lose_data(dice, &roster, &storm, home);
                 may_lose = storms_left > 0 && roster.has_room(&weather.alive);

@@ -16,6 +16,8 @@ pub struct Weather {
     pub alive: Vec<NodeId>,
     /// `[[fault]]` and `[[retire]]` blocks.
     pub faults: String,
+    /// Nodes are destroyed for as long as four are left, and not just once.
+    pub may_destroy_again: bool,
     names: Vec<String>,
     /// Each contact's span, and the rest of its row.
     contacts: Vec<(Range<Millis>, String)>,
@@ -24,7 +26,8 @@ pub struct Weather {
 impl Weather {
     pub fn new(roster: &Roster) -> Self {
         let alive = (0..roster.names.len() as u16).map(NodeId).collect();
-        Self { alive, faults: String::new(), names: roster.names.clone(), contacts: Vec::new() }
+        let (faults, contacts) = Default::default();
+        Self { alive, faults, may_destroy_again: false, names: roster.names.clone(), contacts }
     }
 
     /// Links that come and go, and faults that lose no data.
@@ -86,8 +89,7 @@ impl Weather {
         }
     }
 
-    /// One `destroy`, `wipe`, `rollback` or `rot`. A fleet loses one node for good at most, and may
-    /// then retire it.
+    /// One `destroy`, `wipe`, `rollback` or `rot`. A destroyed node may then be retired.
     /// If a plan's `home` is given, with when it takes the plan, that is the node to destroy.
     pub fn lose_data(
         &mut self,
@@ -102,8 +104,9 @@ impl Weather {
         };
         let lasting = outage(dice, at, storm);
         let kind = if home.is_some() { 0 } else { dice.between(0, 4) };
+        let is_again = self.may_destroy_again && self.alive.len() > 4;
         match kind {
-            0 if self.alive.len() == roster.names.len() => {
+            0..=2 if is_again || kind == 0 && self.alive.len() == roster.names.len() => {
                 self.fault(at, node, "destroy", "");
                 self.alive.retain(|&other| other != node);
                 if dice.chance(0.5) {
