@@ -52,6 +52,9 @@ waited more than four hours. A result that is never accepted waits until the run
 - Three deputies with two notes is the old panel that heals. It still fails `lander-lost`, because the
   cut comes before the lander is missed.
 
+Cutting off another of the home's own teams in `lander-lost` gave 6.8, 6.9 and 9.4 (1) minutes with the
+default, and cutting off two at once gave 13.5 (2).
+
 Also tried, and not kept: landers with as many seats as all the rovers together, so that two landers
 decide alone. I expected it to beat every other shape. With three or five rovers it was no quicker
 (5.4 and 3.6 minutes), and with one lander lost and another restarted it never resumed, in 19 of 19 runs.
@@ -97,7 +100,8 @@ search was exhaustive.
 | 3 | 1 | 0 | 0 | every vote; a run built on a loser, with a sound twin | 438,012 |
 | 5 | 1 | 2 | 1 destroyed | the living can always open a term | 4,696,687 |
 
-Longer chains, of up to 12 terms and 6 losses on 6 nodes, were only walked at random. Seventeen weakened
+Longer chains, of up to 12 terms and 6 losses on 6 nodes, were only walked at random: 24,000 walks, in
+which 42,460 terms opened. Seventeen weakened
 rules each fail in a named test. Four need too many steps for a search of seconds, so they are scripts
 that must also be harmless under the real rules. Two of those, an answer from a start that was not asked
 and an answer for a term that was not named, were not found in 6,000 random walks each, and were
@@ -113,6 +117,7 @@ None of these touched the promise. All were in choosing who proposes and who sit
 | Two named witnesses were joined by two others, and could then not accept alone | A test on real nodes | Fewer than four witnesses that are all present sit alone |
 | A convener that had just restarted took every witness for present, and seated the dead again. After three losses no term could open | A scripted chain of losses | A newcomer must have been heard of since the open term was |
 | Two nodes outbid each other for ever, since answers waited for the 20-second pace of pushes | The swarm, once it checked terms after each calm | Terms are pushed at once, and the wait before outbidding doubles |
+| A term shrank to three when a member had been silent for the fleet's `silence`. Another was in fact destroyed, and a fleet of four then needed `retire` | The swarm | Only a retirement takes a term below four |
 | One file became two plans at a node that had just started and had met only rovers | The history check | It keeps the standing panel if it has heard of most of its members lately |
 
 ## Limits

@@ -135,6 +135,11 @@ async fn a_store_of_format_1_3_opens_whole() {
     opens_whole("1.3", "lander").await;
 }
 
+#[tokio::test]
+async fn a_store_of_format_1_4_opens_whole() {
+    opens_whole("1.4", "lander").await;
+}
+
 async fn put_frames(client: &Client, frames: std::ops::RangeInclusive<u32>) {
     for name in frames.map(|i| format!("raw/{i}")) {
         client.put(&NewDataset::named(&name), false, name).await.unwrap();

@@ -214,7 +214,6 @@ impl Node {
             quorum: self.habits.quorum,
             homes: panel.header(&self.ledger).map_or(&[], |header| &header.homes),
             term_age: self.now - panel.opened.1,
-            lost_after: self.fleet.silence,
             candidates: &|| self.candidates(),
             share_fate: &|a, b| self.share_fate(a, b),
         };

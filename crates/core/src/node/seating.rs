@@ -43,8 +43,6 @@ pub struct Choosing<'a> {
     pub homes: &'a [NodeId],
     /// How long this start has known the open term, or has run if it knows none.
     pub term_age: Millis,
-    /// The fleet's `silence`, after which a node is taken for lost.
-    pub lost_after: Millis,
     /// All other nodes that are not retired, nearest first.
     pub candidates: &'a dyn Fn() -> Vec<(NodeId, Sighting)>,
     /// Whether one cut is likely to part both nodes from this one.
@@ -197,13 +195,12 @@ impl Outlook {
             let Some((_, seen)) = free().find(is_apart).or_else(|| free().next()) else { break };
             members.extend(seen.start);
         }
-        // Those that are present must stay a majority.
-        let least = LEAST_MEMBERS.min(size).min((2 * members.len()).saturating_sub(1));
+        // Few named witnesses must stay a majority. Any others keep four members, however long one
+        // is silent, since it may be a present one that is destroyed.
+        let most = if witnesses.len() < LEAST_MEMBERS { 2 * members.len() } else { usize::MAX };
+        let least = LEAST_MEMBERS.min(size).min(most.saturating_sub(1));
         while members.len() < least {
-            // A group that is most of the fleet is not merely cut off from a long-silent node.
-            let is_most = others.len() + 1 < 2 * members.len();
-            let is_lost = |seen: &Sighting| is_most && seen.silence >= choosing.lost_after;
-            let absent = all().filter(|(node, it)| is_new(&members, *node) && !is_lost(it));
+            let absent = all().filter(|(node, _)| is_new(&members, *node));
             let absent = absent.filter(|(node, it)| it.start.is_some() || is_witness(*node));
             let likeliest = absent.min_by_key(|(node, it)| (!voters.contains(node), it.silence));
             let Some(&(node, seen)) = likeliest else { break };

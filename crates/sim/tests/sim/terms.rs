@@ -56,6 +56,20 @@ fn acceptance_resumes_unaided_when_any_member_is_destroyed_and_all_others_restar
 }
 
 #[test]
+fn a_fleet_of_four_keeps_the_seat_of_a_node_that_is_long_away() -> Outcome {
+    let (mut world, home) = fleet(3, 1, "");
+    let [away, lost] = world.ids(["rover-1", "rover-2"]);
+    world.inject(away, FaultKind::Crash { lasting: 100 * HOUR });
+    world.run_for(99 * HOUR)?;
+    world.inject(lost, FaultKind::Destroy);
+    world.inject(home, RESTART);
+    world.run_for(MINUTE)?;
+    assert!(accepts(&mut world, home, 2, 3 * HOUR));
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn a_fleet_of_three_needs_the_destroyed_node_retired_once_another_restarts() -> Outcome {
     let (mut world, home) = fleet(2, 1, "");
     let [lost] = world.ids(["rover-2"]);
