@@ -128,3 +128,25 @@ The end of a trickle of puts is now saved in 142 to 189 ms, with old and new bui
 
 Tiny results reach about 86% of the bare loop. With the virtual machine's host contended, they fell to 6,387 to 7,111 a
 second, while the earlier build gave 3,375 to 6,084.
+
+## Against version 0.2.0
+
+The manual's table is of 116ca2b. Version 0.2.0 ran in turn with that commit, and first. It was faster on small work: 9,561 tiny tasks a
+second, 24,993 single items and 107,266 batched ones, in at most 61 MB. The cause of the difference has
+not been profiled. Its first run, on the fresh machine, moved 4 MB items at only 234 MB/s, and the next
+two at about 590.
+
+## On a slower machine
+
+Commit c0276b6 ran three times on another idle machine of the same kind, where the yardsticks are slower too. They ran once, straight
+afterwards, and Dask did not run. The two commits have not been timed on one machine.
+
+| work | corvid | yardstick | target |
+| --- | --: | --- | --- |
+| Tiny tasks | 6,564/s (5,933 to 7,156) | bare spawn loop 7,154/s | 5,008/s |
+| 4 MB items | 407 MB/s (255 to 493) | dtn7 83 MB/s; `dd` 275 MB/s | 166 MB/s |
+| 1 kB items, one to a call | 16,436/s (15,329 to 19,365) | dtn7 6,492/s | 12,984/s |
+| 1 kB items, 500 to a call | 81,838/s (75,100 to 83,020) | | |
+| Rows: CSV | 795 ms (750 to 875) | | 1.2 s |
+| JSON | 1,187 ms (1,054 to **1,303**) | | 1.2 s, which one run misses |
+| Restart, slowest of five | 182 ms (150 to 216) | | 1 s |

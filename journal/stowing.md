@@ -150,3 +150,10 @@ No run broke another promise. On the disk, logged stalls cover each late window,
 60 s that excuses one. The two late windows on tmpfs were not explained at the time. Each opened a contact of 2 Mbit/s between two rovers, one of which
 lacked news of fewer than 20 tasks. Neither had a logged stall, or more than 8 s of waiting for a processor.
 They [point to the emulator](real-process-audit.md#what-went-wrong).
+
+## The builds behind the manual's figures
+
+In [Long missions](../docs/long-missions.md#measured), the thirty sols of seed 1 are of `a8215fa`, and those of seed 7
+of `6ddf5b5`. With only rovers 16 to 20 of seed 7 and their neighbours, `a8215fa` refused 853 items, all on rover 20 in
+the 15th and 16th sols. The ten real sols are of `6ddf5b5`, their memory by sol of `f99fd75`, and the archive's start of
+`b7b4b17`.

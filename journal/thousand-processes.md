@@ -132,3 +132,8 @@ machine had 28 GB to spare at the end. A rover at 1,000 nodes, on real processes
 
 Some of the memory is owed to giving freed heap pages back, which came in between. Processor time rose by
 a tenth at both sizes, and why was not looked into.
+
+## The builds behind the manual's figures
+
+In [Scale](../docs/scale.md), the real runs of 63 and 1,000 nodes are of b7b4b17, and that of 252 nodes is of 46b9cfe.
+The simulated fleets are of 116ca2b, and the simulator's speed is of d9800bd.
