@@ -477,7 +477,7 @@ results of `verify` tasks that lander-1 had listed by 590 s and gave correctly i
 ### With the check mended
 
 The harness did have that gap: `kill` let go of its lock between the signal and forgetting the process. c0276b6 marks the process under the same lock.
-Each of the three mends was read by a reviewer who had not written it. The two local workloads were then run once more, with the same seeds and
+Each of the three mends had an independent review by a model. The two local workloads were then run once more, with the same seeds and
 the same node, and [neither had a violation](../docs/history-check.md#runs). Neither race has a test of its own, and a clean run does not show that it was met.
 
 The manual's runs of 12 nodes are of the node at 3eb7881, and its run of 1,000 nodes is of 4f01277. The check itself is of
