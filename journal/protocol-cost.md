@@ -150,7 +150,8 @@ nodes, and weighing each stretch by its nodes and links gives a critical path of
 can be due in milliseconds, and a node acts about once a second.
 
 The aim was 20 minutes on 32 cores, and no such host was free. On eight cores, an incremental build of ca14966 kept
-4.1 of them busy and took 19 GB. It had not finished after 25 minutes, so the aim is not shown to be met.
+4.1 of them busy and took 21 GB. It was stopped unfinished after 30 minutes and 7,500 s of processor time. It left
+half of those cores idle, so the aim is most likely missed on 32 too.
 
 ## Checking a change
 
