@@ -77,6 +77,22 @@ fn header(kind: EntryType, mode: u32, size: u64) -> Header {
     header
 }
 
+/// Copies the file at `name` in the archive to `sink`, and tells whether there is one.
+pub fn extract(archive: impl Read, name: &Path, sink: &mut impl Write) -> Result<bool, Error> {
+    let plain = |path: &Path| PathBuf::from_iter(path.iter().filter(|part| *part != "."));
+    for entry in Archive::new(archive).entries().map_err(Error::Damaged)? {
+        let mut entry = entry.map_err(Error::Damaged)?;
+        let is_file = entry.header().entry_type() == EntryType::Regular;
+        if is_file && plain(&entry.path().map_err(Error::Damaged)?) == plain(name) {
+            if io::copy(&mut entry, sink).map_err(at(name))? != entry.size() {
+                return Err(Error::WrongSize(name.to_owned()));
+            }
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Creates `folder`, which must not exist, and fills it from the archive.
 ///
 /// Whatever the archive says, nothing is written elsewhere: the folder starts empty, and links are

@@ -21,6 +21,7 @@ use crate::planner::{self, Connection, Freshness};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid get hazard/sol-3/rover-7/0 -o hazard.png
+  corvid get mesh/rover-7/0 --file lod/1.obj -o 1.obj
   corvid get notes/sol-3 | less
   corvid get --plan sol-3 --prefix hazard/ -o results/
   corvid get --prefix raw/rover-7/sol-3/ -o frames/
@@ -44,6 +45,9 @@ pub struct Args {
     /// Choose one side of a flagged name, by its hash or the start of it
     #[arg(long, conflicts_with_all = ["plan", "prefix"])]
     hash: Option<String>,
+    /// Only this file of a dataset that is a folder
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["plan", "prefix"])]
+    file: Option<PathBuf>,
     /// Read results even if they are withdrawn
     #[arg(long)]
     withdrawn: bool,
@@ -83,8 +87,11 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         }
         opened => opened?,
     };
-    let content = download.content.clone();
+    let mut content = download.content.clone();
     match &args.out {
+        None if let Some(file) = &args.file => {
+            download::drain_file(download, file, &mut io::stdout().lock()).await?
+        }
         None if content.tree && io::stdout().is_terminal() => {
             return Err(Exit::BadInput
                 .because(anyhow!("{name} is a tree of files; give -o FOLDER, or pipe it to tar")));
@@ -92,7 +99,15 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         None => download::drain(download, &mut io::stdout().lock()).await?,
         Some(path) => {
             let mut draft = Draft::new(path)?;
-            download::drain(download, &mut draft.file).await?;
+            if let Some(file) = &args.file {
+                download::drain_file(download, file, &mut draft.file).await?;
+                let mut hasher = blake3::Hasher::new();
+                hasher.update_reader(draft.file.reopen()?)?;
+                let (hash, size) = (hasher.finalize().to_string(), hasher.count());
+                content = Content { hash, size, tree: false, ..content };
+            } else {
+                download::drain(download, &mut draft.file).await?;
+            }
             draft.publish(&content, args.force)?;
             download::sync(path)?;
             let (size, state) = (show_size(content.size), content.state.as_str());

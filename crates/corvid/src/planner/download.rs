@@ -5,7 +5,7 @@ use std::io::{self, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use corvid_api::{Client, Code, Content, Download, Error, GetQuery};
 use corvid_core::time::Millis;
 use tempfile::NamedTempFile;
@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 use super::output;
 use super::patience::Patience;
 use super::upload::Source;
+use crate::exit::Exit;
 
 /// Opens the dataset, after having it fetched if it is elsewhere.
 pub async fn open(client: &Client, query: &GetQuery, timeout: Millis) -> Result<Download, Error> {
@@ -50,6 +51,25 @@ pub async fn drain(mut download: Download, sink: &mut impl Write) -> anyhow::Res
     }
     verify(hasher.finalize(), &download.content)?;
     Ok(sink.flush()?)
+}
+
+/// Copies one file of a tree to `sink`, once the whole tree has been checked against its hash.
+pub async fn drain_file(
+    download: Download,
+    file: &Path,
+    sink: &mut impl Write,
+) -> anyhow::Result<()> {
+    let missing = |what| Exit::BadInput.because(anyhow!("there is no file {file:?}: {what}"));
+    if !download.content.tree {
+        return Err(missing("the dataset is not a folder"));
+    }
+    let mut archive = tempfile::tempfile().context("cannot make a temporary file")?;
+    drain(download, &mut archive).await?;
+    archive.rewind()?;
+    match corvid_tree::extract(io::BufReader::new(archive), file, sink)? {
+        true => Ok(sink.flush()?),
+        false => Err(missing("the folder has none of that name")),
+    }
 }
 
 pub fn verify(hash: blake3::Hash, content: &Content) -> anyhow::Result<()> {

@@ -50,3 +50,19 @@ fn tasks_are_listed_by_holder_and_stuck_ones_apart() {
     basin.submit("r1", "inside", &inside).exits(2).says("\"tree/a\" lies inside");
     basin.run("r1", "check plan.toml").exits(2).says("\"tree/a\" lies inside");
 }
+
+#[test]
+fn one_file_of_a_folder_is_read() {
+    let basin = Basin::of(1);
+    basin.write("tree/lod/1.obj", "coarse");
+    basin.write("tree/lod/2.obj", "fine");
+    basin.run("r1", "put mesh tree").exits(0);
+    assert_eq!(basin.run("r1", "get mesh --file lod/2.obj").exits(0).out, "fine");
+    for _ in 0..2 {
+        basin.run("r1", "get mesh --file ./lod/1.obj -o one").exits(0).says("6 B");
+    }
+    assert_eq!(basin.read("one"), "coarse");
+    basin.run("r1", "get mesh --file lod/2.obj -o one").exits(1).says("holds other bytes");
+    basin.run("r1", "get mesh --file lod -o two").exits(2).says("no file \"lod\"");
+    assert!(!basin.path("two").exists());
+}
