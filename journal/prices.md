@@ -130,10 +130,20 @@ with the chance that the holder delivers nothing, less a charge for a repeat. Fa
 - A holder's team shares its work. Counting only the holder's slots made half of a cut-off team's work look hopeless.
 - Home needs time to have its own results confirmed. Without that margin, its last claims were all late.
 - A way home that is quicker than usual rests on one or two contacts. Trusting it fully failed one seed
-  of the dead-rover drill, so it now counts for up to a fifth less.
+  of the dead-rover drill, so it now counts for up to a fifth less. That cost 1.1 points on tactical, where every
+  way is a quick one, so the caution shrinks to 3% as the fleet gets busy.
+- An idle heir put its last claims off until the end of its last forecast contact. When that contact came an hour
+  early, 124 tasks were late. More caution, less patience and a lower charge for repeats did not help, since each still ended
+  at that contact. Claiming a sixteenth of the plan's span early did. It also gave `cut-off-teams` 0.3 points, for 0.5 points of repeats.
+- Having the heir count on three or eight times as much help from idle neighbours changed nothing, and was taken out.
 
 We rejected having a cut-off holder put off the tasks that an heir could claim. It would save repeats, but a
 cut-off team must keep working on its own data.
+
+## The first shift
+
+Work that fits in one shift sees no gain in being shared. With a day of waiting work, the first shift was an hour long,
+and three idle rovers got none of a minute's urgent queue. It is now at most an eighth of the ready work's time.
 
 ## Pre-emption
 

@@ -28,17 +28,15 @@ const AWAY: f64 = 0.02;
 /// The least that news is expected to lag, as a share of a plan's span and at most.
 const LEAST_LAG_SHARE: u64 = 32;
 const LEAST_LAG: Millis = 15 * MINUTE;
-/// A node looks for work to claim again within this share of a plan's span, and at most this long.
-const REACTION_SHARE: u64 = 16;
-const REACTION: Millis = 15 * MINUTE;
+/// Work is claimed this share of a plan's span before it has to start. That covers the time until the
+/// node looks again, and a last contact that comes earlier than forecast.
+const MARGIN: f64 = 0.0625;
 /// News of a node that is not cut off lags by this share of the mean delay from it, on average.
 const LAG_SHARE: f64 = 0.6;
 /// A node that is not the heir waits this share of a plan's span for each place in the order of heirs.
 const GRACE_SHARE: f64 = 24.0;
 /// Silences that differ by less than this share began together.
 const TOGETHER: f64 = 0.3;
-/// The heir counts on this many times as much of its neighbours' time if they have plenty.
-const IDLE_HELP: f64 = 3.0;
 /// How long a queue a node fills with work that nobody else is going to do.
 const STOCK: Millis = 2 * HOUR;
 /// A holder that is silent for this many times a plan's span is presumed lost.
@@ -137,8 +135,6 @@ impl Desk<'_> {
             demand::groups(&[lane], view.now).remove(0)
         };
         let groups: Vec<Group> = stakes.iter().map(group).collect();
-        let outlet =
-            Outlet { rate: outlet.rate * (1.0 + (IDLE_HELP - 1.0) * outlet.slack), ..outlet };
         let (mut market, [side]) = self.open([(view.me, &view.load, outlet)], &groups);
         self.bid_all(&mut market, &side);
         let shifts = &side.supply.shifts;
@@ -161,10 +157,10 @@ impl Desk<'_> {
         market.clear(Rule::Best);
         let mut picks = Vec::new();
         for (bid, stake) in bids.into_iter().zip(stakes.values()) {
-            let reaction = REACTION.min(span(&orphans[stake.parts[0].0]) / REACTION_SHARE) as f64;
+            let margin = MARGIN * span(&orphans[stake.parts[0].0]) as f64;
             let is_soon = |&(_, shift): &(usize, &Shift)| {
                 let turnaround = if shift.is_own() { 0.0 } else { outlet.turnaround };
-                shift.from <= reaction + turnaround || shift.is_long_shot()
+                shift.from <= margin + turnaround || shift.is_long_shot()
             };
             let soon = shifts.iter().enumerate().filter(is_soon);
             let mut work = soon.map(|(shift, _)| market.sold_to(bid, shift)).sum::<f64>() as Millis;
