@@ -55,6 +55,20 @@ On ordinary sols, whose tasks take a minute or two, it changes nothing beyond no
 The synthetic program slept until a time, so a suspension cost it nothing and a rehearsal would have flattered
 this. It now waits in `ppoll`, which the kernel restarts with the time that was left.
 
+## Tasks that no host had the input of
+
+Of 20,004 new swarm seeds, 17 stalled for good on a task with `nodes` or `cores` (simulated). Claims and sites had assumed that
+a node with the input can run the task. With these four rules none of the 17 stalls.
+
+| What happened | Rule |
+| --- | --- |
+| The input lay only on nodes that could not run the task, so none of them named a site | Such a node names itself once the lease has ended |
+| The holder was lost, and a bid stood where the site should | A host claims from a silent holder without the input |
+| A host claimed the task, and handed it straight back to the absent site | A claimed task fetches its input |
+| The second run of a `verify` task waited at a site that was only a guess | A run or a claim shows that the input exists |
+
+The first rule was added last. The other three alone ended 15 of the 17.
+
 ## Left open
 
 - A node's load does not tell peers how long its running jobs have left.

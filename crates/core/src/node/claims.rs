@@ -34,7 +34,9 @@ struct Found {
 
 impl Node {
     pub(super) fn claim_orphans(&mut self) {
-        let (orphans, found) = self.orphans();
+        let (orphans, found, unfit) = self.orphans();
+        // No node that could run these may ever get their lead input, unless it hears that there is one.
+        unfit.into_iter().for_each(|(plan, tasks)| _ = self.announce_site(plan, tasks, true));
         if orphans.is_empty() {
             return;
         }
@@ -87,9 +89,10 @@ impl Node {
         claimed.into_iter().for_each(|notice| self.notice(notice));
     }
 
-    /// What could be claimed, as the policy sees it and, at the same index, as the ledger does.
-    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>) {
-        let (mut all, mut untimed) = (Vec::new(), Vec::new());
+    /// What could be claimed, as the policy sees it and, at the same index, as the ledger does. Then
+    /// the overdue tasks whose lead input is here, but whose needs this node does not meet.
+    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>, Vec<(PlanId, Range<u32>)>) {
+        let (mut all, mut untimed, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
         // An earlier start's results may have gone with its disk, and their inputs with them.
         let restarted =
             self.clocks.beacons(self.now).any(|b| b.start.node == self.me && b.start != self.start);
@@ -113,6 +116,11 @@ impl Node {
                         continue;
                     }
                     let demand = block.demand(&self.fleet);
+                    if demand.rules_out(self.me) && !cell.site.is_some_and(|site| site.is_sure()) {
+                        let parts = known.by_inputs(tasks.clone(), block).into_iter();
+                        let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
+                        unfit.extend(led.map(|(tasks, _)| (plan, tasks)));
+                    }
                     // A wide task is claimed as one that takes a single slot for longer.
                     let runtime =
                         self.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
@@ -145,7 +153,8 @@ impl Node {
         // A lease on a clock that was never heard of is timed from now.
         untimed.dedup();
         untimed.into_iter().for_each(|clock| self.clocks.notice(clock, self.now));
-        all.into_iter().unzip()
+        let (orphans, found) = all.into_iter().unzip();
+        (orphans, found, unfit)
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
@@ -213,9 +222,11 @@ impl Node {
         };
         // Only this node can know that its result is lost, so it claims even without the inputs.
         let is_own = tried && self.debtor(cell) == Some(self.me);
-        // The inputs of a choosy task may never come to one of its hosts unasked.
-        let is_choosy =
-            cell.site.is_some_and(|site| site.is_sure()) && block.demand(&self.fleet).is_choosy();
+        // The inputs of a choosy task may never come to one of its hosts unasked. A bid can hide
+        // the news that they exist, so a holder's silence must do as well.
+        let may_exist = cell.site.is_some_and(|site| site.is_sure())
+            || self.debtor(cell).is_some_and(|node| self.custody.is_silent(node));
+        let is_choosy = may_exist && block.demand(&self.fleet).is_choosy();
         let bare = (is_own || is_choosy).then(|| having(Inputs::NoLead));
         having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
     }

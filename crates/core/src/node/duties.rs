@@ -81,10 +81,11 @@ impl Node {
                 let width = demand.share_of(self.me).width(self.spec());
                 let work = self.ledger.expected(block).runtime.max(1) * u64::from(width);
                 let fits = self.can_run(block) && !self.has_had_turn(demand, cell);
-                // The input of a task that cannot run where it lies is fetched.
+                // The input of a task that cannot run where it lies is fetched. So is that of a claimed
+                // one, since the site may be the very holder that it was claimed from.
                 let is_choosy = demand.is_choosy();
-                let elsewhere = elsewhere
-                    .filter(|&site| !is_choosy || demand.fits(site) && !cell.tried_on(site));
+                let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
+                let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
                 if held && is_choosy && !fits {
                     strays.extend(self.next_host(demand, cell).map(|host| (tasks.clone(), host)));
                 }
@@ -134,7 +135,8 @@ fn add_stray(strays: &mut Vec<(Range<u32>, NodeId)>, index: u32, site: NodeId) {
 /// Whether the token came here for its inputs, with them or by a claim, rather than to wait.
 fn lead_was_here(cell: &TaskCell) -> bool {
     match cell.site.filter(|site| !site.is_bid()) {
-        Some(site) => site.is_sure(),
+        // A run shows that the input exists, even if its site was only ever guessed.
+        Some(site) => site.is_sure() || cell.epoch() > 0 || !cell.runs.is_empty(),
         None => cell.token.is_some_and(|token| token.hop > 0 || token.epoch > 0),
     }
 }

@@ -2,6 +2,7 @@
 //! The simulator fails any run in which a node has more in use than it has.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
@@ -109,6 +110,39 @@ fn another_of_its_nodes_claims_a_task_from_a_lost_one() -> Outcome {
     (1..=4).try_for_each(|i| world.put_now(NodeId(0), &format!("raw/{i}"), MB))?;
     assert!(world.wait_for(11 * HOUR, are_final("t", 4))?);
     assert_eq!(runners(&world, "t", 4), [NodeId(3 - lost.0); 4]);
+    audited(world);
+    Ok(())
+}
+
+/// Two rovers can run `t/1`. The landers keep its input, and its token has yet to hear of that.
+fn input_out_of_the_hosts_reach() -> Result<(Simulation, [NodeId; 2]), Box<dyn std::error::Error>> {
+    let keys = "inputs = ['raw/1']\nnodes = ['rover-{1..2}']";
+    let script = Script::new().rovers(2, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &tasks("t", 1, "1m", "2h", keys)).start();
+    let all @ [_, _, home, ..] =
+        world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.run_for(10 * MINUTE)?;
+    let task = corvid_core::ids::TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    let holder = world.node(home).unwrap().ledger().task(task).unwrap().holder().unwrap();
+    let other = NodeId(1 - holder.0);
+    // The holder makes the input, so it names no site, and it has no free slot.
+    world.command(holder, Command::Throttle { slots: 0, lasting: HOUR })?;
+    world.cut_all(&all);
+    world.connect_all(&[holder, all[2], all[3], all[4]], FAST);
+    world.put_now(holder, "raw/1", MB)?;
+    world.run_for(10 * MINUTE)?;
+    assert!(world.audit().was_saved("raw/1") && runners(&world, "t", 1).is_empty());
+    Ok((world, [holder, other]))
+}
+
+#[test]
+fn a_host_claims_a_task_whose_input_lies_only_on_nodes_that_cannot_run_it() -> Outcome {
+    let (mut world, [holder, other]) = input_out_of_the_hosts_reach()?;
+    world.inject(holder, FaultKind::Destroy);
+    world.connect(other, NodeId(2), FAST);
+    assert!(world.wait_for(24 * HOUR, are_final("t", 1))?);
+    assert_eq!(runners(&world, "t", 1), [other]);
     audited(world);
     Ok(())
 }
