@@ -224,7 +224,8 @@ impl Auditor {
         }
     }
 
-    pub(crate) fn is_released(&self, pack: PackId) -> bool {
+    /// Whether a planner has released all that is in the pack.
+    pub fn is_released(&self, pack: PackId) -> bool {
         self.releases.covers(pack, self.slack)
     }
 

@@ -95,7 +95,7 @@ impl Group<'_> {
             let is_recent = |fault: &Fault| {
                 fault.node == submission.node
                     && fault.kind == FaultKind::Destroy
-                    && fault.at < submission.at + SOL
+                    && fault.at < submission.at + 2 * SOL
             };
             if home.is_none() && self.has_quorum && scenario.faults.iter().any(is_recent) {
                 return Err(format!("no node took over {}", submission.plan.def().name));
@@ -168,9 +168,12 @@ impl Group<'_> {
 
     fn has(&self, name: &str) -> bool {
         // A copy that is marked as released is about to go, and no other node will take it.
+        // The mark is the node's own word, so it counts only if a planner asked for it.
+        let audit = self.world.audit();
         let has_live_copy = |node: &Node| {
-            let cell = |pack| node.ledger().pack(pack);
-            node.locate(name).is_some_and(|(_, at)| !cell(at.pack).is_some_and(|it| it.released))
+            let is_marked = |pack| node.ledger().pack(pack).is_some_and(|it| it.released);
+            node.locate(name)
+                .is_some_and(|(_, at)| !(is_marked(at.pack) && audit.is_released(at.pack)))
         };
         self.members().any(has_live_copy)
     }

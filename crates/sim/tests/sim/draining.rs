@@ -90,6 +90,9 @@ fn a_cut_of_any_length_leaves_the_room_of_cache_to_the_instrument() -> Outcome {
         for quarter_day in 0..38 {
             world.put_now(rover, &format!("raw/new/{quarter_day}"), 25 * MB)?;
             world.run_for(6 * HOUR)?;
+            if quarter_day == 21 {
+                assert!(cached(&world, rover) >= 7, "more cache went than the room called for");
+            }
             if quarter_day % 12 == 0 {
                 world.inject(rover, outage);
                 world.run_for(61 * HOUR)?;
