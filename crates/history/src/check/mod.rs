@@ -35,7 +35,7 @@ const SHOWN: usize = 5;
 
 type Checker = fn(&History, &mut Verdict);
 
-const PROMISES: [(&str, Checker); 28] = [
+const PROMISES: [(&str, Checker); 30] = [
     ("saved", copies::saved),
     ("survives", copies::survives),
     ("raw", copies::raw),
@@ -46,6 +46,7 @@ const PROMISES: [(&str, Checker); 28] = [
     ("answers", results::answers),
     ("labels", labels::labels),
     ("group", progress::group),
+    ("resumes", progress::resumes),
     ("lease", leases::lease),
     ("agreement", agreement::agreement),
     ("durable", calls::durable),
@@ -61,6 +62,7 @@ const PROMISES: [(&str, Checker); 28] = [
     ("sealed", seals::sealed),
     ("catch-up", calls::catch_up),
     ("finishes", progress::finishes),
+    ("inherited", takeover::inherited),
     ("readable", progress::readable),
     ("failed", progress::failed),
     ("stays-up", calls::stays_up),
@@ -142,7 +144,8 @@ fn judge(history: &History, promise: &'static str, checker: Checker) -> Verdict 
 
 /// Whether the nodes that still answer have nothing left to do.
 pub fn is_settled(history: &History) -> bool {
-    let checkers: [Checker; 6] = [
+    let checkers: [Checker; 7] = [
+        takeover::inherited,
         progress::accepts,
         progress::failed,
         copies::listed_twice,

@@ -37,14 +37,9 @@ pub fn group(history: &History, verdict: &mut Verdict) {
             });
         }
     }
-    let stopped = stopped(history);
-    let plain = |task: &Task| !task.verify && !stopped.contains(&task.name);
-    for (task, submits) in history.tasks.values().filter(|(task, _)| plain(task)) {
-        let (&[(node, submit)], [input]) = (&submits[..], &task.inputs[..]) else { continue };
-        let Some(&(producer, put)) = history.puts.get(&**input) else { continue };
+    for Simple { task, node, submit, producer } in simple_tasks(history) {
         let Some((group, due)) = steady_group(history, node, submit) else { continue };
-        let near = history.name(producer) == task.near && group.contains(&producer);
-        if near && put.got <= submit.sent && put.is_done() && submit.is_done() {
+        if group.contains(&producer) {
             let poll = history.poll_by(node, due.got).unwrap_or_default();
             verdict.case(has_saved(history, &task.name, node, poll), || {
                 format!(
@@ -57,6 +52,61 @@ pub fn group(history: &History, verdict: &mut Verdict) {
             });
         }
     }
+}
+
+/// Acceptance goes on with no operator, after any faults, and while two rovers are absent. Those
+/// must have left a fleet that was whole, since a term that is changing needs more of its witnesses.
+pub fn resumes(history: &History, verdict: &mut Verdict) {
+    for Simple { task, node, submit, producer } in simple_tasks(history) {
+        let patience = history.header.real(PATIENCE_S);
+        let Some(poll) = history.poll_after(node, submit.got + patience) else { continue };
+        let (from, due) =
+            (submit.sent.saturating_sub(history.minute()), history.polls[node][poll].0);
+        let lasting = Vec::from_iter(history.faults.iter().filter(|f| f.overlaps(from, due.got)));
+        let calm =
+            lasting.iter().map(|f| f.from.saturating_sub(history.minute())).fold(from, Ms::min);
+        let is_absence = |f: &Fault| matches!(f.kind, FaultKind::Cut | FaultKind::Destroy);
+        let unsteady = |f: &Fault| !is_absence(f) || !f.spans(from, due.got);
+        let group = history.group(node, from, due.got);
+        let absent = Vec::from_iter(history.ids().filter(|other| !group.contains(other)));
+        let can_do_without = absent.len() <= (history.ids().len() / 3).min(2)
+            && absent.iter().all(|&other| history.header.nodes[other].rover && other != producer);
+        if can_do_without && task.kind == Kind::Join && !history.any_fault(calm, due.got, unsteady)
+        {
+            let token = row(&history.tokens, &task.name, node, poll);
+            verdict.case(token.is_some_and(|token| token.state == TaskState::Accepted), || {
+                let [took, at] = [submit.got, due.got].map(|at| history.time(at));
+                format!(
+                    "{} took {} at {took}, and at {at} has it as {token:?}",
+                    due.node, task.name
+                )
+            });
+        }
+    }
+}
+
+/// A task that was submitted once, needs one run, and is near its one input, which was put before.
+struct Simple<'a> {
+    task: &'a Task,
+    node: usize,
+    submit: &'a Call,
+    producer: usize,
+}
+
+fn simple_tasks<'a>(history: &History<'a>) -> impl Iterator<Item = Simple<'a>> {
+    let stopped = stopped(history);
+    history.tasks.values().filter_map(move |&(task, ref submits)| {
+        let (&[(node, submit)], [input]) = (&submits[..], &task.inputs[..]) else { return None };
+        let &(producer, put) = history.puts.get(&**input)?;
+        let is_plain = !task.verify && !stopped.contains(&task.name);
+        let is_fed = put.got <= submit.sent && put.is_done() && submit.is_done();
+        (is_plain && is_fed && history.name(producer) == task.near).then_some(Simple {
+            task,
+            node,
+            submit,
+            producer,
+        })
+    })
 }
 
 /// The node's group, and its first poll once patience has run out. `None` unless some node is
@@ -96,9 +146,17 @@ fn stopped<'a>(history: &History<'a>) -> BTreeSet<&'a String> {
 
 /// The tasks that must end accepted, each with a node where it was submitted.
 fn owed<'a>(history: &History<'a>) -> Vec<(&'a Task, usize)> {
+    let mut owed = feasible(history);
+    // A plan that only a lost disk knew is gone, and `durable` judges other losses.
+    owed.retain(|&(task, node)| history.last(&history.tokens, &task.name, node).is_some());
+    owed
+}
+
+/// The tasks that can be accepted, each with a node where it was submitted.
+pub fn feasible<'a>(history: &History<'a>) -> Vec<(&'a Task, usize)> {
     let stopped = stopped(history);
     let exists = |name| history.items(name).any(|item| history.last_copies(item) > 0);
-    let (mut owed, mut possible) = (Vec::new(), BTreeSet::new());
+    let (mut feasible, mut possible) = (Vec::new(), BTreeSet::new());
     // What was submitted at a retired node is owed by the one that takes over.
     let serves = |call: &Call| history.orders(Order::Retire).all(|(.., lost)| *lost != call.node);
     for &(node, call) in history.calls.iter().filter(|(_, call)| call.is_done() && serves(call)) {
@@ -110,14 +168,11 @@ fn owed<'a>(history: &History<'a>) -> Vec<(&'a Task, usize)> {
             let may_fail = task.kind == Kind::Broken || (task.verify && task.kind != Kind::Join);
             if !may_fail && !stopped.contains(&task.name) && task.inputs.iter().all(fed) {
                 possible.insert(&task.name);
-                // A plan that only a lost disk knew is gone, and `durable` judges other losses.
-                if history.last(&history.tokens, &task.name, node).is_some() {
-                    owed.push((task, node));
-                }
+                feasible.push((task, node));
             }
         }
     }
-    owed
+    feasible
 }
 
 /// Every task whose inputs exist is accepted where it was submitted.
@@ -149,14 +204,7 @@ pub fn failed(history: &History, verdict: &mut Verdict) {
 pub fn finishes(history: &History, verdict: &mut Verdict) {
     accepts(history, verdict);
     announcements_hold(history, verdict);
-    let (mut announced, mut read) = (BTreeSet::new(), BTreeSet::new());
-    for &(node, call) in &history.calls {
-        match &call.exchange {
-            Exchange::Final(item) => announced.insert((item.name(), node)),
-            Exchange::Read { name, outcome: Outcome::Done(_), .. } => read.insert((&**name, node)),
-            _ => continue,
-        };
-    }
+    let given = given(history);
     for (task, home) in owed(history) {
         // A disk that was lost may have been the only one to know of this node's submission.
         let forgot = |(at, submit): &(usize, &Call)| {
@@ -166,12 +214,24 @@ pub fn finishes(history: &History, verdict: &mut Verdict) {
         let home = (twins.len() == 1 || !twins.iter().any(forgot)).then_some(home);
         let others = task.deliver.iter().filter_map(|name| history.number(name).ok());
         for node in others.filter(|&node| history.is_alive(node)).chain(home) {
-            let key = (&*task.name, node);
-            verdict.case(announced.contains(&key) && read.contains(&key), || {
+            verdict.case(given.contains(&(&*task.name, node)), || {
                 format!("{} never announced and gave {}", history.name(node), task.name)
             });
         }
     }
+}
+
+/// Each result with each node that has announced it and given its bytes.
+pub fn given<'a>(history: &History<'a>) -> BTreeSet<(&'a str, usize)> {
+    let (mut announced, mut read) = (BTreeSet::new(), BTreeSet::new());
+    for &(node, call) in &history.calls {
+        match &call.exchange {
+            Exchange::Final(item) => announced.insert((item.name(), node)),
+            Exchange::Read { name, outcome: Outcome::Done(_), .. } => read.insert((&**name, node)),
+            _ => continue,
+        };
+    }
+    &announced & &read
 }
 
 /// A read that follows an announcement at once finds the result, unless the node stopped between.

@@ -154,6 +154,11 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("failed", "it waits for ever", |s| s.task(&[0], 30, "broken", waiting(0))),
     ("failed", "it has a result", |s| s.copy(&[0], 30, Item::of("broken", b""), State::Local)),
+    ("resumes", "it stays saved while one rover is away", |s| {
+        s.task(&[0, 1], 20, "join", token(TaskState::Saved));
+        s.task(&[0, 1], 75, "join", token(TaskState::Accepted));
+    }),
+    ("inherited", "nobody takes over from a destroyed home", |s| s.destroy_a_home(false)),
     ("takeover", "two nodes take over", |s| {
         s.epilogue().call(2, 60, Exchange::Final(Item::of("orphan", b"")))
     }),
@@ -289,7 +294,9 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
 
 #[test]
 fn a_sound_record_puts_every_promise_to_the_test_and_passes() {
-    let report = check(&Story::sound().record()).unwrap();
+    let mut story = Story::sound();
+    story.destroy_a_home(true);
+    let report = check(&story.record()).unwrap();
     assert!(
         report.is_clean() && report.verdicts.iter().all(|verdict| verdict.cases > 0),
         "{report}"

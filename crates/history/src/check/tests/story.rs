@@ -70,7 +70,7 @@ pub fn reading(item: &Item) -> Reading {
         claimed: item.clone(),
         received: item.clone(),
         state: State::Local,
-        provisional: ["join", "roll", "on-roll"].contains(&item.name()),
+        provisional: ["join", "roll", "on-roll", "left"].contains(&item.name()),
         withdrawn: false,
         flagged: false,
     }
@@ -256,6 +256,19 @@ impl Story {
 
     pub fn epilogue(&mut self) -> &mut Self {
         self.epilogue.as_mut().unwrap()
+    }
+
+    /// rover-2 takes a plan at 73 s, and is destroyed at 79 s. The landers keep its result.
+    pub fn destroy_a_home(&mut self, is_taken_over: bool) {
+        let item = Item::of("left", &[&b"left\n"[..], &raw_bytes("raw", 16)].concat());
+        self.call(3, 73, submit(vec![task("left", Kind::Join, &["raw"])]));
+        self.task(&[0, 1, 3], 73, "left", token(TaskState::Accepted));
+        self.copy(&[0, 1], 73, item.clone(), State::Accepted);
+        self.fault(FaultKind::Destroy, 3, 79, 2 * END);
+        self.unpolled = Some((3, 79..END));
+        if is_taken_over {
+            self.call(0, 95, Exchange::Final(item));
+        }
     }
 
     /// rover-1 puts `frames/0` at 72 s, and is wiped at 85 s.
