@@ -46,7 +46,12 @@ impl Auditor {
 
     /// The node at which a submission is counted. `None` if that is destroyed, and none took over.
     pub fn home_of(&self, submission: usize) -> Option<NodeId> {
-        Some(self.tasks.plans[submission].home).filter(|&home| !self.homes.is_destroyed(home))
+        Some(self.last_home_of(submission)).filter(|&home| !self.homes.is_destroyed(home))
+    }
+
+    /// The same, even if it is destroyed.
+    pub fn last_home_of(&self, submission: usize) -> NodeId {
+        self.tasks.plans[submission].home
     }
 
     /// Whether the plan's counted home has said that this task's result is accepted and readable.

@@ -93,7 +93,7 @@ impl Group<'_> {
             let home = self.world.audit().home_of(place);
             // The results of an old plan stay where they are until a planner asks.
             let is_recent = |fault: &Fault| {
-                fault.node == submission.node
+                fault.node == self.world.audit().last_home_of(place)
                     && fault.kind == FaultKind::Destroy
                     && fault.at < submission.at + 2 * SOL
             };
