@@ -192,6 +192,10 @@ impl Client {
         self.ask(&["status"], query).await
     }
 
+    pub async fn outlook(&self, query: &PlanQuery) -> Result<View<crate::Outlook>> {
+        self.ask(&["outlook"], query).await
+    }
+
     pub async fn stuck(&self, query: &PlanQuery) -> Result<View<Stuck>> {
         self.ask(&["stuck"], query).await
     }

@@ -53,6 +53,8 @@ pub struct Auditor {
 
     pub(crate) raw_packs: FxHashMap<NameKey, SmallVec<[PackId; 1]>>,
     pub(crate) refusals: BTreeMap<NodeId, Refusals>,
+    /// By submission.
+    pub(crate) outlooks: BTreeMap<usize, crate::report::Foreseen>,
     /// Who lost a disk, and when.
     pub(crate) disk_losses: Vec<(NodeId, Millis)>,
     /// A node can mint before the harness has its answer to the submission.
@@ -82,6 +84,7 @@ impl Auditor {
             answers: AnswerCheck::new(&tasks, answer, slack),
             raw_packs: FxHashMap::default(),
             refusals: BTreeMap::new(),
+            outlooks: BTreeMap::new(),
             disk_losses: Vec::new(),
             early_mints: Vec::new(),
             tasks,
@@ -104,6 +107,9 @@ impl Auditor {
             Evidence::Submitted { submission, plan } => {
                 self.tasks.submitted(at, node, submission, plan);
                 self.replay_early_mints();
+            }
+            Evidence::Foresaw { submission, foreseen } => {
+                _ = self.outlooks.insert(submission, foreseen)
             }
             Evidence::Stored(manifest) => self.stored(at, node, &manifest),
             Evidence::Dropped(pack) => self.dropped(at, node, pack),

@@ -33,6 +33,8 @@ pub enum Evidence {
     Refused,
     /// The node took the scenario's submission with this index.
     Submitted { submission: usize, plan: PlanId },
+    /// What the node, as its home, expects of the submission with this index.
+    Foresaw { submission: usize, foreseen: crate::report::Foreseen },
     /// The node is about to be asked for one of the scenario's releases.
     ReleaseAsked(Vec<String>),
     /// It has answered the releases that it was asked for.

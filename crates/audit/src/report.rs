@@ -86,6 +86,17 @@ pub struct PlanTally {
     pub tally: Tally,
     /// Where it was counted. `None` if its home was destroyed, and no node took over.
     pub home: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outlook: Option<Foreseen>,
+}
+
+/// How many tasks a plan's home expected on time, halfway to the last deadline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Foreseen {
+    pub low: u64,
+    pub on_time: u64,
+    pub high: u64,
+    pub losses: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

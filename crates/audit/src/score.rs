@@ -86,6 +86,7 @@ impl Auditor {
                 let of_plan = report.by_plan.entry(plan.def().name.clone()).or_default();
                 of_plan.tally += tally;
                 of_plan.home.clone_from(&home);
+                of_plan.outlook = self.outlooks.get(&place).cloned();
                 report.by_priority.entry(block.priority).or_default().tally += tally;
             }
         }

@@ -22,7 +22,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::pack::Label;
 use corvid_core::policy::{
     Cargo, Carry, Claim, Freight, Habits, Lane, LaneId, Load, Lot, Occupant, Orphan, Packing,
-    Policy, Usage, View,
+    Pending, Policy, Prospect, Usage, View,
 };
 use corvid_core::time::Millis;
 
@@ -130,6 +130,10 @@ impl Policy for Scheduler {
             _ => claiming::claim(&self.tuning, &mut self.routes, view, orphans),
         };
         claiming::leased(&self.tuning, view, orphans, picks)
+    }
+
+    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect> {
+        prices::outlook(&self.tuning, view, pending)
     }
 
     fn cache_value(&self, usage: &Usage) -> u64 {

@@ -6,6 +6,7 @@
 mod cargo;
 mod link;
 mod load;
+mod prospects;
 mod work;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub use self::cargo::*;
 pub use self::link::*;
 pub use self::load::*;
+pub use self::prospects::*;
 pub use self::work::*;
 use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, Role};
@@ -64,6 +66,10 @@ pub trait Policy: Send {
 
     /// Which lots with ended leases to claim.
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim>;
+
+    /// For a planner, the prospect of each kind of unfinished task, given how many there are in all
+    /// plans. It takes `&self`, so that asking changes no later choice.
+    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect>;
 
     /// Packs that may be deleted go in the order of this value, lowest first.
     fn cache_value(&self, usage: &Usage) -> u64;

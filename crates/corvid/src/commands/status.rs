@@ -1,10 +1,12 @@
-use corvid_api::{PlanQuery, PlanStatus, Repeat, ViewQuery, words};
+use corvid_api::{Code, Outlook, PlanQuery, PlanStatus, Repeat, View, ViewQuery, words};
+use serde::Serialize;
 
 use crate::exit::Outcome;
 use crate::planner::output::{self, Table};
 use crate::planner::{Connection, Freshness};
 
 const HOLDERS_SHOWN: usize = 5;
+const BLOCKS_SHOWN: usize = 3;
 
 /// Show how far one plan, or every plan, has come
 #[derive(clap::Args)]
@@ -20,10 +22,28 @@ pub struct Args {
     connection: Connection,
 }
 
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: PlanStatus,
+    outlook: Option<Outlook>,
+}
+
 pub fn run(args: Args) -> Outcome {
     let stale = args.freshness.stale;
     args.connection.run(async |client, output| match args.plan {
-        Some(plan) => output.view(&client.status(&PlanQuery { plan, stale }).await?, describe),
+        Some(plan) => {
+            let View { as_of, answer: status } = client.status(&PlanQuery { plan, stale }).await?;
+            let outlook =
+                match client.outlook(&PlanQuery { plan: status.plan.clone(), stale }).await {
+                    Err(error) if error.code() == Some(Code::NotHere) => None,
+                    outlook => Some(outlook?.answer),
+                };
+            output.view(&View { as_of, answer: Report { status, outlook } }, |text, report| {
+                describe(text, &report.status);
+                report.outlook.iter().for_each(|outlook| describe_outlook(text, outlook));
+            })
+        }
         None => output.view(&client.plans(&ViewQuery { stale }).await?, |text, plans| {
             text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
             for plan in plans {
@@ -39,6 +59,21 @@ fn progress(plan: &PlanStatus) -> String {
     let caveats = [(plan.late, "late"), (plan.withdrawn, "withdrawn"), (plan.flagged, "flagged")];
     let caveats = caveats.into_iter().filter(|&(count, _)| count > 0);
     caveats.fold(plan.counts.to_string(), |text, (count, word)| format!("{text}; {count} {word}"))
+}
+
+pub fn describe_outlook(text: &mut Table, outlook: &Outlook) {
+    text.field("outlook", outlook.total);
+    for it in outlook.by_priority.iter().filter(|_| outlook.by_priority.len() > 1) {
+        text.field(&format!("priority {}", it.priority), it.expected);
+    }
+    let losing = outlook.by_block.iter().filter(|it| it.expected.on_time < it.expected.tasks);
+    for it in losing.take(BLOCKS_SHOWN).filter(|_| outlook.by_block.len() > 1) {
+        text.field("block", format!("from {}: {}", it.first_task, it.expected));
+    }
+    outlook.limits.iter().for_each(|loss| text.field("will miss", &loss.text));
+    if outlook.awaiting_inputs > 0 {
+        text.field("lack inputs", words::count(outlook.awaiting_inputs, "task"));
+    }
 }
 
 pub fn describe(text: &mut Table, status: &PlanStatus) {

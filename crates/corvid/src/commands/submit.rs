@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
-use corvid_api::{Submitted, words};
+use corvid_api::{Outlook, PlanQuery, Submitted, words};
+use serde::Serialize;
 
 use crate::exit::Outcome;
 use crate::planner::output::Output;
@@ -20,18 +21,35 @@ pub struct Args {
     connection: Connection,
 }
 
+#[derive(Serialize)]
+struct Receipt<'a> {
+    #[serde(flatten)]
+    submitted: &'a Submitted,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outlook: Option<Outlook>,
+}
+
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         let file = args.file.to_string_lossy();
-        show(output, &client.submit(&file, planner::read_text(&args.file)?).await?)
+        let submitted = client.submit(&file, planner::read_text(&args.file)?).await?;
+        // The plan is taken by now, so a failure to get its outlook must not read as a refusal.
+        let query = PlanQuery { plan: submitted.plan.clone(), stale: true };
+        let outlook = client.outlook(&query).await.ok().map(|view| view.answer);
+        show_with(output, &Receipt { submitted: &submitted, outlook })
     })
 }
 
 pub fn show(output: Output, submitted: &Submitted) -> Outcome {
+    show_with(output, &Receipt { submitted, outlook: None })
+}
+
+fn show_with(output: Output, receipt @ Receipt { submitted, outlook }: &Receipt) -> Outcome {
     submitted.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
-    output.show(submitted, |text| {
+    output.show(receipt, |text| {
         let what = if submitted.known_before { "already submitted:" } else { "submitted" };
         let tasks = words::count(submitted.tasks, "task");
         text.line(format!("{what} {} as plan {}, with {tasks}", submitted.name, submitted.plan));
+        outlook.iter().for_each(|outlook| super::status::describe_outlook(text, outlook));
     })
 }

@@ -8,6 +8,7 @@ mod full;
 mod homes;
 mod http;
 mod operating;
+mod outlook;
 mod plans;
 mod prefixes;
 mod python;

@@ -16,6 +16,7 @@ mod lineage;
 mod linger;
 mod metrics;
 mod orders;
+mod outlook;
 mod plans;
 mod put;
 mod read;
@@ -146,6 +147,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(lineage::lineage))
         .routes(routes!(submit::submit, plans::plans))
         .routes(routes!(plans::status))
+        .routes(routes!(outlook::outlook))
         .routes(routes!(plans::stuck))
         .routes(routes!(history::history))
         .routes(routes!(plans::tasks))

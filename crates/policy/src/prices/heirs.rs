@@ -215,19 +215,27 @@ impl Desk<'_> {
         stakes
     }
 
+    /// The chance that a holder is cut off, and the chance that the forecast then did not foresee it.
+    pub fn suspicion(&mut self, holder: NodeId, missed_for: Millis, span: Millis) -> (f64, f64) {
+        let (view, silence) = (self.view, self.view.silence(holder) as f64);
+        let least_lag = LEAST_LAG.min(span / LEAST_LAG_SHARE).max(1) as f64;
+        let usual = mean_delay(self.routes, view, holder, view.me).unwrap_or(0.0);
+        let lag = (LAG_SHARE * usual).min(span as f64 / 8.0).max(least_lag);
+        let by_chance = (-(missed_for as f64) / lag).exp();
+        let is_cut = |otherwise: f64| AWAY / (AWAY + (1.0 - AWAY) * otherwise);
+        // A cut that the forecast foresaw will most likely end when the forecast says.
+        let expected = self.ways.news_expected(view, holder, silence);
+        let surprise = is_cut(by_chance.max(1.0 - expected)) / is_cut(by_chance);
+        (is_cut(by_chance), surprise)
+    }
+
     /// The chance that the holder is cut off, the chance that it then delivers nothing in time, and
     /// the most work that it can have done by the deadline.
     fn doubt(&mut self, standing: &Standing<'_>, orphan: &Orphan) -> (f64, f64, f64) {
         let (view, holder, urgency) = (self.view, orphan.holder, orphan.urgency);
         let (silence, left) = (view.silence(holder) as f64, (urgency.due - view.now) as f64);
-        let least_lag = LEAST_LAG.min(span(orphan) / LEAST_LAG_SHARE).max(1) as f64;
-        let usual = mean_delay(self.routes, view, holder, view.me).unwrap_or(0.0);
-        let lag = (LAG_SHARE * usual).min(span(orphan) as f64 / 8.0).max(least_lag);
-        let by_chance = (-(standing.missed_for(orphan.holder, orphan) as f64) / lag).exp();
-        let is_cut = |otherwise: f64| AWAY / (AWAY + (1.0 - AWAY) * otherwise);
-        // A cut that the forecast foresaw will most likely end when the forecast says.
-        let expected = self.ways.news_expected(view, holder, silence);
-        let surprise = is_cut(by_chance.max(1.0 - expected)) / is_cut(by_chance);
+        let (is_cut, surprise) =
+            self.suspicion(holder, standing.missed_for(holder, orphan), span(orphan));
         let way = self.ways.way(self.routes, view, holder, urgency.home, urgency.due);
         let back = way.chance(0.0, 0.0) * (1.0 - surprise * stays_away(silence, left));
         // Those that fell silent with the holder are most likely with it, and share its work.
@@ -237,6 +245,6 @@ impl Desk<'_> {
         let company = neighbours(view, holder).filter(is_with_it).chain([holder]);
         let specs = company.filter_map(|node| view.fleet.nodes.get(node.index()));
         let rate: f64 = specs.map(|spec| f64::from(spec.slots) * spec.speed).sum();
-        (is_cut(by_chance), 1.0 - back, HOLDER_SHARE * rate * (silence + left))
+        (is_cut, 1.0 - back, HOLDER_SHARE * rate * (silence + left))
     }
 }

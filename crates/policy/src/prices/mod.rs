@@ -9,6 +9,7 @@ mod desk;
 mod heirs;
 mod market;
 mod outlets;
+mod outlook;
 mod ranking;
 mod standing;
 mod supply;
@@ -16,7 +17,7 @@ mod trading;
 mod ways;
 
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Freight, LaneId, Load, Orphan, View};
+use corvid_core::policy::{Freight, LaneId, Load, Orphan, Pending, Prospect, View};
 use corvid_core::time::Millis;
 
 use self::desk::Desk;
@@ -37,6 +38,13 @@ pub struct Prices {
     ways: Ways,
     outlets: Outlets,
     ranking: Ranking,
+}
+
+/// It works out routes and ways of its own, since those that choices use remember being asked.
+pub fn outlook(tuning: &Tuning, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect> {
+    let (mut routes, mut ways) = (Routes::new(tuning.forecast), Ways::new(tuning.forecast));
+    let step = tuning.priority_step;
+    Desk::new(view, &mut routes, &mut ways, step).outlook(pending, step)
 }
 
 impl Prices {

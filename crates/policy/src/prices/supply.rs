@@ -22,7 +22,7 @@ const IMPATIENCE: f64 = 0.02;
 /// The same for late work, which should not pile up where it may be cut off.
 const LATE_IMPATIENCE: f64 = 0.1;
 /// The cuts that a rover meets in an hour, with a forecast and without one.
-const UNFORESEEN_CUTS: f64 = 0.014;
+pub const UNFORESEEN_CUTS: f64 = 0.014;
 const CUTS: f64 = 0.04;
 /// What is cut off with a rover is likely to be run twice. Where there is time to spare, that counts
 /// as this share of losing it.

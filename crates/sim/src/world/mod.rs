@@ -6,6 +6,7 @@ mod host;
 mod jobs;
 mod links;
 mod minute;
+mod outlooks;
 mod process;
 mod sessions;
 mod transfers;
@@ -83,6 +84,8 @@ enum Happening {
     Slice(Slice),
     Look(LinkId, u64),
     Fault(Fault),
+    /// About the scenario's submission with this index.
+    AskOutlook(NodeId, usize),
     KeepDisk(NodeId),
     AimEnds(NodeId),
     PeersGiveUp(NodeId),
@@ -101,6 +104,7 @@ impl Happening {
             Self::Connected(session) | Self::Arrives { session, .. } => session.link.owner(),
             Self::Slice(slice) => slice.lane.link.owner(),
             Self::Request(id, _)
+            | Self::AskOutlook(id, _)
             | Self::KeepDisk(id)
             | Self::AimEnds(id)
             | Self::PeersGiveUp(id)
@@ -160,6 +164,7 @@ impl World {
             let request = Request::new(scenario, asked.node, &asked.ask);
             self.schedule(micros(asked.at), Happening::Request(asked.node, Box::new(request)));
         }
+        self.plan_outlooks(scenario);
         for &contact in &scenario.contacts {
             let owner = LinkId::between(contact.a, contact.b).owner();
             self.hosts[owner].future_contacts.push_back(contact);
@@ -231,6 +236,7 @@ impl World {
             Happening::Slice(slice) => self.deliver_slice(slice),
             Happening::Look(link, number) => self.look(link, number),
             Happening::Fault(fault) => self.inject(fault.node, fault.kind),
+            Happening::AskOutlook(id, submission) => self.ask_outlook(id, submission),
             Happening::KeepDisk(id) => self.keep_disk(id),
             Happening::AimEnds(id) => self.end_aim(id),
             Happening::PeersGiveUp(id) => self.give_up_on(id),

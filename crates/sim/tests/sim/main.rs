@@ -11,6 +11,7 @@ mod hauling;
 mod homes;
 mod many_plans;
 mod needs;
+mod outlook;
 mod overdue;
 mod physics;
 mod placing;

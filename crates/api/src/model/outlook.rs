@@ -1,0 +1,78 @@
+//! What a node expects of a plan.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Peer;
+use crate::words;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outlook {
+    pub total: Expected,
+    /// Highest first.
+    pub by_priority: Vec<PriorityOutlook>,
+    /// The 100 blocks that are expected to lose the most tasks, in that order.
+    pub by_block: Vec<BlockOutlook>,
+    /// Why the other tasks are expected to miss their deadline, the largest loss first.
+    pub limits: Vec<Loss>,
+    /// Tasks whose holder is idle for want of their inputs. They may still be expected on time.
+    pub awaiting_inputs: u32,
+}
+
+/// How many tasks are expected to be accepted at home by their deadline, with those that were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Expected {
+    pub tasks: u32,
+    pub on_time: u32,
+    pub low: u32,
+    pub high: u32,
+    /// How many would have to be dropped or postponed for the slots to suffice for the rest.
+    pub without_slot: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PriorityOutlook {
+    pub priority: u8,
+    pub expected: Expected,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlockOutlook {
+    pub first_task: String,
+    pub expected: Expected,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    pub limit: Limit,
+    pub tasks: u32,
+    /// For a silent holder or no way home, up to five nodes that lose the most.
+    pub nodes: Vec<Peer>,
+    /// The same in a sentence, with what would help.
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    Slots,
+    SilentHolder,
+    NoWayHome,
+    MissingInputs,
+    UnforeseenCuts,
+    FullDisk,
+    Stopped,
+    Overdue,
+}
+
+impl fmt::Display for Expected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {} on time", self.on_time, words::count(self.tasks, "task"))?;
+        if self.low < self.high {
+            write!(f, " (between {} and {})", self.low, self.high)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! What a plan's home expects, against what then happens.
+
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::Outlook;
+use corvid_core::policy::Limit;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+fn block(name: &str, count: u32, rest: &str) -> String {
+    format!(
+        "[[tasks]]\nname = '{name}/{{1..{count}}}'\nkind = 'work'\nruntime = '60s'\n\
+         output_size = '1 kB'\ndeadline = '2h'\n{rest}\n"
+    )
+}
+
+/// Four linked rovers with a slot each, which can run 480 of these tasks in time.
+fn fleet(plan: &str) -> Simulation {
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", plan).start();
+    world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+    world.run_for(MINUTE).unwrap();
+    world
+}
+
+fn outlook(world: &Simulation) -> Outlook {
+    let home = world.node(NodeId(0)).unwrap().inspect(0);
+    home.outlook(world.plan_id(0).unwrap(), &[]).unwrap()
+}
+
+#[test]
+fn five_times_too_much_work_shows_at_once_and_costs_the_low_priority() -> Outcome {
+    let mut world =
+        fleet(&(block("high", 200, "priority = 8") + &block("low", 2200, "priority = 2")));
+    let early = outlook(&world);
+    assert!(early.by_priority[&8].on_time > 190.0, "{early:?}");
+    assert!(early.by_priority[&2].losses[&Limit::Slots] > 1800.0, "{early:?}");
+    world.run_until(2 * HOUR + MINUTE)?;
+    let (end, report) = (outlook(&world).all, audited(world));
+    let truth = report.on_time as f64;
+    assert!((early.all.low..=early.all.high).contains(&truth), "{truth} {early:?}");
+    assert!(early.all.high - early.all.low < 240.0, "{early:?}");
+    assert!((end.on_time - truth).abs() <= 4.0 && end.low == end.high, "{truth} {end:?}");
+    let halfway = report.by_plan.values().next().unwrap().outlook.as_ref().unwrap();
+    assert!(halfway.on_time.abs_diff(report.on_time) < 48, "{truth} {halfway:?}");
+    Ok(())
+}
+
+#[test]
+fn a_plan_that_fits_is_expected_whole() {
+    let all = outlook(&fleet(&block("t", 200, ""))).all;
+    assert!(all.low > 195.0, "{all:?}");
+}
+
+#[test]
+fn a_silent_holder_is_named() -> Outcome {
+    let mut world = fleet(&block("t", 40, "near = 'rover-4'\ninputs = ['raw/rover-4/a']"));
+    (0..3).for_each(|other| world.cut(NodeId(other), NodeId(3)));
+    world.run_for(HOUR + 20 * MINUTE)?;
+    let outlook = outlook(&world);
+    assert!(outlook.by_node[&(Limit::SilentHolder, NodeId(3))] > 15.0, "{outlook:?}");
+    assert_eq!(outlook.all.low.round(), 0.0);
+    Ok(())
+}
+
+#[test]
+fn inputs_that_do_not_come_are_named_before_the_deadline() -> Outcome {
+    let mut world = fleet(&block("t", 40, "near = 'rover-2'\ninputs = ['raw/never']"));
+    assert_eq!(outlook(&world).awaiting_inputs, 40);
+    assert!(outlook(&world).all.on_time > 36.0);
+    world.run_for(105 * MINUTE)?;
+    assert!(outlook(&world).all.losses[&Limit::MissingInputs] > 28.0);
+    Ok(())
+}
+
+#[test]
+fn results_that_home_has_no_room_for_are_not_expected() {
+    let all = outlook(&fleet(&block("t", 100, "").replace("1 kB", "2 GB"))).all;
+    assert!(all.losses[&Limit::FullDisk] > 60.0, "{all:?}");
+}
