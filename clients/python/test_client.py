@@ -53,6 +53,8 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.node.cancel("late")["tasks"], 3)
         with self.assertRaisesRegex(RuntimeError, "cannot finish"):
             self.node.wait("late", timeout=60)
+        loss = self.node.outlook("late")["answer"]["limits"][0]
+        self.assertEqual((loss["limit"], loss["tasks"]), ("stopped", 3))
         self.node.retry("late")
         self.assertEqual(self.node.status("late")["answer"]["counts"]["waiting"], 3)
 

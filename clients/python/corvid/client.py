@@ -17,6 +17,7 @@ from corvid.model import (
     Dataset,
     FeedEvent,
     Ordered,
+    Outlook,
     PlanStatus,
     Published,
     Released,
@@ -149,6 +150,11 @@ class Client:
         """`plan` is a plan's id or name, here and below."""
         query = {"plan": plan, "stale": self._stale}
         return cast(View[PlanStatus], self.call("GET", "status", query))
+
+    def outlook(self, plan: str) -> View[Outlook]:
+        """How many of the plan's tasks are expected on time, and what limits that."""
+        query = {"plan": plan, "stale": self._stale}
+        return cast(View[Outlook], self.call("GET", "outlook", query))
 
     def wait(
         self,

@@ -104,6 +104,39 @@ class PlanStatus(TypedDict):
     holders: list[Holding]
 
 
+class Expected(TypedDict):
+    tasks: int
+    on_time: int
+    low: int
+    high: int
+    without_slot: int
+
+
+class PriorityOutlook(TypedDict):
+    priority: int
+    expected: Expected
+
+
+class BlockOutlook(TypedDict):
+    first_task: str
+    expected: Expected
+
+
+class Loss(TypedDict):
+    limit: str
+    tasks: int
+    nodes: list[Peer]
+    text: str
+
+
+class Outlook(TypedDict):
+    total: Expected
+    by_priority: list[PriorityOutlook]
+    by_block: list[BlockOutlook]
+    limits: list[Loss]
+    awaiting_inputs: int
+
+
 class Task(TypedDict):
     plan: str
     index: int

@@ -179,3 +179,19 @@ browserTest("a simulation's page calls no task late that is not yet due", async 
   await page.getByRole("row", { name: /rover-2.*destroyed/ }).waitFor();
   assert.equal(await page.getByText("destroyed").count(), 1);
 });
+
+browserTest("a plan with too much work says what to drop", async (rig) => {
+  const [home, [{ address }]] = await fleet(rig, 3, 3);
+  const block = { inputs: ["raw/none"], runtime: "1h" };
+  const plan = planFile(
+    rig,
+    { ...block, name: "high/{1..5}", priority: 8 },
+    { ...block, name: "low/{1..130}", priority: 2 },
+  );
+  rig.corvid("submit", plan, "--node", home);
+  const page = await rig.open(address);
+  await follow(page, "sol");
+  await page.getByText(/^Expected: \d\d of 135 tasks on time/).waitFor();
+  await page.getByText(/too few slots; drop or postpone 1\d\d of priority 2\.$/).waitFor();
+  await sees(page, "Priority 8", "outlook");
+});

@@ -31,6 +31,7 @@ const MODULES: &[(&str, &str)] = &modules![
     "charts.js",
     "orders.js",
     "output.js",
+    "outlook.js",
     "views/plans.js",
     "views/plan.js",
     "views/task.js",

@@ -3,6 +3,7 @@
 import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
 import { changes, orderButton } from "../orders.js";
+import { fetchOutlook, outlookCard } from "../outlook.js";
 import {
   badges,
   card,
@@ -25,8 +26,9 @@ const NONE_STUCK = { number: 0, names: new Set() };
 export async function planView(source, { id, prefix, state, holder, cause, after }) {
   // The table and the orders share this filter, so an order is for the rows that are listed.
   const filter = { plan: id, prefix, holder, ...stateFilter(state) };
-  const [plan, history, nodes, tasks] = await Promise.all([
+  const [plan, expected, history, nodes, tasks] = await Promise.all([
     source.view("status", { plan: id }),
+    fetchOutlook(source, id),
     source.view("history", { plan: id }),
     source.view("nodes"),
     fullPage(source, "tasks", { ...filter, cause, after }).catch((error) => {
@@ -76,6 +78,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       order("cancel"),
     ),
     h("div.tiles", states.map(stateTile)),
+    expected && outlookCard(expected),
     h(
       source.live ? "div.split" : "div",
       card("Progress", outlook(plan), progressChart(plan, history, now, source.live)),

@@ -1,6 +1,7 @@
 // Sending a plan to the node.
 
 import { h, patch } from "../dom.js";
+import { fetchOutlook, outlookLines } from "../outlook.js";
 import { card, heading, named } from "../parts.js";
 import { href } from "../route.js";
 import { count } from "../words.js";
@@ -33,6 +34,9 @@ export async function submitView(source) {
       draft = { format: draft.format };
       for (const name of ["file", "text", "title"]) form.elements[name].value = "";
       tell(() => receipt(plan));
+      // The plan is taken by now, so a failure to get its outlook must not read as a refusal.
+      const outlook = await fetchOutlook(source, plan.plan).catch(() => null);
+      if (outlook) tell(() => [receipt(plan), outlookLines(outlook)]);
     } catch (error) {
       sent = false;
       tell(() => h("pre.error", error.message));

@@ -14,20 +14,22 @@ use super::demand::{self, Group, Weights};
 use super::desk::Desk;
 use super::market::{BARRED, Market, Rule};
 use super::supply::{UNFORESEEN_CUTS, stays_away};
+use super::ways::{Way, mean_delay};
 
 /// Each of these has a figure for the low, the expected and the high case.
 type Cases = [f64; 3];
 
 /// The share of the fleet's slot time that goes to first runs whose results count.
-const USED: Cases = [0.8, 0.92, 1.02];
-/// The share of a lost holder's tasks that others run, if their inputs are not known to be here.
-const RESCUED: Cases = [0.0, 0.4, 0.8];
-/// The share of the tasks with no way home from their holder that find one from another node.
-const REROUTED: Cases = [0.0, 0.3, 0.8];
+const USED: Cases = [0.75, 0.92, 1.02];
+/// What is lost to a silent holder, and for want of a way home, as a multiple of its chance.
+const SILENCE_LOSS: Cases = [2.0, 1.0, 0.1];
+const WAY_LOSS: Cases = [1.4, 1.0, 0.6];
+/// The share of those losses that is left for tasks which other nodes can claim.
+const UNCLAIMED: f64 = 0.25;
 /// Cuts by surprise come this many times as often as usual.
-const BAD_LUCK: Cases = [2.5, 1.0, 0.0];
+const BAD_LUCK: Cases = [6.0, 1.0, 0.0];
 /// A task that waits is taken to run within this share of the time to its deadline.
-const RUN_WITHIN: f64 = 0.5;
+const RUN_WITHIN: Cases = [0.85, 0.65, 0.4];
 
 impl Desk<'_> {
     pub fn outlook(&mut self, pending: &[(Pending, u32)], priority_step: f64) -> Vec<Prospect> {
@@ -75,18 +77,18 @@ impl Desk<'_> {
             prospect.narrow(Limit::MissingInputs, [hope, 2.0 * hope, 1.0]);
         }
         let needs_there = matches!(kind.step, NextStep::Inputs | NextStep::RunThere);
-        let but_for = |chance: f64, saved: Cases| match kind.step {
-            NextStep::RunAnywhere => saved.map(|it| 1.0 - (1.0 - chance) * (1.0 - it) / 4.0),
-            _ => saved.map(|it| 1.0 - (1.0 - chance) * (1.0 - it)),
+        let exposed = if kind.step == NextStep::RunAnywhere { UNCLAIMED } else { 1.0 };
+        let kept = |chances: Cases, loss: Cases| {
+            std::array::from_fn(|case| 1.0 - (1.0 - chances[case]) * loss[case] * exposed)
         };
         let back = self.comes_back(node, kind.span, left);
-        prospect.narrow(Limit::SilentHolder, but_for(back, RESCUED));
-        let way = self.ways.way(self.routes, view, node, urgency.home, urgency.due);
-        let made_by = if needs_there { RUN_WITHIN * left } else { 0.0 };
-        prospect.narrow(Limit::NoWayHome, but_for(way.chance(0.0, made_by), REROUTED));
+        prospect.narrow(Limit::SilentHolder, kept([back; 3], SILENCE_LOSS));
+        let way = self.way_from(node, urgency);
+        let made_by = RUN_WITHIN.map(|share| if needs_there { share * left } else { 0.0 });
+        prospect.narrow(Limit::NoWayHome, kept(made_by.map(|by| way.chance(0.0, by)), WAY_LOSS));
         if needs_there && view.role(node) == Role::Rover && node != urgency.home {
-            let cuts = UNFORESEEN_CUTS * made_by / 2.0 / HOUR as f64;
-            let risk = cuts * stays_away(0.0, left - made_by / 2.0);
+            let wait = made_by[1] / 2.0;
+            let risk = UNFORESEEN_CUTS * wait / HOUR as f64 * stays_away(0.0, left - wait);
             prospect.narrow(Limit::UnforeseenCuts, BAD_LUCK.map(|luck| 1.0 / (1.0 + luck * risk)));
         }
         let fastest = view.fleet.nodes.iter().map(|spec| spec.speed).fold(0.0, f64::max);
@@ -97,6 +99,17 @@ impl Desk<'_> {
             prospect.narrow(Limit::Slots, [0.0, under_way, under_way]);
         }
         prospect
+    }
+
+    /// Until a route is learned, the age of a node's news is the best guess at its delay.
+    fn way_from(&mut self, node: NodeId, Urgency { due, home, .. }: Urgency) -> Way {
+        let view = self.view;
+        let way = self.ways.way(self.routes, view, node, home, due);
+        let is_known = way.is_foreseen() || mean_delay(self.routes, view, node, home).is_some();
+        match view.last_heard(node).filter(|_| !is_known && home == view.me) {
+            Some(age) => Way::after(due.saturating_sub(view.now) as f64, age as f64),
+            None => way,
+        }
     }
 
     /// The chance that a node is not in an unforeseen cut that lasts for all the time `left`.
@@ -145,13 +158,9 @@ impl Desk<'_> {
     }
 
     /// The work that the fleet can do and bring home by a deadline, with what it has done unheard.
-    fn slot_time(
-        &mut self,
-        Urgency { due, home, .. }: Urgency,
-        held: &BTreeMap<NodeId, f64>,
-    ) -> f64 {
+    fn slot_time(&mut self, urgency: Urgency, held: &BTreeMap<NodeId, f64>) -> f64 {
         let view = self.view;
-        let span = due.saturating_sub(view.now);
+        let span = urgency.due.saturating_sub(view.now);
         let left = span as f64;
         let of_node = |node: NodeId| {
             let spec = view.fleet.node(node);
@@ -162,7 +171,7 @@ impl Desk<'_> {
             let rate = f64::from(slots) * spec.speed;
             let silence = if node == view.me { 0.0 } else { view.silence(node) as f64 };
             let unheard = (rate * silence).min(held.get(&node).copied().unwrap_or(0.0));
-            let way = self.ways.way(self.routes, view, node, home, due);
+            let way = self.way_from(node, urgency);
             let work = unheard * way.chance(0.0, 0.0) + rate * left * way.chance(0.0, left);
             work * self.comes_back(node, span, left)
         };
