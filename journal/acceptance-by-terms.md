@@ -118,7 +118,9 @@ None of these touched the promise. All were in choosing who proposes and who sit
 | A convener that had just restarted took every witness for present, and seated the dead again. After three losses no term could open | A scripted chain of losses | A newcomer must have been heard of since the open term was |
 | Two nodes outbid each other for ever, since answers waited for the 20-second pace of pushes | The swarm, once it checked terms after each calm | Terms are pushed at once, and the wait before outbidding doubles |
 | A term shrank to three when a member had been silent for the fleet's `silence`. Another was in fact destroyed, and a fleet of four then needed `retire` | The swarm | Only a retirement takes a term below four |
+| Two proposals that crossed each spoiled the other, and both nodes proposed again at once, for ever | Whole nodes, seed 33 | A spoiled proposer waits too, but a quarter as long |
 | One file became two plans at a node that had just started and had met only rovers | The history check | It keeps the standing panel if it has heard of most of its members lately |
+| That was not enough: it happened again to a rover that restarted inside a cut | The history check, seed 4102 | A rover trusts its team on no evidence only if it has run since the mission began, and knows no term of the standing panel |
 
 ## Limits
 

@@ -200,9 +200,16 @@ impl Node {
         terms: &Terms,
         outlook: &Outlook,
     ) -> (Option<(Terms, Bid)>, Option<Millis>) {
-        let is_anothers = terms.proposed.last().is_some_and(|term| term.proposer.node != self.me);
-        let left_until = panel.highest.1 + (TURN << terms.attempts().min(MOST_DOUBLINGS));
-        if is_anothers && self.now < left_until {
+        let backoff = TURN << terms.attempts().min(MOST_DOUBLINGS);
+        let wait = match terms.proposed.last() {
+            Some(term) if term.proposer.node != self.me => backoff,
+            // Proposals that cross spoil each other. This node's is the higher, so it goes first,
+            // once those on their way have arrived.
+            Some(_) if panel.bid.is_none() && terms.attempts() > 1 => backoff / 4,
+            _ => 0,
+        };
+        let left_until = panel.highest.1 + wait;
+        if self.now < left_until {
             panel.stalled_since = None;
             return (None, Some(left_until));
         }

@@ -22,6 +22,8 @@ const WITNESSES: usize = LEAST_MEMBERS;
 const AT_HAND: Millis = 15 * MINUTE;
 /// Less history than this says little about whom a node usually meets.
 const ENOUGH_HISTORY: Millis = HOUR;
+/// The nodes that a mission begins with have started by this mission time.
+const FIRST_STARTS: Millis = 5 * MINUTE;
 
 pub struct Choice {
     /// Sorted.
@@ -164,11 +166,15 @@ impl Node {
         let is_heard = |node| {
             self.clocks.last_heard(node, self.now).is_some_and(|(_, age)| age < ORDINARY_GAP)
         };
-        // A rover that knows nothing at all trusts its team, if the fleet has room for teams.
+        // A rover that began with the mission and knows nothing of the panel trusts its team, if
+        // the fleet has room for teams. One that started later may only have lost its disk.
+        let is_first_start = self.mission_time() < self.now + FIRST_STARTS;
+        let is_unaware =
+            is_rover(self.me) && is_first_start && opened.is_none() && !most_are(&is_heard);
         let has_teams = self.fleet.ids().filter(|&node| is_rover(node)).count() >= 2 * WITNESSES;
-        let is_blind = waits.len() < 2 && !(is_rover(self.me) && has_teams);
+        let is_blind = waits.len() < 2 && !(is_unaware && has_teams);
         let is_new = self.now < ENOUGH_HISTORY && self.forecast.contacts.is_empty();
-        anchored || is_blind || is_new && most_are(&is_heard) || most_are(&is_at_hand)
+        anchored || is_blind || is_new && !is_unaware || most_are(&is_at_hand)
     }
 
     /// A panel of this node's that has a term already. Its other witnesses choose it too.

@@ -137,6 +137,28 @@ fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
 }
 
 #[test]
+fn a_rover_that_comes_back_inside_a_cut_keeps_the_standing_panel() -> Outcome {
+    for (minutes, fault) in [(20, RESTART), (20, FaultKind::Wipe { lasting: SECOND })] {
+        let mut world = (Script::new().rovers(10, "1 GB").landers(3))
+            .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
+            .with(&format!("[[submit]]\nat = '{minutes}m'\nnode = 'rover-8'\nplan = 'late.toml'"))
+            .start();
+        let all = Vec::from_iter(world.scenario().fleet.ids());
+        let team = world.ids(["rover-8", "rover-6", "rover-7", "rover-9"]);
+        world.connect_all(&all, FAST);
+        world.run_for((minutes - 2) * MINUTE)?;
+        world.cut_all(&all);
+        team.into_iter().for_each(|node| world.inject(node, fault));
+        world.connect_all(&team, FAST);
+        world.run_for(3 * MINUTE)?;
+        let header = world.node(team[0]).unwrap().ledger().header(world.plan_id(0).unwrap());
+        let standing = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+        assert_eq!(header.unwrap().witnesses, standing);
+    }
+    Ok(())
+}
+
+#[test]
 fn one_file_is_one_plan_at_two_landers_of_which_only_one_knows_of_a_retirement() -> Outcome {
     let submit = |node| format!("[[submit]]\nat = '1h'\nnode = '{node}'\nplan = 'twice.toml'\n");
     let mut world = (Script::new().rovers(5, "1 GB").landers(3).submit("lander-1", &plan(1)))
