@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
-use crate::plan::Outline;
+use crate::plan::{Outline, Plan};
 use crate::vault::PackSet;
 
 /// With so few plans, asking each is quicker than asking the index.
@@ -130,6 +130,22 @@ impl Directory {
     /// Every plan that makes a name with one of these prefixes is among these.
     pub fn makers_under<'p>(&self, prefixes: impl IntoIterator<Item = &'p [u8]>) -> Candidates {
         sorted(prefixes.into_iter().flat_map(|prefix| self.makers.around(prefix)))
+    }
+
+    /// Every open plan that reads what this one makes is among these.
+    fn readers_of(&self, maker: &Plan) -> impl Iterator<Item = PlanId> {
+        let prefixes = maker.outputs_outline().prefixes();
+        let readers = sorted(prefixes.flat_map(|prefix| self.readers.around(prefix))).into_iter();
+        readers.filter(|id| !self.plans[id].plan.is_table_apart_from(maker))
+    }
+
+    /// Every open plan that makes what this one reads is among these.
+    fn makers_for(&self, reader: &Plan) -> Candidates {
+        let mut makers = self.makers_under(reader.inputs_outline().prefixes());
+        makers.retain(|id| {
+            self.open.contains_key(id) && !reader.is_table_apart_from(&self.plans[id].plan)
+        });
+        makers
     }
 
     /// Every open plan that reads a name with this prefix is among these.

@@ -113,13 +113,19 @@ impl Needs {
 impl Plan {
     /// `false` if it is certain that no so many tasks each need the next.
     pub fn may_have_chain_of(&self, length: u32) -> bool {
-        let mut needed: Vec<usize> = (0..self.blocks.len()).collect();
+        // A table keeps no needs among blocks, but can tell those among its tasks in one pass.
+        let of_tasks = self.table.as_ref().map(|table| Needs::among(table.needs()));
+        let (needs, count) = match &of_tasks {
+            Some(needs) => (needs, self.task_count() as usize),
+            None => (&self.needs, self.blocks.len()),
+        };
+        let mut needed: Vec<usize> = (0..count).collect();
         for _ in 1..length {
-            needed = needed.iter().flat_map(|&block| self.needs.of(block)).collect();
+            needed = needed.iter().flat_map(|&block| needs.of(block)).collect();
             needed.sort_unstable();
             needed.dedup();
         }
-        self.table.is_some() || !needed.is_empty()
+        !needed.is_empty()
     }
 
     pub(super) fn spread_urgency(&mut self) {

@@ -89,7 +89,9 @@ impl<'p> Search<'p> {
 
     /// The name of the task in whose output the input would lie.
     fn enclosing<'i>(&mut self, input: &'i str) -> Option<&'i str> {
-        let mut cuts = input.rmatch_indices('/').filter(|&(at, _)| self.lengths[at]);
+        let mut cuts = input
+            .rmatch_indices('/')
+            .filter(|&(at, _)| self.lengths[at] && !self.plan.is_table_without(&input[..at]));
         let (at, task) = cuts.find_map(|(at, _)| Some((at, self.plan.producer(&input[..at])?)))?;
         let can_exist = self.plan.producer(input).is_some() || self.gathers(task, &input[..=at]);
         (!can_exist).then(|| &input[..at])

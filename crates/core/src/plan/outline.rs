@@ -21,9 +21,19 @@ pub struct Outline {
 }
 
 impl Outline {
-    fn of(texts: impl Iterator<Item = impl AsRef<str>>) -> Self {
+    fn of<T: AsRef<str>>(texts: impl Iterator<Item = T>) -> Self {
         let mut outline = Self { prefixes: BTreeSet::new(), cut: None };
-        texts.for_each(|text| outline.add(text.as_ref().as_bytes()));
+        // Neighbours mostly share their prefix, and one comparison is quicker than a search.
+        let mut last = None;
+        for text in texts {
+            let prefix = |text| shorten(text, outline.cut.unwrap_or(usize::MAX));
+            let bytes = text.as_ref().as_bytes();
+            if last.as_ref().map(|last: &T| prefix(last.as_ref().as_bytes())) != Some(prefix(bytes))
+            {
+                outline.add(bytes);
+                last = Some(text);
+            }
+        }
         outline
     }
 
@@ -62,6 +72,14 @@ fn count<'t>(templates: impl Iterator<Item = &'t Template>) -> u64 {
 }
 
 impl Plan {
+    /// Whether it is a table whose outline shows that it does not make the name.
+    pub(super) fn is_table_without(&self, name: &str) -> bool {
+        self.table.is_some() && {
+            let Outline { prefixes, cut } = self.outputs_outline();
+            !prefixes.contains(shorten(name.as_bytes(), cut.unwrap_or(usize::MAX)))
+        }
+    }
+
     pub fn outputs_outline(&self) -> &Outline {
         &self.outlines()[0]
     }

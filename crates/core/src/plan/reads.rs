@@ -23,6 +23,12 @@ pub enum Makers {
 }
 
 impl Plan {
+    /// Whether both are tables, and this reads nothing that the other makes. Tables have no
+    /// templates to compare, and one pass over their indexes is far quicker than a search a name.
+    pub fn is_table_apart_from(&self, maker: &Self) -> bool {
+        self.table.as_ref().zip(maker.table.as_ref()).is_some_and(|(own, it)| !own.reads_from(it))
+    }
+
     /// The tasks must be of one block.
     pub fn reads(&self, tasks: Range<u32>) -> Vec<Reads<'_>> {
         let reads = |template| Reads { plan: self, tasks: tasks.clone(), template };

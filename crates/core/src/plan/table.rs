@@ -104,6 +104,11 @@ impl Table {
         other.makers(self, &self.names).map(|[own, _]| own).min().map(|k| self.string(k))
     }
 
+    /// Whether any of its inputs is a name in the other table.
+    pub fn reads_from(&self, other: &Self) -> bool {
+        other.makers(self, &self.inputs).next().is_some()
+    }
+
     /// The strings in an index of `other` that are names here, each with that name. Both are sorted
     /// by hash, so one pass joins them.
     fn makers(&self, other: &Self, index: &[(u32, u32)]) -> impl Iterator<Item = [u32; 2]> {

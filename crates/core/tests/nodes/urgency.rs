@@ -57,6 +57,28 @@ fn only_the_tasks_that_are_needed_go_first_whichever_plan_has_them() {
     }
 }
 
+/// The same tasks with a block for each, as in a plan of rows.
+fn as_rows(block: BlockDef, count: u64) -> Vec<BlockDef> {
+    let row = |i: u64| {
+        let fill = |text: &String| text.replace("{i}", &i.to_string());
+        let inputs = block.inputs.iter().map(fill).collect();
+        BlockDef { name: fill(&block.name), inputs, each: Vec::new(), ..block.clone() }
+    };
+    (1..=count).map(row).collect()
+}
+
+#[test]
+fn plans_of_rows_lend_to_the_plans_that_they_read_and_to_no_others() {
+    let rows =
+        |name, inputs, hours, priority| as_rows(here(name, 1, inputs, hours * HOUR, priority), 600);
+    let (bulk, base) = (rows("bulk", &[], 20, 3), rows("base", &[], 24, 1));
+    let urgent = rows("hazard", &["base/200", "absent/{i}"], 2, 9);
+    for plans in [[&bulk, &base, &urgent], [&urgent, &bulk, &base]] {
+        let (mut bench, _) = given(plans.map(Vec::clone).into());
+        assert_eq!(next(&mut bench, 3), ["base/200", "bulk/1", "bulk/2"]);
+    }
+}
+
 #[test]
 fn many_names_pass_it_on_too_and_a_restart_keeps_it() {
     for (count, first) in [(100, "{101..200}"), (300, "{1..300}")] {

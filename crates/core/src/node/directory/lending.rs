@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 
+use super::Candidates;
 use crate::ids::PlanId;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Orders, TaskCell};
@@ -165,19 +166,27 @@ impl Pass<'_> {
         }
         // With the earliest deadline going first, each task's changes once.
         self.unfollowed.sort_by_key(|&(.., need)| std::cmp::Reverse(need.due));
+        let mut sources = BTreeMap::<PlanId, Candidates>::new();
         while let Some((plan, tasks, need)) = self.unfollowed.pop() {
-            for reads in self.node.plans[&plan].plan.reads(tasks) {
-                self.follow(plan, &reads, need);
+            let reader = &self.node.plans[&plan].plan;
+            let sources = sources.entry(plan).or_insert_with(|| self.node.plans.makers_for(reader));
+            if sources.is_empty() {
+                continue;
+            }
+            for reads in reader.reads(tasks) {
+                self.follow(plan, sources, &reads, need);
             }
         }
     }
 
-    fn follow(&mut self, reader: PlanId, reads: &Reads, need: Need) {
+    /// Only the plans in `sources`, which is sorted, can make what the reader's plan reads.
+    fn follow(&mut self, reader: PlanId, sources: &[PlanId], reads: &Reads, need: Need) {
         let mut unsure = Vec::new();
         let by_templates = reads.count() > FEW_NAMES;
         let plans = &self.node.plans;
         let makers = by_templates.then(|| plans.makers_under([reads.prefix().as_bytes()]));
-        let makers = makers.into_iter().flatten().map(|plan| (plan, &plans[&plan]));
+        let makers = makers.into_iter().flatten().filter(|it| sources.binary_search(it).is_ok());
+        let makers = makers.map(|plan| (plan, &plans[&plan]));
         for (plan, known) in makers.filter(|(_, known)| !known.open_batches.is_empty()) {
             let is_amended = self.node.plans.lending.amended.contains_key(&plan);
             let would_gain = |block: &Block| {
@@ -234,7 +243,8 @@ impl Pass<'_> {
                 (0..maker.task_count()).flat_map(|it| self.node.uses_of(&maker.name(it), None));
             return { uses }.any(|(reader, ..)| is_older(reader));
         }
-        self.node.plans.open().filter(|&(other, _)| is_older(other)).any(|(_, known)| {
+        self.node.plans.readers_of(maker).filter(|&other| is_older(other)).any(|other| {
+            let known = &self.node.plans[&other];
             let blocks = known.plan.blocks().iter().filter(|block| block.input_count > 0);
             // Comparing many blocks with many would cost more than the pass that it could save.
             known.plan.blocks().len() * maker.blocks().len() > MOST_NAMES as usize
