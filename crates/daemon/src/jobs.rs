@@ -165,13 +165,13 @@ async fn run(
         Outcome::Finished(output) => {
             let stage_in = store.clone();
             let bytes = on_disk(output.blob.size, move || stage(&stage_in, output)).await?;
-            handle.output_synced(job.id, &bytes).await?;
+            handle.output_synced(job, &bytes).await?;
             Ok(Event::Finished { job: job.id, blob: bytes.blob, output: store.hold(bytes) })
         }
         Outcome::Failed(log) => {
             tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");
             let bytes = store.stage(log.as_bytes(), false)?;
-            handle.output_synced(job.id, &bytes).await?;
+            handle.output_synced(job, &bytes).await?;
             Ok(Event::Failed { job: job.id, blob: bytes.blob, log: store.hold(bytes) })
         }
         Outcome::Stopped => Ok(Event::Aborted(job.id)),

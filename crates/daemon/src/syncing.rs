@@ -5,10 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use corvid_core::ids::JobId;
-use corvid_core::io::Event;
-use corvid_store::{Result, StagedBytes, Written};
-use tokio::sync::{Semaphore, watch};
+use corvid_core::io::{Event, Job};
+use corvid_store::{Error, Result, StagedBytes, Written};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::handle::{Handle, on_disk};
 use crate::writer::HOUSEKEEPING_GAP;
@@ -19,23 +19,37 @@ const LARGE_SYNCS: usize = 2;
 pub const THREADS: usize = LARGE_SYNCS + 2;
 /// With so many outputs waiting for the disk, jobs that end keep their slots.
 const WAITING_OUTPUTS: usize = 64;
+/// How long the output of a brief job in a queue waits for others to share its sync, in mission time.
+/// A sync for each would cost a third as much as the jobs themselves.
+const OUTPUT_PATIENCE: Duration = Duration::from_millis(20);
 /// Once a commit has lasted this long, large items leave the disk to it.
 const SLOW_COMMIT: Duration = Duration::from_millis(100);
 
 pub struct Syncing {
-    /// Small items share a file, so one sync serves all that wait for their turn meanwhile.
-    small: Semaphore,
+    small: Mutex<SmallQueue>,
+    small_is_due: Condvar,
     large: Semaphore,
     outputs: Semaphore,
     /// When the commit that is under way began.
     commit: watch::Sender<Option<Instant>>,
 }
 
+/// Small items share a file, so one sync serves all that have come during the last.
+#[derive(Default)]
+struct SmallQueue {
+    /// A sender is dropped unused if the sync fails.
+    waiting: Vec<(Written, oneshot::Sender<()>)>,
+    /// The earliest time at which any of them wants the sync to begin.
+    due: Option<Instant>,
+    is_served: bool,
+}
+
 impl Default for Syncing {
     fn default() -> Self {
         let [large, outputs] = [LARGE_SYNCS, WAITING_OUTPUTS].map(Semaphore::new);
         let commit = watch::Sender::new(None);
-        Self { small: Semaphore::new(1), large, outputs, commit }
+        let (small, small_is_due) = Default::default();
+        Self { small, small_is_due, large, outputs, commit }
     }
 }
 
@@ -56,31 +70,87 @@ impl Syncing {
 
 impl Handle {
     /// The job's slot takes the next one meanwhile, unless many outputs wait already.
-    pub(crate) async fn output_synced(&self, job: JobId, output: &StagedBytes) -> Result<()> {
+    pub(crate) async fn output_synced(&self, job: &Job, output: &StagedBytes) -> Result<()> {
         let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
-        self.tell(Event::Exited(job));
-        self.synced([output.written()]).await
+        self.tell(Event::Exited(job.id));
+        let written = output.written();
+        // A job that was handed over ahead shows that the slots have other work meanwhile.
+        if job.ahead && written.is_small() {
+            let patience = OUTPUT_PATIENCE.div_f64(self.settings().time_scale());
+            return self.small_synced(written, patience).await;
+        }
+        self.synced([written]).await
     }
 
     /// Returns once the bytes are durable. An error also ends this start of the node.
     pub(crate) async fn synced(&self, all: impl IntoIterator<Item = Written>) -> Result<()> {
-        let syncing = &self.0.syncing;
         for bytes in all.into_iter().filter(|bytes| !bytes.is_durable()) {
-            let turns = if bytes.is_small() { &syncing.small } else { &syncing.large };
-            let _turn = turns.acquire().await.expect("it is never closed");
-            if bytes.is_durable() {
-                continue;
-            } else if !bytes.is_small() {
-                syncing.give_way().await;
+            if bytes.is_small() {
+                self.small_synced(bytes, Duration::ZERO).await?;
+            } else {
+                self.large_synced(bytes).await?;
             }
-            let (store, began) = (self.store().clone(), Instant::now());
-            on_disk(u64::MAX, move || store.sync(&[bytes])).await.inspect_err(|_| {
-                // The next commit fails for the same reason.
-                self.checkpoint();
-            })?;
-            self.counters().payload_syncs.add(1);
-            self.counters().payload_sync_microseconds.add(began.elapsed().as_micros() as u64);
         }
+        Ok(())
+    }
+
+    async fn small_synced(&self, bytes: Written, patience: Duration) -> Result<()> {
+        let (done, synced) = oneshot::channel();
+        let is_served = {
+            let mut queue = self.0.syncing.small.lock();
+            queue.waiting.push((bytes, done));
+            let due = Instant::now() + patience;
+            if queue.due.is_none_or(|earlier| due < earlier) {
+                queue.due = Some(due);
+                self.0.syncing.small_is_due.notify_one();
+            }
+            std::mem::replace(&mut queue.is_served, true)
+        };
+        if !is_served {
+            let handle = self.clone();
+            tokio::task::spawn_blocking(move || handle.serve_small());
+        }
+        synced.await.map_err(|_| Error::Poisoned)
+    }
+
+    /// Goes from one sync straight to the next, so that the disk never waits for a busy runtime.
+    fn serve_small(&self) {
+        loop {
+            let (bytes, waiters): (Vec<_>, Vec<_>) = {
+                let mut queue = self.0.syncing.small.lock();
+                while let Some(due) = queue.due.filter(|&due| due > Instant::now()) {
+                    self.0.syncing.small_is_due.wait_until(&mut queue, due);
+                }
+                if queue.due.take().is_none() {
+                    queue.is_served = false;
+                    return;
+                }
+                queue.waiting.drain(..).unzip()
+            };
+            if self.sync(&bytes).is_ok() {
+                waiters.into_iter().for_each(|done| _ = done.send(()));
+            }
+        }
+    }
+
+    async fn large_synced(&self, bytes: Written) -> Result<()> {
+        let _turn = self.0.syncing.large.acquire().await.expect("it is never closed");
+        if bytes.is_durable() {
+            return Ok(());
+        }
+        self.0.syncing.give_way().await;
+        let handle = self.clone();
+        on_disk(u64::MAX, move || handle.sync(&[bytes])).await
+    }
+
+    fn sync(&self, bytes: &[Written]) -> Result<()> {
+        let began = Instant::now();
+        self.store().sync(bytes).inspect_err(|_| {
+            // The next commit fails for the same reason.
+            self.checkpoint();
+        })?;
+        self.counters().payload_syncs.add(1);
+        self.counters().payload_sync_microseconds.add(began.elapsed().as_micros() as u64);
         Ok(())
     }
 }
