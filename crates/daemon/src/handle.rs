@@ -164,16 +164,18 @@ impl Handle {
     pub async fn put(&self, puts: Vec<Put>) -> Result<Vec<Result<Reply, Refusal>>, Stopped> {
         let _place = self.0.places.puts.acquire().await.expect("it is never closed");
         let written: Vec<_> = puts.iter().map(|put| put.bytes.written()).collect();
-        self.synced(written).await.map_err(|_| Stopped)?;
         let store = self.store().clone();
-        self.change(move |node, now| {
+        let change = move |node: &mut Node, now| {
             let put = |Put { name, bytes, priority, attributes }| {
                 let (blob, bytes) = (bytes.blob, store.hold(bytes));
                 node.command(now, Command::Put { name, bytes, blob, priority, attributes })
             };
             puts.into_iter().map(put).collect()
-        })
-        .await
+        };
+        let (reply, answer) = self.call().await;
+        let input = Input::Change(Box::new(|node, now| held(reply, change(node, now))));
+        self.send_once_synced(written, input).await.map_err(|_| Stopped)?;
+        answer.await.map_err(|_| Stopped)
     }
 
     /// Answers once the command's effects are durable.

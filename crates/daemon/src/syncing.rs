@@ -10,7 +10,7 @@ use corvid_store::{Error, Result, StagedBytes, Written};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::handle::{Handle, on_disk};
+use crate::handle::{Handle, Input, on_disk};
 use crate::writer::HOUSEKEEPING_GAP;
 
 /// Two, so that one large item can sync while the last one's name does.
@@ -20,7 +20,7 @@ pub const THREADS: usize = LARGE_SYNCS + 2;
 /// With so many outputs waiting for the disk, jobs that end keep their slots.
 const WAITING_OUTPUTS: usize = 64;
 /// How long the output of a brief job in a queue waits for others to share its sync, in mission time.
-/// A sync for each would cost a third as much as the jobs themselves.
+/// A sync for each cost a quarter of a node's rate of tiny tasks.
 const OUTPUT_PATIENCE: Duration = Duration::from_millis(20);
 /// Once a commit has lasted this long, large items leave the disk to it.
 const SLOW_COMMIT: Duration = Duration::from_millis(100);
@@ -34,11 +34,14 @@ pub struct Syncing {
     commit: watch::Sender<Option<Instant>>,
 }
 
+/// What follows a sync. It is dropped unused if the sync fails.
+type Sequel = Box<dyn FnOnce(&Handle) + Send>;
+
 /// Small items share a file, so one sync serves all that have come during the last.
 #[derive(Default)]
 struct SmallQueue {
-    /// A sender is dropped unused if the sync fails.
-    waiting: Vec<(Written, oneshot::Sender<()>)>,
+    bytes: Vec<Written>,
+    sequels: Vec<Sequel>,
     /// The earliest time at which any of them wants the sync to begin.
     due: Option<Instant>,
     is_served: bool,
@@ -73,32 +76,57 @@ impl Handle {
     pub(crate) async fn output_synced(&self, job: &Job, output: &StagedBytes) -> Result<()> {
         let _place = self.0.syncing.outputs.acquire().await.expect("it is never closed");
         self.tell(Event::Exited(job.id));
-        let written = output.written();
         // A job that was handed over ahead shows that the slots have other work meanwhile.
-        if job.ahead && written.is_small() {
-            let patience = OUTPUT_PATIENCE.div_f64(self.settings().time_scale());
-            return self.small_synced(written, patience).await;
-        }
-        self.synced([written]).await
+        let patience = if job.ahead { OUTPUT_PATIENCE } else { Duration::ZERO };
+        self.synced_within([output.written()], patience.div_f64(self.settings().time_scale())).await
     }
 
     /// Returns once the bytes are durable. An error also ends this start of the node.
     pub(crate) async fn synced(&self, all: impl IntoIterator<Item = Written>) -> Result<()> {
-        for bytes in all.into_iter().filter(|bytes| !bytes.is_durable()) {
-            if bytes.is_small() {
-                self.small_synced(bytes, Duration::ZERO).await?;
-            } else {
-                self.large_synced(bytes).await?;
-            }
+        self.synced_within(all, Duration::ZERO).await
+    }
+
+    async fn synced_within(
+        &self,
+        all: impl IntoIterator<Item = Written>,
+        patience: Duration,
+    ) -> Result<()> {
+        let (done, synced) = oneshot::channel();
+        self.once_synced(all, patience, Box::new(|_| _ = done.send(()))).await?;
+        synced.await.map_err(|_| Error::Poisoned)
+    }
+
+    /// Gives the engine an input once these bytes are durable, and drops it if they cannot be synced.
+    /// The syncing thread hands it over, so all that shared a sync also share a step and a commit.
+    pub(crate) async fn send_once_synced(&self, all: Vec<Written>, input: Input) -> Result<()> {
+        self.once_synced(all, Duration::ZERO, Box::new(|handle| handle.send(input))).await
+    }
+
+    /// Waits for the large items, and leaves the small ones in the queue with their sequel.
+    async fn once_synced(
+        &self,
+        all: impl IntoIterator<Item = Written>,
+        patience: Duration,
+        sequel: Sequel,
+    ) -> Result<()> {
+        let unsynced = all.into_iter().filter(|bytes| !bytes.is_durable());
+        let (small, large): (Vec<_>, Vec<_>) = unsynced.partition(Written::is_small);
+        for bytes in large {
+            self.large_synced(bytes).await?;
+        }
+        if small.is_empty() {
+            sequel(self);
+        } else {
+            self.queue_small(small, patience, sequel);
         }
         Ok(())
     }
 
-    async fn small_synced(&self, bytes: Written, patience: Duration) -> Result<()> {
-        let (done, synced) = oneshot::channel();
+    fn queue_small(&self, bytes: Vec<Written>, patience: Duration, sequel: Sequel) {
         let is_served = {
             let mut queue = self.0.syncing.small.lock();
-            queue.waiting.push((bytes, done));
+            queue.bytes.extend(bytes);
+            queue.sequels.push(sequel);
             let due = Instant::now() + patience;
             if queue.due.is_none_or(|earlier| due < earlier) {
                 queue.due = Some(due);
@@ -110,13 +138,12 @@ impl Handle {
             let handle = self.clone();
             tokio::task::spawn_blocking(move || handle.serve_small());
         }
-        synced.await.map_err(|_| Error::Poisoned)
     }
 
     /// Goes from one sync straight to the next, so that the disk never waits for a busy runtime.
     fn serve_small(&self) {
         loop {
-            let (bytes, waiters): (Vec<_>, Vec<_>) = {
+            let (bytes, sequels) = {
                 let mut queue = self.0.syncing.small.lock();
                 while let Some(due) = queue.due.filter(|&due| due > Instant::now()) {
                     self.0.syncing.small_is_due.wait_until(&mut queue, due);
@@ -125,10 +152,10 @@ impl Handle {
                     queue.is_served = false;
                     return;
                 }
-                queue.waiting.drain(..).unzip()
+                (std::mem::take(&mut queue.bytes), std::mem::take(&mut queue.sequels))
             };
             if self.sync(&bytes).is_ok() {
-                waiters.into_iter().for_each(|done| _ = done.send(()));
+                sequels.into_iter().for_each(|sequel| sequel(self));
             }
         }
     }
