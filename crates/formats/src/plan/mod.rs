@@ -257,8 +257,11 @@ impl TaskBlock {
         ];
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
-        let parts =
-            self.each.split(&shared.into_iter().chain(needs.texts()).collect::<Vec<_>>())?;
+        let parts = if self.each.0.is_empty() {
+            vec![self.each]
+        } else {
+            self.each.split(&shared.into_iter().chain(needs.texts()).collect::<Vec<_>>())?
+        };
         let common = BlockDef {
             name: self.name,
             inputs: self.inputs,
