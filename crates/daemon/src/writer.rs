@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use corvid_core::io::Event;
+use corvid_core::planted::Bug;
 use corvid_store::{Committer, Usage};
 
 use crate::handle::Handle;
@@ -20,11 +21,13 @@ pub struct Writer {
     handle: Handle,
     holding: Arc<Holding>,
     full: bool,
+    /// How many packs had been fetched at the last commit. Only a planted bug keeps count.
+    fetched: u64,
 }
 
 impl Writer {
     pub fn new(committer: Committer, handle: Handle, holding: Arc<Holding>) -> Self {
-        Self { committer, handle, holding, full: false }
+        Self { committer, handle, holding, full: false, fetched: 0 }
     }
 
     /// Returns once the engine has gone and its last step is durable. After an error, what was
@@ -57,6 +60,9 @@ impl Writer {
     }
 
     fn commit(&mut self) -> corvid_store::Result<()> {
+        if Bug::AcknowledgeBeforeSync.is_planted() {
+            self.dawdle_over_fetched_packs();
+        }
         let began = Instant::now();
         self.handle.0.syncing.note_commit(Some(began));
         let committed = self.committer.commit_records();
@@ -68,6 +74,14 @@ impl Writer {
             self.handle.note_commit(took);
         }
         Ok(())
+    }
+
+    /// The planted bug shows only on a disk that is slower than the peer who hears the receipt.
+    fn dawdle_over_fetched_packs(&mut self) {
+        let fetched = self.handle.counters().packs_fetched.get();
+        if std::mem::replace(&mut self.fetched, fetched) != fetched {
+            std::thread::sleep(HOUSEKEEPING_GAP);
+        }
     }
 
     fn keep_house(&mut self) -> corvid_store::Result<()> {
