@@ -23,7 +23,7 @@ type Cases = [f64; 3];
 const USED: Cases = [0.75, 0.92, 1.02];
 /// What is lost to a silent holder, and for want of a way home, as a multiple of its chance.
 const SILENCE_LOSS: Cases = [2.0, 1.0, 0.1];
-const WAY_LOSS: Cases = [1.4, 1.0, 0.6];
+const WAY_LOSS: Cases = [1.4, 1.0, 0.2];
 /// The share of those losses that is left for tasks which other nodes can claim.
 const UNCLAIMED: f64 = 0.25;
 /// Cuts by surprise come this many times as often as usual.
