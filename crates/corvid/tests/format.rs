@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use corvid_api::{Action, Order, Selection, TasksQuery, Throttle};
 use corvid_api::{Client, Counts, FeedQuery, GetQuery, NewDataset, PlanQuery, Release, Seal};
 use corvid_core::ledger::Shard;
 use corvid_core::record::{DISK_VERSION, Record};
-use corvid_harness::{LocalFleet, Options};
+use corvid_harness::{LocalFleet, LocalNode, Options};
 use corvid_store::Inspection;
 
 const PLAN: &str = r#"
@@ -146,14 +147,32 @@ async fn put_frames(client: &Client, frames: std::ops::RangeInclusive<u32>) {
     }
 }
 
-async fn await_counts(client: &Client, is_it: impl Fn(Counts) -> bool) {
-    let query = PlanQuery { plan: "sol-0".into(), stale: true };
+async fn await_counts(client: &Client, plan: &str, is_it: impl Fn(Counts) -> bool) {
+    let query = PlanQuery { plan: plan.into(), stale: true };
     let reached = async {
         while !is_it(client.status(&query).await.unwrap().answer.counts) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(60), reached).await.expect("the plan is stuck");
+}
+
+/// Copies the stores of nodes in a fleet that has been killed.
+async fn keep_stores(nodes: &[LocalNode], kept: &Path) {
+    for node in nodes {
+        // A start copies the log into the database, and leaves the witness catching up.
+        node.start().await.unwrap();
+        node.kill();
+        copy_store(&node.settings().data, &kept.join(node.name()));
+    }
+}
+
+fn restore_stores(nodes: &[LocalNode], kept: &Path) {
+    for node in nodes {
+        node.wipe().unwrap();
+        copy_store(&kept.join(node.name()), &node.settings().data);
+        assert_eq!(Inspection::open(&node.settings().data).unwrap().damage, []);
+    }
 }
 
 /// Leaves three witnesses' stores with a plan of which two tasks are accepted, two have two of the
@@ -165,18 +184,13 @@ async fn write_half_accepted(program: &str, kept: &Path) {
     nodes[3].kill();
     put_frames(&client, 1..=2).await;
     client.submit("plan.toml", PLAN.replace("raw/sealed", "raw/{i}")).await.unwrap();
-    await_counts(&client, |counts| counts.accepted == 2).await;
+    await_counts(&client, "sol-0", |counts| counts.accepted == 2).await;
     nodes[2].kill();
     put_frames(&client, 3..=4).await;
-    await_counts(&client, |counts| counts.saved == 2).await;
-    await_counts(&nodes[1].client().await.unwrap(), |counts| counts.saved == 2).await;
+    await_counts(&client, "sol-0", |counts| counts.saved == 2).await;
+    await_counts(&nodes[1].client().await.unwrap(), "sol-0", |counts| counts.saved == 2).await;
     fleet.kill_all();
-    for node in &nodes[..3] {
-        // A start copies the log into the database, and leaves the witness catching up.
-        node.start().await.unwrap();
-        node.kill();
-        copy_store(&node.settings().data, &kept.join(node.name()));
-    }
+    keep_stores(&nodes[..3], kept).await;
 }
 
 #[tokio::test]
@@ -188,20 +202,73 @@ async fn a_plan_that_format_1_3_left_half_accepted_is_finished_without_its_fourt
     let dir = tempfile::tempdir().unwrap();
     let fleet = start(dir.path(), PROGRAM, "lander", 10.0).await;
     fleet.kill_all();
-    for node in &fleet.nodes()[..3] {
-        node.wipe().unwrap();
-        copy_store(&kept.join(node.name()), &node.settings().data);
-        assert_eq!(Inspection::open(&node.settings().data).unwrap().damage, []);
-    }
+    restore_stores(&fleet.nodes()[..3], &kept);
     let client = fleet.nodes()[0].start().await.unwrap();
-    await_counts(&client, |counts| (counts.accepted, counts.saved) == (2, 2)).await;
+    await_counts(&client, "sol-0", |counts| (counts.accepted, counts.saved) == (2, 2)).await;
     for node in &fleet.nodes()[1..3] {
         node.start().await.unwrap();
     }
     put_frames(&client, 5..=5).await;
-    await_counts(&client, |counts| counts.accepted == 5).await;
+    await_counts(&client, "sol-0", |counts| counts.accepted == 5).await;
     for name in (1..=5).map(|i| format!("mesh/{i}")) {
         let result = client.get(&GetQuery::named(&name)).await.unwrap();
         assert_eq!(result.bytes().await.unwrap().len(), 100);
     }
+}
+
+/// Leaves the stores of all but the first home of a standing plan. They hold a term that followed a
+/// restart, two accepted tasks, a takeover, orders for later repeats and a throttle that is set ahead.
+async fn write_taken_over(program: &str, kept: &Path) {
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), program, "lander", 10.0).await;
+    let nodes = fleet.nodes();
+    let (home, heir) = (nodes[0].client().await.unwrap(), nodes[1].client().await.unwrap());
+    let plan = PLAN
+        .replace(r#""sol-0""#, "\"sol\"\nrepeat = { every = \"1 sol\" }")
+        .replace("mesh/{i}", "mesh/{sol}/{i}")
+        .replace("raw/sealed", "raw/{i}");
+    put_frames(&home, 1..=1).await;
+    home.submit("plan.toml", plan).await.unwrap();
+    await_counts(&home, "sol-0", |counts| counts.accepted == 1).await;
+    nodes[3].kill();
+    nodes[3].start().await.unwrap();
+    put_frames(&home, 2..=2).await;
+    await_counts(&heir, "sol-0", |counts| counts.accepted == 2).await;
+    heir.take_over("sol").await.unwrap();
+    for (repeats, action) in [("sol-1..", Action::Priority(9)), ("sol-1..2", Action::Cancel)] {
+        heir.order(repeats, &Order { tasks: Selection::All, action }).await.unwrap();
+    }
+    let throttle = Throttle { slots: 0, lasting_s: 60.0, after_s: 86_400.0, node: None };
+    heir.throttle(&throttle).await.unwrap();
+    await_counts(&heir, "sol-1", |counts| counts.cancelled == 5).await;
+    fleet.kill_all();
+    keep_stores(&nodes[1..], kept).await;
+}
+
+#[tokio::test]
+async fn a_standing_plan_that_was_taken_over_in_format_1_4_goes_on_without_its_first_home() {
+    let (kept, writer) = kept("1.4-taken-over");
+    if let Some(program) = writer {
+        write_taken_over(&program, &kept).await;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    // The lost home holds the other tasks, and its lease of 450 s must end.
+    let fleet = start(dir.path(), PROGRAM, "lander", 100.0).await;
+    fleet.kill_all();
+    restore_stores(&fleet.nodes()[1..], &kept);
+
+    let heir = fleet.nodes()[1].start().await.unwrap();
+    let query = |plan: &str| PlanQuery { plan: plan.into(), stale: true };
+    let status = heir.status(&query("sol-0")).await.unwrap().answer;
+    assert_eq!((status.counts.accepted, status.homes[0].node.as_str()), (2, "lander-2"));
+    assert_eq!(heir.status(&query("sol-1")).await.unwrap().answer.counts.cancelled, 5);
+
+    for node in &fleet.nodes()[2..] {
+        node.start().await.unwrap();
+    }
+    put_frames(&heir, 3..=5).await;
+    await_counts(&heir, "sol-0", |counts| counts.accepted == 5).await;
+    let amended = heir.tasks(&TasksQuery { plan: "sol-1".into(), ..Default::default() }).await;
+    let priorities = amended.unwrap().answer.rows.into_iter().map(|task| task.priority);
+    assert_eq!(Vec::from_iter(priorities), [9; 5]);
 }
