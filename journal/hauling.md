@@ -126,3 +126,28 @@ rule that freed cache under a silent keeper was no longer needed. The rule that 
 Every contact, and every round of chores within it, asked the policy about every pack that might have to travel, and about each offered pack twice
 more. Now a contact looks at the packs that are unsaved, awaited or urgent, and at the rest 256 at a time, as its link runs out of others. A lander
 offers none of those to a rover. The pressing packs are still asked about in every contact, because their worth changes with time.
+
+## Three faults that tests found afterwards
+
+All figures here are simulated.
+
+**A repair never reached a home.** In swarm seed 41008986 a saved pack stayed on one disk for 90 hours. Its
+keeper met only a rover that kept half its disk for results that never came. That rover would have admitted a
+repair, but it advertised only its room for guests, so none was offered. It now advertises the difference too,
+which is zero, and so one byte, on most nodes.
+
+The first fix told a repair by the pack's two tokens. Its test failed, because the lost keeper had died before its
+receipt crossed, so the other knew of only one token. The sender now also calls it a repair once it has had the only
+copy for the fleet's `silence`, and says so in the consignment. Letting every second copy use that room was
+not tried, since it would leave a home with no room for its results whenever its neighbours are busy.
+
+**A result got a third copy by chance.** Peers are served quickest first, so a peer that had measured quicker than the
+home was asked for the second copy, and the home got one as well. Only a well-connected node held back. Now any node
+leaves the second copy to a destination that is about to take the pack, for the usual patience. On `reference` and
+`tactical`, seeds 1, 3 and 5, this and the first form of the repair fix changed neither the share on time (99.78% and 91.9%) nor the
+payload (3.86 and 4.14 times the raw bytes).
+
+**`flood` sent again what a full peer had just deleted.** It now leaves such a pack alone for two hours of a contact.
+Swarm seed 700641 floods the logs of 2,100 tasks that always fail. In 40 s of CPU with one node traced it reaches second
+6,992 where it reached 5,439, but it still takes three and a half minutes. Most of its receipts say that the peer is
+busy with the pack, and the pause after such a receipt starts again with each round of chores.

@@ -145,6 +145,11 @@ impl PackCell {
         self.keepers().count() == 2
     }
 
+    /// Whether it has had two keepers, whatever has become of them.
+    pub fn was_saved(&self) -> bool {
+        self.top.len() == 2
+    }
+
     /// The two other nodes whose acknowledgments allow `node` to delete its copy.
     pub fn releases(&self, node: NodeId, silent: impl Fn(NodeId) -> bool) -> Option<[NodeId; 2]> {
         let is_other = |keeper| keeper != node || Bug::EvictOnStaleCount.is_planted();

@@ -38,6 +38,7 @@ pub struct Incoming {
 pub struct Source {
     pub peer: NodeId,
     pub custody: bool,
+    pub repair: bool,
     pub rank: u64,
 }
 
@@ -53,7 +54,7 @@ impl Node {
     }
 
     fn take_up(&mut self, source: Source, manifest: SharedManifest) {
-        let (Source { peer, custody, rank }, pack) = (source, manifest.id);
+        let (Source { peer, custody, repair, rank }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
         if self.shelf.stowed.has(pack) && self.repairs.is_crowded() {
             // Peers that repair the same loss in another order must not wake more than its share.
@@ -72,7 +73,10 @@ impl Node {
         }
         let partial = self.incoming.remove(&pack);
         let bytes = self.full_size(manifest.size());
-        let tenant = self.tenant(&manifest, custody);
+        let tenant = match self.tenant(&manifest, custody) {
+            Tenant::Guest if repair => Tenant::Repair,
+            tenant => tenant,
+        };
         if self.make_room(bytes, tenant).is_err() {
             self.incoming.extend(partial.map(|partial| (pack, partial)));
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
@@ -142,8 +146,6 @@ impl Node {
             Tenant::Cache
         } else if manifest.label.is_results() {
             Tenant::GuestResult
-        } else if !sound && cell.is_some_and(|cell| cell.top.len() == 2) {
-            Tenant::Repair
         } else {
             Tenant::Guest
         }

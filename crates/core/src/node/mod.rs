@@ -406,14 +406,16 @@ impl Node {
     }
 
     fn load(&self) -> Load {
+        let room_bytes = self.room_for(room::Tenant::Guest);
         Load {
             slots: if self.is_stalled() { 0 } else { self.slot_count() },
             running: self.slots.running(),
             committed: self.committed_work(),
             lanes: self.agenda.lanes().collect(),
             undrained_bytes: self.custody.undrained_bytes,
-            room_bytes: self.room_for(room::Tenant::Guest),
+            room_bytes,
             result_room_bytes: self.room_for(room::Tenant::GuestResult),
+            repair_room_bytes: self.room_for(room::Tenant::Repair).saturating_sub(room_bytes),
         }
     }
 

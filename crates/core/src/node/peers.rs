@@ -147,9 +147,9 @@ impl Node {
             Message::Handed(work) => peer.taken = peer.taken.saturating_add(work),
             Message::Offer(packs) => self.answer_offer(from, &packs),
             Message::Lacks(lacks) => self.offer_answered(from, &lacks),
-            Message::Consign { manifest, cell, custody, rank, holders } => {
+            Message::Consign { manifest, cell, custody, repair, rank, holders } => {
                 self.hear_of_holders(manifest.id, from, &holders);
-                self.consigned(Source { peer: from, custody, rank }, manifest, cell)
+                self.consigned(Source { peer: from, custody, repair, rank }, manifest, cell)
             }
             Message::Receipt { pack, outcome } => self.receipted(from, pack, outcome),
         }

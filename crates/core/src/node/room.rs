@@ -41,7 +41,7 @@ pub enum Tenant {
     GuestResult,
     /// A copy that this node can delete again at any time.
     Cache,
-    /// A guest that is raw data, and has lost one of its two copies.
+    /// A guest that is raw data, and has lost one of its two copies or has long had only one.
     Repair,
     /// A dataset that this node has asked for.
     Asked,

@@ -18,7 +18,9 @@ pub struct Cargo<'a> {
     pub cell: &'a PackCell,
     /// Two nodes keep it, and neither is silent.
     pub sound: bool,
-    /// It is on its way to another peer.
+    /// It has lost a copy, or has long had only one.
+    pub repair: bool,
+    /// It is on its way to another peer, or is unsaved and about to go to its destination.
     pub leaving: bool,
     /// The peer took it as cache within the last two hours of this session.
     pub lately_cached: bool,

@@ -20,6 +20,8 @@ pub struct Load {
     pub room_bytes: u64,
     /// The same, if what it keeps are results.
     pub result_room_bytes: u64,
+    /// What it keeps free for its own plans' results, but gives to a repair of raw data.
+    pub repair_room_bytes: u64,
 }
 
 impl Load {
@@ -36,8 +38,9 @@ impl Load {
                 *time = MOST_WORK.min(*time);
             }
         }
-        for bytes in [&mut self.undrained_bytes, &mut self.room_bytes, &mut self.result_room_bytes]
-        {
+        let rooms =
+            [&mut self.room_bytes, &mut self.result_room_bytes, &mut self.repair_room_bytes];
+        for bytes in rooms.into_iter().chain([&mut self.undrained_bytes]) {
             *bytes = MOST_BYTES.min(*bytes);
         }
         self

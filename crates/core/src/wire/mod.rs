@@ -61,6 +61,8 @@ pub enum Message {
         manifest: SharedManifest,
         cell: PackCell,
         custody: bool,
+        /// The pack has lost a copy, or has long had only one.
+        repair: bool,
         /// It overtakes the consignments of a higher rank.
         rank: u64,
         /// Other nodes that are believed to have the pack.

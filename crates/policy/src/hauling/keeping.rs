@@ -42,8 +42,21 @@ pub enum Duty {
     Relay,
 }
 
+/// The room by which the peer will judge this pack, if it is asked to keep it.
 pub fn room(load: &Load, cargo: &Cargo<'_>) -> u64 {
-    if cargo.label.is_results() { load.result_room_bytes } else { load.room_bytes }
+    if cargo.label.is_results() {
+        load.result_room_bytes
+    } else if cargo.repair {
+        load.room_bytes + load.repair_room_bytes
+    } else {
+        load.room_bytes
+    }
+}
+
+/// Whether the `flood` baseline sends the pack. A peer that has just deleted it for lack of room
+/// would only delete another, and be sent that one in turn.
+pub fn is_flooded(tuning: &Tuning, cargo: &Cargo<'_>) -> bool {
+    tuning.floods() && !cargo.lately_cached
 }
 
 fn is_stuck(view: &View<'_>, cargo: &Cargo<'_>) -> bool {

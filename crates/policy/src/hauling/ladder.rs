@@ -92,7 +92,7 @@ pub fn carry(
         (reason, keeping::order(routes, view, cargo))
     } else if breaks_jam(routes, view, peer, cargo) {
         (Reason::Transit, lowness.into())
-    } else if tuning.floods() {
+    } else if keeping::is_flooded(tuning, cargo) {
         (Reason::Flood, 0)
     } else {
         return None;

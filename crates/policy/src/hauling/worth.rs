@@ -258,7 +258,8 @@ impl Question<'_> {
             let order = lowness(cargo.label.priority);
             match keeping::breaks_jam(self.routes, view, peer, cargo) {
                 true => Some(Rank { tier: Tier::Transit, order }),
-                false => self.tuning.floods().then_some(Rank { tier: Tier::Flood, order }),
+                false => keeping::is_flooded(self.tuning, cargo)
+                    .then_some(Rank { tier: Tier::Flood, order }),
             }
         })
     }

@@ -2,7 +2,7 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
-use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
 
@@ -234,5 +234,51 @@ fn a_lander_that_is_full_of_raw_data_hands_it_back_to_get_its_results() -> Outco
         comes_to_rest(&mut world)?;
         audited(world);
     }
+    Ok(())
+}
+
+/// One of two keepers is lost this long after it took its copy, and the other meets only a home.
+fn is_repaired_on_a_home(lost_after: Millis) -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..50' }\nkind = 'work'\n\
+                inputs = ['never/{i}']\nruntime = '1s'\noutput_size = '20 MB'\ndeadline = '1d'\n";
+    let mut world = Script::new().rovers(1, "800 MB").landers(3).submit("rover-1", plan).start();
+    let [home, keeper, lost] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(keeper, lost, 10 * FAST);
+    world.put_now(keeper, "raw", 300 * MB)?;
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw"))?);
+    world.run_for(lost_after)?;
+    world.connect(keeper, home, 10 * FAST);
+    world.inject(lost, FaultKind::Destroy);
+    let is_repaired =
+        |world: &Simulation| world.node(home).is_some_and(|it| it.locate("raw").is_some());
+    assert!(world.wait_for(60 * HOUR, is_repaired)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn the_room_that_a_home_keeps_for_results_does_not_hold_up_a_repair() -> Outcome {
+    is_repaired_on_a_home(MINUTE)
+}
+
+#[test]
+fn a_pack_is_repaired_though_its_lost_keeper_never_sent_a_receipt() -> Outcome {
+    is_repaired_on_a_home(0)
+}
+
+#[test]
+fn a_flood_does_not_keep_sending_what_a_peer_has_no_room_to_keep() -> Outcome {
+    let options = Options { policy: "flood".into(), ..Options::default() };
+    let mut world = Script::new().rovers(1, "200 MB").landers(3).start_with(options);
+    let [rover, first, second] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(first, second, 10 * FAST);
+    (1..=10).try_for_each(|i| world.put_now(first, &format!("raw/{i}"), 40 * MB))?;
+    world.run_for(30 * MINUTE)?;
+    let before = world.payload_bytes();
+    world.connect(first, rover, 10 * FAST);
+    world.run_for(90 * MINUTE)?;
+    let sent = world.payload_bytes() - before;
+    assert!((200 * MB..=400 * MB).contains(&sent), "{sent} bytes");
+    audited(world);
     Ok(())
 }

@@ -219,3 +219,20 @@ fn a_rover_ferries_results_between_landers_that_do_not_meet_in_time() -> Outcome
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_home_in_reach_takes_the_second_copy_of_a_result_though_another_peer_is_quicker() -> Outcome {
+    let plan = block("t", 1, "100 kB", "10h", 5);
+    let mut world = Script::new().rovers(9, "64 GB").landers(3).submit("rover-2", &plan).start();
+    let [maker, home, other] = world.ids(["rover-1", "rover-2", "rover-3"]);
+    world.connect(maker, other, 10 * FAST);
+    world.connect(maker, home, FAST);
+    world.put_now(maker, "raw/first", 20 * MB)?;
+    world.run_for(10 * MINUTE)?;
+    feed(&mut world, "t", 1)?;
+    world.run_for(10 * MINUTE)?;
+    assert!(world.audit().was_saved("t/1"));
+    assert_eq!([home, other].map(|node| has(&world, node, "t/1")), [true, false]);
+    audited(world);
+    Ok(())
+}

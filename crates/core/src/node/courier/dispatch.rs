@@ -11,6 +11,7 @@ use crate::ledger::copies::PackCell;
 use crate::node::Node;
 use crate::node::homes::Nodes;
 use crate::node::peers::Peer;
+use crate::node::shelf::Stored;
 use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
@@ -175,8 +176,12 @@ impl Node {
         };
         let takers = self.peers.iter();
         let takers = takers.filter_map(|(&id, peer)| Some((id, peer.courier.window.since(pack)?)));
-        let leaving_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
         let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
+        let taken_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
+        // The destination gets the pack anyway, so a second copy on any other peer would be a third.
+        let home_until = direct_until.filter(|_| !cell.saved() && !label.to.contains(&to));
+        let leaving_until = taken_until.max(home_until);
+        let direct_until = direct_until.filter(|_| self.contacts.well_connected);
         let mut holders = Holders::new();
         holders.extend(
             is_pressing.then(|| self.shipping.waybills.holders(pack)).into_iter().flatten(),
@@ -201,6 +206,7 @@ impl Node {
             bytes,
             cell,
             sound: self.custody.is_sound(cell),
+            repair: self.needs_repair(stored, cell),
             leaving: leaving_until.is_some(),
             lately_cached: peer.courier.lately_cached(pack),
             direct: direct_until.is_some(),
@@ -219,6 +225,12 @@ impl Node {
         Some(Verdict { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
     }
 
+    /// A keeper that was lost before its receipt came left no token here, so time counts too.
+    fn needs_repair(&self, stored: &Stored, cell: &PackCell) -> bool {
+        !self.custody.is_sound(cell)
+            && (cell.was_saved() || self.now - stored.usage.arrived > self.fleet.silence)
+    }
+
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
         let Some(scope) = self.sync.scope_of(peer) else { return false };
         // A pack's results all go to the same nodes, so its first stands for the rest.
@@ -229,8 +241,8 @@ impl Node {
         })
     }
 
-    /// On a well-connected node, and if every node that awaits the pack is linked and about to take
-    /// it, gives when the slowest of them was last known to answer.
+    /// If every node that awaits the pack is linked and about to take it, gives when the slowest of
+    /// them was last known to answer.
     fn goes_direct(&self, pack: PackId, cell: &PackCell, to: &[NodeId]) -> Option<Millis> {
         let answered = |node: &NodeId| {
             let Peer { courier, .. } = self.peers.get(node).filter(|peer| peer.load.is_some())?;
@@ -238,7 +250,7 @@ impl Node {
             (soon && !courier.has_declined(pack)).then(|| self.now - courier.quiet_for(self.now))
         };
         let awaiting = to.iter().filter(|&&to| to != self.me && cell.awaited_by(to));
-        awaiting.take_while(|_| self.contacts.well_connected).map(answered).min().flatten()
+        awaiting.map(answered).min().flatten()
     }
 
     /// Queues the packs that the peer should get, first asking about those that it may have.
@@ -290,7 +302,8 @@ impl Node {
             peer.courier.window.send(pack, stored.usage.bytes, rank, self.now);
             let mut holders = self.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
-            self.send(to, Message::Consign { manifest, cell, custody, rank, holders });
+            let repair = self.needs_repair(stored, &cell);
+            self.send(to, Message::Consign { manifest, cell, custody, repair, rank, holders });
         }
     }
 
