@@ -58,7 +58,7 @@ first. This was not what bogged landers down, and its gain on the machines was n
 `Saved` notices first lingered, because a status message no longer forced a commit. The end of a trickle
 was then saved after 1 s in place of 0.15 s, so they now call for a commit.
 
-Throughput is not settled. These are single runs on a two-core virtual machine whose speed varied by half,
+Throughput fell at first. These are single runs on a two-core virtual machine whose speed varied by half,
 of 3942560 against a build that also had other changes:
 
 | | 3942560 | after |
@@ -70,7 +70,8 @@ of 3942560 against a build that also had other changes:
 
 On a busy 32-core machine, single items took 13 to 20% less CPU than before, so any loss there is in waiting,
 perhaps for the extra trip to a syncing thread. For tiny results, the driver's threads took a quarter less CPU
-and the engine twice as much, much of it in the agenda.
+and the engine twice as much, much of it in the agenda. [The causes](raw-speed.md#new-features-slowed-small-work)
+were found later.
 
 ## The result
 

@@ -112,6 +112,30 @@ A new sol's names share a few prefixes under which nothing is stowed, so the nod
 about. In the test, fewer than 20 searches rule out a block of 7,200 tasks. No time was recorded for the turn
 afterwards. A plan of one row a task has no templates, and its names are still looked up one by one.
 
+## New features slowed small work
+
+Against 3942560, rows took up to twice as long, tiny results were a quarter slower, and single items 8 to 18%.
+Builds ran in turn on 8-core virtual machines whose speed varied by a factor of two, so only figures
+in one row below can be compared. Hauling and acceptance were suspected, but stood out in no profile.
+
+| cause | change | before | after | 3942560 |
+| --- | --- | --- | --- | --- |
+| A table has no templates, so lending took every table to read from every other. Each submit looked up all inputs of all open tables | Outlines rule plans out, and two tables are joined in one pass over their indexes (`bccd6f9`) | CSV in 1,319 to 1,685 ms, and 3.7 s at worst | 704 and 1,011 ms | 447 to 856 ms |
+| The searches for chains, and for inputs inside outputs, each looked up a name for every row | The same join tells whether there is a chain, and the outline which names to skip (same commit) | The engine took 143 ms a submit | 22 ms; CSV in 817 and 862 ms | 15 ms; 708 and 765 ms |
+| Outputs are synced before the node hears of them, so a node that ran a thousand jobs a second synced for each as soon as it could | The output of a job that was handed over ahead waits up to 20 ms for others (`9956572`) | 5,796 and 6,242 results a second, with 13 to 14 s in the kernel | 6,507 and 7,361, with 8 to 9 s, and one sync for 15 to 18 jobs | 7,542 and 8,020, with 8 s, beside the first; 4,539 beside the second |
+| After its sync, each put went back through the runtime, and so reached the engine apart from the others | The syncing thread hands them all over (`e789b31`) | 18,872 single items a second (12,795 to 24,903) | 22,179 (19,683 to 28,747) | 22,289 (10,109 to 24,736) |
+
+The last row's medians are of five runs, and its ranges overlap, so that gain is likely but not proven. A job that
+found a free slot syncs at once, so a lone chain of brief tasks does not wait. Any put also ends the wait.
+
+The first guess for single items was the queue for the sync, whose waiters woke one after another. One thread that goes
+from sync to sync gained nothing by itself: 17,727 and 18,962 a second, against 17,856 to 19,689 before. It stayed, since
+both other changes build on it.
+
+Rows were then still 4 to 14% slower, spread over many small steps. Not splitting a row that has no variables, and skipping the
+check for inputs inside outputs when the outlines are apart, left 1 to 9% (`229f182`). The final figures also have link-time
+optimisation, which 3942560 lacks, and whose share was not measured. Nodes use 3 to 10 MB more memory, which was not traced.
+
 ## What did not help
 
 | change | result |
