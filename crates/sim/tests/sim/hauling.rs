@@ -226,8 +226,10 @@ fn a_home_in_reach_takes_the_second_copy_of_a_result_though_another_peer_is_quic
     let mut world = Script::new().rovers(9, "64 GB").landers(3).submit("rover-2", &plan).start();
     let [maker, home, other] = world.ids(["rover-1", "rover-2", "rover-3"]);
     world.connect(maker, other, 10 * FAST);
-    world.connect(maker, home, FAST);
+    // This shows the maker how quick that link is.
     world.put_now(maker, "raw/first", 20 * MB)?;
+    world.run_for(10 * MINUTE)?;
+    world.connect(maker, home, FAST);
     world.run_for(10 * MINUTE)?;
     feed(&mut world, "t", 1)?;
     world.run_for(10 * MINUTE)?;
