@@ -41,7 +41,8 @@ pub fn run(args: Args) -> Outcome {
                 };
             output.view(&View { as_of, answer: Report { status, outlook } }, |text, report| {
                 describe(text, &report.status);
-                report.outlook.iter().for_each(|outlook| describe_outlook(text, outlook));
+                let lines = report.outlook.iter().flat_map(outlook_lines);
+                lines.for_each(|(label, line)| text.field(&label, line));
             })
         }
         None => output.view(&client.plans(&ViewQuery { stale }).await?, |text, plans| {
@@ -61,19 +62,21 @@ fn progress(plan: &PlanStatus) -> String {
     caveats.fold(plan.counts.to_string(), |text, (count, word)| format!("{text}; {count} {word}"))
 }
 
-pub fn describe_outlook(text: &mut Table, outlook: &Outlook) {
-    text.field("outlook", outlook.total);
+/// Each with its label.
+pub fn outlook_lines(outlook: &Outlook) -> Vec<(String, String)> {
+    let mut lines = vec![("outlook".into(), outlook.total.to_string())];
     for it in outlook.by_priority.iter().filter(|_| outlook.by_priority.len() > 1) {
-        text.field(&format!("priority {}", it.priority), it.expected);
+        lines.push((format!("priority {}", it.priority), it.expected.to_string()));
     }
     let losing = outlook.by_block.iter().filter(|it| it.expected.on_time < it.expected.tasks);
     for it in losing.take(BLOCKS_SHOWN).filter(|_| outlook.by_block.len() > 1) {
-        text.field("block", format!("from {}: {}", it.first_task, it.expected));
+        lines.push(("block".into(), format!("from {}: {}", it.first_task, it.expected)));
     }
-    outlook.limits.iter().for_each(|loss| text.field("will miss", &loss.text));
+    lines.extend(outlook.limits.iter().map(|loss| ("will miss".into(), loss.text.clone())));
     if outlook.awaiting_inputs > 0 {
-        text.field("lack inputs", words::count(outlook.awaiting_inputs, "task"));
+        lines.push(("lack inputs".into(), words::count(outlook.awaiting_inputs, "task")));
     }
+    lines
 }
 
 pub fn describe(text: &mut Table, status: &PlanStatus) {

@@ -46,10 +46,14 @@ pub fn show(output: Output, submitted: &Submitted) -> Outcome {
 
 fn show_with(output: Output, receipt @ Receipt { submitted, outlook }: &Receipt) -> Outcome {
     submitted.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
-    output.show(receipt, |text| {
+    let exit = output.show(receipt, |text| {
         let what = if submitted.known_before { "already submitted:" } else { "submitted" };
         let tasks = words::count(submitted.tasks, "task");
         text.line(format!("{what} {} as plan {}, with {tasks}", submitted.name, submitted.plan));
-        outlook.iter().for_each(|outlook| super::status::describe_outlook(text, outlook));
-    })
+    })?;
+    // Scripts cut the plan's id out of the one line on stdout.
+    for (label, text) in outlook.iter().flat_map(super::status::outlook_lines) {
+        output.note(format!("{label}: {text}"));
+    }
+    Ok(exit)
 }

@@ -13,6 +13,7 @@ fn too_much_work_reads_as_such_and_names_what_to_drop() {
     let submitted = basin.submit("r1", "sol", &[("a/{i}", "copy", &high), ("b/{i}", "copy", &low)]);
     let submitted = submitted.exits(0).says("of 108000 tasks on time");
     let submitted = submitted.says("too few slots; drop or postpone").says("of priority 2");
+    assert_eq!(submitted.out.lines().count(), 1);
     assert!(!submitted.mentions("of priority 8"), "{submitted:?}");
     let outlook = basin.run("r1", "status sol --json").exits(0).json()["answer"]["outlook"].take();
     assert!((15_000..22_000).contains(&outlook["total"]["on_time"].as_u64().unwrap()), "{outlook}");
