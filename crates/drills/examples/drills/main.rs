@@ -177,7 +177,8 @@ fn leases(args: &Args, hours: &[f64]) -> Result<Vec<Curve>> {
     };
     let fixed: Vec<_> = hours.iter().copied().map(Some).collect();
     Ok(vec![
-        curve("at the last moment (the default)", "last-moment", &[None])?,
+        curve("by prices (the default)", "priced", &[None])?,
+        curve("at the last moment", "last-moment", &[None])?,
         curve("when a fixed lease ends, one heir at a time", "on-expiry", &fixed)?,
         curve("when a fixed lease ends, by everyone", "everyone", &fixed[..fixed.len().min(1)])?,
     ])
