@@ -26,8 +26,10 @@ const PLAN: &str = r#"
     deadline = "1h""#;
 
 fn copy_store(from: &Path, to: &Path) {
-    std::fs::create_dir_all(to).unwrap();
-    let files = ["FORMAT", "records.db", "records.db-wal", "bytes"].map(|name| from.join(name));
+    // Git keeps no empty folder, which is what a node without packs has.
+    std::fs::create_dir_all(to.join("bytes")).unwrap();
+    let files = ["FORMAT", "records.db", "records.db-wal"].map(|name| from.join(name));
+    let files = files.into_iter().chain(Some(from.join("bytes")).filter(|bytes| bytes.exists()));
     assert!(Command::new("cp").arg("-r").args(files).arg(to).status().unwrap().success());
 }
 
