@@ -54,8 +54,10 @@ impl Auditor {
         self.agreement.finish(findings);
         tasks.in_dependency_order(|task, inputs| {
             accepted.finish(task, self.end, copies, tasks, findings);
-            accepted.check_release(task, copies, tasks, findings);
             answers.judge(task, inputs, tasks, disk_losses, accepted, findings);
+            if tasks.seals.is_empty() || !answers.may_lack_an_input(task) {
+                accepted.check_release(task, copies, tasks, findings);
+            }
         });
     }
 

@@ -159,7 +159,7 @@ impl AcceptedCheck {
         let let_go = |pack| {
             copies.of(pack).is_some_and(|it| it.holders.is_empty() && !it.discharged.is_empty())
         };
-        if is_open && tasks.seals.is_empty() && self.packs(task, None).any(let_go) {
+        if is_open && self.packs(task, None).any(let_go) {
             findings.broke(Promise::Saved, |_| {
                 format!("a release deleted a result of {} that was not accepted", tasks.name(task))
             });

@@ -137,4 +137,9 @@ impl AnswerCheck {
         let assumed = right.filter(|_| !self.suspects.contains_key(&task));
         self.verdicts[task] = Verdict { hash: accepted.or(assumed), taint, may_be_void };
     }
+
+    /// Whether a seal can have had the task skipped. Ask once it has been judged.
+    pub fn may_lack_an_input(&self, task: Task) -> bool {
+        self.verdicts[task].may_be_void || self.verdicts[task].hash.is_none()
+    }
 }
