@@ -148,6 +148,25 @@ fn a_host_claims_a_task_whose_input_lies_only_on_nodes_that_cannot_run_it() -> O
 }
 
 #[test]
+fn a_large_side_input_does_not_hide_a_lead_that_comes_after_a_restart() -> Outcome {
+    let keys = "inputs = ['raw/lead', 'raw/side']\nnodes = ['rover-{1..2}']\nnear = 'rover-1'";
+    let script = Script::new().rovers(2, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &tasks("t", 1, "1m", "2h", keys)).start();
+    let all @ [_, bidder, ..] =
+        world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.run_for(10 * MINUTE)?;
+    world.put_now(bidder, "raw/side", 30 * MB)?;
+    world.run_for(MINUTE)?;
+    world.inject(bidder, FaultKind::Crash { lasting: SECOND });
+    world.run_for(MINUTE)?;
+    world.put_now(bidder, "raw/lead", MB)?;
+    assert!(world.wait_for(HOUR, are_final("t", 1))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn a_task_that_fails_on_its_only_node_has_its_attempts_there() -> Outcome {
     let plan = tasks("t", 1, "1m", "1d", "nodes = ['rover-2']");
     let options = Options { failing: [("work".into(), 1.0)].into(), ..Options::default() };

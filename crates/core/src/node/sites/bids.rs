@@ -68,7 +68,7 @@ impl Node {
                     sites.push((index, if lacks_lead { bid } else { bid.won() }));
                 }
             }
-            if let Some(site) = cell.site.filter(|site| site.is_weighed() && site.node != self.me) {
+            if let Some(site) = cell.site.filter(|site| site.is_weighed()) {
                 let answer =
                     |index| Some((index, self.answer_bid(plan, known, index, cell, site)?));
                 sites.extend(tasks.filter_map(answer));
@@ -86,7 +86,7 @@ impl Node {
         }
     }
 
-    /// The site of a task that another node has bid for, if this node is the one to name it.
+    /// The site of a task that has been bid for, if this node is the one to name it.
     fn answer_bid(
         &self,
         plan: PlanId,
@@ -97,6 +97,10 @@ impl Node {
     ) -> Option<Site> {
         let (block, holder) = (known.plan.block(index), cell.holder()?);
         let inputs = known.inputs(index, block);
+        // A bid of its own may be from before a restart, which forgets what it was for.
+        if bid.node == self.me {
+            return (bid.is_bid() && inputs != Inputs::NoLead).then(|| bid.won());
+        }
         if holder == self.me {
             // A token that has been passed around was sent away from there for a reason.
             let is_free = inputs == Inputs::Lead && cell.token?.hop < 2;
