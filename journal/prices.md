@@ -149,3 +149,20 @@ and three idle rovers got none of a minute's urgent queue. It is now at most an 
 
 Suspending a run for endangered work first used its own test of urgency, and cost 2.4 points on tactical: it suspended
 what the market had just chosen. It now acts only for the lane that the market would pick.
+
+## On new seeds
+
+Seeds 31 to 35 were first run when the policy was finished. Tactical came out better than on the tuning seeds, 93.9 against 90 to 92,
+and the easy sols worse: `reference` gained only 0.1 on the ladder, and `dense` lost 0.2. In both, the loss is on teams that hear of the plan late.
+The ladder had 0.6 more on `reference` seed 31. Our guess is that it spread such a team's backlog over more hops, since a market sees
+only a node's neighbours. We have not shown that. On `reference` seeds 2 and 4, none of these changed the result by more than 0.05:
+
+- counting on three or seven times as much of the neighbours' time, or on getting work to them sooner
+- valuing busy neighbours' time at 0.8
+- a fifth of the charge for links
+- no fear of repeats, or a quarter of the caution
+
+So if there is a gain, it needs prices that travel for more than one hop, and not other constants.
+
+Repeats were also higher than in tuning: 4.1% in `cut-off-teams`, where we had seen 1.3 to 2.6%. A claim saves a task only if
+the team stays away, and nothing tells an heir whether it will.
