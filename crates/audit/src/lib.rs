@@ -12,6 +12,7 @@ mod clock;
 pub mod comparisons;
 mod copies;
 pub mod costs;
+mod deliveries;
 pub mod evidence;
 pub mod failures;
 mod findings;

@@ -102,6 +102,8 @@ pub struct Foreseen {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Deliveries {
     pub wanted: u64,
+    /// The plan and all the raw data behind the task could reach the node by the deadline.
+    pub with_path: u64,
     pub on_time: u64,
 }
 
@@ -274,7 +276,9 @@ impl fmt::Display for Report {
             writeln!(f, "unfinished  {count} {} when the run ended", Cause::NotDue)?;
         }
         writeln!(f, "wait        {:.0} s median, {:.0} s at p99", wait_s.p50, wait_s.p99)?;
-        writeln!(f, "deliveries  {} of {} on time", deliveries.on_time, deliveries.wanted)?;
+        let Deliveries { wanted, with_path, on_time } = *deliveries;
+        let of_paths = percent(on_time, with_path);
+        writeln!(f, "deliveries  {on_time} of {wanted} on time, {of_paths} of those with a path")?;
         let (saved, released) = (percent(raw.saved, raw.items), percent(raw.released, raw.items));
         let RawData { items, refused, .. } = raw;
         writeln!(

@@ -21,6 +21,7 @@ impl Auditor {
                 least_wait_s: self.ceiling.least_wait_s,
             },
             failures: self.describe_failures(),
+            deliveries: self.deliveries(),
             raw: self.raw_data(),
             leases: self.lease.totals,
             payload_bytes: totals.payload_bytes,
@@ -77,12 +78,6 @@ impl Auditor {
                     tally.on_time += u64::from(self.is_on_time(task));
                     tally.accepted += u64::from(self.progress.journeys[task].final_at.is_some());
                     report.flagged += u64::from(self.accepted.is_flagged(task));
-                    for node in plan.deliver(task.index) {
-                        let at = self.progress.delivered.get(&(task, node));
-                        let on_time = at.is_some_and(|&at| at <= self.tasks.due(task));
-                        report.deliveries.wanted += 1;
-                        report.deliveries.on_time += u64::from(on_time);
-                    }
                 }
                 all += tally;
                 let of_plan = report.by_plan.entry(plan.def().name.clone()).or_default();

@@ -164,12 +164,21 @@ impl Tasks {
         self.plans[task.plan].plan.inputs(task.index).iter().map(source).collect()
     }
 
-    /// Visits every task with its inputs, after the tasks that make them. A chain can be as long
-    /// as a plan, so this keeps its own stack.
-    pub fn in_dependency_order(&self, mut visit: impl FnMut(Task, &[Source])) {
+    /// Visits every task with its inputs, after the tasks that make them.
+    pub fn in_dependency_order(&self, visit: impl FnMut(Task, &[Source])) {
+        self.with_all_behind(self.all(), visit);
+    }
+
+    /// The same for these tasks and all that they need. A chain can be as long as a plan, so this
+    /// keeps its own stack.
+    pub fn with_all_behind(
+        &self,
+        roots: impl Iterator<Item = Task>,
+        mut visit: impl FnMut(Task, &[Source]),
+    ) {
         let mut seen = PerTask::<bool>::new(self);
         let mut stack = Vec::new();
-        for root in self.all() {
+        for root in roots {
             let mut next = Some(root);
             loop {
                 if let Some(task) = next.filter(|&task| !std::mem::replace(&mut seen[task], true)) {

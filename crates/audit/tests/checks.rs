@@ -172,3 +172,10 @@ fn only_later_runs_count_as_duplicates() {
     let report = audit([ran(1, 10_000, 30_000), ran(0, 0, 80_000)]);
     assert_eq!((report.duplicate_share, report.wasted_slot_s, report.most_runs), (0.2, 20.0, 2));
 }
+
+#[test]
+fn a_delivery_has_a_path_only_if_the_plan_can_reach_its_node() {
+    let task = "name = 't'\ninputs = []\ndeliver = ['rover-1', 'rover-2']";
+    let it = audit_of(&Setting { blocks: "", nodes: "", task }, []).deliveries;
+    assert_eq!((it.wanted, it.with_path, it.on_time), (2, 1, 0));
+}

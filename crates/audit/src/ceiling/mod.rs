@@ -143,6 +143,12 @@ impl Ceiling {
             [node.index()]
     }
 
+    /// Tells when something that a node has at a given time can be at `target`, which may be any node.
+    pub fn ways_to(&self, target: NodeId) -> impl Fn(NodeId, Millis) -> Option<Millis> {
+        let arrivals = self.groups.arrivals(target);
+        move |from, at| arrivals.earliest(from, at)
+    }
+
     /// The last moment at which something can leave `from`, and be at `home` by that time.
     pub fn departure(&self, from: NodeId, by: Millis, home: NodeId) -> Option<Millis> {
         self.arrivals.get(&home)?.latest(from, by)
