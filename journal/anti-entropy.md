@@ -5,7 +5,7 @@
 A rover that was away for 30 hours may be millions of token changes behind, and 60 s carry 1.9 MB
 at 250 kbit/s. The targets, for 5 million changes of 6 million at 63 nodes, were 150 kB for `lots`,
 850 kB for `stragglers` and 10 MB for `random`, with 64 MB of memory for the first two.
-[The manual](../docs/rejoin.md) has the present figures.
+[Past runs](past-runs-for-speed.md#rejoins) has later figures.
 
 ## Methods
 

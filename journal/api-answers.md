@@ -5,7 +5,7 @@
 A planner asks one node, which may have been cut off for 30 hours or started on an old disk. It has
 to answer at once, about plans of millions of tasks, on the thread that also runs the protocol, and
 never claim more than it knows. The figures here are from real processes on a shared 32-core machine
-under heavy load; [the manual](../docs/response-times.md) has the current ones and their command.
+under heavy load; [past runs](past-runs-for-speed.md#response-times) has later ones.
 
 ## Decisions
 

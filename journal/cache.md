@@ -2,7 +2,7 @@
 
 Copy tokens decide what a rover may delete. Two choices are left: in what order it deletes, and how
 much it keeps for others. All figures are simulated, by the drills of
-[docs/failures.md](../docs/failures.md).
+[bench/](../bench/README.md#drills).
 
 ## The order
 

@@ -53,7 +53,7 @@ Read: the sources and manual of rustls 0.23.49, and the defaults of rcgen 0.14. 
 
 ## Processes
 
-Read: `prctl(2)`, `close_range(2)` and `landlock(7)`. No mismatch with [the docs](../docs/tasks.md).
+Read: `prctl(2)`, `close_range(2)` and `landlock(7)`. No mismatch with [the docs](../crates/runner/README.md).
 
 - The parent-death signal follows the parent *thread*, and a fork clears it. The warden has one
   thread, and ends descendants as their subreaper. The signal matters only if the warden gets SIGKILL.

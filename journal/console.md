@@ -17,7 +17,7 @@ style come to 67 kB.
 
 **Pages of 50 rows, and one SVG path a series.** A canvas was the plan for the timeline of 1,000
 nodes. With paging, the fleet's view of a simulated 1,000-node run paints in 93 ms, so it was not
-needed, and names stay selectable text. [The manual](../docs/response-times.md#the-console) has the live views.
+needed, and names stay selectable text. [Past runs](past-runs-for-speed.md#the-console) has later figures.
 
 **The node samples its own progress.** The ledger holds no times of acceptance. Adding them would
 break up its runs of equal cells, and a history kept by the browser would be empty whenever a planner

@@ -160,7 +160,7 @@ landers' reach for the last hours before the claims are due, and most late tasks
 A case is one of four deadlines (6 h, 12 h, 1 sol, 1.5 sol) with a death or a cut of 2, 4, 8, 16 or
 30 h. Figures are means over 72 cases. "Whole fleet" adds the other rovers' 1,900 tasks.
 
-`drills leases --rovers 20 --plot docs/images/waste-and-lateness.svg`:
+`drills leases --rovers 20 --plot journal/waste-and-lateness.svg`:
 
 | claims | lease | late | wasted slot hours | late, whole fleet | wasted slot hours, whole fleet |
 | --- | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 The audit reads each node's own log of what it stored and announced, and its scenarios were written
 by those who wrote the node. A wrong assumption could sit in both. So the
-[history check](../docs/history-check.md) was written from the manual alone, and sees only the API.
+[history check](../crates/history/README.md) was written from the manual alone, and sees only the API.
 
 ## Decisions
 
@@ -165,7 +165,7 @@ verified all 11 stores that were left.
 | `stays-up` | 84 | 381 | 68 |
 | `retired` | 5,713 | 18,387 | 6,064 |
 
-[The manual](../docs/history-check.md#runs) has the latest runs.
+[Past runs](past-runs-at-scale.md#the-history-check) has later figures.
 
 ## A known plan, submitted again
 
@@ -478,7 +478,7 @@ results of `verify` tasks that lander-1 had listed by 590 s and gave correctly i
 
 The harness did have that gap: `kill` let go of its lock between the signal and forgetting the process. c0276b6 marks the process under the same lock.
 Each of the three mends had an independent review by a model. The two local workloads were then run once more, with the same seeds and
-the same node, and [neither had a violation](../docs/history-check.md#runs). Neither race has a test of its own, and a clean run does not show that it was met.
+the same node, and [neither had a violation](past-runs-at-scale.md#the-history-check). Neither race has a test of its own, and a clean run does not show that it was met.
 
 The manual's runs of 12 nodes are of the node at 3eb7881, and its run of 1,000 nodes is of 4f01277. The check itself is of
 c0276b6 in `run`, of 157fbee with seed 2, and of 083347e on the 12 machines.

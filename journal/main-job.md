@@ -49,7 +49,7 @@ The tag `first-e2e` is commit 635fc45. On the reference scenario, seed 1:
 | 63 real processes | 379,237 | 99.2% | 2.45% | 1.73 GB | 53 MB a rover, 310 MB a lander |
 
 The real run was on a host at load 40 to 120. It exited 1, because 68 of 4,107 agreement windows
-were late; no other promise was broken. Current figures are in [docs/results.md](../docs/results.md).
+were late; no other promise was broken. Current figures are in [the measurements](../docs/measurements.md).
 
 ### The same on 63 processes
 

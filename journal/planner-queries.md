@@ -2,7 +2,7 @@
 
 Every question is answered from the state that one thread owns, and that thread also serves the
 90-second contacts. The figures are from `cargo bench -p corvid --bench responses`, on a busy host;
-[the manual](../docs/response-times.md) has the method and the current table.
+[past runs](past-runs-for-speed.md#response-times) has later ones.
 
 ## How the problem showed
 

@@ -3,7 +3,7 @@
 What runs next, what a peer is given and what is claimed used to be three sets of rules: a ladder of
 deadlines and priorities, levelled queues, and claims at the last moment. They are now one question,
 asked of one small market. Every figure here is simulated, for 200,000 tasks on 63 nodes, and is a
-share of the roofline unless it says otherwise. [docs/results.md](../docs/results.md) has the current ones.
+share of the roofline unless it says otherwise. [The measurements](../docs/measurements.md) have the current ones.
 
 ## The problem, and how we knew
 

@@ -1,6 +1,6 @@
 # Raw speed: where the time went
 
-[docs/speed.md](../docs/speed.md) has the current figures and their method. At first, old and new builds were
+[The measurements](../docs/measurements.md) have the current figures, and [bench/](../bench/README.md) their method. At first, old and new builds were
 timed alternately on an idle 32-core machine, three times each. Runs are listed in order.
 
 | work | before | after |

@@ -1,7 +1,7 @@
 # Making the simulator fast
 
 Profiles were taken on a shared 32-core host with a load of 80 to 160, where processor seconds are
-up to twice those of a quiet one. [docs/scale.md](../docs/scale.md) has the timings on a quiet host.
+up to twice those of a quiet one. [Past runs](past-runs-at-scale.md) has the timings on a quiet host.
 
 ## The problem
 

@@ -137,7 +137,7 @@ yet avoid them. The full run of that draw was not repeated.
 
 ## Ten sols on real processes
 
-These runs came before the clean one in [the manual](../docs/long-missions.md#ten-sols-on-real-processes). Each had 8 cores to itself.
+These runs came before the clean one in [past runs](past-runs-at-scale.md#ten-sols-on-real-processes). Each had 8 cores to itself.
 
 | Rovers | Commit | Time scale | Files on | Audit | Late agreements: unexcused, excused, of | On time, of the ceiling | Raw items refused | Most memory: rover, lander, archive |
 | ---: | --- | ---: | --- | --- | ---: | ---: | ---: | ---: |
@@ -153,7 +153,7 @@ They [point to the emulator](real-process-audit.md#what-went-wrong).
 
 ## The builds behind the manual's figures
 
-In [Long missions](../docs/long-missions.md#measured), the thirty sols of seed 1 are of `a8215fa`, and those of seed 7
+In [Long missions](past-runs-at-scale.md#long-missions), the thirty sols of seed 1 are of `a8215fa`, and those of seed 7
 of `6ddf5b5`. With only rovers 16 to 20 of seed 7 and their neighbours, `a8215fa` refused 853 items, all on rover 20 in
 the 15th and 16th sols. The ten real sols are of `6ddf5b5`, their memory by sol of `f99fd75`, and the archive's start of
 `b7b4b17`.

@@ -5,7 +5,7 @@
 The wide survey is 1,000 nodes and 3.17 million tasks at `time_scale` 50, and one late agreement
 fails it. An extrapolation from 63 nodes had said 9 cores and 45 GB of disk. Both were wrong. Played
 at that time scale, the release used 1.7 cores for 63 nodes and left 4.1 GB, which makes 27 of the
-32 cores and 65 GB. [The manual](../docs/scale.md) has the present figures.
+32 cores and 65 GB. [Past runs](past-runs-at-scale.md) has later figures.
 
 ## What broke, and what was done
 
@@ -135,5 +135,5 @@ a tenth at both sizes, and why was not looked into.
 
 ## The builds behind the manual's figures
 
-In [Scale](../docs/scale.md), the real runs of 63 and 1,000 nodes are of b7b4b17, and that of 252 nodes is of 46b9cfe.
+In [Scale](past-runs-at-scale.md), the real runs of 63 and 1,000 nodes are of b7b4b17, and that of 252 nodes is of 46b9cfe.
 The simulated fleets are of 116ca2b, and the simulator's speed is of d9800bd.

@@ -51,7 +51,7 @@ These options were weighed by arithmetic, and only the last two were built.
 | Attach to a radio that offers a call when it has a carrier | One idle socket a node, and it is what a modem knows. Kept. |
 
 Both feed the same session code. With the radio a session is up 1.3 mission seconds into a contact
-at the median, and none of 1,759 contacts was missed ([figures](../docs/links.md#figures)).
+at the median, and none of 1,759 contacts was missed ([figures](past-runs-for-speed.md#the-emulator)).
 
 ## Noticing the end
 

@@ -2,7 +2,7 @@
 
 A lease says when a claim is allowed. This entry is about when it is wise. Claiming early repeats
 the work of a rover that is only cut off, and claiming late misses deadlines. Figures are simulated
-unless marked. [docs/failures.md](../docs/failures.md) has the current ones.
+unless marked. [The measurements](../docs/measurements.md) have the current ones.
 
 ## The choice
 

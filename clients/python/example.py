@@ -1,6 +1,6 @@
 """Sorts three lists of rock sizes on a fleet: `python3 example.py NODE_FOLDER`.
 
-The fleet needs the kind `sort` from docs/planning.md.
+The fleet needs the kind `sort` from docs/quickstart.md.
 """
 
 import sys

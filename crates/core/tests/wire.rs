@@ -27,7 +27,7 @@ static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 /// The allocator counts for the whole process, so the tests take turns.
 static TURN: Mutex<()> = Mutex::new(());
 
-/// The limit that docs/rejoin.md states.
+/// The limit that crates/core/README.md states.
 const MOST_ALLOCATED_BYTES: usize = 3 * MAX_DECODED_BYTES + MAX_MESSAGE_BYTES;
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {

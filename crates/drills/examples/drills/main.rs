@@ -1,4 +1,4 @@
-//! Prints the tables of docs/failures.md.
+//! Plays the drills that bench/README.md describes, and prints their tables.
 
 mod plot;
 

@@ -57,7 +57,7 @@ pub struct Outcome {
     pub chronicle: Chronicle,
 }
 
-/// docs/rehearsing.md gives each field's meaning.
+/// The crate's README gives each field's meaning.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Conduct {
     pub time_scale: f64,

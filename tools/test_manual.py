@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""Checks the documents' links, and types the manual's commands into a shell.
+
+CORVID names the program. A block of `sh` that follows `<!-- not run -->` is left out.
+"""
+
+import fcntl
+import os
+import re
+import socket
+import struct
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FENCED = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
+COMMANDS = re.compile(
+    r"(?<!<!-- not run -->\n)^```sh\n(.*?)^```", re.DOTALL | re.MULTILINE
+)
+SIOCSIFFLAGS, IFF_UP = 0x8914, 1
+
+
+def prose(page: Path) -> str:
+    return FENCED.sub("", page.read_text())
+
+
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", prose(page), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", text.lower()).replace(" ", "-") for text in headings}
+
+
+def raise_loopback() -> None:
+    with socket.socket() as any_socket:
+        fcntl.ioctl(any_socket, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+
+
+def follow(*pages: str) -> str:
+    """Runs the pages' commands in one shell, in an empty folder, and returns what they print.
+
+    The shell has a network and processes of its own, so the manual's fixed ports are free, and
+    no node outlives a failure.
+    """
+    texts = [(ROOT / "docs" / page).read_text() for page in pages]
+    script = "".join(block for text in texts for block in COMMANDS.findall(text))
+    loopback = 'python3 -B -c "import test_manual; test_manual.raise_loopback()"'
+    programs = Path(os.environ["CORVID"]).resolve().parent
+    environment = {
+        "PATH": f"{programs}:{os.environ['PATH']}",
+        "PYTHONPATH": str(ROOT / "tools"),
+    }
+    apart = [
+        "unshare",
+        "--map-root-user",
+        "--net",
+        "--pid",
+        "--mount-proc",
+        "--kill-child",
+    ]
+    with tempfile.TemporaryDirectory() as folder:
+        shell = subprocess.run(
+            [*apart, "timeout", "300", "bash", "-exc", f"{loopback}\n{script}"],
+            cwd=folder,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            check=False,
+        )
+    if shell.returncode:
+        raise AssertionError(f"the shell exited {shell.returncode}:\n{shell.stdout}")
+    return shell.stdout
+
+
+class Manual(unittest.TestCase):
+    def test_every_link_leads_somewhere(self) -> None:
+        names = subprocess.check_output(
+            ["git", "ls-files", "*.md"], cwd=ROOT, text=True
+        )
+        broken = []
+        for name in names.splitlines():
+            page = ROOT / name
+            for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", prose(page)):
+                path, _, anchor = link.partition("#")
+                target = page.parent / path if path else page
+                if not target.exists() or (anchor and anchor not in anchors(target)):
+                    broken.append(f"{name}: {link}")
+        self.assertFalse(broken, "\n".join(broken))
+
+    def test_the_quickstart_and_the_planners_pages_can_be_followed(self) -> None:
+        printed = follow("quickstart.md", "planning.md", "tasks.md")
+        for expected in [
+            "\n4\n15\n31\n",
+            "2\t3\t4\t5\t9\t15\t26\t31\t58",
+            "unrecognized option '--revrse'",
+            "which is withdrawn (bad build)",
+            "\n0\n1\n2\n",
+            "\n31 15\n",
+        ]:
+            self.assertIn(expected, printed)
+
+    def test_the_operators_guide_can_be_followed(self) -> None:
+        self.assertIn("all verified", follow("operating.md"))
+
+
+if __name__ == "__main__":
+    unittest.main()
