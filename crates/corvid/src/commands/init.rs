@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Outcome {
     }
     if summary.amended {
         println!(
-            "Copy {}, after any new programs beside it, to one running node. The others get it \
+            "Copy {}, and then any new programs beside it, to one running node. The others get it \
              over their links.",
             args.dir.join("fleet.toml").display()
         );
