@@ -20,6 +20,7 @@ pub mod old_panel;
 pub mod rolls;
 pub mod runs;
 pub mod shard;
+pub mod sites;
 pub mod standing;
 pub mod takeovers;
 pub mod task;

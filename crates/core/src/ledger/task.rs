@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::runs::{Lattice, join_sorted};
+use super::sites::{Site, Sites};
 use super::terms::TermId;
 use crate::ids::{NodeId, RunId, StartId};
 use crate::io::Lease;
@@ -23,7 +24,7 @@ pub struct TaskCell {
     pub token: Option<Token>,
     /// For each clock, the last lease written on it, those of losing claims included.
     pub leases: SmallVec<[Lease; 1]>,
-    pub site: Option<Site>,
+    pub sites: Sites,
     pub runs: SmallVec<[Run; 1]>,
     /// Pairs of runs that had the same inputs and gave the same bytes.
     pub same: SmallVec<[(RunId, RunId); 0]>,
@@ -47,53 +48,6 @@ pub struct Token {
     pub holder: NodeId,
     /// No later than the lease's end, on the holder's own clock, if the giver could tell.
     pub holder_end: Option<Lease>,
-}
-
-/// Where the task's inputs are, so that a token which waits elsewhere can go there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Site {
-    /// Twice a weight, and one more if it is sure. Up to disk format 1.3 this was a `bool`, which
-    /// encodes as 0 and 1 do.
-    pub rank: u8,
-    pub node: NodeId,
-}
-
-impl Site {
-    /// The lead input is there or, if not `sure`, will be, going by a neighbouring task's.
-    pub fn of_lead(sure: bool, node: NodeId) -> Self {
-        Self { rank: sure.into(), node }
-    }
-
-    /// The node has that many bytes of the inputs. Its weight is their logarithm.
-    pub fn bid(bytes: u64, node: NodeId) -> Self {
-        Self { rank: 2 * bytes.max(1).ilog2() as u8, node }
-    }
-
-    /// The task is to run there, wherever its inputs are.
-    pub fn anchor(node: NodeId) -> Self {
-        Self { rank: u8::MAX, node }
-    }
-
-    pub fn won(self) -> Self {
-        Self { rank: self.rank | 1, ..self }
-    }
-
-    pub fn is_sure(self) -> bool {
-        self.rank % 2 == 1
-    }
-
-    /// Whether it was named for the bytes that are there.
-    pub fn is_weighed(self) -> bool {
-        (2..u8::MAX).contains(&self.rank)
-    }
-
-    pub fn is_bid(self) -> bool {
-        self.is_weighed() && !self.is_sure()
-    }
-
-    pub fn outweighs(self, other: Option<Self>) -> bool {
-        other.is_none_or(|other| self.rank / 2 > other.rank / 2)
-    }
 }
 
 /// A finished run.
@@ -199,7 +153,7 @@ impl Lattice for TaskCell {
         self.closed |= other.closed;
         self.token = self.token.max(other.token);
         join_sorted(&mut self.leases, &other.leases, |lease| lease.clock, |a, b| *a = *b.max(a));
-        self.site = self.site.max(other.site);
+        self.sites.join(&other.sites);
         let join_runs = |a: &mut Run, b: &Run| {
             a.epoch = a.epoch.max(b.epoch);
             a.marks.0 |= b.marks.0;
@@ -231,7 +185,7 @@ impl TaskCell {
     fn drop_what_acceptance_makes_moot(&mut self) {
         self.closed = true;
         self.token = None;
-        self.site = None;
+        self.sites = Sites::default();
         self.leases = SmallVec::new();
         self.votes = SmallVec::new();
         self.runs.retain(|run| run.marks.has(Marks::REFUSED));
@@ -242,6 +196,10 @@ impl TaskCell {
 
     pub fn acceptance(run: RunId) -> Self {
         Self { accepted: [run].into(), closed: true, ..Self::default() }
+    }
+
+    pub fn of_site(site: Site) -> Self {
+        Self { sites: Sites::of(site), ..Self::default() }
     }
 
     pub fn of_skip(skip: Skip) -> Self {

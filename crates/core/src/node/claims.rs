@@ -112,12 +112,12 @@ impl Node {
                 for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
                     // A busy fleet's leases mostly run out on holders that are working through them.
                     let span = urgency.due.saturating_sub(known.header.submitted);
-                    let is_plain = holder != self.me && cell.site.is_none();
+                    let is_plain = holder != self.me && cell.sites.highest().is_none();
                     if is_busy && is_plain && !self.policy.borrow().suspects(&view, holder, span) {
                         continue;
                     }
                     let demand = block.demand(&self.fleet);
-                    if demand.rules_out(self.me) && !cell.site.is_some_and(|site| site.is_sure()) {
+                    if demand.rules_out(self.me) && !cell.sites.is_sure() {
                         let parts = known.by_inputs(tasks.clone(), block).into_iter();
                         let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
                         unfit.extend(led.map(|(tasks, _)| (plan, tasks)));
@@ -223,11 +223,8 @@ impl Node {
         };
         // Only this node can know that its result is lost, so it claims even without the inputs.
         let is_own = tried && self.debtor(cell) == Some(self.me);
-        // The inputs of a choosy task may never come to one of its hosts unasked. A bid can hide
-        // the news that they exist, so a holder's silence must do as well.
-        let may_exist = cell.site.is_some_and(|site| site.is_sure())
-            || self.debtor(cell).is_some_and(|node| self.custody.is_silent(node));
-        let is_choosy = may_exist && block.demand(&self.fleet).is_choosy();
+        // The inputs of a choosy task may never come to one of its hosts unasked.
+        let is_choosy = cell.sites.is_sure() && block.demand(&self.fleet).is_choosy();
         let bare = (is_own || is_choosy).then(|| having(Inputs::NoLead));
         having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
     }

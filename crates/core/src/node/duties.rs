@@ -67,7 +67,7 @@ impl Node {
                 continue;
             }
             let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
-            let site = cell.site.filter(|site| !site.is_bid()).map(|site| site.node);
+            let site = cell.sites.named().map(|site| site.node);
             let elsewhere = site.filter(|&site| site != self.me && may_travel);
             for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
                 if !cell.needs_run(block.verify, self.attempts()) {
@@ -134,7 +134,7 @@ fn add_stray(strays: &mut Vec<(Range<u32>, NodeId)>, index: u32, site: NodeId) {
 
 /// Whether the token came here for its inputs, with them or by a claim, rather than to wait.
 fn lead_was_here(cell: &TaskCell) -> bool {
-    match cell.site.filter(|site| !site.is_bid()) {
+    match cell.sites.named() {
         // A run shows that the input exists, even if its site was only ever guessed.
         Some(site) => site.is_sure() || cell.epoch() > 0 || !cell.runs.is_empty(),
         None => cell.token.is_some_and(|token| token.hop > 0 || token.epoch > 0),

@@ -13,7 +13,8 @@ use super::known::Known;
 use crate::ids::{NameKey, NodeId, PlanId};
 use crate::io::Notice;
 use crate::ledger::runs::{Runs, Shared};
-use crate::ledger::task::{Site, TaskCell};
+use crate::ledger::sites::{Site, Sites};
+use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::plan::Plan;
 use crate::policy::Lot;
@@ -62,8 +63,9 @@ impl Node {
             };
             let mut lease = self.lease_for(holder, leased_work, longest_runtime, length);
             lease.end_s = lease.end_s.saturating_add(wait_s);
-            let site = lot.site.filter(|_| anchored).map(Site::anchor);
-            let cell = Shared::new(TaskCell { site, ..self.clocks.mint(holder, lease, now) });
+            let sites = lot.site.filter(|_| anchored).map(Site::anchor).map(Sites::of);
+            let sites = sites.unwrap_or_default();
+            let cell = Shared::new(TaskCell { sites, ..self.clocks.mint(holder, lease, now) });
             for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {
                 batches.entry(batch).or_default().push(tasks, cell.clone());
             }

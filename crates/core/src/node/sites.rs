@@ -10,7 +10,8 @@ use super::known::Known;
 use super::shelf::Place;
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::runs::{Shared, ranges_of};
-use crate::ledger::task::{Site, TaskCell, Token};
+use crate::ledger::sites::Site;
+use crate::ledger::task::{TaskCell, Token};
 
 /// How many tasks after one with a wrong hint are guessed to belong at the same site.
 const GUESSED_TASKS: u32 = 512;
@@ -25,11 +26,9 @@ impl Node {
         let (me, before) = (self.me, self.ledger.version());
         if self.tokens_follow_data_here() {
             self.ledger.apply(plan, tasks, |_, cell| {
-                let told = cell.site.is_some_and(|known| known.is_sure() || !sure);
-                (cell.holder().is_some_and(|holder| holder != me) && !told).then(|| TaskCell {
-                    site: Some(Site::of_lead(sure, me)),
-                    ..TaskCell::default()
-                })
+                let told = cell.sites.named().is_some_and(|known| known.is_sure() || !sure);
+                (cell.holder().is_some_and(|holder| holder != me) && !told)
+                    .then(|| TaskCell::of_site(Site::of_lead(sure, me)))
             });
         }
         self.ledger.version() > before
@@ -49,13 +48,12 @@ impl Node {
             let unmoved = |token: Token| {
                 (token.epoch, token.hop) == (0, 0) && ![me, maker].contains(&token.holder)
             };
-            let waits = |cell: &Shared<TaskCell>| {
-                cell.token.is_some_and(unmoved) && !cell.site.is_some_and(Site::is_sure)
-            };
+            let waits =
+                |cell: &Shared<TaskCell>| cell.token.is_some_and(unmoved) && !cell.sites.is_sure();
             !plan.near(index).map_or(is_named, |hint| hint == maker)
                 && self.ledger.task(TaskId { plan: id, index }).is_none_or(waits)
         };
-        let fact = TaskCell { site: Some(Site::of_lead(true, me)), ..TaskCell::default() };
+        let fact = TaskCell::of_site(Site::of_lead(true, me));
         for tasks in ranges_of(tasks.filter(is_stray)) {
             self.ledger.add_to_tasks(id, tasks, fact.clone());
         }
@@ -68,7 +66,7 @@ impl Node {
             self.locate(&lead).is_some_and(|(_, extent)| extent.pack.start.node == self.me)
         };
         cell.token.is_some_and(|token| (token.epoch, token.hop) == (0, 0))
-            && cell.site == Some(Site::of_lead(true, self.me))
+            && cell.sites.lead_seen_on() == Some(self.me)
             && known.plan.block(task).input_count > 0
             && made_here()
     }

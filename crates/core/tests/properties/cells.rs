@@ -9,7 +9,8 @@ use corvid_core::ledger::cards::{Header, Part, Pins, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
-use corvid_core::ledger::task::{Marks, Orders, Site, Skip, TaskCell, Token, Vote, Withdrawal};
+use corvid_core::ledger::sites::Site;
+use corvid_core::ledger::task::{Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use proptest::collection::vec;
 use proptest::option;
@@ -95,8 +96,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         1 => Just(TaskCell { closed: true, abridged: true, ..none() }),
         3 => (token(), lease())
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
-        1 => (any::<bool>(), node())
-            .prop_map(move |(sure, node)| TaskCell { site: Some(Site::of_lead(sure, node)), ..none() }),
+        2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),
         4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: smallvec![(a, b)], mismatches, ..none() }),

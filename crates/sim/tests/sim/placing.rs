@@ -2,6 +2,7 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -92,6 +93,33 @@ fn a_chain_that_does_cross_pays_seconds_for_it() -> Outcome {
     let (mut world, nodes) = chain(200, "camera-")?;
     link(&mut world, &nodes, true);
     assert!(world.wait_for(200 * 30 * SECOND, |world| world.audit().is_final("c/199"))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_bid_that_nobody_answers_does_not_hide_where_the_lead_input_is() -> Outcome {
+    let inputs = ["raw/lead".to_owned(), "raw/side".into()];
+    let plan = block("t", &inputs, "near = 'rover-1'\nnodes = ['rover-{1..2}']");
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-3", &plan).start();
+    let all @ [holder, bidder, keeper, _] = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
+    world.connect_all(&all, FAST);
+    world.run_for(10 * MINUTE)?;
+    world.put_now(bidder, "raw/side", 30 * MB)?;
+    world.run_for(10 * MINUTE)?;
+    // The holder makes the lead input, so the answer is left to it. But it loses its disk first.
+    world.cut_all(&all);
+    world.put_now(holder, "raw/lead", MB)?;
+    world.inject(holder, FaultKind::Crash { lasting: SECOND });
+    world.run_for(MINUTE)?;
+    world.connect(holder, keeper, FAST);
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw/lead"))?);
+    world.inject(holder, FaultKind::Wipe { lasting: SECOND });
+    world.cut_all(&all);
+    world.connect_all(&all[1..], FAST);
+    world.run_for(HOUR)?;
+    world.connect(holder, bidder, FAST);
+    assert!(world.wait_for(48 * HOUR, |world| world.audit().is_final("t"))?);
     audited(world);
     Ok(())
 }

@@ -5,7 +5,7 @@
 use super::stage::standing_runs;
 use super::{Inspector, Stage, Standing};
 use crate::ids::{NodeId, RunId, TaskId};
-use crate::ledger::task::{Marks, Site, TaskCell};
+use crate::ledger::task::{Marks, TaskCell};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Trail {
@@ -35,10 +35,8 @@ impl Inspector<'_> {
                 let index = tasks.start;
                 // Hints and sites are about a task's lead input only.
                 if expected_on.is_none() && position == known.plan.block(index).lead {
-                    let site = self.cell(TaskId { plan: id, index }).and_then(|cell| cell.site);
-                    let seen = site
-                        .filter(|&site| site == Site::of_lead(true, site.node))
-                        .map(|site| site.node);
+                    let cell = self.cell(TaskId { plan: id, index });
+                    let seen = cell.and_then(|cell| cell.sites.lead_seen_on());
                     expected_on = seen.or_else(|| known.plan.near(index));
                 }
             });

@@ -5,7 +5,7 @@ use rustc_hash::FxHashSet;
 use super::why::SEARCHED_INPUTS;
 use super::{Inspector, Stage, Trail};
 use crate::ids::{NodeId, TaskId};
-use crate::ledger::task::{Site, TaskCell};
+use crate::ledger::task::TaskCell;
 
 /// An input that is not on this node. The task's holder may have it all the same.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,8 +23,7 @@ impl Inspector<'_> {
     /// How many inputs are not on this node, and the `most` that are furthest from existing.
     pub fn lacks(&self, task: TaskId, most: usize) -> (usize, Vec<Lack>) {
         let lead = self.node.plans[&task.plan].plan.block(task.index).lead;
-        let site = self.cell(task).and_then(|cell| cell.site);
-        let seen_on = site.filter(|&site| site == Site::of_lead(true, site.node)).map(|it| it.node);
+        let seen_on = self.cell(task).and_then(|cell| cell.sites.lead_seen_on());
         let absent =
             self.inputs(task).filter(|(_, it)| self.node.input_copy(task.plan, it).is_err());
         let mut lacks = Vec::from_iter(absent.map(|(position, name)| {

@@ -7,7 +7,8 @@
 use std::ops::Range;
 
 use crate::ids::{NameKey, PlanId};
-use crate::ledger::task::{Site, TaskCell};
+use crate::ledger::sites::Site;
+use crate::ledger::task::TaskCell;
 use crate::node::Node;
 use crate::node::known::{Inputs, Known};
 use crate::node::shelf::Place;
@@ -60,15 +61,16 @@ impl Node {
             if cell.token.is_none_or(|token| token.epoch > 0) || !cell.runs.is_empty() {
                 continue;
             }
-            let is_staying = cell.holder() == Some(self.me) && cell.site.is_none();
+            let highest = cell.sites.highest();
+            let is_staying = cell.holder() == Some(self.me) && highest.is_none();
             for (&index, &bytes) in known.side_bytes.range(tasks.clone()) {
                 let bid = Site::bid(bytes, self.me);
                 let lacks_lead = known.inputs(index, known.plan.block(index)) == Inputs::NoLead;
-                if bytes >= LEAST_BID && !is_staying && bid.outweighs(cell.site) {
+                if bytes >= LEAST_BID && !is_staying && bid.outweighs(highest) {
                     sites.push((index, if lacks_lead { bid } else { bid.won() }));
                 }
             }
-            if let Some(site) = cell.site.filter(|site| site.is_weighed()) {
+            if let Some(site) = highest.filter(|site| site.is_weighed()) {
                 let answer =
                     |index| Some((index, self.answer_bid(plan, known, index, cell, site)?));
                 sites.extend(tasks.filter_map(answer));
@@ -77,8 +79,7 @@ impl Node {
         for run in sites.chunk_by(|a, b| (a.0 + 1, a.1) == *b) {
             let ((first, site), count) = (run[0], run.len() as u32);
             let tasks = first..first + count;
-            let fact = TaskCell { site: Some(site), ..TaskCell::default() };
-            self.ledger.add_to_tasks(plan, tasks.clone(), fact);
+            self.ledger.add_to_tasks(plan, tasks.clone(), TaskCell::of_site(site));
             // Only tokens that this node holds are moved.
             if site.is_sure() && site.node != self.me {
                 self.hand_off(plan, tasks, site.node);
