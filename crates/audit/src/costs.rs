@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use corvid_core::fleet::{Fleet, Role};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// What the run cost one node, or the mean of several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -16,7 +16,7 @@ pub struct Cost {
 }
 
 /// What a node's processes took of their machine, tasks aside.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Footprint {
     pub peak_rss_bytes: u64,
     pub cpu_ms: u64,

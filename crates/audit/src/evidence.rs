@@ -11,6 +11,7 @@ use corvid_core::pack::SharedManifest;
 use corvid_core::sync::is_scoped;
 use corvid_core::time::{Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
+use serde::{Deserialize, Serialize};
 
 use crate::comparisons::is_behind;
 use crate::costs::Cost;
@@ -23,7 +24,7 @@ pub const AGREEMENT_BPS: u64 = 250_000;
 pub const AGREEMENT_DELAY: Millis = 2 * SECOND;
 
 /// Something that happened on one node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Evidence {
     /// The process started, so this clock read 0.
     Started(StartId),
@@ -33,8 +34,6 @@ pub enum Evidence {
     Refused,
     /// The node took the scenario's submission with this index.
     Submitted { submission: usize, plan: PlanId },
-    /// What the node, as its home, expects of the submission with this index.
-    Foresaw { submission: usize, foreseen: crate::report::Foreseen },
     /// The node is about to be asked for one of the scenario's releases.
     ReleaseAsked(Vec<String>),
     /// It has answered the releases that it was asked for.
@@ -75,10 +74,14 @@ pub enum Evidence {
     Unanswered { peer: NodeId, cause: String },
     /// The node and a peer agreed, this long after their contact began.
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
+    /// What the node, as its home, expects of the submission with this index.
+    // Only the simulator gives it. A variant that is skipped must come last, or it shifts the rest.
+    #[serde(skip)]
+    Foresaw { submission: usize, foreseen: crate::report::Foreseen },
 }
 
 /// A task process's own record.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// The task's name.
     pub name: String,
@@ -88,7 +91,7 @@ pub struct Run {
 }
 
 /// The tokens that two nodes knew at each end of a contact: this node's first, then the peer's.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contact {
     pub peer: NodeId,
     pub before: [Arc<TokenSnapshot>; 2],

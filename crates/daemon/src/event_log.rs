@@ -12,6 +12,7 @@ use corvid_core::ids::{NodeId, PackId, StartId};
 use corvid_core::io::Notice;
 use corvid_core::pack::SharedManifest;
 use corvid_core::time::Millis;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::host_ns;
@@ -89,6 +90,11 @@ impl EventLog {
 
 /// Every whole entry, in the order written.
 pub fn read(path: &Path) -> io::Result<Vec<Entry>> {
+    read_frames(path)
+}
+
+/// The same for any file of COBS-framed postcard.
+pub fn read_frames<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
     let mut bytes = fs::read(path)?;
     let frames = bytes.split_inclusive_mut(|&byte| byte == 0).filter(|f| f.ends_with(&[0]));
     Ok(frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect())

@@ -12,6 +12,9 @@ use corvid_formats::{Error, Source};
 /// Where a machine's radio, or `corvid emulate`, listens.
 pub const RADIO_PORT: u16 = DEFAULT_API_PORT - 1;
 
+/// Where a machine that plays its part of a scenario serves the evidence.
+const EVIDENCE_PORT: u16 = RADIO_PORT - 1;
+
 /// Indexed by [`NodeId`].
 #[derive(Clone, Debug)]
 pub struct Hosts(Vec<Place>);
@@ -72,6 +75,15 @@ impl Hosts {
     pub fn of(&self, node: NodeId) -> &Place {
         &self.0[node.index()]
     }
+
+    /// Each machine's nodes, in the fleet's order.
+    pub fn machines(&self) -> BTreeMap<&str, Vec<NodeId>> {
+        let mut machines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (place, id) in self.0.iter().zip(0..) {
+            machines.entry(place.host.as_str()).or_default().push(NodeId(id));
+        }
+        machines
+    }
 }
 
 fn check_host(host: &str) -> Result<(), String> {
@@ -109,6 +121,10 @@ impl Place {
 
     pub fn radio(&self) -> String {
         self.with_port(RADIO_PORT)
+    }
+
+    pub fn evidence(&self) -> String {
+        self.with_port(EVIDENCE_PORT)
     }
 
     fn with_port(&self, port: u16) -> String {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::block::{Filler, Nodes, Variables};
 use crate::source::Flaw;
@@ -20,7 +20,7 @@ pub struct Fault {
     pub kind: FaultKind,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FaultKind {
     /// The process and its disk are gone for good.
     Destroy,

@@ -16,7 +16,7 @@ use anyhow::Context;
 use blake3::{Hasher, OutputReader};
 use corvid_core::ids::{Hash, NodeId};
 
-pub use self::world::{End, Run, World, WrongResults, boot_ns, read_runs};
+pub use self::world::{End, RUNS, Run, World, WrongResults, boot_ns, read_runs};
 
 /// No dataset is scaled below this, so that different ones keep different bytes.
 const LEAST_BYTES: u64 = 16;

@@ -14,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 const WORLD: &str = "world.json";
-const RUNS: &str = "runs.log";
+pub const RUNS: &str = "runs.log";
 
 /// `CLOCK_BOOTTIME`, which all processes of a machine share.
 pub fn boot_ns() -> u64 {
