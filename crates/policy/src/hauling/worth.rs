@@ -135,7 +135,11 @@ impl Question<'_> {
             holders.filter(|&node| node != view.me && node != to)
         };
         let mut delays = |node| futures.delays(node, to, view.now);
-        let mine = delays(view.me);
+        let mut mine = delays(view.me);
+        // A link that is up is a way, though no profile or forecast may show it yet.
+        if let Some(link) = view.links.link(to).filter(|_| mine.iter().all(|it| it.is_infinite())) {
+            mine.fill(seconds(link.time_for(cargo.bytes)) as f32);
+        }
         let without = others().fold(mine, |best, node| earliest(&best, &delays(node)));
         let crossing = seconds(cargo.link.time_for(cargo.bytes)) as f32;
         let copy = delays(peer).map(|delay| delay + if is_relay { crossing } else { 0.0 });

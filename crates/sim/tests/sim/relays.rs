@@ -1,7 +1,8 @@
 //! What a rover keeps of the results that pass through it.
 
 use corvid_core::io::Command;
-use corvid_core::time::HOUR;
+use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
@@ -27,6 +28,24 @@ fn a_rover_drops_a_result_that_it_only_carried_and_not_before_it_has_arrived() -
     world.connect(relay, addressee, FAST);
     world.run_for(10 * HOUR)?;
     assert_eq!(holders(&world), [true, false, true, true]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_home_that_is_slow_in_a_new_fleet_costs_a_second_copy_and_no_more() -> Outcome {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw']\nruntime = '1s'\n\
+                output_size = '10 kB'\ndeadline = '2d'\nnear = 'rover-2'";
+    let mut world = Script::new().rovers(6, "64 GB").submit("rover-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect_all(&nodes, FAST);
+    world.run_for(5 * SECOND)?;
+    world.inject(nodes[0], FaultKind::Pause { lasting: 10 * SECOND });
+    world.put_now(nodes[1], "raw", 100)?;
+    world.run_for(MINUTE)?;
+    let has_it = |&&node: &&_| world.node(node).unwrap().locate("t").is_some();
+    // Its maker, the second keeper, and the home.
+    assert_eq!(nodes.iter().filter(has_it).count(), 3);
     audited(world);
     Ok(())
 }
