@@ -65,15 +65,20 @@ fn a_rolled_back_node_does_not_serve_a_result_whose_withdrawal_it_forgot() {
 
 #[test]
 fn a_cut_off_pair_reads_provisional_results() {
-    let basin = Basin::of(4);
-    basin.isolate("r3");
-    basin.isolate("r4");
+    let basin = Basin::of(5);
+    ["r3", "r4", "r5"].into_iter().for_each(|node| basin.isolate(node));
     put_frames(&basin, "r1");
-    let near = [("mesh/{i}", "copy", "each = { i = '0..2' }\ninputs = ['raw/{i}']\nnear = 'r1'")];
-    basin.submit("r1", "sol", &near).exits(0);
+    // The fleet's first four may have opened a term before the cut. These four cannot have.
+    basin.write(
+        "plan.toml",
+        "name = 'sol'\nwitnesses = ['r1', 'r2', 'r3', 'r5']\n[[tasks]]\nname = 'mesh/{i}'\n\
+         kind = 'copy'\neach = { i = '0..2' }\ninputs = ['raw/{i}']\nnear = 'r1'\n\
+         runtime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'",
+    );
+    basin.run("r1", "submit plan.toml").exits(0);
     basin.run("r1", "wait sol --until saved --timeout 60s").exits(0);
-    // Their votes are missing, or their answers if the cut came before the first term opened.
-    basin.run("r1", "why mesh/0").says("is saved, and").says("r3 (heard").says("r4 (heard");
+    let why = basin.run("r1", "why mesh/0").says("is saved, and voting resumes once most of these");
+    why.says("r3 (heard").says("r5 (heard");
     assert_eq!(basin.run("r1", "get mesh/0").exits(0).says("provisional").out, "frame 0");
     basin.run("r1", "get --plan sol -o out").exits(3);
     basin.run("r1", "get --plan sol -o out --provisional").exits(0);
@@ -188,9 +193,10 @@ fn plans_come_in_three_formats_and_bad_ones_change_nothing() {
 
 #[test]
 fn a_node_without_the_bytes_tells_what_its_plans_know() {
+    // While the home is slow to answer, any peer with room may be given the second copy.
     let basin = Basin::with(
         "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 2\n\
-         [[node]]\nname = 'far'\nrole = 'rover'\nstorage = '200 MB'\nslots = 0",
+         [[node]]\nname = 'far'\nrole = 'rover'\nstorage = '4 MB'\nslots = 0",
     );
     let mesh = ("mesh/0", "copy", "inputs = ['raw/0']\nnear = 'r2'");
     basin.submit("r1", "sol", &[mesh]).exits(0);
@@ -199,7 +205,7 @@ fn a_node_without_the_bytes_tells_what_its_plans_know() {
     basin.run("r1", "why raw/1").exits(2).says("none of its plans mentions it");
     basin.run("r1", "lineage mesh/0").exits(3).says("mesh/0 is not on this node");
 
-    basin.put("r2", "raw/0", "frame");
+    basin.put("r2", "raw/0", &"frame".repeat(1_000_000));
     basin.run("r1", "wait sol --timeout 60s").exits(0);
     basin.until("r1", "lineage mesh/0", |ran| ran.code == 0);
     let near = basin.run("r1", "lineage mesh/0 --json").json()["answer"].take();
