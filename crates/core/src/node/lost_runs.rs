@@ -6,7 +6,8 @@
 //!
 //! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
 //! list to be durable, so one that takes the node down at once is missed. But the node then knows
-//! that it did not stop cleanly, and for a while its jobs do wait.
+//! that it did not stop cleanly, and for a while its jobs do wait. The list begins with the first
+//! job, so a node that goes down before that suspects none.
 
 use std::collections::BTreeSet;
 
@@ -36,7 +37,7 @@ struct Suspects {
 /// The list on disk.
 #[derive(Debug, Default)]
 pub struct Roster {
-    /// `None` if there is no record, as after a clean stop.
+    /// `None` if there is no record, because no job has started since the last clean stop.
     written: Option<Vec<TaskId>>,
     careful_jobs: u32,
     closed: bool,
@@ -57,8 +58,7 @@ impl Roster {
     }
 
     pub fn update(&mut self, tasks: impl Iterator<Item = TaskId> + Clone) -> Option<Write> {
-        let is_current = |written: &Vec<TaskId>| written.iter().copied().eq(tasks.clone());
-        if self.closed || self.written.as_ref().is_some_and(is_current) {
+        if self.closed || self.written.iter().flatten().copied().eq(tasks.clone()) {
             return None;
         }
         Some(Write::Put(Record::Running(self.written.insert(tasks.collect()).clone())))

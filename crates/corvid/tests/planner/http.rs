@@ -197,8 +197,7 @@ fn the_feed_gives_each_final_result_and_metrics_count_them() {
 fn results_that_nobody_waits_for_share_their_commits() {
     let basin = Basin::of(2);
     basin.isolate("r1");
-    // After a crash, each job would wait for a commit on purpose.
-    basin.restart_cleanly("r1");
+    basin.restart("r1");
     basin.put("r1", "raw", "frame");
     let metric = |metrics: &str, name: &str| -> u64 {
         let line = metrics.lines().find(|line| line.starts_with(name)).unwrap();

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use corvid_daemon::Settings;
 use corvid_harness::{LocalFleet, Options};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -159,15 +158,6 @@ impl Basin {
         settings.fleet = dir.join("own-fleet.toml");
         fs::write(&settings.fleet, fleet).unwrap();
         fs::write(dir.join("node.toml"), settings.to_toml().unwrap()).unwrap();
-    }
-
-    pub fn restart_cleanly(&self, node: &str) {
-        let pid = self.fleet.node(node).pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
-        kill_process(pid.unwrap(), Signal::TERM).unwrap();
-        while self.fleet.node(node).exited().is_none() {
-            std::thread::sleep(std::time::Duration::from_millis(10));
-        }
-        self.restart(node);
     }
 
     pub fn restart(&self, node: &str) {
