@@ -78,3 +78,8 @@ tolerance, so there were 290 corrections. After each, a node compared its queue 
 
 A correction now stands for a quarter of a second, and twice as long for each that follows soon. On the same machine, one run
 each, that gave 9 corrections, 27,000 tasks moved, and 2,600 results a second instead of 900. Tasks of a minute never meet the rule.
+
+Nodes whose true speeds differ had a back-off of their own, counted in runs, with a second threshold for gross errors. The two are
+now one rule: the first life is one run, if that is longer than the quarter second. In a unit test, two nodes that differ by 1.5, 2 or 5
+times make at most 16 corrections in a sol of one-minute runs. The old rule never held back a ratio over 2.5. The price is that a true
+change which follows such a quarrel waits for the life to end, at most 256 runs.

@@ -12,7 +12,8 @@ use crate::plan::Block;
 use crate::time::Millis;
 
 /// The runs of a class are judged when there are this many. After the last, the count starts again.
-const TALLIES: [usize; 5] = [3, 6, 12, 24, 48];
+const TALLIES: [usize; 5] = [3, 6, 12, 24, LONGEST_TALLY];
+const LONGEST_TALLY: usize = 48;
 /// As logarithms: an error that is not worth correcting, and the least spread of runs to allow for.
 const TOLERANCE: f64 = 0.05;
 const LEAST_SPREAD: f64 = 0.35;
@@ -22,14 +23,13 @@ const DOUBT: f64 = 3.2;
 const OUTLIER: f64 = 8.0;
 /// A correction is replaced by one from this many times the runs, even if they agree.
 const FIRMER: usize = 4;
-/// Nodes whose true speeds differ would correct each other for ever. So each time that a node overturns
-/// a correction it lets twice as many runs pass before it objects to less than this ratio.
-const GROSS: f64 = 2.5;
-const MOST_OBJECTIONS: u32 = 8;
-/// Very short runs vary with the machine's load by more than that. So a correction stands for at least
-/// this long, which doubles with each that follows soon after the last, up to so many times.
+/// Nodes whose true speeds differ would correct each other for ever, and so would very short runs that
+/// vary with the machine's load. So a correction stands for one run, or this long if that is more.
+/// Its life doubles with each that follows soon after the last, up to so many times.
 const LEAST_LIFE: Millis = 250;
-const MOST_DOUBLINGS: u32 = 10;
+const MOST_DOUBLINGS: u32 = 8;
+/// A correction follows soon if it comes within this many lives, and the runs of the longest tally.
+const SOON_LIVES: u64 = 4;
 const MOST_CLASSES: usize = 256;
 
 #[derive(Debug, Default)]
@@ -39,8 +39,6 @@ pub struct Measurements(BTreeMap<Class, Tally>);
 struct Tally {
     /// Each run's runtime and output over the planner's estimates.
     ratios: Vec<[f32; 2]>,
-    objections: u32,
-    runs_to_pass: u32,
     /// The latest correction that a run has met, and when the first did.
     standing: (Option<Correction>, Millis),
     doublings: u32,
@@ -48,14 +46,16 @@ struct Tally {
 
 impl Tally {
     /// Whether the `known` correction has stood for long enough to be replaced.
-    fn may_replace(&mut self, known: Option<Correction>, now: Millis) -> bool {
+    fn may_replace(&mut self, known: Option<Correction>, ran: Millis, now: Millis) -> bool {
         let (last, since) = self.standing;
+        let life = |doublings| ran.max(LEAST_LIFE) << doublings;
         if known != last {
-            let is_soon = last.is_some() && now - since < 4 * (LEAST_LIFE << self.doublings);
+            let soon = SOON_LIVES * life(self.doublings) + ran * LONGEST_TALLY as Millis;
+            let is_soon = last.is_some() && now - since < soon;
             self.doublings = if is_soon { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
             self.standing = (known, now);
         }
-        known.is_none() || now - self.standing.1 >= LEAST_LIFE << self.doublings
+        known.is_none() || now - self.standing.1 >= life(self.doublings)
     }
 }
 
@@ -66,31 +66,26 @@ impl Measurements {
         class: Class,
         ratios: [f64; 2],
         known: Option<Correction>,
+        ran: Millis,
         now: Millis,
     ) -> Option<(u8, [Factor; 2])> {
         if self.0.len() >= MOST_CLASSES && !self.0.contains_key(&class) {
             self.0.clear();
         }
         let tally = self.0.entry(class).or_default();
-        if !tally.may_replace(known, now) {
+        if !tally.may_replace(known, ran, now) {
             return None;
         }
         tally.ratios.push(ratios.map(|ratio| ratio as f32));
-        tally.runs_to_pass = tally.runs_to_pass.saturating_sub(1);
         let runs = Some(tally.ratios.len()).filter(|runs| TALLIES.contains(runs))?;
 
         let believed = known.unwrap_or_default().factors;
         let seen = [0, 1].map(|k| Mean::of(tally.ratios.iter().map(|ratios| ratios[k].into())));
         let errors = [0, 1].map(|k| (seen[k].ratio / believed[k].ratio()).ln().abs());
-        let least = if tally.runs_to_pass > 0 { GROSS.ln() } else { 0.0 };
-        let is_wrong = [0, 1].iter().any(|&k| errors[k] > seen[k].margin.max(least));
+        let is_wrong = [0, 1].iter().any(|&k| errors[k] > seen[k].margin);
         let is_firmer = known.is_some_and(|known| runs >= FIRMER * usize::from(known.runs));
-        if is_wrong && known.is_some() {
-            tally.objections = MOST_OBJECTIONS.min(tally.objections + 1);
-            tally.runs_to_pass = (runs as u32) << tally.objections;
-        }
         // Runs from before a change would hold the next judgement back.
-        if is_wrong || Some(&runs) == TALLIES.last() {
+        if is_wrong || runs == LONGEST_TALLY {
             tally.ratios.clear();
         }
         (is_wrong || is_firmer).then(|| (runs as u8, seen.map(|mean| Factor::near(mean.ratio))))
@@ -125,7 +120,8 @@ impl Node {
         let time = ratio(ran, block.runtime) * self.spec().speed;
         let (class, ratios) = (Class::of(block), [time, ratio(output_bytes, block.output_bytes)]);
         let known = self.ledger.correction(class);
-        if let Some((runs, factors)) = self.slots.measurements.add(class, ratios, known, self.now) {
+        let news = self.slots.measurements.add(class, ratios, known, ran, self.now);
+        if let Some((runs, factors)) = news {
             self.ledger.correct(class, runs, factors);
             // The pace of its chatter was set by the wrong estimates too.
             self.push();
@@ -155,20 +151,51 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::{HOUR, MINUTE, SOL};
+
+    /// When corrections were made, and the last one's ratio. Each of the `N` nodes finishes a run
+    /// whenever `ran` has passed, and `ratio` gives what a node sees at a time.
+    fn corrections<const N: usize>(
+        ran: Millis,
+        until: Millis,
+        ratio: impl Fn(usize, Millis) -> f64,
+    ) -> (Vec<Millis>, f64) {
+        let mut nodes: [Measurements; N] = std::array::from_fn(|_| Measurements::default());
+        let (mut known, mut times) = (None, Vec::new());
+        for now in (0..until).step_by(ran as usize) {
+            for (node, seen) in nodes.iter_mut().enumerate() {
+                let news = seen.add(Class::default(), [ratio(node, now), 1.0], known, ran, now);
+                if let Some((runs, factors)) = news {
+                    let mut correction = Correction::default();
+                    (correction.runs, correction.factors) = (runs, factors);
+                    known = Some(correction);
+                    times.push(now);
+                }
+            }
+        }
+        (times, known.unwrap_or_default().factors[0].ratio())
+    }
 
     /// A run a millisecond, of which every other hundred take five times as long.
     #[test]
     fn runs_that_swing_with_the_load_are_corrected_ever_less_often() {
-        let (mut measurements, mut known, mut times) = (Measurements::default(), None, Vec::new());
-        for now in 0..60_000 {
-            let ratios = [if now / 100 % 2 == 0 { 10.0 } else { 50.0 }, 1.0];
-            if let Some((runs, factors)) = measurements.add(Class::default(), ratios, known, now) {
-                let mut correction = Correction::default();
-                (correction.runs, correction.factors) = (runs, factors);
-                known = Some(correction);
-                times.push(now);
-            }
-        }
+        let swing = |_, now| if now / 100 % 2 == 0 { 10.0 } else { 50.0 };
+        let (times, _) = corrections::<1>(1, 60_000, swing);
         assert!(times[0] < 10 && (3..=10).contains(&times.len()), "{times:?}");
+    }
+
+    #[test]
+    fn nodes_of_different_speeds_correct_each_other_ever_less_often() {
+        for slowness in [1.5, 2.0, 5.0] {
+            let (times, _) = corrections::<2>(MINUTE, SOL, |node, _| [1.0, slowness][node]);
+            assert!((1..=16).contains(&times.len()), "{slowness}: {times:?}");
+        }
+    }
+
+    #[test]
+    fn a_change_after_a_steady_time_is_followed_within_a_tally() {
+        let change = |_, now| if now < 10 * HOUR { 3.0 } else { 30.0 };
+        let (_, ratio) = corrections::<1>(MINUTE, 11 * HOUR, change);
+        assert!((27.0..33.0).contains(&ratio), "{ratio}");
     }
 }
