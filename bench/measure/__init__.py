@@ -1,0 +1,1 @@
+"""Makes docs/measurements.md. bench/README.md says how to run it."""
