@@ -46,7 +46,7 @@ pub struct Latest<T> {
     pub value: T,
 }
 
-impl<T: Clone + Default + Ord + Serialize> Lattice for Latest<T> {
+impl<T: Clone + Default + Ord + Serialize + 'static> Lattice for Latest<T> {
     fn join(&mut self, other: &Self) {
         if other > self {
             *self = other.clone();

@@ -4,9 +4,12 @@
 //! highest two therefore never delete, however many nodes evict at once, and are all that needs
 //! remembering.
 
+use std::thread::LocalKey;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use crate::ids::NodeId;
 use crate::planted::Bug;
@@ -66,6 +69,11 @@ impl Lattice for PackCell {
         let second = all.into_iter().find(|token| Some(token.node) != first.map(|top| top.node));
         self.top = first.into_iter().chain(second).collect();
         join_sorted(&mut self.arrivals, &other.arrivals, |a| a.node, |a, b| *a = *b.max(a));
+    }
+
+    fn recurs_in(&self) -> Option<&'static LocalKey<Recurring<Self>>> {
+        thread_local!(static CELLS: Recurring<PackCell> = Recurring::default());
+        Some(&CELLS)
     }
 }
 

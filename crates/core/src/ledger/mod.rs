@@ -17,6 +17,7 @@ pub mod fold;
 mod history;
 pub mod late;
 pub mod old_panel;
+mod recurring;
 pub mod rolls;
 pub mod runs;
 pub mod shard;

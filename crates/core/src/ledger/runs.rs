@@ -3,20 +3,30 @@
 //! Neighbouring tasks, and neighbouring packs, mostly share their whole state. Keeping, merging
 //! and sending runs instead of entries is what lets a rejoin fit a 90-second contact.
 
-use std::ops::{Deref, Range};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::{Arc, OnceLock};
+use std::thread::LocalKey;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use thin_vec::ThinVec;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::recurring::Recurring;
 
 /// Up to this many runs are put in place one by one, which leaves those between them alone.
 const FEW_NEWS: usize = 32;
 
 /// State that merges by union: `join` is commutative, associative and idempotent, and the
 /// default value knows nothing.
-pub trait Lattice: Clone + Default + PartialEq + Serialize {
+pub trait Lattice: Clone + Default + PartialEq + Serialize + 'static {
     fn join(&mut self, other: &Self);
+
+    /// Where an equal value may be found, if this is one that many cells come to have.
+    fn recurs_in(&self) -> Option<&'static LocalKey<Recurring<Self>>> {
+        None
+    }
 }
 
 /// The same on every node for equal values.
@@ -40,9 +50,14 @@ struct Digested<T> {
     value: T,
 }
 
-impl<T: Serialize> Shared<T> {
+impl<T: Lattice> Shared<T> {
     pub fn new(value: T) -> Self {
-        Self(Arc::new(Digested { digest: digest_of(&value), value }))
+        let (digest, recurring) = (digest_of(&value), value.recurs_in());
+        let make = || Self(Arc::new(Digested { digest, value }));
+        match recurring {
+            Some(known) => known.with(|known| known.get_or(digest, make)),
+            None => make(),
+        }
     }
 }
 
@@ -96,7 +111,7 @@ impl<T: Serialize> Serialize for Shared<T> {
     }
 }
 
-impl<'de, T: Serialize + Deserialize<'de>> Deserialize<'de> for Shared<T> {
+impl<'de, T: Lattice + Deserialize<'de>> Deserialize<'de> for Shared<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         T::deserialize(deserializer).map(Self::new)
     }
@@ -192,7 +207,7 @@ impl<C: Lattice> Runs<C> {
     }
 
     pub fn get(&self, index: u32) -> Option<&Shared<C>> {
-        let run = self.runs.get(self.runs.partition_point(|run| run.end <= index))?;
+        let run = self.runs.get(ending_by(&self.runs, index))?;
         (run.start <= index).then_some(&run.cell)
     }
 
@@ -202,7 +217,7 @@ impl<C: Lattice> Runs<C> {
 
     /// The runs that overlap `range`, cut to it.
     pub fn within(&self, range: Range<u32>) -> impl Iterator<Item = (Range<u32>, &Shared<C>)> {
-        self.runs[self.runs.partition_point(|run| run.end <= range.start)..]
+        self.runs[ending_by(&self.runs, range.start)..]
             .iter()
             .take_while(move |run| run.start < range.end)
             .map(move |run| (run.start.max(range.start)..run.end.min(range.end), &run.cell))
@@ -247,9 +262,9 @@ impl<C: Lattice> Runs<C> {
 
     /// The place of the first run that ends after `index`. It is at `from` or later, and mostly near.
     fn first_ending_after(&self, index: u32, from: usize) -> usize {
-        let (rest, is_before) = (&self.runs[from..], |run: &Run<C>| run.end <= index);
-        let near = rest.iter().take(2).position(|run| !is_before(run));
-        from + near.unwrap_or_else(|| rest.partition_point(is_before))
+        let rest = &self.runs[from..];
+        let near = rest.iter().take(2).position(|run| run.end > index);
+        from + near.unwrap_or_else(|| ending_by(rest, index))
     }
 
     /// Puts the runs of `news` in place of this map's own.
@@ -265,24 +280,31 @@ impl<C: Lattice> Runs<C> {
     /// may join up.
     fn rebuild_with(&mut self, news: &[Run<C>]) {
         let span = news[0].start..news[news.len() - 1].end;
-        let first = self.runs.partition_point(|run| run.end < span.start);
-        let touched =
-            first..first + self.runs[first..].partition_point(|run| run.start <= span.end);
-        let mut merged = Self::with_capacity(touched.len() + news.len() + 1);
-        let mut at = self.runs.get(first).map_or(span.start, |run| run.start.min(span.start));
-        let end = self.runs[touched.clone()].last().map_or(0, |run| run.end);
-        for run in news {
-            self.within(at..run.start).for_each(|(range, cell)| merged.push(range, cell.clone()));
-            merged.push(run.start..run.end, run.cell.clone());
-            at = run.end;
+        let first = span.start.checked_sub(1).map_or(0, |before| ending_by(&self.runs, before));
+        let count = self.runs[first..].iter().take_while(|run| run.start <= span.end).count();
+        let touched = first..first + count;
+        let old = &self.runs[touched.clone()];
+        let mut merged = SmallVec::<[Run<C>; 8]>::with_capacity(count + news.len() + 1);
+        let mut add = |range: Range<u32>, cell: &Shared<C>| match merged.last_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if last.end == range.start && last.cell == *cell => last.end = range.end,
+            _ => merged.push(Run { start: range.start, end: range.end, cell: cell.clone() }),
+        };
+        let (mut rest, mut at) = (old, 0);
+        for new in news.iter().map(Some).chain([None]) {
+            let until = new.map_or(u32::MAX, |new| new.start);
+            for run in rest.iter().take_while(|run| run.start < until) {
+                add(run.start.max(at)..run.end.min(until), &run.cell);
+            }
+            let Some(new) = new else { break };
+            add(new.start..new.end, &new.cell);
+            at = new.end;
+            rest = &rest[rest.iter().take_while(|run| run.end <= at).count()..];
         }
-        self.within(at..end).for_each(|(range, cell)| merged.push(range, cell.clone()));
         if let Some(digest) = self.digest.get_mut() {
-            *digest = digest
-                .wrapping_sub(sum(&self.runs[touched.clone()]))
-                .wrapping_add(sum(&merged.runs));
+            *digest = digest.wrapping_sub(sum(old)).wrapping_add(sum(&merged));
         }
-        self.runs.splice(touched, merged.runs);
+        self.runs.splice(touched, merged);
         // A shard that has settled into a few runs stays for good.
         if self.runs.len() * 4 < self.runs.capacity() {
             self.runs.shrink_to(self.runs.len() * 2);
@@ -309,13 +331,27 @@ impl<C: Lattice> Runs<C> {
     }
 }
 
+/// How many runs end at or before `index`. Most shards are out of the processor's cache when they
+/// are searched, so each round reads several places at once where a binary search waits for each.
+fn ending_by<C>(runs: &[Run<C>], index: u32) -> usize {
+    const WAYS: usize = 8;
+    let (mut first, mut rest) = (0, runs);
+    while rest.len() > WAYS {
+        let step = rest.len().div_ceil(WAYS);
+        let ended = |way: &usize| rest.get(way * step - 1).is_some_and(|run| run.end <= index);
+        let passed = step * (1..WAYS).filter(ended).count();
+        (first, rest) = (first + passed, &rest[passed..rest.len().min(passed + step)]);
+    }
+    first + rest.iter().filter(|run| run.end <= index).count()
+}
+
 fn sum<C>(runs: &[Run<C>]) -> u64 {
     runs.iter().fold(0, |sum, run| sum.wrapping_add(run.digest()))
 }
 
 /// Each distinct cell once, then for every run its gap, length and cell.
 #[derive(Serialize, Deserialize)]
-#[serde(bound(deserialize = "C: Serialize + Deserialize<'de>"))]
+#[serde(bound(deserialize = "C: Lattice + Deserialize<'de>"))]
 struct Encoded<C> {
     cells: Vec<Shared<C>>,
     runs: Vec<(u32, u32, u32)>,
@@ -354,20 +390,34 @@ impl<'de, C: Lattice + Deserialize<'de>> Deserialize<'de> for Runs<C> {
     }
 }
 
+/// A short list in a cell.
+pub trait List<T>: DerefMut<Target = [T]> {
+    fn insert_at(&mut self, place: usize, entry: T);
+}
+
+impl<A: smallvec::Array> List<A::Item> for SmallVec<A> {
+    fn insert_at(&mut self, place: usize, entry: A::Item) {
+        self.insert(place, entry);
+    }
+}
+
+impl<T> List<T> for ThinVec<T> {
+    fn insert_at(&mut self, place: usize, entry: T) {
+        self.insert(place, entry);
+    }
+}
+
 /// Merges `other` into a list that is sorted by `key`, with `join` for entries of equal key.
-pub fn join_sorted<A, K>(
-    list: &mut smallvec::SmallVec<A>,
-    other: &[A::Item],
-    key: impl Fn(&A::Item) -> K,
-    join: impl Fn(&mut A::Item, &A::Item),
-) where
-    A: smallvec::Array<Item: Clone>,
-    K: Ord,
-{
+pub fn join_sorted<T: Clone, K: Ord>(
+    list: &mut impl List<T>,
+    other: &[T],
+    key: impl Fn(&T) -> K,
+    join: impl Fn(&mut T, &T),
+) {
     for entry in other {
         match list.binary_search_by_key(&key(entry), &key) {
             Ok(at) => join(&mut list[at], entry),
-            Err(at) => list.insert(at, entry.clone()),
+            Err(at) => list.insert_at(at, entry.clone()),
         }
     }
 }

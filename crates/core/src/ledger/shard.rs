@@ -13,7 +13,7 @@ use super::estimates::Estimates;
 use super::late::Late;
 use super::old_panel::OldPanel;
 use super::rolls::{Audience, Forgotten, Roll, Stems};
-use super::runs::{Lattice, Runs, Shared};
+use super::runs::{Lattice, Runs, Shared, digest_of};
 use super::standing::StandingOrders;
 use super::takeovers::Takeovers;
 use super::task::TaskCell;
@@ -119,7 +119,7 @@ pub enum Shard {
     Header(Shared<Header>),
     Tasks(Arc<Runs<TaskCell>>),
     Packs(Arc<Runs<PackCell>>),
-    OldPanel(Shared<OldPanel>),
+    OldPanel(Arc<OldPanel>),
     Wants(Shared<Wants>),
     Pins(Shared<Pins>),
     Profile(Shared<Latest<Profile>>),
@@ -180,7 +180,7 @@ impl Shard {
             Self::Header(value) => value.digest(),
             Self::Tasks(runs) => runs.digest(),
             Self::Packs(runs) => runs.digest(),
-            Self::OldPanel(value) => value.digest(),
+            Self::OldPanel(value) => digest_of(value),
             Self::Terms(value) => value.digest(),
             Self::Answer(value) => value.digest(),
             Self::Wants(value) => value.digest(),

@@ -1,8 +1,12 @@
 //! Everything that the fleet knows about one task: its run token, its runs and its votes.
 
+use std::thread::LocalKey;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use thin_vec::ThinVec;
 
+use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use super::sites::{Site, Sites};
 use super::terms::TermId;
@@ -27,11 +31,11 @@ pub struct TaskCell {
     pub sites: Sites,
     pub runs: SmallVec<[Run; 1]>,
     /// Pairs of runs that had the same inputs and gave the same bytes.
-    pub same: SmallVec<[(RunId, RunId); 0]>,
+    pub same: ThinVec<(RunId, RunId)>,
     /// The most distinct outputs that any node has seen for it, if that is more than one.
     pub mismatches: u8,
     /// Few cells have any for long, and room for two in each was a twentieth of a rover's memory.
-    pub votes: SmallVec<[Vote; 0]>,
+    pub votes: ThinVec<Vote>,
     pub orders: Option<Box<Orders>>,
 }
 
@@ -173,11 +177,16 @@ impl Lattice for TaskCell {
         }
         self.abridged |= other.abridged;
         if self.abridged {
-            (self.accepted, self.same) = (SmallVec::new(), SmallVec::new());
+            (self.accepted, self.same) = (SmallVec::new(), ThinVec::new());
         }
         if self.abridged || !self.accepted.is_empty() {
             self.drop_what_acceptance_makes_moot();
         }
+    }
+
+    fn recurs_in(&self) -> Option<&'static LocalKey<Recurring<Self>>> {
+        thread_local!(static CLOSED: Recurring<TaskCell> = Recurring::default());
+        self.closed.then_some(&CLOSED)
     }
 }
 
@@ -187,7 +196,7 @@ impl TaskCell {
         self.token = None;
         self.sites = Sites::default();
         self.leases = SmallVec::new();
-        self.votes = SmallVec::new();
+        self.votes = ThinVec::new();
         self.runs.retain(|run| run.marks.has(Marks::REFUSED));
         for run in &mut self.runs {
             *run = Run { id: run.id, epoch: 0, marks: Marks::REFUSED };

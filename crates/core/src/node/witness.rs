@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use smallvec::smallvec;
-
 use super::Node;
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
@@ -39,7 +37,7 @@ impl Node {
                 let Some(voter) = voter else { continue };
                 for (tasks, block) in known.plan.by_block(tasks) {
                     let Some(vote) = cell.vote(voter, finding, block.verify) else { continue };
-                    let fact = TaskCell { votes: smallvec![vote], ..TaskCell::default() };
+                    let fact = TaskCell { votes: [vote].into(), ..TaskCell::default() };
                     match facts.last_mut() {
                         Some((last, same)) if last.end == tasks.start && *same == fact => {
                             last.end = tasks.end

@@ -72,7 +72,7 @@ pub struct Packed {
 
 /// The runs of several shards.
 #[derive(Default, Serialize, Deserialize)]
-#[serde(bound(deserialize = "C: Serialize + Deserialize<'de>"))]
+#[serde(bound(deserialize = "C: Lattice + Deserialize<'de>"))]
 struct Table<C> {
     /// In the order of first use.
     cells: Vec<Listed<C>>,
@@ -87,7 +87,7 @@ struct Table<C> {
 
 /// In plain bits and bytes, which is how the codec writes it most briefly.
 #[derive(Serialize, Deserialize)]
-#[serde(bound(deserialize = "C: Serialize + Deserialize<'de>"))]
+#[serde(bound(deserialize = "C: Lattice + Deserialize<'de>"))]
 struct Listed<C> {
     known: Option<Known>,
     new: Option<Shared<C>>,

@@ -99,8 +99,8 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),
         4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
         2 => (run(), run(), 0..3u8)
-            .prop_map(move |(a, b, mismatches)| TaskCell { same: smallvec![(a, b)], mismatches, ..none() }),
-        4 => vote().prop_map(move |vote| TaskCell { votes: smallvec![vote], ..none() }),
+            .prop_map(move |(a, b, mismatches)| TaskCell { same: [(a, b)].into(), mismatches, ..none() }),
+        4 => vote().prop_map(move |vote| TaskCell { votes: [vote].into(), ..none() }),
         2 => orders().prop_map(move |orders| TaskCell { orders: Some(orders.into()), ..none() }),
     ]
 }

@@ -1,10 +1,11 @@
 //! The tokens of a link's two ends at the start and the end of a watched minute.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use corvid_core::ledger::{Ledger, Shard, ShardKey};
 use corvid_core::node::TokenSnapshot;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 type Shards = Vec<(ShardKey, Shard)>;
 
@@ -14,7 +15,8 @@ type Shards = Vec<(ShardKey, Shard)>;
 pub struct Minute {
     /// The shards that only one end had, or that differed. For each end, those that it had.
     differing: [Shards; 2],
-    alike: Vec<(ShardKey, [Shard; 2])>,
+    /// One end's copy stands for both, since a shard that is held here is copied when it changes.
+    alike: Vec<(ShardKey, u64, Shard)>,
     thorough: bool,
 }
 
@@ -27,10 +29,14 @@ impl Minute {
             minute.differing = ledgers.map(|ledger| ledger.tokens().shards);
             return minute;
         }
-        for key in FxHashSet::from_iter(a.tokens_beyond(b).chain(b.tokens_beyond(a))) {
-            match ledgers.map(|ledger| Some(ledger.shard(key)?.into_owned())) {
-                [Some(a), Some(b)] if a.digest() == b.digest() => minute.alike.push((key, [a, b])),
-                shards => minute.keep(key, shards),
+        let mut keys = FxHashSet::with_capacity_and_hasher(a.shards().size_hint().0, FxBuildHasher);
+        keys.extend(a.tokens_beyond(b).chain(b.tokens_beyond(a)));
+        for key in keys {
+            match ledgers.map(|ledger| ledger.shard(key)) {
+                [Some(a), Some(b)] if a.digest() == b.digest() => {
+                    minute.alike.push((key, a.digest(), a.into_owned()))
+                }
+                shards => minute.keep(key, shards.map(|shard| shard.map(Cow::into_owned))),
             }
         }
         minute
@@ -49,9 +55,9 @@ impl Minute {
 
     /// Both ends' tokens before, and after.
     pub fn end(mut self, ledgers: [&Ledger; 2]) -> [[Arc<TokenSnapshot>; 2]; 2] {
-        for (key, shards) in std::mem::take(&mut self.alike) {
-            if !(0..2).all(|end| is_untouched(ledgers[end], key, &shards[end])) {
-                self.keep(key, shards.map(Some));
+        for (key, digest, shard) in std::mem::take(&mut self.alike) {
+            if ledgers.iter().any(|ledger| ledger.digest(key) != Some(digest)) {
+                self.keep(key, [Some(shard.clone()), Some(shard)]);
             }
         }
         let mut keys: Vec<_> = self.differing.iter().flatten().map(|(key, _)| *key).collect();
@@ -63,14 +69,5 @@ impl Minute {
         });
         let after = ledgers.map(|it| if self.thorough { it.tokens() } else { it.tokens_of(&keys) });
         [before, after].map(|tokens| tokens.map(Arc::new))
-    }
-}
-
-/// Runs cannot change in place while a snapshot shares them.
-fn is_untouched(ledger: &Ledger, key: ShardKey, before: &Shard) -> bool {
-    match (ledger.shard(key).as_deref(), before) {
-        (Some(Shard::Tasks(now)), Shard::Tasks(before)) => Arc::ptr_eq(now, before),
-        (Some(Shard::Packs(now)), Shard::Packs(before)) => Arc::ptr_eq(now, before),
-        _ => false,
     }
 }

@@ -147,7 +147,7 @@ fn run_id(run: usize) -> RunId {
 
 fn ballot(&(term, voter, run): &(TermId, usize, usize)) -> TaskCell {
     let vote = Vote { voter: node(voter), run: run_id(run), term };
-    TaskCell { votes: smallvec::smallvec![vote], ..TaskCell::default() }
+    TaskCell { votes: [vote].into(), ..TaskCell::default() }
 }
 
 fn joined<L: Lattice>(mut value: L, other: &L) -> L {
