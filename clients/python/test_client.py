@@ -64,6 +64,8 @@ class ClientTest(unittest.TestCase):
         self.node.submit({"name": "dig", "tasks": [{**task, "inputs": ["dig/{site}"]}]})
         self.assertEqual(self.node.seal("dig/")["datasets"], 1)
         self.assertEqual(self.node.wait("dig", timeout=60)["counts"]["skipped"], 2)
+        (measured,) = self.node.measured("dig")["answer"]
+        self.assertEqual(measured["output_bytes"]["mean"], 4)
         self.assertEqual(self.node.redo("dig", ["dug/ridge"], "again")["tasks"], 1)
         self.node.wait("again", timeout=60)
         self.assertEqual(self.node.get("again/dug/ridge").data, b"1\n2\n")
@@ -111,11 +113,17 @@ class ClientTest(unittest.TestCase):
     def test_a_plan_is_checked_and_then_amended(self):
         task = {**example.PLAN["tasks"][0], "name": "soon/{site}", "inputs": ["never"]}
         plan = {"name": "soon", "tasks": [task]}
-        self.assertEqual(self.node.check(plan)["tasks"], 3)
+        self.assertEqual(self.node.check(plan)["outlook"]["total"]["on_time"], 3)
         self.assertFalse(self.node.submit(plan)["known_before"])
         self.assertTrue(self.node.check(plan)["known_before"])
         with self.assertRaisesRegex(Refused, "already makes"):
             self.node.check({**plan, "name": "rival"})
+        for preview in [
+            self.node.preview_amend("soon", ["soon/ridge"], deadline_s=0.001),
+            self.node.preview_cancel("soon", ["soon/ridge"]),
+        ]:
+            totals = [preview["answer"][key]["total"] for key in ["before", "outlook"]]
+            self.assertEqual([total["on_time"] for total in totals], [3, 2])
         self.node.amend("soon", ["soon/ridge"], priority=0, deadline_s=1e6)
         (task,) = self.node.tasks("soon", prefix="soon/ridge")
         self.assertEqual((task["priority"], task["due_in_s"] > 9e5), (0, True))

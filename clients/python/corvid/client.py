@@ -16,7 +16,9 @@ from corvid.model import (
     Content,
     Dataset,
     FeedEvent,
+    Measured,
     Ordered,
+    OrderPreview,
     Outlook,
     PlanStatus,
     Published,
@@ -143,7 +145,10 @@ class Client:
         return cast(Submitted, self._send_plan("plans", plan))
 
     def check(self, plan: Mapping[str, Any] | str | Path) -> Checked:
-        """Raises `Refused` if `submit` would, and stores nothing."""
+        """The outlook that the plan would have, by this node's queues and forecast.
+
+        Raises `Refused` if `submit` would, and stores nothing.
+        """
         return cast(Checked, self._send_plan("plans/check", plan))
 
     def status(self, plan: str) -> View[PlanStatus]:
@@ -155,6 +160,11 @@ class Client:
         """How many of the plan's tasks are expected on time, and what limits that."""
         query = {"plan": plan, "stale": self._stale}
         return cast(View[Outlook], self.call("GET", "outlook", query))
+
+    def measured(self, plan: str) -> View[list[Measured]]:
+        """The runtimes and sizes of the plan's results here, beside the estimates."""
+        query = {"plan": plan, "stale": self._stale}
+        return cast(View[list[Measured]], self.call("GET", "measured", query))
 
     def wait(
         self,
@@ -215,18 +225,29 @@ class Client:
         deadline_s: float | None = None,
     ) -> Ordered:
         """Sets a priority, a deadline counted from the plan's submission, or both."""
-        if priority is not None and priority not in range(10):
-            raise ValueError("a priority is from 0 to 9")
-        # The deadline goes first: only it can be refused, and then nothing has changed.
-        changes = {"deadline_s": deadline_s, "priority": priority}
-        actions = [{key: value} for key, value in changes.items() if value is not None]
-        if not actions:
-            raise ValueError("give a priority or a deadline")
+        actions = _amendments(priority, deadline_s)
         return [self._order(plan, names, action) for action in actions][-1]
+
+    def preview_amend(
+        self,
+        plan: str,
+        names: Sequence[str] | None = None,
+        *,
+        priority: int | None = None,
+        deadline_s: float | None = None,
+    ) -> View[OrderPreview]:
+        """Tells what `amend` would do to the outlook, and changes nothing."""
+        return self._preview(plan, names, _amendments(priority, deadline_s))
+
+    def preview_cancel(
+        self, plan: str, names: Sequence[str] | None = None
+    ) -> View[OrderPreview]:
+        """The same for `cancel`."""
+        return self._preview(plan, names, ["cancel"])
 
     def redo(self, plan: str, names: Sequence[str] | None, new: str) -> Submitted:
         """Runs these tasks, and those built on them, again as the plan `new`."""
-        body = {"tasks": "all" if names is None else {"names": names}, "name": new}
+        body = {"tasks": _selection(names), "name": new}
         return cast(Submitted, self.call("POST", "redo", {"plan": plan}, body))
 
     def take_over(self, plan: str) -> None:
@@ -305,9 +326,16 @@ class Client:
         return self._json("POST", path, {"file": file}, text)
 
     def _order(self, plan: str, names: Sequence[str] | None, action: object) -> Ordered:
-        tasks = "all" if names is None else {"names": names}
-        order = {"tasks": tasks, "action": action}
+        order = {"tasks": _selection(names), "action": action}
         return cast(Ordered, self.call("POST", "orders", {"plan": plan}, order))
+
+    def _preview(
+        self, plan: str, names: Sequence[str] | None, actions: Sequence[object]
+    ) -> View[OrderPreview]:
+        query = {"plan": plan, "stale": self._stale}
+        body = {"tasks": _selection(names), "actions": actions}
+        preview = self.call("POST", "orders/preview", query, body)
+        return cast(View[OrderPreview], preview)
 
     def _rows(self, path: str, query: Mapping[str, object]) -> Iterator[Any]:
         after = None
@@ -369,6 +397,21 @@ class Client:
             problem = json.loads(data)
             raise Refused(problem["code"], problem["message"])
         return response.headers, data
+
+
+def _selection(names: Sequence[str] | None) -> object:
+    return "all" if names is None else {"names": names}
+
+
+def _amendments(priority: int | None, deadline_s: float | None) -> Sequence[object]:
+    if priority is not None and priority not in range(10):
+        raise ValueError("a priority is from 0 to 9")
+    # The deadline goes first: only it can be refused, and then nothing has changed.
+    changes = {"deadline_s": deadline_s, "priority": priority}
+    actions = [{key: value} for key, value in changes.items() if value is not None]
+    if not actions:
+        raise ValueError("give a priority or a deadline")
+    return actions
 
 
 def _attempts(timeout: float | None, failure: str) -> Iterator[int]:

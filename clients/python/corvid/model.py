@@ -51,13 +51,6 @@ class Submitted(TypedDict):
     warnings: list[str]
 
 
-class Checked(TypedDict):
-    name: str
-    tasks: int
-    known_before: bool
-    warnings: list[str]
-
-
 class Ordered(TypedDict):
     plan: str
     tasks: int
@@ -78,6 +71,7 @@ class Counts(TypedDict):
 class Holding(TypedDict):
     holder: Peer
     tasks: int
+    away: bool
 
 
 class Repeat(TypedDict):
@@ -135,6 +129,46 @@ class Outlook(TypedDict):
     by_block: list[BlockOutlook]
     limits: list[Loss]
     awaiting_inputs: int
+
+
+class OtherPlan(TypedDict):
+    plan: str
+    name: str
+    change: int
+    text: str
+
+
+class Checked(TypedDict):
+    name: str
+    tasks: int
+    known_before: bool
+    warnings: list[str]
+    outlook: Outlook | None
+    others: list[OtherPlan]
+
+
+class OrderPreview(TypedDict):
+    plan: str
+    name: str
+    tasks: int
+    before: Outlook
+    outlook: Outlook
+    others: list[OtherPlan]
+
+
+class Figures(TypedDict):
+    estimated: float
+    mean: float
+    most: float
+
+
+class Measured(TypedDict):
+    kind: str
+    example: str
+    accepted: int
+    sampled: int
+    runtime_s: Figures
+    output_bytes: Figures
 
 
 class Task(TypedDict):

@@ -128,6 +128,21 @@ impl Client {
         json(self.request(Method::POST, &["plans"]).query(&query).body(text)).await
     }
 
+    /// Tells what submitting the plan would do, and changes nothing.
+    pub async fn check(&self, file: &str, text: impl Into<Body>) -> Result<Checked> {
+        let query = SubmitQuery { file: file.to_owned() };
+        json(self.request(Method::POST, &["plans", "check"]).query(&query).body(text)).await
+    }
+
+    /// Tells what orders would do to the outlook, and changes nothing.
+    pub async fn preview_orders(
+        &self,
+        query: &PlanQuery,
+        orders: &Supposed,
+    ) -> Result<View<OrderPreview>> {
+        json(self.request(Method::POST, &["orders", "preview"]).query(query).json(orders)).await
+    }
+
     /// `plan` is a plan's id or name.
     pub async fn order(&self, plan: &str, order: &Order) -> Result<Ordered> {
         let query = OrderQuery { plan: plan.to_owned() };
@@ -194,6 +209,10 @@ impl Client {
 
     pub async fn outlook(&self, query: &PlanQuery) -> Result<View<crate::Outlook>> {
         self.ask(&["outlook"], query).await
+    }
+
+    pub async fn measured(&self, query: &PlanQuery) -> Result<View<Vec<Measured>>> {
+        self.ask(&["measured"], query).await
     }
 
     pub async fn stuck(&self, query: &PlanQuery) -> Result<View<Stuck>> {

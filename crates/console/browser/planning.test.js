@@ -195,3 +195,44 @@ browserTest("a plan with too much work says what to drop", async (rig) => {
   await page.getByText(/too few slots; drop or postpone 1\d\d of priority 2\.$/).waitFor();
   await sees(page, "Priority 8", "outlook");
 });
+
+browserTest(
+  "a plan and an amendment show their outlook first, and a finished plan its figures",
+  async (rig) => {
+    const [home, [{ address }]] = await fleet(rig, 3, 3);
+    const waiting = { inputs: ["raw/a"], runtime: "1h" };
+    const plan = planFile(
+      rig,
+      { name: "high/{1..10}", priority: 8, ...waiting },
+      { name: "low/{1..100}", priority: 2, ...waiting },
+      { name: "quick/{1..4}", priority: 9 },
+    );
+    const page = await rig.open(address);
+    await follow(page, "Submit");
+    await page.getByLabel("Choose a file").setInputFiles(plan);
+    await page.getByRole("button", { name: "Check" }).click();
+    await sees(page, "has not been submitted");
+    await sees(page, "too few slots; drop or postpone", "checked");
+    await sees(page, "Block from low/1");
+    assert.doesNotMatch(rig.corvid("status", "--node", home, "--stale"), /sol/);
+    await page.getByRole("button", { name: "Submit" }).click();
+    await follow(page, "sol");
+
+    await page.getByLabel("Name starts with").fill("low/");
+    await page.keyboard.press("Enter");
+    await page.getByRole("button", { name: "Amend listed tasks…" }).click();
+    const dialog = page.getByRole("dialog");
+    await dialog.getByLabel("Deadline").fill("200");
+    await dialog.getByText(/^Expected: 1\d\d of 114 tasks/).waitFor();
+    await sees(page, /^As it is: \d\d of 114 tasks/, "amend");
+    await dialog.getByRole("button", { name: "Amend" }).click();
+    await sees(page, "The amendment of 100 tasks is stored");
+    await sees(page, /^Expected: 1\d\d of 114 tasks/);
+
+    for (const prefix of ["high/", "low/"])
+      rig.corvid("cancel", "sol", "--prefix", prefix, "--node", home);
+    await page.locator(".tile", { hasText: /^late0/ }).waitFor();
+    await page.getByRole("row", { name: /^k quick\/1 4 of 4 1s .* 1 kB 1 kB 1 kB/ }).waitFor();
+    await sees(page, "Measured and estimated", "measured");
+  },
+);

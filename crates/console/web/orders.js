@@ -1,6 +1,7 @@
-// Cancelling and retrying, behind a question that says which tasks it concerns.
+// Cancelling, retrying and amending, behind a question that says which tasks it concerns and what it would do.
 
-import { h } from "./dom.js";
+import { h, patch } from "./dom.js";
+import { previewLines } from "./outlook.js";
 import { act, named } from "./parts.js";
 import { count, digits, sum } from "./words.js";
 
@@ -28,8 +29,7 @@ export function changes(action, state) {
  */
 export function orderButton(source, action, { plan, choose, what, name, scope }) {
   const { verb, states, effect } = ORDERS[action];
-  const ask = async (event) => {
-    if (event.detail > 1) return;
+  const open = async () => {
     const { tasks, counts } = await choose();
     const present = states.filter((state) => counts[state]);
     const number = sum(present, (state) => counts[state]);
@@ -42,26 +42,89 @@ export function orderButton(source, action, { plan, choose, what, name, scope })
     };
     const tally = (state) => `${digits(counts[state])} ${state}`;
     const question = `${verb} ${count(number, "task")}`;
-    const dialog = h(
-      "dialog",
-      { "aria-label": question },
-      h(
-        "form",
-        { method: "dialog" },
-        h("h2", number ? `${question}?` : `Nothing to ${action}`),
-        h("p", named(name), scope, number > 0 && `: ${present.map(tally).join(", ")}.`),
-        number > 0 && h("p.note", effect),
-        h(
-          "div.actions",
-          h("button", { autofocus: true }, "Go back"),
-          number > 0 && h("button.primary", { onclick: () => act(give) }, question),
-        ),
-      ),
+    const form = ask(
+      question,
+      h("h2", number ? `${question}?` : `Nothing to ${action}`),
+      h("p", named(name), scope, number > 0 && `: ${present.map(tally).join(", ")}.`),
+      number > 0 && h("p.note", effect),
+      h("output"),
+      answers(number > 0 && h("button.primary", { onclick: () => act(give) }, question)),
     );
-    dialog.onclose = () => dialog.remove();
-    document.body.append(dialog);
-    dialog.showModal();
+    if (number > 0) await foresee(source, form, plan, { tasks, actions: [action] });
   };
-  const onclick = (event) => ask(event).catch((error) => act(() => Promise.reject(error)));
-  return h(`button.${action}`, { onclick }, `${verb} ${what}…`);
+  return opener(`button.${action}`, `${verb} ${what}…`, open);
+}
+
+/** The same for a new priority or deadline. The outlook follows what is typed. */
+export function amendButton(source, { plan, choose, what, name, scope }) {
+  const open = async () => {
+    const { tasks } = await choose();
+    const actions = () => {
+      const { priority, hours } = Object.fromEntries(new FormData(form));
+      // The deadline goes first: only it can be refused, and then nothing has changed.
+      return [
+        hours && { deadline_s: 3600 * hours },
+        priority && { priority: Number(priority) },
+      ].filter(Boolean);
+    };
+    const give = async (actions) => {
+      let ordered;
+      for (const action of actions)
+        ordered = await source.post("orders", { plan }, { tasks, action });
+      return `The amendment of ${count(ordered.tasks, "task")} is stored here, and spreads with each contact.`;
+    };
+    const amend = h(
+      "button.primary",
+      { disabled: true, onclick: () => act(give.bind(null, actions())) },
+      "Amend",
+    );
+    const field = (label, attributes) =>
+      h("label", label, h("input", { type: "number", min: 0, ...attributes }));
+    const form = ask(
+      "Amend tasks",
+      h("h2", "Amend tasks"),
+      h("p", named(name), scope, "."),
+      field("Priority, 9 first", { name: "priority", max: 9 }),
+      field("Deadline, in hours from submission", { name: "hours", step: "any" }),
+      h("output"),
+      answers(amend),
+    );
+    form.oninput = () => {
+      amend.disabled = !actions().length || !form.checkValidity();
+      foresee(source, form, plan, !amend.disabled && { tasks, actions: actions() });
+    };
+  };
+  return opener("button.amend", `Amend ${what}…`, open);
+}
+
+function opener(selector, label, open) {
+  const onclick = (event) =>
+    event.detail > 1 || open().catch((error) => act(() => Promise.reject(error)));
+  return h(selector, { onclick }, label);
+}
+
+/** Shows a dialog, and gives its form. */
+function ask(label, ...contents) {
+  const form = h("form.stack", { method: "dialog" }, ...contents);
+  const dialog = h("dialog", { "aria-label": label }, form);
+  dialog.onclose = () => dialog.remove();
+  document.body.append(dialog);
+  dialog.showModal();
+  return form;
+}
+
+function answers(yes) {
+  return h("div.actions", h("button", { autofocus: true, formnovalidate: true }, "Go back"), yes);
+}
+
+/** Shows in the form what the orders would do. Only the answer to the latest question counts. */
+async function foresee(source, form, plan, orders) {
+  const question = (form.question = Symbol());
+  const lines =
+    orders &&
+    (await source.post("orders/preview", { plan, stale: true }, orders).then(
+      ({ answer }) => previewLines(answer),
+      (error) => h("p.note", `No outlook: ${error.message}.`),
+    ));
+  if (form.question === question) patch(form.querySelector("output"), lines);
 }

@@ -1,16 +1,30 @@
 // How many of a plan's tasks are expected on time, and what limits that.
 
 import { h } from "./dom.js";
-import { card, meter } from "./parts.js";
-import { count, digits } from "./words.js";
+import { card, meter, named, nameLink, table } from "./parts.js";
+import { count, digits, size, span } from "./words.js";
+
+const BLOCKS_SHOWN = 5;
 
 /** Null where there is none: in a recording, or before the plan's tasks have come. */
 export async function fetchOutlook(source, plan) {
-  if (!source.live) return null;
-  return source.view("outlook", { plan }).catch((error) => {
-    if (error.code !== "not_here") throw error;
-    return null;
-  });
+  return source.live ? source.view("outlook", { plan }).catch(unlessAbsent) : null;
+}
+
+function unlessAbsent(error) {
+  if (error.code !== "not_here") throw error;
+  return null;
+}
+
+let lastMeasured = { key: null };
+
+/** Reading results costs the node more than the rest of the page, so it waits for a tenth more of them. */
+export async function fetchMeasured(source, { plan, counts, due_in_s }) {
+  if (!source.live || !counts.accepted) return null;
+  const key = `${plan} ${Math.floor(10 * Math.log(counts.accepted))} ${due_in_s === null}`;
+  if (lastMeasured.key !== key || !lastMeasured.rows?.length)
+    lastMeasured = { key, rows: await source.view("measured", { plan }).catch(unlessAbsent) };
+  return lastMeasured.rows;
 }
 
 function onTime({ on_time, tasks, low, high }) {
@@ -25,18 +39,62 @@ export function outlookLines({ total, limits }) {
   ];
 }
 
+/** What a plan or an order would come to, with its effect on other plans. */
+export function previewLines({ before, outlook, others }) {
+  return [
+    before && h("p.note", `As it is: ${onTime(before.total)}.`),
+    outlook && [outlookLines(outlook), outlookParts(outlook)],
+    others.map(({ text, change }) => h(change < 0 ? "p.warning" : "p", `Plan ${text}.`)),
+  ];
+}
+
+/** By priority, and the blocks that lose the most. */
+function outlookParts({ by_priority, by_block }) {
+  const line = (label, it) =>
+    h("li", h("span", label), h("span.number", onTime(it)), meter(it.on_time, it.tasks, "plain"));
+  const losing = by_block
+    .filter(({ expected: it }) => it.on_time < it.tasks)
+    .slice(0, BLOCKS_SHOWN);
+  const lines = [
+    ...(by_priority.length > 1 ? by_priority : []).map((it) =>
+      line(`Priority ${it.priority}`, it.expected),
+    ),
+    ...(by_block.length > 1 ? losing : []).map((it) =>
+      line(["Block from ", named(it.first_task)], it.expected),
+    ),
+  ];
+  return lines.length > 0 && h("ul.list", lines);
+}
+
 export function outlookCard(outlook) {
-  const line = ({ priority, expected: it }) =>
-    h(
-      "li",
-      h("span", `Priority ${priority}`),
-      h("span.number", onTime(it)),
-      meter(it.on_time, it.tasks, "plain"),
-    );
   return card(
     "Outlook",
     outlook.awaiting_inputs > 0 && `${count(outlook.awaiting_inputs, "task")} without inputs`,
     outlookLines(outlook),
-    outlook.by_priority.length > 1 && h("ul.list", outlook.by_priority.map(line)),
+    outlookParts(outlook),
+  );
+}
+
+export function measuredCard(rows) {
+  const runtime = (seconds) =>
+    seconds < 10 ? `${Number(seconds.toPrecision(2))}s` : span(seconds);
+  const columns = (noun, key, show) => [
+    [`>Estimated ${noun}`, (row) => show(row[key].estimated)],
+    [">Mean", (row) => show(row[key].mean)],
+    [">Most", (row) => show(row[key].most)],
+  ];
+  return card(
+    "Measured and estimated",
+    "From a sample of the results on this node. Runtimes are at speed 1.",
+    table(
+      [
+        ["Kind", (row) => named(row.kind)],
+        ["Such as", (row) => nameLink(row.example)],
+        [">Sample", (row) => `${digits(row.sampled)} of ${digits(row.accepted)}`],
+        ...columns("runtime", "runtime_s", runtime),
+        ...columns("output", "output_bytes", (bytes) => size(Math.round(bytes))),
+      ],
+      rows,
+    ),
   );
 }

@@ -12,6 +12,7 @@
 
 pub mod gate;
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -294,6 +295,8 @@ pub struct Job {
     pub kind: String,
     pub args: Vec<String>,
     pub inputs: Vec<(String, Extent)>,
+    /// By their place in `inputs`, the folders of which the program gets just this one file.
+    pub files: BTreeMap<usize, String>,
     /// The planner's estimate at speed 1.
     pub runtime: Millis,
     /// The planner's estimate at full size.

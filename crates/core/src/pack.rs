@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ids::{Hash, NodeId, PackId, PlanId, RunId, TaskId};
+use crate::ledger::estimates::Factor;
 use crate::time::Millis;
 
 /// Raw data of this priority or more does not wait for company, and travels ahead of inputs.
@@ -34,7 +35,8 @@ pub struct Item {
     pub origin: Origin,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedOrigin<Box<[(String, String)]>, Lineage>")]
 pub enum Origin {
     /// Put by an instrument or a planner.
     Raw { attributes: Box<[(String, String)]> },
@@ -42,6 +44,42 @@ pub enum Origin {
     Result(Lineage),
     /// How a run failed, and the end of its log.
     Log { task: TaskId, run: RunId },
+}
+
+/// An [`Origin`] as it is stored and sent. Results that have no runtime keep their older encoding.
+#[derive(Serialize, Deserialize)]
+enum EncodedOrigin<Attributes, Result> {
+    Raw { attributes: Attributes },
+    UntimedResult(Result),
+    Log { task: TaskId, run: RunId },
+    Result(Result, Factor),
+}
+
+impl Serialize for Origin {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self {
+            Self::Raw { attributes } => EncodedOrigin::Raw { attributes },
+            Self::Result(lineage) => match lineage.runtime {
+                Some(runtime) => EncodedOrigin::Result(lineage, runtime),
+                None => EncodedOrigin::UntimedResult(lineage),
+            },
+            &Self::Log { task, run } => EncodedOrigin::Log { task, run },
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl From<EncodedOrigin<Box<[(String, String)]>, Lineage>> for Origin {
+    fn from(encoded: EncodedOrigin<Box<[(String, String)]>, Lineage>) -> Self {
+        match encoded {
+            EncodedOrigin::Raw { attributes } => Self::Raw { attributes },
+            EncodedOrigin::UntimedResult(lineage) => Self::Result(lineage),
+            EncodedOrigin::Log { task, run } => Self::Log { task, run },
+            EncodedOrigin::Result(lineage, runtime) => {
+                Self::Result(Lineage { runtime: Some(runtime), ..lineage })
+            }
+        }
+    }
 }
 
 /// Which run made a result, and from what.
@@ -53,6 +91,9 @@ pub struct Lineage {
     pub inputs: Box<[Hash]>,
     /// The inputs that were results, and not yet accepted, when the run began.
     pub provisional: Box<[Provisional]>,
+    /// How long the run took at speed 1, as a multiple of a millisecond. Its [`Origin`] encodes it.
+    #[serde(skip)]
+    pub runtime: Option<Factor>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

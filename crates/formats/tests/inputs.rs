@@ -84,3 +84,36 @@ fn names_under_a_task_that_are_made_or_gathered_are_no_files_of_it() {
     blocks(&[parts, ("site", "raw/0", ""), ("c", "site/{0..9}", "")]).unwrap();
     blocks(&[("x/{i}", "site/{i}", "i = '0..9'"), ("site", "x/{0..9}", "")]).unwrap();
 }
+
+#[test]
+fn a_double_slash_names_one_file_of_a_folder() {
+    let read = |plan: &Plan, task| {
+        let files = plan.files(task);
+        let input = |(name, at)| format!("{name} {}", files.get(&at).map_or("", |it| it));
+        Vec::from_iter(plan.inputs(task).into_iter().zip(0..).map(input))
+    };
+    let each = "i = '1..2'";
+    let plan = blocks(&[
+        ("a/{i}", "raw/{0..1}', 'm/{i}/{3,4}//lod/{i}.obj', 'last", each),
+        ("b/{i}", "m/{i}/{3,4}//{l,r}-{i}.png", each),
+    ]);
+    let plan = plan.unwrap();
+    assert_eq!(read(&plan, 1), ["raw/0 ", "raw/1 ", "m/2/3 lod/2.obj", "m/2/4 lod/2.obj", "last "]);
+    assert_eq!(
+        read(&plan, 2),
+        ["m/1/3 l-1.png", "m/1/3 r-1.png", "m/1/4 l-1.png", "m/1/4 r-1.png"]
+    );
+    assert!(plan.args(1).is_empty());
+
+    let table = sheet((0..600).map(|row| (format!("c/{row}"), format!("x m//{row}.obj")))).unwrap();
+    assert_eq!(
+        (table.blocks().len(), read(&table, 599)),
+        (1, vec!["x ".into(), "m 599.obj".into()])
+    );
+
+    refused(blocks(&[("m", "a//*.obj", "")]), "name each file");
+    refused(blocks(&[("m", "a//../b", "")]), "has a part that is empty");
+    refused(blocks(&[("m", "a//", "")]), "has a part that is empty");
+    refused(blocks(&[("m", "a//{0..999}", "")]), "read the folder whole");
+    refused(blocks(&[("m", "raw", ""), ("c", "m/lod/1.obj", "")]), r#"write "m//lod/1.obj""#);
+}

@@ -7,7 +7,9 @@ use corvid_core::fleet::Kind;
 use corvid_core::io::Job;
 use corvid_core::time::{MINUTE, Millis};
 
-use crate::protocol::{Access, INPUTS, InputFile, Limits, OUTPUT, Order, OutputForm, Program};
+use crate::protocol::{
+    Access, INPUTS, InputFile, InputForm, Limits, OUTPUT, Order, OutputForm, Program,
+};
 use crate::{Settings, WORLD_VARIABLE};
 
 // Planners' estimates are rough, so the default limits catch only runaways.
@@ -70,15 +72,20 @@ fn environment(job: &Job, kind: &Kind) -> Vec<String> {
 /// the end of its name keeps the extension, by which many programs tell formats.
 fn input_files(job: &Job, kind: &Kind) -> Vec<InputFile> {
     let digits = job.inputs.len().saturating_sub(1).to_string().len();
-    let files = job.inputs.iter().enumerate().map(|(position, (name, extent))| {
+    let files = job.inputs.iter().enumerate().map(|(position, (dataset, extent))| {
+        let (name, form) = match job.files.get(&position) {
+            // The synthetic program needs a tree's bytes as they were hashed.
+            _ if kind.command.is_none() => (dataset.clone(), InputForm::File),
+            Some(path) => (
+                format!("{dataset}/{path}"),
+                InputForm::FileOf { dataset: dataset.clone(), path: path.clone() },
+            ),
+            None if extent.blob.tree => (dataset.clone(), InputForm::Folder),
+            None => (dataset.clone(), InputForm::File),
+        };
         let tail = &name[name.ceil_char_boundary(name.len().saturating_sub(NAME_BYTES))..];
         let tail = tail.replace(|c: char| !c.is_alphanumeric() && !"-.".contains(c), "_");
-        InputFile {
-            name: format!("{position:0digits$}-{tail}"),
-            size: extent.blob.size,
-            // The synthetic program needs a tree's bytes as they were hashed.
-            unpack: extent.blob.tree && kind.command.is_some(),
-        }
+        InputFile { name: format!("{position:0digits$}-{tail}"), size: extent.blob.size, form }
     });
     files.collect()
 }

@@ -53,7 +53,19 @@ pub enum Program {
 pub struct InputFile {
     pub name: String,
     pub size: u64,
-    pub unpack: bool,
+    pub form: InputForm,
+}
+
+/// What is made of an input's bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputForm {
+    File,
+    Folder,
+    /// One file of the folder that has this name.
+    FileOf {
+        dataset: String,
+        path: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Peer;
+use super::{Action, Peer, Selection};
 use crate::words;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -75,4 +75,59 @@ impl fmt::Display for Expected {
         }
         Ok(())
     }
+}
+
+/// Accepted tasks of one kind whose estimates are alike, and what their runs took and gave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Measured {
+    pub kind: String,
+    /// The name of one of them.
+    pub example: String,
+    pub accepted: u32,
+    /// The figures are of this many: an even sample of the results on the answering node.
+    pub sampled: u32,
+    /// In seconds, at speed 1.
+    pub runtime_s: Figures,
+    pub output_bytes: Figures,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Figures {
+    /// The mean of the planner's estimates.
+    pub estimated: f64,
+    pub mean: f64,
+    pub most: f64,
+}
+
+/// Orders to ask about, without giving them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Supposed {
+    pub tasks: Selection,
+    /// Taken in turn.
+    pub actions: Vec<Action>,
+}
+
+/// What orders would do to a plan's outlook.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OrderPreview {
+    /// Its id. Of several repeats of a standing plan, the first stands for all.
+    pub plan: String,
+    pub name: String,
+    /// How many of the named tasks are not yet accepted.
+    pub tasks: u32,
+    pub before: Outlook,
+    pub outlook: Outlook,
+    pub others: Vec<OtherPlan>,
+}
+
+/// One of the ten other plans that a change would bear on most, since they share the slots.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OtherPlan {
+    pub plan: String,
+    pub name: String,
+    /// How many more of its tasks would be on time. Below zero, how many fewer.
+    pub change: i32,
+    /// The same in a sentence.
+    pub text: String,
 }

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Counts, Peer, TaskState};
+use super::{Counts, OtherPlan, Outlook, Peer, TaskState};
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -54,13 +54,17 @@ pub struct Lack {
 }
 
 /// A plan that the answering node would take. Nothing is stored.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Checked {
     pub name: String,
     pub tasks: u32,
     /// The node already has a plan of equal content.
     pub known_before: bool,
     pub warnings: Vec<String>,
+    /// As if it were submitted now, beside the plans that are under way and by the node's forecast.
+    /// Absent for a known plan whose tasks this node does not follow.
+    pub outlook: Option<Outlook>,
+    pub others: Vec<OtherPlan>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -248,6 +248,9 @@ pub struct Stuck {
 pub struct Holding {
     pub holder: Peer,
     pub tasks: u32,
+    /// It is out of contact with the answering node.
+    #[serde(default)]
+    pub away: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -78,7 +78,8 @@ pub fn pack(maker: u16, name: &str, bytes: &str, origin: Origin) -> SharedManife
 /// The right bytes are the name, and a `+` for each input.
 pub fn named_result(maker: u16, name: &str, bytes: &str) -> SharedManifest {
     let run = RunId { start: start(maker), attempt: 0 };
-    let lineage = Lineage { task: TASK, run, inputs: [].into(), provisional: [].into() };
+    let lineage =
+        Lineage { task: TASK, run, inputs: [].into(), provisional: [].into(), runtime: None };
     pack(maker, name, bytes, Origin::Result(lineage))
 }
 

@@ -2,8 +2,8 @@
 
 import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
-import { changes, orderButton } from "../orders.js";
-import { fetchOutlook, outlookCard } from "../outlook.js";
+import { amendButton, changes, orderButton } from "../orders.js";
+import { fetchMeasured, fetchOutlook, measuredCard, outlookCard } from "../outlook.js";
 import {
   badges,
   card,
@@ -37,6 +37,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     }),
   ]);
   const stuck = source.live && tasks ? await findStuck(source, plan, filter, after) : NONE_STUCK;
+  const measured = await fetchMeasured(source, plan);
   const counts = { ...plan.counts, stuck: stuck.number };
   counts.waiting = Math.max(0, counts.waiting - stuck.number);
   const now = source.asOf.mission_s;
@@ -74,18 +75,28 @@ export async function planView(source, { id, prefix, state, holder, cause, after
         (plan.homes?.length > 1
           ? ` Results go to ${plan.homes.map((it) => it.node).join(", ")}.`
           : ""),
+      source.live && tasks && plan.due_in_s !== null && amendButton(source, target),
       order("retry"),
       order("cancel"),
     ),
-    h("div.tiles", states.map(stateTile)),
+    h("div.tiles", states.map(stateTile), source.live && lateTile(plan)),
     expected && outlookCard(expected),
     h(
       source.live ? "div.split" : "div",
       card("Progress", outlook(plan), progressChart(plan, history, now, source.live)),
-      source.live && waitsFor(plan, nodes, source.asOf.node),
+      source.live && waitsFor(plan),
     ),
+    measured?.length > 0 && measuredCard(measured),
     taskList(source, tasks, nodes, stuck.names),
   ];
+}
+
+function lateTile({ late, counts, due_in_s }) {
+  const isFinished = counts.accepted > 0 && due_in_s === null;
+  return (
+    (isFinished || late > 0) &&
+    tile("late", digits(late), "accepted after their deadline", { alert: late > 0 })
+  );
 }
 
 function stateFilter(state) {
@@ -104,9 +115,8 @@ async function findStuck(source, { counts }, filter, after) {
 }
 
 /** Holders out of contact come first, the longest silent at the top. The rest stay in order of load. */
-function waitsFor({ holders, witnesses }, nodes, me) {
-  const present = new Set([me, ...nodes.filter(({ linked }) => linked).map(({ node }) => node)]);
-  const isAway = ({ holder }) => !present.has(holder.node);
+function waitsFor({ holders, witnesses }) {
+  const isAway = ({ away }) => away;
   const silence = (it) => (isAway(it) ? (it.holder.heard_s ?? Number.MAX_VALUE) : -1);
   const line = (it) =>
     h(

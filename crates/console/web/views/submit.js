@@ -1,7 +1,7 @@
 // Sending a plan to the node.
 
 import { h, patch } from "../dom.js";
-import { fetchOutlook, outlookLines } from "../outlook.js";
+import { fetchOutlook, outlookLines, previewLines } from "../outlook.js";
 import { card, heading, named } from "../parts.js";
 import { href } from "../route.js";
 import { count } from "../words.js";
@@ -21,11 +21,24 @@ export async function submitView(source) {
     [draft, sent] = [{ text, format, title }, false];
     event.currentTarget.elements.title.hidden = format !== "csv";
   };
+  const teller = (form) => (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
+  const check = async ({ currentTarget: { form } }) => {
+    if (sent) return;
+    const tell = teller(form);
+    tell(() => h("p.note", "Checking…"));
+    try {
+      const [file, bytes] = await chosenPlan(form);
+      const checked = await source.post("plans/check", { file }, bytes);
+      if (!sent) tell(() => [verdictOn(checked), previewLines(checked)]);
+    } catch (error) {
+      if (!sent) tell(() => h("pre.error", error.message));
+    }
+  };
   const send = async (event) => {
     event.preventDefault();
     if (sent) return;
     const form = event.currentTarget;
-    const tell = (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
+    const tell = teller(form);
     sent = true;
     tell(() => h("p.note", "Checking…"));
     try {
@@ -45,7 +58,7 @@ export async function submitView(source) {
   return [
     heading(
       "Submit a plan",
-      "The node checks it first. Sending the same plan twice changes nothing.",
+      "Check tells how much of it would be on time. Sending the same plan twice changes nothing.",
     ),
     card(
       "Plan",
@@ -79,6 +92,7 @@ export async function submitView(source) {
             placeholder: "Name of the plan",
             "aria-label": "Name of the plan",
           }),
+          h("button", { type: "button", onclick: check }, "Check"),
           h("button.primary", "Submit"),
         ),
         h("output", verdict()),
@@ -104,6 +118,14 @@ async function chosenPlan(form) {
   if (format === "csv" && !/^[^/]+$/.test(title.trim()))
     throw new Error("Give the pasted plan a name, with no slash in it.");
   return [`${format === "csv" ? title.trim() : "plan"}.${format}`, new Blob([text])];
+}
+
+function verdictOn({ name, tasks, known_before, warnings }) {
+  const fate = known_before ? "is known here already" : "is valid, and has not been submitted";
+  return [
+    h("p", named(name), ` (${count(tasks, "task")}) ${fate}.`),
+    warnings.map((warning) => h("p.warning", warning)),
+  ];
 }
 
 function receipt({ plan, name, tasks, known_before, warnings }) {

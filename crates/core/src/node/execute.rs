@@ -15,6 +15,7 @@ use super::lost_runs::must_run_alone;
 use super::room::Tenant;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
+use crate::ledger::estimates::Factor;
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
@@ -166,6 +167,7 @@ impl Node {
         }
 
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
+        let (mut wanted_files, mut files) = (plan.files(task.index), BTreeMap::new());
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
         for (name, position) in self.plans[&task.plan].real_inputs(task.index).collect::<Vec<_>>() {
             let Ok(place) = self.input_copy(task.plan, &name) else {
@@ -177,6 +179,7 @@ impl Node {
                 provisional.push(Provisional { position, task: source.task, run: source.run });
             }
             hashes[position as usize] = extent.blob.hash;
+            files.extend(wanted_files.remove(&position).map(|file| (inputs.len(), file)));
             inputs.push((name, extent));
         }
         let mut packs: Vec<PackId> = inputs.iter().map(|(_, extent)| extent.pack).collect();
@@ -193,7 +196,13 @@ impl Node {
         let after_sync = self.roster.must_wait(cell);
         let running = Running {
             name: name.clone(),
-            lineage: Lineage { task, run, inputs: hashes, provisional: provisional.into() },
+            lineage: Lineage {
+                task,
+                run,
+                inputs: hashes,
+                provisional: provisional.into(),
+                runtime: None,
+            },
             label: Label {
                 to: self.destinations(task),
                 priority: urgency.priority,
@@ -223,6 +232,7 @@ impl Node {
             kind: block.kind.clone(),
             args: plan.args(task.index),
             inputs,
+            files,
             runtime: block.runtime,
             output_bytes: block.output_bytes,
             verify: block.verify,
@@ -308,7 +318,8 @@ impl Node {
             let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
             self.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
-            (name, Origin::Result(lineage))
+            let runtime = Some(Factor::near(ran.max(1) as f64 * self.spec().speed));
+            (name, Origin::Result(Lineage { runtime, ..lineage }))
         };
         self.append(Item { name: name.into(), blob, origin }, label, bytes);
         self.review_duties(task.plan, task.alone());

@@ -77,6 +77,11 @@ impl Node {
         }
     }
 
+    /// Where the tokens of a plan would go, but for those that would be dealt out.
+    pub(super) fn likely_holders(&self, known: &Known) -> Vec<(Range<u32>, Option<NodeId>)> {
+        self.cut_into_lots(known).into_iter().map(|cut| (cut.tasks, cut.lot.site)).collect()
+    }
+
     fn cut_into_lots(&self, known: &Known) -> Vec<Cut> {
         let names = self.fleet.ids().map(|id| (self.fleet.node(id).name.as_str(), id)).collect();
         let lots_to_deal = LOTS_A_NODE * self.fleet.nodes.len() as u32;

@@ -78,7 +78,7 @@ pub fn check_priority(priority: u8) -> Result<(), Refusal> {
 }
 
 /// An order outranks those that this node knows of. Among orders given apart, the later wins.
-fn fact_of(order: &Order, cell: &TaskCell, at_s: u32) -> Option<TaskCell> {
+pub(super) fn fact_of(order: &Order, cell: &TaskCell, at_s: u32) -> Option<TaskCell> {
     fn next<T>(known: Option<(u32, T)>, at_s: u32, value: T) -> Option<(u32, T)> {
         Some((known.map_or(0, |(revision, _)| revision.saturating_add(1)).max(at_s), value))
     }

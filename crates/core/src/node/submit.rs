@@ -32,6 +32,10 @@ impl Submission {
         let apart = known.iter().filter(|(_, other)| plan.shared_output(other).is_none());
         Self { apart: apart.map(|&(id, _)| id).collect(), bytes: plan.to_bytes(), plan }
     }
+
+    pub fn into_plan(self) -> Plan {
+        self.plan
+    }
 }
 
 impl Node {

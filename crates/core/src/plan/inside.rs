@@ -1,12 +1,12 @@
 //! Inputs that name a file inside another task's output. A folder is one dataset, so no such name
-//! is ever bound, and the task would wait for ever.
+//! is ever bound, and the task would wait for ever. [`files`](super::files) has the way to say it.
 
 use rustc_hash::FxHashSet;
 
 use super::check::Written;
 use super::overlap::may_overlap;
 use super::template::Template;
-use super::{MAX_NAME_BYTES, Plan, PlanError};
+use super::{INTO_FOLDER, MAX_NAME_BYTES, Plan, PlanError};
 
 /// The most inputs that are followed to see what tasks gather. Past that, the plan is let through.
 const MOST_FOLLOWED: usize = 2_000_000;
@@ -14,7 +14,8 @@ const MOST_FOLLOWED: usize = 2_000_000;
 pub fn lies_inside(input: &str, folder: &str) -> String {
     format!(
         "the input {input:?} lies inside the output of the task {folder:?}, so it can never exist; \
-         read {folder:?} whole, and name the file in `args`"
+         to read one file of that folder, write {:?}",
+        [folder, &input[folder.len() + 1..]].join(INTO_FOLDER)
     )
 }
 

@@ -35,6 +35,9 @@ pub enum BlockKey {
     Memory(u64),
     /// The only nodes that may run the tasks, sorted.
     Nodes(Vec<NodeId>),
+    /// The first and last position of each group of inputs that are read for one file. The files'
+    /// paths differ from task to task as arguments do, so they are stored after those.
+    Files(Vec<[u32; 2]>),
 }
 
 /// Being sorted, these are encoded alike in whatever order they were given.

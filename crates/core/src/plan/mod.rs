@@ -10,6 +10,7 @@ mod compile;
 mod def;
 mod dozing;
 mod draft;
+mod files;
 mod graph;
 mod index;
 mod inside;
@@ -35,6 +36,7 @@ use self::compile::Compiler;
 pub use self::def::{BlockDef, PlanDef, Values};
 pub use self::dozing::Dozing;
 pub use self::draft::Draft;
+pub use self::files::INTO_FOLDER;
 use self::graph::Needs;
 use self::index::Index;
 pub use self::inside::lies_inside;
@@ -312,7 +314,7 @@ impl Plan {
         templates.name.render(combination, variant)
     }
 
-    pub fn args(&self, task: u32) -> Vec<String> {
+    fn args_and_files(&self, task: u32) -> Vec<String> {
         if let Some(table) = &self.table {
             return table.args(task).map(Into::into).collect();
         }

@@ -35,7 +35,7 @@ impl Plan {
                 kind: old.kind.clone(),
                 kind_version: version.clone(),
                 inputs: self.inputs(task).into_iter().map(renamed).collect(),
-                args: self.args(task).iter().map(|arg| escape_argument(arg)).collect(),
+                args: self.args_and_files(task).iter().map(|arg| escape_argument(arg)).collect(),
                 runtime: old.runtime,
                 output_bytes: old.output_bytes,
                 deadline: old.deadline,

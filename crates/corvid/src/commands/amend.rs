@@ -2,7 +2,7 @@ use corvid_api::Action;
 use corvid_core::time::Millis;
 
 use crate::exit::Outcome;
-use crate::planner::orders::{self, Tasks};
+use crate::planner::orders::{self, DryRun, Tasks};
 use crate::planner::{self, Connection};
 
 /// Change the priority or the deadline of tasks
@@ -10,7 +10,7 @@ use crate::planner::{self, Connection};
 #[command(group(clap::ArgGroup::new("change").required(true).multiple(true)))]
 #[command(after_help = "Examples:
   corvid amend sol-3 --prefix hazard/ --priority 9
-  corvid amend sol-3 --deadline '2 sol'")]
+  corvid amend sol-3 --deadline '2 sol' --dry-run")]
 pub struct Args {
     #[command(flatten)]
     tasks: Tasks,
@@ -21,6 +21,8 @@ pub struct Args {
     #[arg(long, group = "change", value_parser = planner::duration)]
     deadline: Option<Millis>,
     #[command(flatten)]
+    preview: DryRun,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -28,8 +30,12 @@ pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         // The deadline goes first: only it can be refused, and then nothing has changed.
         let deadline = args.deadline.map(|span| Action::DeadlineS(planner::seconds(span)));
+        let actions = deadline.into_iter().chain(args.priority.map(Action::Priority));
+        if args.preview.dry_run {
+            return args.preview.show(client, output, &args.tasks, actions.collect()).await;
+        }
         let mut ordered = None;
-        for action in deadline.into_iter().chain(args.priority.map(Action::Priority)) {
+        for action in actions {
             ordered = Some(args.tasks.order(client, action).await?);
         }
         orders::show(output, &ordered.expect("clap requires a change"), "amended")

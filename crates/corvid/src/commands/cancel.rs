@@ -2,7 +2,7 @@ use corvid_api::Action;
 
 use crate::exit::Outcome;
 use crate::planner::Connection;
-use crate::planner::orders::{self, Tasks};
+use crate::planner::orders::{self, DryRun, Tasks};
 
 /// Stop tasks from running
 ///
@@ -10,17 +10,22 @@ use crate::planner::orders::{self, Tasks};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid cancel sol-3
-  corvid cancel sol-3 --prefix mesh/sol-3/rover-7/
+  corvid cancel sol-3 --prefix mesh/sol-3/rover-7/ --dry-run
   corvid cancel sol-3 'hazard/sol-3/rover-7/{0..4}'")]
 pub struct Args {
     #[command(flatten)]
     tasks: Tasks,
+    #[command(flatten)]
+    preview: DryRun,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
+        if args.preview.dry_run {
+            return args.preview.show(client, output, &args.tasks, vec![Action::Cancel]).await;
+        }
         orders::show(output, &args.tasks.order(client, Action::Cancel).await?, "cancelled")
     })
 }

@@ -1,27 +1,40 @@
+use std::cmp::Reverse;
 use std::env;
 use std::io::{self, Write, stdout};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{anyhow, bail};
+use corvid_api::{Checked, OtherPlan};
 use corvid_audit::ceiling::{Doomed, Obstacle, Outlook};
-use corvid_core::fleet::Forecast;
+use corvid_core::fleet::{Fleet, Forecast};
+use corvid_core::ids::{NodeId, StartId};
+use corvid_core::io::Boot;
+use corvid_core::node::Node;
 use corvid_core::plan::Plan;
 use corvid_core::time::{Millis, SECOND};
-use corvid_daemon::Settings;
+use corvid_core::vault::NoVault;
+use corvid_daemon::{Settings, describe_outlook};
 use corvid_formats::values::{parse_duration, parse_rate, show_duration, show_size};
 use corvid_formats::{TraceOptions, read_fleet, read_plan, read_trace};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::planner::output::printable;
+use crate::planner::{self, Connection};
 
 const JSON_VERSION: u32 = 1;
 /// How many blocks with late tasks the text lists.
 const SHOWN: usize = 20;
+/// A node that says nothing for this long is taken not to be running.
+const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Check a plan without submitting it, and list the tasks that cannot make their deadline
+/// Check a plan without submitting it, and tell how many of its tasks would be on time
 ///
-/// Needs no running node. Exits 0 if the plan is valid, even if tasks will be late, and 2 if not.
+/// A running node answers from its queues, its news and its forecast. If there is none, or with
+/// --forecast or only --fleet, the fleet is taken to be idle. Exits 0 if the plan is valid, even if tasks will be late, and 2 if not.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid check sol-3.toml
@@ -44,9 +57,8 @@ pub struct Args {
     /// The rate of links, for a forecast that has none
     #[arg(long, value_name = "RATE", value_parser = parse_rate, requires = "forecast")]
     default_rate: Option<u64>,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    connection: Connection,
 }
 
 #[derive(Serialize)]
@@ -63,6 +75,10 @@ struct Verdict {
     late_tasks: u32,
     late: Vec<Late>,
     warnings: Vec<String>,
+    outlook: Option<corvid_api::Outlook>,
+    /// The running node that gave the outlook. Without one it is that of an idle fleet.
+    asked: Option<String>,
+    others: Vec<OtherPlan>,
 }
 
 /// Tasks of one block that are late for one reason.
@@ -79,9 +95,11 @@ struct Late {
 pub fn run(args: Args) -> Outcome {
     let verdict = judge(&args);
     match &verdict {
-        Ok(verdict) if args.json => writeln!(stdout(), "{}", serde_json::to_string(verdict)?)?,
+        Ok(verdict) if args.connection.json => {
+            writeln!(stdout(), "{}", serde_json::to_string(verdict)?)?
+        }
         Ok(verdict) => verdict.print(&mut stdout().lock())?,
-        Err(error) if args.json => {
+        Err(error) if args.connection.json => {
             let error = match error.downcast_ref::<corvid_formats::Error>() {
                 Some(error) => {
                     json!({ "file": error.file, "line": error.line, "cause": error.cause })
@@ -100,14 +118,15 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn judge(args: &Args) -> anyhow::Result<Verdict> {
-    let fleet = match (&args.fleet, env::var_os("CORVID_NODE")) {
+    let node = args.connection.node.clone().or(env::var_os("CORVID_NODE").map(PathBuf::from));
+    let fleet = match (&args.fleet, node) {
         (Some(file), _) => read_fleet(file)?,
-        (None, Some(node)) => read_fleet(&Settings::load(node.as_ref())?.fleet)?,
+        (None, Some(node)) => read_fleet(&Settings::load(&node)?.fleet)?,
         (None, None) => {
             bail!("name the fleet with --fleet FILE, or a node's folder in CORVID_NODE")
         }
     };
-    let plan = read_plan(&args.plan, &fleet)?;
+    let plan = Arc::new(read_plan(&args.plan, &fleet)?);
     let mut warnings = Vec::new();
     let mut route = None;
     if let (Some(path), Some(from)) = (&args.forecast, &args.from) {
@@ -128,6 +147,19 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         let deadline = show_duration(due.deadline);
         format!("the work due within {deadline} is {:.2} times what all slots can do", due.load)
     }));
+    let forecast_used = route.is_some();
+    let (expected, asked, others) = match ask_node(args)? {
+        Some((node, checked)) => {
+            let known = "the node has this plan already, so submitting it would change nothing";
+            let its =
+                checked.warnings.into_iter().chain(checked.known_before.then(|| known.into()));
+            // The node's own warning about witnesses knows more.
+            warnings.retain(|warning| !warning.contains("witnesses"));
+            warnings.extend(its);
+            (checked.outlook, Some(node), checked.others)
+        }
+        None => (when_idle(&plan, fleet, route, args.at), None, Vec::new()),
+    };
     let total = |of: fn(&corvid_core::plan::Block) -> u64| {
         let blocks = plan.blocks().iter().map(|b| u128::from(of(b)) * b.tasks.len() as u128);
         blocks.sum::<u128>()
@@ -140,11 +172,52 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         tasks: plan.task_count(),
         runtime_s: (total(|block| block.runtime) / u128::from(SECOND)) as u64,
         output_bytes: total(|block| block.output_bytes) as u64,
-        forecast_used: route.is_some(),
+        forecast_used,
         late_tasks: outlook.doomed.iter().map(|doomed| doomed.count).sum(),
         late: outlook.doomed.iter().map(|doomed| Late::new(&plan, doomed)).collect(),
         warnings,
+        outlook: expected,
+        asked,
+        others,
     })
+}
+
+/// The name and the answer of the node, if one is to be asked and is running.
+fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked)>> {
+    let is_named = args.connection.node.is_some() || args.connection.api.is_some();
+    let is_wanted = args.forecast.is_none() && (args.fleet.is_none() || is_named);
+    let Some(client) = is_wanted.then(|| args.connection.client().ok()).flatten() else {
+        return Ok(None);
+    };
+    let (file, text) = (args.plan.to_string_lossy(), planner::read_text(&args.plan)?);
+    let ask = async {
+        let node = tokio::time::timeout(PATIENCE, client.health()).await.ok()?.ok()?.node;
+        Some(client.check(&file, text).await.map(|checked| (node, checked)))
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(ask).transpose()?)
+}
+
+/// What a node would say that has just started, in a fleet with nothing else to do.
+fn when_idle(
+    plan: &Arc<Plan>,
+    fleet: Fleet,
+    route: Option<(Forecast, NodeId)>,
+    at: Millis,
+) -> Option<corvid_api::Outlook> {
+    let roomiest = fleet.ids().min_by_key(|&id| Reverse(fleet.node(id).storage_bytes))?;
+    let (forecast, home) = route.unwrap_or((Forecast::default(), roomiest));
+    let boot = Boot {
+        fleet: Arc::new(fleet),
+        forecast: Arc::new(forecast),
+        start: StartId { node: home, ..StartId::default() },
+        wall: at,
+        data_scale: 1,
+        vault: Arc::new(NoVault),
+    };
+    let node = Node::start(boot, corvid_policy::by_name(corvid_policy::DEFAULT)?, Vec::new());
+    let node = node.inspect(0);
+    Some(describe_outlook(&node, plan, &node.preview_plan(plan.clone())?.outlook))
 }
 
 impl Late {
@@ -167,7 +240,17 @@ impl Verdict {
         let (hours, size) = (self.runtime_s as f64 / 3_600.0, show_size(self.output_bytes));
         writeln!(out, "{plan} is valid: {tasks} tasks, {hours:.1} slot-hours, {size} of output")?;
         self.warnings.iter().try_for_each(|warning| writeln!(out, "warning: {warning}"))?;
+        if let Some(outlook) = &self.outlook {
+            match &self.asked {
+                Some(node) => writeln!(out, "If it is submitted now at {node}:")?,
+                None => writeln!(out, "If the fleet has nothing else to do (no node was asked):")?,
+            }
+            for (label, line) in planner::outlook::lines(outlook, &self.others) {
+                writeln!(out, "  {}", printable(&format!("{label}: {line}")))?;
+            }
+        }
         match (late_tasks, self.forecast_used) {
+            (0, false) if self.asked.is_some() => {}
             (0, true) => writeln!(
                 out,
                 "The forecast rules out no deadline. Tasks can still be late for their inputs, or \

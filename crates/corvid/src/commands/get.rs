@@ -7,6 +7,7 @@ use corvid_api::{
     Client, Code, Content, DatasetsQuery, Error, GetQuery, Origin, Page, ReadOutcome, ReadRequest,
     State, TaskState, TasksQuery, ViewQuery, limits, words,
 };
+use corvid_core::plan::INTO_FOLDER;
 use corvid_core::time::Millis;
 use corvid_formats::values::show_size;
 use serde::Serialize;
@@ -21,13 +22,13 @@ use crate::planner::{self, Connection, Freshness};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid get hazard/sol-3/rover-7/0 -o hazard.png
-  corvid get mesh/rover-7/0 --file lod/1.obj -o 1.obj
+  corvid get mesh/rover-7/0//lod/1.obj -o 1.obj
   corvid get notes/sol-3 | less
   corvid get --plan sol-3 --prefix hazard/ -o results/
   corvid get --prefix raw/rover-7/sol-3/ -o frames/
   corvid get raw/rover-9/sol-1/4 -o frame --timeout 6h")]
 pub struct Args {
-    /// The dataset's name
+    /// The dataset's name, or NAME//PATH for one file of a folder
     #[arg(required_unless_present_any = ["plan", "prefix"], conflicts_with = "plan")]
     name: Option<String>,
     /// Where to write; a tree of files becomes a folder [default: standard output]
@@ -63,7 +64,11 @@ pub struct Args {
     connection: Connection,
 }
 
-pub fn run(args: Args) -> Outcome {
+pub fn run(mut args: Args) -> Outcome {
+    let inside = args.name.as_ref().and_then(|name| name.split_once(INTO_FOLDER));
+    if let Some((name, file)) = inside.filter(|_| args.file.is_none()) {
+        (args.name, args.file) = (Some(name.to_owned()), Some(file.into()));
+    }
     args.connection.clone().run(async |client, output| match (&args.name, &args.out) {
         (Some(name), _) => get_one(client, output, &args, name).await,
         (None, Some(folder)) => get_many(client, output, &args, folder).await,

@@ -1,12 +1,18 @@
-use corvid_api::{Code, Outlook, PlanQuery, PlanStatus, Repeat, View, ViewQuery, words};
+use std::cmp::Reverse;
+
+use corvid_api::{
+    Code, Error, Figures, Holding, Measured, Outlook, PlanQuery, PlanStatus, Repeat, View,
+    ViewQuery, words,
+};
+use corvid_core::time::Millis;
+use corvid_formats::values::{show_duration, show_size};
 use serde::Serialize;
 
 use crate::exit::Outcome;
 use crate::planner::output::{self, Table};
-use crate::planner::{Connection, Freshness};
+use crate::planner::{Connection, Freshness, outlook};
 
 const HOLDERS_SHOWN: usize = 5;
-const BLOCKS_SHOWN: usize = 3;
 
 /// Show how far one plan, or every plan, has come
 #[derive(clap::Args)]
@@ -27,6 +33,7 @@ struct Report {
     #[serde(flatten)]
     status: PlanStatus,
     outlook: Option<Outlook>,
+    measured: Vec<Measured>,
 }
 
 pub fn run(args: Args) -> Outcome {
@@ -34,16 +41,18 @@ pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| match args.plan {
         Some(plan) => {
             let View { as_of, answer: status } = client.status(&PlanQuery { plan, stale }).await?;
-            let outlook =
-                match client.outlook(&PlanQuery { plan: status.plan.clone(), stale }).await {
-                    Err(error) if error.code() == Some(Code::NotHere) => None,
-                    outlook => Some(outlook?.answer),
-                };
-            output.view(&View { as_of, answer: Report { status, outlook } }, |text, report| {
-                describe(text, &report.status);
-                let lines = report.outlook.iter().flat_map(outlook_lines);
-                lines.for_each(|(label, line)| text.field(&label, line));
-            })
+            let query = PlanQuery { plan: status.plan.clone(), stale };
+            let outlook = if_here(client.outlook(&query).await)?;
+            let measured = if_here(client.measured(&query).await)?.unwrap_or_default();
+            output.view(
+                &View { as_of, answer: Report { status, outlook, measured } },
+                |text, report| {
+                    describe(text, &report.status);
+                    let lines = report.outlook.iter().flat_map(|it| outlook::lines(it, &[]));
+                    lines.for_each(|(label, line)| text.field(&label, line));
+                    report.measured.iter().for_each(|it| describe_measured(text, it));
+                },
+            )
         }
         None => output.view(&client.plans(&ViewQuery { stale }).await?, |text, plans| {
             text.row(["PLAN", "ID", "TASKS", "DUE", "PROGRESS"]);
@@ -55,28 +64,39 @@ pub fn run(args: Args) -> Outcome {
     })
 }
 
+/// A node can know of a plan without having its tasks.
+fn if_here<T>(answer: Result<View<T>, Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(error) if error.code() == Some(Code::NotHere) => Ok(None),
+        answer => Ok(Some(answer?.answer)),
+    }
+}
+
+fn describe_measured(text: &mut Table, measured: &Measured) {
+    let Measured { kind, example, accepted, sampled, .. } = measured;
+    let beside = |Figures { estimated, mean, most }, show: fn(f64) -> String| {
+        format!(
+            "{} on average and {} at most; estimated {}",
+            show(mean),
+            show(most),
+            show(estimated)
+        )
+    };
+    let runtime = |seconds: f64| match seconds {
+        ..1.0 => format!("{:.0}ms", seconds * 1e3),
+        1.0..10.0 => format!("{seconds:.1}s"),
+        _ => words::span(seconds),
+    };
+    text.field("measured", format!("{kind}, such as {example}: {sampled} of {accepted} results"));
+    text.field("  runtime", beside(measured.runtime_s, runtime));
+    text.field("  output", beside(measured.output_bytes, |bytes| show_size(bytes.round() as u64)));
+}
+
 /// The counts, with whatever would make "accepted" misleading by itself.
 fn progress(plan: &PlanStatus) -> String {
     let caveats = [(plan.late, "late"), (plan.withdrawn, "withdrawn"), (plan.flagged, "flagged")];
     let caveats = caveats.into_iter().filter(|&(count, _)| count > 0);
     caveats.fold(plan.counts.to_string(), |text, (count, word)| format!("{text}; {count} {word}"))
-}
-
-/// Each with its label.
-pub fn outlook_lines(outlook: &Outlook) -> Vec<(String, String)> {
-    let mut lines = vec![("outlook".into(), outlook.total.to_string())];
-    for it in outlook.by_priority.iter().filter(|_| outlook.by_priority.len() > 1) {
-        lines.push((format!("priority {}", it.priority), it.expected.to_string()));
-    }
-    let losing = outlook.by_block.iter().filter(|it| it.expected.on_time < it.expected.tasks);
-    for it in losing.take(BLOCKS_SHOWN).filter(|_| outlook.by_block.len() > 1) {
-        lines.push(("block".into(), format!("from {}: {}", it.first_task, it.expected)));
-    }
-    lines.extend(outlook.limits.iter().map(|loss| ("will miss".into(), loss.text.clone())));
-    if outlook.awaiting_inputs > 0 {
-        lines.push(("lack inputs".into(), words::count(outlook.awaiting_inputs, "task")));
-    }
-    lines
 }
 
 pub fn describe(text: &mut Table, status: &PlanStatus) {
@@ -85,13 +105,12 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         format!("{} ({}), from {}", status.name, status.plan, words::list(&status.submitters)),
     );
     if let Some(Repeat { of, number, every_s, .. }) = &status.repeat {
-        text.field(
-            "repeat",
-            format!("{number} of {of}, which repeats every {}", words::span(*every_s)),
-        );
+        let every = show_duration((every_s * 1e3).round() as Millis);
+        text.field("repeat", format!("{number} of {of}, which repeats every {every}"));
     }
     text.field("tasks", status.tasks);
     let counts = status.counts;
+    let is_finished = counts.accepted > 0 && status.due_in_s.is_none();
     let lines = [
         (true, "accepted", counts.accepted, "final"),
         (true, "saved", counts.saved, "on two nodes, not yet final"),
@@ -102,7 +121,7 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (false, "skipped", counts.skipped, "an input will never exist"),
         (false, "unknown", counts.unknown, "this node does not follow them"),
         (false, "flagged", status.flagged, "see `corvid flags`"),
-        (false, "late", status.late, "accepted after their deadline"),
+        (is_finished, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),
     ];
     let width = status.tasks.to_string().len();
@@ -116,7 +135,9 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     }
     text.field("results go to", words::list(&status.homes));
     text.field("witnesses", words::list(&status.witnesses));
-    for holding in status.holders.iter().take(HOLDERS_SHOWN) {
+    let mut holders = Vec::from_iter(&status.holders);
+    holders.sort_by_key(|holding| Reverse(silence_s(holding)));
+    for holding in holders.into_iter().take(HOLDERS_SHOWN) {
         text.field(
             "held by",
             format!("{}: {}", holding.holder, words::count(holding.tasks, "task")),
@@ -125,4 +146,9 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
     if let Some(more @ 1..) = status.holders.len().checked_sub(HOLDERS_SHOWN) {
         text.field("held by", words::count(more, "more node"));
     }
+}
+
+/// Nothing for a holder that is in contact, so that those stay in the order of their load.
+fn silence_s(holding: &Holding) -> Option<u64> {
+    holding.away.then(|| holding.holder.heard_s.map_or(u64::MAX, |age| age as u64))
 }

@@ -52,7 +52,7 @@ fn show_with(output: Output, receipt @ Receipt { submitted, outlook }: &Receipt)
         text.line(format!("{what} {} as plan {}, with {tasks}", submitted.name, submitted.plan));
     })?;
     // Scripts cut the plan's id out of the one line on stdout.
-    for (label, text) in outlook.iter().flat_map(super::status::outlook_lines) {
+    for (label, text) in outlook.iter().flat_map(|it| planner::outlook::lines(it, &[])) {
         output.note(format!("{label}: {text}"));
     }
     Ok(exit)

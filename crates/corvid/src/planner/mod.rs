@@ -2,6 +2,7 @@
 
 pub mod download;
 pub mod orders;
+pub mod outlook;
 pub mod output;
 pub mod patience;
 pub mod upload;
@@ -24,16 +25,16 @@ use crate::exit::{Exit, OrBadInput, Outcome};
 pub struct Connection {
     /// The folder or settings file of a node on this machine [default: $CORVID_NODE]
     #[arg(long, conflicts_with = "api", value_name = "PATH")]
-    node: Option<PathBuf>,
+    pub node: Option<PathBuf>,
     /// A node's API address, instead of --node [default: $CORVID_API]
     #[arg(long, value_name = "HOST:PORT")]
-    api: Option<String>,
+    pub api: Option<String>,
     /// The file that holds the credential [default: the node's own, or with --api $CORVID_CREDENTIAL]
     #[arg(long, value_name = "FILE")]
     credential: Option<PathBuf>,
     /// Print the answer, or the error, as JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 /// The option of every command whose answer an old disk could make wrong.
@@ -55,7 +56,7 @@ impl Connection {
         outcome.map_err(|error| output.failure(error))
     }
 
-    fn client(&self) -> anyhow::Result<Client> {
+    pub fn client(&self) -> anyhow::Result<Client> {
         let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
         // Either option overrides both variables.
         let target = match (&self.node, &self.api) {

@@ -1,7 +1,8 @@
 //! Giving an order about some of a plan's tasks.
 
-use corvid_api::{Action, Client, Order, Ordered, Selection, words};
+use corvid_api::{Action, Client, Order, Ordered, PlanQuery, Selection, Supposed, words};
 
+use super::outlook;
 use super::output::Output;
 use crate::exit::Outcome;
 
@@ -28,6 +29,37 @@ impl Tasks {
 
     pub async fn order(&self, client: &Client, action: Action) -> anyhow::Result<Ordered> {
         Ok(client.order(&self.plan, &Order { tasks: self.selection()?, action }).await?)
+    }
+}
+
+/// The options of a command whose orders can be asked about first.
+#[derive(clap::Args)]
+pub struct DryRun {
+    /// Only tell what this would do to the outlook of the plan, and of other plans
+    #[arg(long)]
+    pub dry_run: bool,
+    /// With --dry-run: answer even if the node has not synced with another since it started
+    #[arg(long, requires = "dry_run")]
+    stale: bool,
+}
+
+impl DryRun {
+    pub async fn show(
+        &self,
+        client: &Client,
+        output: Output,
+        tasks: &Tasks,
+        actions: Vec<Action>,
+    ) -> Outcome {
+        let query = PlanQuery { plan: tasks.plan.clone(), stale: self.stale };
+        let supposed = Supposed { tasks: tasks.selection()?, actions };
+        output.view(&client.preview_orders(&query, &supposed).await?, |text, preview| {
+            let tasks = words::count(preview.tasks, "task");
+            text.field("would change", format!("{tasks} of {}; nothing was changed", preview.name));
+            text.field("as it is", preview.before.total);
+            let lines = outlook::lines(&preview.outlook, &preview.others);
+            lines.into_iter().for_each(|(label, line)| text.field(&label, line));
+        })
     }
 }
 

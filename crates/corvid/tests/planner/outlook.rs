@@ -1,6 +1,8 @@
 //! Whether a plan will come in, as `submit` and `status` tell it.
 
-use crate::support::Basin;
+use serde_json::Value;
+
+use crate::support::{Basin, Ran};
 
 #[test]
 fn too_much_work_reads_as_such_and_names_what_to_drop() {
@@ -32,4 +34,93 @@ fn tasks_behind_a_failed_one_are_not_expected() {
     basin.submit("r1", "sol", &[("lens", "broken", ""), ("map/{i}", "copy", after)]).exits(0);
     let status = basin.until("r1", "status sol", |ran| ran.mentions("1 task: failed"));
     status.says("0 of 6 tasks on time").says("5 tasks: missing inputs");
+}
+
+fn on_time(outlook: &Value) -> u64 {
+    outlook["total"]["on_time"].as_u64().unwrap()
+}
+
+#[test]
+fn a_plan_or_an_order_is_asked_about_before_it_is_made() {
+    let basin = Basin::of(3);
+    // Six slots have time for 21,600 of these.
+    let block = |count, priority| {
+        format!("each = {{ i = '1..{count}' }}\ninputs = ['raw/a']\npriority = {priority}")
+    };
+    basin.submit("r1", "old", &[("a/{i}", "copy", &block(15_000, 2))]).exits(0);
+    let new = basin.read("plan.toml").replace("old", "new").replace("a/{i}", "b/{i}");
+    basin.write("new.toml", new.replace("priority = 2", "priority = 8"));
+    basin.run("r1", "check new.toml").exits(0).says("now at r1").says("old would have");
+    let checked = basin.run("r1", "check new.toml --json").json();
+    assert!(on_time(&checked["outlook"]) > 14_000, "{checked}");
+    assert!((-11_000..-7_500).contains(&checked["others"][0]["change"].as_i64().unwrap()));
+    basin.run("r1", "status new").exits(2);
+    basin.run("r1", "submit new.toml").exits(0);
+    basin.run("r1", "check new.toml").exits(0).says("has this plan already");
+
+    let preview =
+        |words: &str| basin.run("r1", &format!("{words} --dry-run --json")).exits(0).json();
+    let later = preview("amend old --deadline 3h")["answer"].take();
+    assert!(on_time(&later["before"]) < 7_500 && on_time(&later["outlook"]) > 14_000, "{later}");
+    let sooner = preview("amend old --priority 9")["answer"].take();
+    assert!(on_time(&sooner["outlook"]) > 14_000, "{sooner}");
+    assert!(sooner["others"][0]["change"].as_i64().unwrap() < -7_500, "{sooner}");
+    let dropped = basin.run("r1", "cancel new --dry-run").exits(0);
+    dropped.says("0 of 15000 tasks on time").says("more tasks on time");
+    let status = basin.run("r1", "status old --json").json();
+    assert!(on_time(&status["answer"]["outlook"]) < 7_500, "a dry run changed it: {status}");
+
+    basin.fleet.node("r1").kill();
+    basin.write("big.toml", new.replace("15000", "108000"));
+    basin.run("r1", "check big.toml").exits(0).says("no node was asked").says("too few slots");
+}
+
+#[test]
+fn an_amendment_is_foreseen_to_pass_to_the_tasks_that_it_needs() {
+    let basin = Basin::of(3);
+    let each = |count, rest| format!("each = {{ i = '1..{count}' }}\n{rest}");
+    let blocks = [
+        ("mesh/{i}", "copy", &*each(5_000, "inputs = ['raw/a']\npriority = 1")),
+        ("map/{i}", "copy", &each(5_000, "inputs = ['mesh/{i}']\npriority = 1")),
+        ("bulk/{i}", "copy", &each(50_000, "inputs = ['raw/a']")),
+    ];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    let of_priority_one = |outlook: &Value| {
+        let last = outlook["by_priority"].as_array().unwrap().last().unwrap();
+        last["expected"]["on_time"].as_u64().unwrap()
+    };
+    let raised = basin.run("r1", "amend sol --prefix map/ --priority 9 --dry-run --json").json();
+    assert_eq!(of_priority_one(&raised["answer"]["before"]), 0);
+    assert!(of_priority_one(&raised["answer"]["outlook"]) > 4_500, "{raised}");
+    basin.run("r1", "cancel sol --prefix mesh/ --dry-run").says("5000 tasks: missing inputs");
+}
+
+#[test]
+fn a_finished_plan_shows_its_late_tasks_and_what_was_measured() {
+    let basin = Basin::of(3);
+    basin.put("r2", "raw/a", &"x".repeat(30_000));
+    let blocks =
+        [("a/{i}", "copy", "each = { i = '1..300' }\ninputs = ['raw/a']"), ("z", "nap", "")];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    basin.run("r1", "wait sol").exits(0);
+    let status = basin.until("r1", "status sol", |ran| {
+        ran.mentions("150 of 300 results") && ran.mentions("1 of 1 results")
+    });
+    status.says("0  accepted after their deadline").says("30 kB at most; estimated 1 kB");
+    basin.restart("r1");
+    let status = basin.until("r1", "status sol --json", |ran| ran.code == 0).json();
+    let runtime = &status["answer"]["measured"][1]["runtime_s"];
+    // Half a second, with clocks that run ten times as fast.
+    assert!(runtime["estimated"] == 1.0 && runtime["mean"].as_f64().unwrap() > 4.9, "{status}");
+}
+
+#[test]
+fn a_silent_holder_is_listed_first() {
+    let basin = Basin::of(7);
+    let busy = "each = { r = '1..6', i = '1..9' }\ninputs = ['raw/r{r}/a']";
+    let blocks = [("a/{r}/{i}", "copy", busy), ("b", "copy", "inputs = ['raw/r7/a']")];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    basin.fleet.node("r7").kill();
+    let first = |ran: &Ran| ran.out.lines().find(|it| it.starts_with("held by")).map(String::from);
+    basin.until("r1", "status sol", |ran| first(ran).is_some_and(|line| line.contains("r7")));
 }

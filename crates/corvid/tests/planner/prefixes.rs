@@ -66,3 +66,28 @@ fn one_file_of_a_folder_is_read() {
     basin.run("r1", "get mesh --file lod -o two").exits(2).says("no file \"lod\"");
     assert!(!basin.path("two").exists());
 }
+
+#[test]
+fn a_task_reads_one_file_of_another_tasks_folder() {
+    let basin = Basin::of(3);
+    basin.write("tree/lod/1.obj", "b\na\n");
+    basin.write("tree/lod/2.obj", "d\nc\n");
+    basin.run("r1", "put raw tree").exits(0);
+    let each = "each = { i = '1..3' }\ninputs = ['mesh//lod/{i}.obj']\nargs = ['-u']";
+    let blocks = [
+        ("mesh", "copy", "inputs = ['raw']"),
+        ("one/{i}", "sort", each),
+        ("both", "sort", "inputs = ['mesh//lod/{1,2}.obj']"),
+        ("no-folder", "sort", "inputs = ['both//a']"),
+    ];
+    basin.submit("r1", "sol", &blocks).exits(0);
+    basin.until("r1", "status", |ran| ran.mentions("4 accepted, 2 failed"));
+    assert_eq!(basin.run("r1", "get one/2").out, "c\nd\n");
+    assert_eq!(basin.run("r1", "get both").out, "a\nb\nc\nd\n");
+    assert_eq!(basin.run("r1", "get mesh//lod/1.obj").out, "b\na\n");
+    basin.run("r1", "logs one/3").says("the input mesh holds no file \"lod/3.obj\"");
+    basin.run("r1", "logs no-folder").says("the input both holds no file \"a\"");
+    basin.run("r1", "redo sol one/1 --as again").exits(0);
+    basin.run("r1", "wait again").exits(0);
+    assert_eq!(basin.run("r1", "get again/one/1").out, "a\nb\n");
+}

@@ -23,6 +23,9 @@ version = "2"
 [kind.sort]
 command = ["sort", "{args}", "-o", "{output}", "{inputs}"]
 
+[kind.nap]
+command = ["sleep", "0.5"]
+
 [kind.broken]
 command = ["sh", "-c", "printf 'lens \\033[31mcap on\\n' >&2; exit 7"]
 

@@ -14,6 +14,7 @@ mod history;
 mod homes;
 mod lineage;
 mod linger;
+mod measured;
 mod metrics;
 mod orders;
 mod outlook;
@@ -47,6 +48,7 @@ use utoipa_axum::routes;
 use self::auth::Credential;
 use self::feed::Feed;
 use self::history::Histories;
+pub use self::outlook::describe as describe_outlook;
 use self::refusal::{Result, refuse};
 use crate::Handle;
 
@@ -148,6 +150,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(submit::submit, plans::plans))
         .routes(routes!(plans::status))
         .routes(routes!(outlook::outlook))
+        .routes(routes!(measured::measured))
         .routes(routes!(plans::stuck))
         .routes(routes!(history::history))
         .routes(routes!(plans::tasks))
@@ -155,6 +158,7 @@ fn calls() -> OpenApiRouter<Api> {
         .routes(routes!(plans::failures))
         .routes(routes!(plans::flags))
         .routes(routes!(orders::order))
+        .routes(routes!(outlook::preview_orders))
         .routes(routes!(orders::redo))
         .routes(routes!(homes::take_over))
         .routes(routes!(decrees::release))

@@ -12,7 +12,7 @@ use corvid_core::io::{Command, Order};
 use corvid_core::ledger::BatchId;
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{Inspector, Stage};
-use corvid_core::plan::{Plan, check_name};
+use corvid_core::plan::{MAX_PRIORITY, Plan, check_name};
 
 use super::extract::{self, Posted, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
@@ -111,11 +111,14 @@ fn slices(plan: PlanId, tasks: Vec<Range<u32>>) -> Vec<Vec<Range<u32>>> {
     groups.map(|group| group.iter().map(|(_, tasks)| tasks.clone()).collect()).collect()
 }
 
-fn check(action: Action) -> Result<Order> {
+pub fn check(action: Action) -> Result<Order> {
     Ok(match action {
         Action::Cancel => Order::Cancel,
         Action::Retry => Order::Retry,
-        Action::Priority(priority) => Order::Priority(priority),
+        Action::Priority(priority @ ..=MAX_PRIORITY) => Order::Priority(priority),
+        Action::Priority(priority) => {
+            return Err(invalid(format!("priority {priority} is not from 0 to {MAX_PRIORITY}")));
+        }
         Action::DeadlineS(seconds) => Order::Deadline(extract::millis("the deadline", seconds)?),
         Action::Withdraw { reason, successor } => {
             if reason.trim().is_empty() || reason.len() > limits::REASON_BYTES {

@@ -9,7 +9,7 @@ use corvid_api::{
     AsOf, Code, Counts, Failure, Flag, FlagsQuery, Holding, NameQuery, Page, PlanQuery, PlanStatus,
     Selected, Side, Stuck, Task, TasksQuery, View, ViewQuery,
 };
-use corvid_core::ids::TaskId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::ledger::task::Marks;
 use corvid_core::node::inspect::{
@@ -53,18 +53,24 @@ impl Api {
 /// What a plan's status needs from the node besides the plan.
 struct Facts {
     peers: Peers,
+    away: Vec<bool>,
     taint: Arc<Taint>,
 }
 
 impl Facts {
     fn of(node: &Inspector) -> Self {
-        Self { peers: Peers::of(node), taint: node.taint().clone() }
+        let away = node.fleet().ids().map(|id| node.is_away(id)).collect();
+        Self { peers: Peers::of(node), away, taint: node.taint().clone() }
     }
 }
 
-fn plan_status(plan: &PlanState, Facts { peers, taint }: &Facts, as_of: &AsOf) -> PlanStatus {
+fn plan_status(plan: &PlanState, Facts { peers, away, taint }: &Facts, as_of: &AsOf) -> PlanStatus {
     let (header, progress) = (&plan.header, plan.progress());
-    let holding = |(&holder, &tasks)| Holding { holder: peers.peer(holder), tasks };
+    let holding = |(&holder, &tasks): (&NodeId, _)| Holding {
+        holder: peers.peer(holder),
+        tasks,
+        away: away.get(holder.index()) != Some(&false),
+    };
     let mut holders: Vec<_> = progress.holders.iter().map(holding).collect();
     holders.sort_by_key(|holding| Reverse(holding.tasks));
     PlanStatus {

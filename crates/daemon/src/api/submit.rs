@@ -39,7 +39,7 @@ pub async fn submit(
 
 /// Check a plan without submitting it
 ///
-/// It is refused, or warned of, as a submission would be, but for the room on this node's disk.
+/// It is refused, or warned of, as a submission would be. The answer has the outlook that it would have.
 #[utoipa::path(
     post, path = "/v1/plans/check", params(SubmitQuery),
     request_body(content = String, content_type = "text/plain"),
@@ -54,9 +54,19 @@ pub async fn check(
     let plan = api.read_plan(file, body).await?;
     let (name, tasks) = (plan.def().name.clone(), plan.task_count());
     let submission = api.prepare(plan).await?;
-    let warnings = api.handle.query(move |node, _| node.check_submission(&submission)).await??;
-    let known_before = warnings.is_none();
-    Ok(Json(Checked { name, tasks, known_before, warnings: warnings.unwrap_or_default() }))
+    let weigh = move |node: &Node, _| {
+        let warnings = node.check_submission(&submission);
+        let plan = submission.into_plan();
+        warnings.map(|warnings| (warnings.unwrap_or_default(), node.find_plan(&plan), plan))
+    };
+    let (warnings, known, plan) = api.handle.query(weigh).await??;
+    let (outlook, others) = match known {
+        Some(id) => {
+            (api.outlook(id.to_string(), true).await.ok().map(|it| it.0.answer), Vec::new())
+        }
+        None => api.preview_plan(plan).await?,
+    };
+    Ok(Json(Checked { name, tasks, known_before: known.is_some(), warnings, outlook, others }))
 }
 
 impl Api {

@@ -276,7 +276,7 @@ impl TaskBlock {
             let each = part.compile()?;
             let filler = Filler::first(&each);
             let kind = filler.text("kind", &self.kind)?;
-            draft.push(&BlockDef {
+            let block = BlockDef {
                 kind_version: fleet.kinds.get(&kind).map(|k| k.version.clone()).unwrap_or_default(),
                 kind,
                 runtime: filler.value("runtime", &self.runtime, parse_duration)?,
@@ -289,7 +289,8 @@ impl TaskBlock {
                 keys: needs.read(filler, fleet)?.into_keys(),
                 each: part.0,
                 ..common
-            });
+            };
+            draft.push(&block.with_files_apart().map_err(|error| Flaw::at("inputs", error))?);
         }
         Ok(())
     }

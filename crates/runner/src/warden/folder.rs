@@ -12,7 +12,7 @@ use corvid_core::ids::Hash;
 use corvid_core::pack::Blob;
 
 use super::Fault;
-use crate::protocol::{INPUTS, InputFile, OUTPUT, OutputForm, Verdict};
+use crate::protocol::{INPUTS, InputFile, InputForm, OUTPUT, OutputForm, Verdict};
 
 /// Outputs up to this size travel in the verdict, which spares the node any file operation.
 const SMALL_BYTES: u64 = 64 << 10;
@@ -42,13 +42,23 @@ impl Folder {
         for input in inputs {
             let path = Path::new(INPUTS).join(&input.name);
             let mut bytes = bytes.take(input.size);
-            if input.unpack {
-                corvid_tree::unpack(&mut bytes, &path)
-                    .map_err(|error| Fault::Task(format!("input {}: {error}", input.name)))?;
-                io::copy(&mut bytes, &mut io::sink())?;
-            } else {
-                io::copy(&mut bytes, &mut File::create_new(path)?)?;
+            let failure = |error| Fault::Task(format!("input {}: {error}", input.name));
+            match &input.form {
+                InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
+                InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
+                InputForm::FileOf { dataset, path: inner } => {
+                    let mut file = File::create_new(path)?;
+                    match corvid_tree::extract(&mut bytes, Path::new(inner), &mut file) {
+                        Ok(true) => {}
+                        Ok(false) | Err(corvid_tree::Error::Damaged(_)) => {
+                            let cause = format!("the input {dataset} holds no file {inner:?}");
+                            return Err(Fault::Task(cause));
+                        }
+                        Err(error) => return Err(failure(error)),
+                    }
+                }
             }
+            io::copy(&mut bytes, &mut io::sink())?;
         }
         Ok(())
     }

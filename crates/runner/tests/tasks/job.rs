@@ -19,6 +19,7 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         kind: "test".to_owned(),
         args: Vec::new(),
         inputs: inputs.iter().map(|(name, bytes)| (name.to_string(), extent(bytes))).collect(),
+        files: [].into(),
         runtime: 0,
         output_bytes: 100,
         verify: false,

@@ -127,6 +127,7 @@ pub fn pieces<V: Copy + Eq>(
 struct Pass<'a> {
     node: &'a Node,
     now: Millis,
+    amended: &'a BTreeMap<PlanId, RangeMap<u32, Amendment>>,
     /// Those of the plans that it has changed.
     loans: BTreeMap<PlanId, Loans>,
     /// It builds on the loans that the plans have.
@@ -139,7 +140,7 @@ impl Pass<'_> {
     /// What these tasks need for themselves, in runs.
     fn own(&self, plan: PlanId, tasks: Range<u32>) -> Vec<(Range<u32>, Need)> {
         let (known, none) = (&self.node.plans[&plan], RangeMap::new());
-        let amended = self.node.plans.lending.amended.get(&plan).unwrap_or(&none);
+        let amended = self.amended.get(&plan).unwrap_or(&none);
         let runs = known.plan.by_block(tasks).flat_map(|(tasks, block)| {
             let own = move |it: Option<_>| self.need_of(known, block, it.unwrap_or_default());
             pieces(amended, tasks).map(move |(tasks, amendment)| (tasks, own(amendment)))
@@ -188,7 +189,7 @@ impl Pass<'_> {
         let makers = makers.into_iter().flatten().filter(|it| sources.binary_search(it).is_ok());
         let makers = makers.map(|plan| (plan, &plans[&plan]));
         for (plan, known) in makers.filter(|(_, known)| !known.open_batches.is_empty()) {
-            let is_amended = self.node.plans.lending.amended.contains_key(&plan);
+            let is_amended = self.amended.contains_key(&plan);
             let would_gain = |block: &Block| {
                 is_amended
                     || need.beyond(self.need_of(known, block, Amendment::default())) != Need::NONE
@@ -258,6 +259,21 @@ impl Pass<'_> {
 }
 
 impl Node {
+    /// The loans that all plans would have, if these were the amendments of one of them.
+    pub(in crate::node) fn loans_if(
+        &self,
+        plan: PlanId,
+        its: RangeMap<u32, Amendment>,
+    ) -> BTreeMap<PlanId, Loans> {
+        let mut amended = self.plans.lending.amended.clone();
+        amended.insert(plan, its);
+        let (now, loans, unfollowed) = (self.mission_time(), BTreeMap::new(), Vec::new());
+        let mut pass =
+            Pass { node: self, now, amended: &amended, loans, adds: false, unfollowed, names: 0 };
+        pass.lend_from(self.plans.open_ids().into_iter());
+        pass.loans
+    }
+
     /// Brings the loans, and the agenda, in line with the plans and orders that have come.
     pub(in crate::node) fn lend_urgency(&mut self) {
         // A late task's deadline is taken back with the chores, so that many cost one pass.
@@ -271,7 +287,8 @@ impl Node {
         new.sort_unstable();
         let stale = std::mem::take(&mut self.plans.lending.stale);
         let (now, loans, unfollowed) = (self.mission_time(), BTreeMap::new(), Vec::new());
-        let mut pass = Pass { node: self, now, loans, adds: true, unfollowed, names: 0 };
+        let amended = &self.plans.lending.amended;
+        let mut pass = Pass { node: self, now, amended, loans, adds: true, unfollowed, names: 0 };
         pass.adds = !stale && !new.iter().any(|&plan| pass.is_awaited(plan, &new));
         if !pass.adds {
             new = self.plans.open_ids();

@@ -9,9 +9,11 @@ mod elsewhere;
 mod flags;
 mod invariants;
 mod lacks;
+mod measured;
 mod nodes;
 mod outlook;
 mod plan_state;
+mod preview;
 mod stage;
 mod standing;
 mod taint;
@@ -26,9 +28,11 @@ pub use self::datasets::{Dataset, Standing};
 pub use self::elsewhere::Trail;
 pub use self::flags::{Side, flagged_names};
 pub use self::lacks::Lack;
+pub use self::measured::Sample;
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::outlook::{Expectation, Outlook};
 pub use self::plan_state::{PlanState, Progress, TaskFilter};
+pub use self::preview::Preview;
 pub(super) use self::stage::Chances;
 pub use self::stage::Stage;
 pub use self::standing::NamedRepeats;
@@ -38,7 +42,7 @@ pub use self::why::{Hold, Wait};
 use super::Node;
 pub use super::names::Unreadable;
 use crate::fleet::{Fleet, Forecast};
-use crate::ids::PlanId;
+use crate::ids::{NodeId, PlanId};
 use crate::time::Millis;
 
 /// A node at one moment.
@@ -73,6 +77,11 @@ impl<'a> Inspector<'a> {
     /// A lander or archive of a large fleet then takes the plan, if it is another basin's.
     pub fn ask_about(&self, plan: PlanId) {
         self.node.sync.ask_about(plan);
+    }
+
+    /// Whether it is another node, and out of contact.
+    pub fn is_away(&self, node: NodeId) -> bool {
+        node != self.node.me && !self.node.peers.contains_key(&node)
     }
 
     pub fn mission_time(&self) -> Millis {

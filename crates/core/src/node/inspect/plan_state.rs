@@ -8,15 +8,18 @@ use std::sync::Arc;
 use super::stage::{Chances, Stage};
 use super::{Inspector, Taint};
 use crate::ids::{NodeId, PlanId};
+use crate::io::Order;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header};
 use crate::node::lateness::due;
+use crate::node::orders::fact_of;
 use crate::plan::Plan;
 use crate::sync::is_scoped;
 use crate::time::Millis;
 
 /// A plan and its tokens at one moment. It shares the ledger's batches, so it is cheap to take.
+#[derive(Clone)]
 pub struct PlanState {
     pub id: PlanId,
     pub header: Shared<Header>,
@@ -128,7 +131,25 @@ impl PlanState {
         self.runs(tasks).map(|(tasks, cell)| (tasks, self.chances.stage(cell)))
     }
 
-    fn runs(&self, tasks: Range<u32>) -> impl Iterator<Item = (Range<u32>, Option<&TaskCell>)> {
+    /// As it would be after an order for these tasks. Nothing is ordered.
+    pub fn suppose(&mut self, tasks: &[Range<u32>], order: &Order) {
+        for (batch, tasks) in tasks.iter().flat_map(|it| BatchId::covering(self.id, it.clone())) {
+            let Some(runs) = self.batches.get_mut(&batch.number) else { continue };
+            let mut facts = Runs::default();
+            for (tasks, cell) in runs.within(tasks) {
+                fact_of(order, cell, 0)
+                    .into_iter()
+                    .for_each(|it| facts.push(tasks.clone(), Shared::new(it)));
+            }
+            let news = runs.news_in(&facts);
+            Arc::make_mut(runs).overlay(&news);
+        }
+    }
+
+    pub(super) fn runs(
+        &self,
+        tasks: Range<u32>,
+    ) -> impl Iterator<Item = (Range<u32>, Option<&TaskCell>)> {
         let mut known = BatchId::covering(self.id, tasks.clone())
             .filter_map(|(batch, tasks)| Some(self.batches.get(&batch.number)?.within(tasks)))
             .flatten()
