@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use corvid_daemon::Settings;
@@ -11,12 +12,19 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 const FLEET: &str = "name = 'spread'\nmax_drift_ppm = 200\n\
-                     [[node]]\nname = 'r{1..4}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1";
+                     [[node]]\nname = 'r{1..4}'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1\n\
+                     [kind.stereo]\nsynthetic = true";
 const SCENARIO: &str = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '1d'";
 /// Which machine each rover is on. They are linked in a chain.
 const MACHINE_OF: [u8; 4] = [1, 2, 2, 3];
 
-struct Site(TempDir);
+/// The tests share their addresses, so one has them at a time.
+static ADDRESSES: Mutex<()> = Mutex::new(());
+
+struct Site {
+    dir: TempDir,
+    _addresses: MutexGuard<'static, ()>,
+}
 
 /// Killing it takes its nodes too.
 struct Machine(Child);
@@ -35,7 +43,8 @@ fn address(machine: u8) -> String {
 
 impl Site {
     fn new(init_options: &str) -> Self {
-        let site = Self(tempdir().unwrap());
+        let _addresses = ADDRESSES.lock().unwrap_or_else(PoisonError::into_inner);
+        let site = Self { dir: tempdir().unwrap(), _addresses };
         let hosts = MACHINE_OF.iter().zip(1..).map(|(&m, r)| format!("r{r} {}\n", address(m)));
         let chain = (1..4).map(|r| format!("0,86400,r{r},r{},10000000\n", r + 1));
         let write = |name, text: &str| fs::write(site.path(name), text).unwrap();
@@ -52,12 +61,12 @@ impl Site {
     }
 
     fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.dir.path().join(name)
     }
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_corvid"));
-        command.current_dir(self.0.path()).args(line.split_whitespace());
+        command.current_dir(self.dir.path()).args(line.split_whitespace());
         command
     }
 
@@ -134,4 +143,86 @@ fn a_wrong_address_and_nodes_without_a_radio_are_refused() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
     }
     assert!(!site.path("basin/nodes/r1/data").exists());
+}
+
+const SURVEY: &str = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '10m'
+[[produce]]\nnode = 'r{r}'\nname = 'raw/{r}/{i}'\neach = { r = '1..3', i = '0..19' }
+size = '1 kB'\nfrom = '0s'\nto = '4m'
+[[submit]]\nat = '0s'\nnode = 'r1'\nplan = 'plan.toml'
+[[cancel]]\nat = '0s'\nnode = 'r3'\nplan = 'p'\ntasks = ['mesh/3/19']
+[[fault]]\nat = '5s'\nnode = 'r2'\nkind = 'crash'\nfor = '1s'
+[[fault]]\nat = '7m'\nnode = 'r4'\nkind = 'destroy'";
+const PLAN: &str =
+    "name = 'p'\n[[tasks]]\nname = 'mesh/{r}/{i}'\neach = { r = '1..3', i = '0..19' }
+kind = 'stereo'\ninputs = ['raw/{r}/{i}']\nruntime = '2s'\noutput_size = '1 kB'\ndeadline = '1h'
+near = 'r{r}'";
+
+#[test]
+fn a_scenario_is_audited_whole_though_one_machine_loses_power_and_another_is_destroyed() {
+    let site = Site::new("--radio --time-scale 30");
+    let links = ["0,300,r1,r2", "330,600,r1,r2", "0,600,r2,r3", "0,600,r3,r4"];
+    let contacts = format!("start,end,a,b,rate\n{},10000000", links.join(",10000000\n"));
+    for (name, text) in
+        [("scenario.toml", SURVEY), ("plan.toml", PLAN), ("contacts.csv", &contacts)]
+    {
+        fs::write(site.path(name), text).unwrap();
+    }
+    let part = |machine, evidence: &str| {
+        let address = address(machine);
+        format!("host basin --address {address} --scenario scenario.toml --play {evidence}")
+    };
+    let play =
+        |machine| Machine(site.command(&part(machine, &format!("e{machine}"))).spawn().unwrap());
+    let audit = "audit scenario.toml --hosts hosts.txt --dir copies --report report.json";
+    let mut auditor = Machine(site.command(audit).spawn().unwrap());
+    let [first, middle, last] = [1, 2, 3].map(play);
+
+    site.until_done("get mesh/2/5 -o mesh --node basin/nodes/r1");
+    drop(middle);
+    let middle = play(2);
+
+    let complete = |machine| site.path(&format!("copies/machine-{}/complete", address(machine)));
+    let began = Instant::now();
+    while !complete(3).exists() {
+        assert!(began.elapsed() < Duration::from_secs(90), "r4's machine never ended its part");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    drop(last);
+    fs::remove_dir_all(site.path("e3")).unwrap();
+    assert!(auditor.0.wait().unwrap().success());
+
+    let report: Value =
+        serde_json::from_slice(&fs::read(site.path("report.json")).unwrap()).unwrap();
+    let field = |path: &str| report.pointer(path).and_then(Value::as_u64).unwrap();
+    assert_eq!(report["rehearsal"]["mishaps"], serde_json::json!([]));
+    assert_eq!([field("/tasks"), field("/answers_recomputed"), field("/on_time")], [60, 59, 59]);
+    assert_eq!([field("/raw/items"), field("/raw/saved")], [60, 60]);
+    assert_eq!([0, 1, 2].map(|m| field(&format!("/rehearsal/machines/{m}/starts"))), [1, 2, 1]);
+    assert!(field("/contacts_checked") >= 2 && field("/payload_bytes") > 60_000, "{report:#}");
+    // The scenario's crash was not played again, and the power cut counts for both its nodes.
+    let failed =
+        report["failures"].as_array().unwrap().iter().map(|it| it["node"].as_str().unwrap());
+    let mut failed = Vec::from_iter(failed);
+    failed.sort_unstable();
+    assert_eq!(failed, ["r2", "r2", "r3", "r4"]);
+
+    // The copies can be audited again with no machine up, but not if some are missing.
+    drop((first, middle));
+    assert!(site.run(audit).status.success());
+    fs::remove_dir_all(complete(2).with_file_name("start-2")).unwrap();
+    let output = site.run(audit);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("INCOMPLETE"), "{output:?}");
+
+    fs::write(site.path("scenario.toml"), format!("seed = 9\n{SURVEY}")).unwrap();
+    for (line, words) in [
+        (audit, "another scenario"),
+        (&part(1, "e1"), "another run"),
+        (&part(1, "new"), "has run before"),
+        (&part(1, "basin"), "other things"),
+    ] {
+        let output = site.run(line);
+        assert_eq!(output.status.code(), Some(2), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
+    }
 }

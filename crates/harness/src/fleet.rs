@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use corvid_core::bias::Bias;
 use corvid_core::fleet::{Contact, Fleet, Forecast};
+use corvid_core::ids::NodeId;
 use corvid_emulator::{Config, Emulator, UNTHROTTLED, always_up};
 use corvid_kinds::synthetic::World;
 use rayon::prelude::*;
@@ -87,8 +88,11 @@ impl LocalFleet {
     /// Starts the processes, and returns shortly before mission time 0, for which they all wait.
     pub fn launch(dir: &Path, fleet_path: &Path, options: Options) -> Result<Self> {
         let fleet = Self::lay_out(dir, fleet_path, options)?;
-        fleet.nodes.par_iter().try_for_each(LocalNode::spawn)?;
-        Ok(fleet)
+        fleet.spawn_all().map(|()| fleet)
+    }
+
+    pub(crate) fn spawn_all(&self) -> Result<()> {
+        self.nodes.par_iter().try_for_each(LocalNode::spawn)
     }
 
     /// Makes the nodes' folders and links, and leaves every node down.
@@ -113,10 +117,26 @@ impl LocalFleet {
 
         let radio = emulator.as_ref().map(Emulator::address);
         let (clock, dirs) = setup::lay_out(&dir, &fleet, fleet_path, radio, &options)?;
-        emulator.iter().for_each(|emulator| emulator.begin(clock.origin));
         let node = |(id, dir)| LocalNode::new(id, dir, &options.program, &world);
         let nodes = fleet.ids().zip(dirs).map(node).collect::<Result<Vec<_>>>()?;
-        Ok(Self { fleet, nodes, emulator, clock, world })
+        Ok(Self::of(fleet, nodes, emulator, clock, world))
+    }
+
+    /// `nodes` are in the fleet's order, and may be only those that are on this machine.
+    pub(crate) fn of(
+        fleet: Fleet,
+        nodes: Vec<LocalNode>,
+        emulator: Option<Emulator>,
+        clock: MissionClock,
+        world: PathBuf,
+    ) -> Self {
+        emulator.iter().for_each(|emulator| emulator.begin(clock.origin));
+        Self { fleet, nodes, emulator, clock, world }
+    }
+
+    /// `None` if the node is on another machine.
+    pub(crate) fn find(&self, node: NodeId) -> Option<&LocalNode> {
+        Some(&self.nodes[self.nodes.binary_search_by_key(&node, LocalNode::id).ok()?])
     }
 
     pub fn fleet(&self) -> &Fleet {
@@ -133,8 +153,8 @@ impl LocalFleet {
     }
 
     pub fn node(&self, name: &str) -> &LocalNode {
-        let id = self.fleet.find(name).unwrap_or_else(|| panic!("the fleet has no node {name}"));
-        &self.nodes[id.index()]
+        let node = self.fleet.find(name).and_then(|id| self.find(id));
+        node.unwrap_or_else(|| panic!("the fleet has no node {name}"))
     }
 
     /// The folder of the synthetic tasks' [`World`] and their record of runs.

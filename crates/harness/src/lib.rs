@@ -1,4 +1,4 @@
-//! Fleets of real `corvid node` processes on one machine.
+//! Fleets of real `corvid node` processes on one machine, or one machine's share of them.
 //!
 //! A [`LocalFleet`] starts them and does to them what the field would. No process outlives it,
 //! even if the harness is killed.

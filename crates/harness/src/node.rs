@@ -203,14 +203,16 @@ impl LocalNode {
 
     /// Copies its disk. A running node is frozen meanwhile.
     pub fn snapshot(&self) -> Result<Snapshot> {
-        let number = {
-            let mut state = self.state.lock();
-            state.snapshots += 1;
-            state.snapshots
-        };
-        let snapshot = Snapshot { dir: self.dir.join(format!("snapshot-{number}")) };
+        let snapshot = self.next_snapshot();
         self.frozen(|| disk::copy(&self.settings.data, &snapshot.dir))?;
         Ok(snapshot)
+    }
+
+    /// Copies nothing. Snapshots are numbered, so this finds those of an earlier harness in turn.
+    pub(crate) fn next_snapshot(&self) -> Snapshot {
+        let mut state = self.state.lock();
+        state.snapshots += 1;
+        Snapshot { dir: self.dir.join(format!("snapshot-{}", state.snapshots)) }
     }
 
     /// Kills the node, and puts its old disk back.
@@ -251,11 +253,13 @@ impl LocalNode {
         state.peak_rss_bytes
     }
 
-    /// What it took of the machine. Call it when the node is down.
+    /// What it took of the machine so far.
     pub fn footprint(&self) -> Footprint {
         let records = fs::metadata(self.settings.data.join(corvid_store::DATABASE));
         let records_bytes = records.map_or(0, |file| file.len());
-        let State { peak_rss_bytes, cpu_ms, .. } = *self.state.lock();
+        let (peak_rss_bytes, state) = (self.peak_rss_bytes(), self.state.lock());
+        let present = state.life.as_ref().and_then(|life| life.process.cpu_ms());
+        let cpu_ms = state.cpu_ms + present.unwrap_or(0);
         Footprint { peak_rss_bytes, cpu_ms, records_bytes }
     }
 

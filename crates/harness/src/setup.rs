@@ -11,7 +11,7 @@ use corvid_core::fleet::{Fleet, Forecast};
 use corvid_daemon::Settings;
 use corvid_daemon::settings::{FILE_NAME, Rehearsal, Timestamp};
 use corvid_deploy::{equip, node_dir};
-use corvid_link::Authority;
+use corvid_link::{Authority, write_private};
 use rayon::prelude::*;
 
 use crate::clock::MissionClock;
@@ -48,38 +48,57 @@ pub fn lay_out(
     fleet.nodes.par_iter().zip(&dirs).try_for_each(|(node, dir)| {
         equip(&authority, dir, &Settings::new(&node.name, Timestamp::UNIX_EPOCH)).map(drop)
     })?;
-    let forecast = (!options.forecast.contacts.is_empty()).then(|| dir.join(FORECAST));
-    if let Some(path) = &forecast {
-        fs::write(path, forecast_csv(fleet, &options.forecast)).at(path)?;
-    }
+    let forecast = write_forecast(dir, fleet, &options.forecast)?;
     let listeners = if radio.is_some() { 0 } else { fleet.nodes.len() };
     let addresses = free_addresses(listeners).map_err(Error::Links)?;
 
     let reading = LEAD_PER_CONTACT * options.forecast.contacts.len() as u32;
     let reading = reading / rayon::current_num_threads() as u32;
     let lead = (LEAD_PER_NODE + reading) * fleet.nodes.len() as u32;
-    let clock = MissionClock::starting_in(lead, options.time_scale);
+    let clock = MissionClock::starting_at(Timestamp::now() + lead, options.time_scale);
     for (index, (node, dir)) in fleet.nodes.iter().zip(&dirs).enumerate() {
         let mut settings = Settings::new(&node.name, clock.epoch);
         settings.fleet = path::absolute(fleet_path).at(fleet_path)?;
-        settings.forecast = forecast.clone();
-        settings.policy = options.policy.clone();
         settings.radios.extend(radio.map(|radio| radio.to_string()));
         settings.listen = addresses.get(index).copied();
         let peers = fleet.nodes.iter().zip(&addresses).filter(|(peer, _)| peer.name != node.name);
         settings.peers.extend(peers.map(|(peer, at)| (peer.name.clone(), at.to_string())));
-        settings.api.listen.set_port(0);
-        settings.api.address_file = Some(ADDRESS.into());
-        settings.rehearsal = Some(Rehearsal {
-            time_scale: options.time_scale,
-            data_scale: options.data_scale,
-            clock_file: Some(CLOCK.into()),
-            event_log: Some(EVENTS.into()),
-        });
-        let path = dir.join(FILE_NAME);
-        settings.to_toml().map_err(io::Error::other).and_then(|t| fs::write(&path, t)).at(&path)?;
+        write_settings(dir, &mut settings, forecast.clone(), EVENTS.into(), options)?;
     }
     Ok((clock, dirs))
+}
+
+/// Returns the file, unless the forecast is empty.
+pub fn write_forecast(dir: &Path, fleet: &Fleet, forecast: &Forecast) -> Result<Option<PathBuf>> {
+    let path = dir.join(FORECAST);
+    if forecast.contacts.is_empty() {
+        return Ok(None);
+    }
+    fs::write(&path, forecast_csv(fleet, forecast)).at(&path).map(|()| Some(path))
+}
+
+/// Adds what the harness needs to play and watch the node, and writes its settings.
+pub fn write_settings(
+    dir: &Path,
+    settings: &mut Settings,
+    forecast: Option<PathBuf>,
+    event_log: PathBuf,
+    options: &Options,
+) -> Result<()> {
+    settings.forecast = forecast;
+    settings.policy = options.policy.clone();
+    settings.api.listen.set_port(0);
+    settings.api.address_file = Some(ADDRESS.into());
+    settings.rehearsal = Some(Rehearsal {
+        time_scale: options.time_scale,
+        data_scale: options.data_scale,
+        clock_file: Some(CLOCK.into()),
+        event_log: Some(event_log),
+    });
+    let path = dir.join(FILE_NAME);
+    let text = settings.to_toml().map_err(io::Error::other).at(&path)?;
+    // Settings that are being replaced must outlast a power cut. A fleet in a new folder need not wait.
+    if path.exists() { Ok(write_private(&path, &text)?) } else { fs::write(&path, text).at(&path) }
 }
 
 /// Ports on a loopback address that this process's id makes its own, so that no outgoing

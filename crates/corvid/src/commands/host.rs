@@ -4,14 +4,17 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use clap::builder::PossibleValuesParser;
 use corvid_core::fleet::Fleet;
 use corvid_deploy::{Hosts, Share};
 use corvid_emulator::Config;
 use corvid_formats::Scenario;
 use corvid_harness::Machine;
+use corvid_harness::rehearsal::Part;
 use corvid_kinds::synthetic::World;
 
 use super::emulate::{Replay, links_of};
+use super::run::progress;
 use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::interrupt::unless_interrupted;
 
@@ -19,11 +22,15 @@ use crate::interrupt::unless_interrupted;
 ///
 /// Start it on every machine of the hosts file that `corvid init` was given. It starts a node that
 /// ends again. It stops with its nodes at the scenario's end, or on SIGTERM or Ctrl-C.
+///
+/// With --play it also plays its nodes' puts, requests and faults, as `run` does, and serves the
+/// evidence to `corvid audit` until it is stopped. After a power cut, give the same command again.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   corvid host basin --address 10.0.0.4                            nodes that dial each other
-  corvid host basin --address 10.0.0.4 --scenario scenario.toml   nodes made with `init --radio`")]
+  corvid host basin --address 10.0.0.4 --scenario scenario.toml   nodes made with `init --radio`
+  corvid host basin --address 10.0.0.4 --scenario scenario.toml --play evidence")]
 pub struct Args {
     /// The folder that `corvid init` made. Of its nodes' folders, only this machine's are needed
     dir: PathBuf,
@@ -36,15 +43,26 @@ pub struct Args {
     /// Write the bytes of every contact, and the host's stalls, to this file as JSON
     #[arg(long, value_name = "FILE", requires = "scenario")]
     report: Option<PathBuf>,
+    /// Play this machine's part of the whole scenario, and keep the evidence in this folder
+    #[arg(long, value_name = "DIR", requires = "scenario", conflicts_with = "report")]
+    play: Option<PathBuf>,
+    /// How the played nodes choose what to run, move and claim
+    #[arg(long, value_name = "NAME", requires = "play",
+          value_parser = PossibleValuesParser::new(corvid_policy::NAMES))]
+    policy: Option<String>,
 }
 
 pub fn run(args: Args) -> Outcome {
-    let Share { fleet, hosts, nodes } = Share::read(&args.dir, &args.address).or_bad_input()?;
-    let machine = Machine::of(&args.dir, nodes, &env::current_exe()?).or_bad_input()?;
+    let share = Share::read(&args.dir, &args.address).or_bad_input()?;
+    let machine =
+        Machine::of(&args.dir, share.nodes.clone(), &env::current_exe()?).or_bad_input()?;
     let (mut world, mut replay) = (World::default(), None);
     if let Some(path) = &args.scenario {
-        let scenario = read_scenario(path, &fleet).or_bad_input()?;
-        let config = links(&scenario, &hosts, &args.address, &machine).or_bad_input()?;
+        let scenario = read_scenario(path, &share.fleet).or_bad_input()?;
+        let config = links(&scenario, &share.hosts, &args.address, &machine).or_bad_input()?;
+        if let Some(evidence) = &args.play {
+            return play(scenario, share, config, evidence, args.policy);
+        }
         let epoch = machine.nodes()[0].settings().mission_epoch;
         replay = Some(Replay::start(config, epoch, scenario.duration)?);
         (world.seed, world.runtime_noise) = (scenario.seed, scenario.runtime_noise);
@@ -69,6 +87,21 @@ pub fn run(args: Args) -> Outcome {
     drop(machine);
     ended?.transpose()?;
     replay.map_or(Ok(Exit::Done), |replay| replay.report(args.report.as_deref()))
+}
+
+fn play(
+    scenario: Scenario,
+    share: Share,
+    links: Config,
+    evidence: &Path,
+    policy: Option<String>,
+) -> Outcome {
+    let (count, show) = (share.nodes.len(), progress(scenario.duration)?);
+    let part = Part::check(scenario, share, evidence).or_bad_input()?;
+    eprintln!("Playing {count} nodes. Each logs to the node.log in its folder.");
+    let over = || eprintln!("The part is over. Stop this once `corvid audit` has its evidence.");
+    unless_interrupted(part.play(links, env::current_exe()?, policy, show, over))?.transpose()?;
+    Ok(Exit::Done)
 }
 
 fn read_scenario(path: &Path, fleet: &Fleet) -> anyhow::Result<Scenario> {

@@ -3,6 +3,8 @@
 
 mod amend;
 #[cfg(feature = "tools")]
+mod audit;
+#[cfg(feature = "tools")]
 mod bench;
 mod cancel;
 #[cfg(feature = "tools")]
@@ -133,6 +135,8 @@ commands! {
     Host => host,
     #[cfg(feature = "tools")]
     Emulate => emulate,
+    #[cfg(feature = "tools")]
+    Audit => audit,
     Nodes => nodes,
     Throttle => throttle,
     Forecast => forecast,

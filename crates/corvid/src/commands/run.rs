@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::builder::PossibleValuesParser;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
-use corvid_harness::rehearsal::{Progress, rehearse};
+use corvid_harness::rehearsal::{self, Progress, rehearse};
 use corvid_harness::{Workspace, hours_and_minutes};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -27,12 +27,8 @@ pub struct Args {
     /// Where the nodes keep their files: a new or empty folder, or that of an earlier run
     #[arg(long)]
     dir: PathBuf,
-    /// Write the full report here, as JSON
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
-    /// Write the report and the console's views here, as one web page
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
+    #[command(flatten)]
+    reports: Reports,
     /// How nodes choose what to run, move and claim
     #[arg(long, value_name = "NAME", default_value = corvid_policy::DEFAULT,
           value_parser = PossibleValuesParser::new(corvid_policy::NAMES))]
@@ -48,12 +44,20 @@ pub struct Args {
     data_scale: Option<u64>,
 }
 
+/// Where the outcome of a rehearsal goes, besides the terminal.
+#[derive(clap::Args)]
+pub struct Reports {
+    /// Write the full report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write the report and the console's views here, as one web page
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
 pub fn run(args: Args) -> Outcome {
     let scenario = read_scenario(&args).or_bad_input()?;
-    let reports: Vec<&Path> = args.html.iter().chain(&args.report).map(PathBuf::as_path).collect();
-    for path in &reports {
-        check_report_path(path, &args.dir).or_bad_input()?;
-    }
+    let reports = args.reports.check(&args.dir).or_bad_input()?;
     let _workspace = Workspace::claim(&args.dir, &reports).or_bad_input()?;
     scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let (nodes, real_s) =
@@ -66,20 +70,32 @@ pub fn run(args: Args) -> Outcome {
         eprintln!("Interrupted. Every node has been stopped, and no report was written.");
         return Ok(Exit::Interrupted);
     };
-    let json = serde_json::to_string_pretty(&outcome)? + "\n";
-    let write = |path: &PathBuf| {
-        fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
-    };
-    let written = args.report.as_ref().map_or(Ok(()), write);
-    // A reader that has gone must not change the verdict.
-    let _ = writeln!(io::stdout(), "{outcome}");
-    written?;
-    if let Some(path) = &args.html {
-        let title = format!("Rehearsal of {}", args.scenario.display());
-        let page = corvid_console::standalone(&title, &outcome, &outcome.chronicle)?;
-        fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+    args.reports.publish(&args.scenario, &outcome)
+}
+
+impl Reports {
+    /// Returns the files, if they can be written once `dir` has been made.
+    pub fn check(&self, dir: &Path) -> anyhow::Result<Vec<&Path>> {
+        let paths = self.html.iter().chain(&self.report).map(PathBuf::as_path);
+        paths.map(|path| check_report_path(path, dir).map(|()| path)).collect()
     }
-    Ok(if outcome.report.is_clean() { Exit::Done } else { Exit::Failed })
+
+    pub fn publish(&self, scenario: &Path, outcome: &rehearsal::Outcome) -> Outcome {
+        let json = serde_json::to_string_pretty(outcome)? + "\n";
+        let write = |path: &PathBuf| {
+            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let written = self.report.as_ref().map_or(Ok(()), write);
+        // A reader that has gone must not change the verdict.
+        let _ = writeln!(io::stdout(), "{outcome}");
+        written?;
+        if let Some(path) = &self.html {
+            let title = format!("Rehearsal of {}", scenario.display());
+            let page = corvid_console::standalone(&title, outcome, &outcome.chronicle)?;
+            fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(if outcome.is_clean() { Exit::Done } else { Exit::Failed })
+    }
 }
 
 fn read_scenario(args: &Args) -> anyhow::Result<Scenario> {
@@ -108,7 +124,7 @@ fn check_report_path(report: &Path, dir: &Path) -> anyhow::Result<()> {
     writable.with_context(|| format!("cannot write {}", report.display()))
 }
 
-fn progress(duration: Millis) -> anyhow::Result<impl FnMut(Progress)> {
+pub fn progress(duration: Millis) -> anyhow::Result<impl FnMut(Progress)> {
     let style = ProgressStyle::with_template("{bar:20} {msg}")?;
     let (bar, mut lines) = (ProgressBar::new(duration).with_style(style), 0);
     Ok(move |Progress { now, nodes_up, raw_items, tasks, results }| {

@@ -11,11 +11,13 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{MINUTE, Millis};
 use corvid_daemon::clock::host_ns;
 use corvid_formats::Scenario;
-use tokio::sync::watch;
+use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, block_in_place};
 
-use super::stage::Stage;
-use crate::error::Result;
+use super::notes::Note;
+use super::serving::Remote;
+use super::stage::{Presence, Stage, Stint};
+use crate::error::{Error, Result};
 use crate::starvation::Starvation;
 
 /// Up to this time scale every window is checked, and none is excused.
@@ -26,6 +28,8 @@ const SAMPLES_A_REAL_SECOND: f64 = 5.0;
 const WINDOW_PERIOD: Millis = 30 * MINUTE;
 /// A node that takes longer to give its tokens, in real time, has not answered.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How often another machine is asked whether a node runs, until it says so.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// A check that may start at `from`, and must be over by `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,10 +47,12 @@ pub struct Windows {
 }
 
 /// A window after which a node lacked something. A stall may outlast it, so it is judged at the end.
+#[derive(Serialize, Deserialize)]
 pub struct Disagreement {
     pub node: NodeId,
     pub during: Range<Millis>,
-    /// The longest that a thread of either node or the emulator waited for a processor meanwhile.
+    /// The longest that a thread of either node or the emulator waited for a processor meanwhile,
+    /// as far as they were on the machine that checked.
     pub starved: Millis,
     pub contact: evidence::Contact,
 }
@@ -103,9 +109,13 @@ fn without(spans: Vec<Range<Millis>>, gap: &Range<Millis>) -> Vec<Range<Millis>>
     spans.into_iter().flat_map(split).filter(|span| !span.is_empty()).collect()
 }
 
+/// Of a window's two nodes, the machine of the first checks it.
 pub async fn watch(stage: Arc<Stage>, windows: Windows) -> Result<()> {
     let mut checks = JoinSet::new();
-    for window in windows.chosen {
+    // An earlier start may have checked those that have opened.
+    let since = if stage.done.starts > 0 { stage.clock.now() } else { 0 };
+    let is_own = |window: &Window| stage.is_here(window.pair[0]) && window.from >= since;
+    for window in windows.chosen.into_iter().filter(is_own) {
         stage.clock.reach(window.from).await;
         checks.spawn(check(stage.clone(), window));
         while let Some(ended) = checks.try_join_next() {
@@ -128,7 +138,10 @@ async fn check(stage: Arc<Stage>, window: Window) -> Result<()> {
     let decode = |[own, other]: [Bytes; 2]| {
         let one = |node, bytes: Bytes| match postcard::from_bytes(&bytes) {
             Ok(snapshot) => Ok(Arc::new(snapshot)),
-            Err(cause) => Err(stage.node(node).error(format!("its tokens are garbled: {cause}"))),
+            Err(cause) => Err(Error::Node {
+                node: stage.name(node).into(),
+                cause: format!("its tokens are garbled: {cause}"),
+            }),
         };
         Result::Ok([one(node, own)?, one(peer, other)?])
     };
@@ -136,7 +149,7 @@ async fn check(stage: Arc<Stage>, window: Window) -> Result<()> {
         let (before, after) = (decode(before)?, decode(after)?);
         let contact = evidence::Contact { peer, before, after, stalled: false };
         if contact.gap(&stage.scenario.fleet).is_some() {
-            stage.notes.lock().disagreements.push(Disagreement { node, during, starved, contact });
+            stage.note(Note::Disagreement(Disagreement { node, during, starved, contact }.into()));
         } else {
             stage.saw(stage.clock.host_ns_at(during.end), node, Evidence::Agreed);
         }
@@ -163,7 +176,7 @@ enum Unsampled {
 async fn sample(stage: &Stage, window: Window) -> Sampled<Sample> {
     let [a, b] = window.pair;
     let pair = tokio::select! {
-        both = async { tokio::join!(stage.running(a), stage.running(b)) } => Pair(both.into()),
+        both = async { tokio::join!(End::running(stage, a), End::running(stage, b)) } => Pair(both.into()),
         () = stage.clock.reach(window.until) => return Err(Unsampled::Skipped),
     };
     let before = pair.tokens().await?;
@@ -173,7 +186,7 @@ async fn sample(stage: &Stage, window: Window) -> Sampled<Sample> {
         return Err(Unsampled::Skipped);
     }
 
-    let [a_pid, b_pid] = window.pair.map(|node| stage.node(node).pid());
+    let [a_pid, b_pid] = window.pair.map(|node| stage.fleet.find(node)?.pid());
     let path = [(a_pid, ""), (Some(std::process::id()), "emulator"), (b_pid, "")];
     let of = |(pid, threads): (Option<_>, _)| pid.map(|pid| Starvation::of(pid, threads));
     let starvation = || path.map(|process| of(process).unwrap_or_default());
@@ -181,28 +194,69 @@ async fn sample(stage: &Stage, window: Window) -> Sampled<Sample> {
     stage.clock.reach(during.end).await;
     let (after, later) = tokio::join!(pair.tokens(), async { starvation() });
     let after = after?;
-    stage.notes.lock().snapshot_lags.push(stage.clock.now().saturating_sub(during.end));
+    stage.note(Note::SnapshotLag(stage.clock.now().saturating_sub(during.end)));
     let starved_ns = later.iter().zip(&earlier).map(|(later, earlier)| later.ns_since(earlier));
     // The three may wait at the same time, and a sum would count that thrice.
     let starved = stage.clock.span(starved_ns.max().unwrap_or(0));
     Ok(Sample { during, starved, before, after })
 }
 
-/// Both ends of a contact, each with the news of its faults.
-struct Pair([(Client, watch::Receiver<Option<Client>>); 2]);
+/// One end of a contact, with the means to hear of its faults.
+enum End {
+    Here(Client, Presence),
+    There(Remote, NodeId, Stint),
+}
+
+impl End {
+    /// Waits until the node is running.
+    async fn running(stage: &Stage, node: NodeId) -> Self {
+        let Some(machine) = stage.elsewhere.get(&node) else {
+            let (client, presence) = stage.running(node).await;
+            return Self::Here(client, presence);
+        };
+        loop {
+            if let Ok(Some(stint)) = machine.stint(node).await {
+                return Self::There(machine.clone(), node, stint);
+            }
+            tokio::time::sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn tokens(&self) -> std::result::Result<Bytes, String> {
+        match self {
+            Self::Here(client, _) => client.tokens().await.map_err(|cause| cause.to_string()),
+            Self::There(machine, node, _) => machine.tokens(*node).await,
+        }
+    }
+
+    /// A fault is announced before it strikes. A machine that is silent is waited for, since only
+    /// it can say whether it lost power.
+    async fn was_interrupted(&self) -> bool {
+        match self {
+            Self::Here(_, presence) => presence.has_changed().unwrap_or(true),
+            Self::There(machine, node, stint) => loop {
+                match machine.stint(*node).await {
+                    Ok(present) => break present != Some(*stint),
+                    Err(_) => tokio::time::sleep(ASK_AGAIN).await,
+                }
+            },
+        }
+    }
+}
+
+struct Pair([End; 2]);
 
 impl Pair {
     async fn tokens(&self) -> Sampled<[Bytes; 2]> {
-        let [(a, _), (b, _)] = &self.0;
+        let [a, b] = &self.0;
         let both = async { tokio::try_join!(a.tokens(), b.tokens()) };
         let answers = tokio::time::timeout(PATIENCE, both).await;
-        // A fault is announced before it strikes.
-        if self.0.iter().any(|(_, presence)| presence.has_changed().unwrap_or(true)) {
+        if a.was_interrupted().await || b.was_interrupted().await {
             return Err(Unsampled::Skipped);
         }
         match answers {
             Ok(Ok(tokens)) => Ok(tokens.into()),
-            Ok(Err(error)) => Err(Unsampled::Unanswered(error.to_string())),
+            Ok(Err(cause)) => Err(Unsampled::Unanswered(cause)),
             Err(_) => Err(Unsampled::Unanswered(format!("no answer within {PATIENCE:?}"))),
         }
     }
@@ -273,8 +327,8 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let client = Client::new(listener.local_addr().unwrap(), "credential").unwrap();
         std::thread::spawn(move || listener.incoming().take(4).for_each(drop));
-        let presence = watch::Sender::new(Some(client.clone()));
-        let pair = Pair([(); 2].map(|()| (client.clone(), presence.subscribe())));
+        let presence = tokio::sync::watch::Sender::new(Some((client.clone(), Stint::default())));
+        let pair = Pair([(); 2].map(|()| End::Here(client.clone(), presence.subscribe())));
         assert!(matches!(pair.tokens().await, Err(Unsampled::Unanswered(_))));
         presence.send_replace(None);
         assert!(matches!(pair.tokens().await, Err(Unsampled::Skipped)));

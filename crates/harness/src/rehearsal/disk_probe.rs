@@ -7,15 +7,21 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use corvid_core::time::{Millis, SECOND};
+
+use super::notes::Note;
 use super::stage::Stage;
 use crate::error::{At, Result};
 
-const GAP: Duration = Duration::from_millis(10);
+/// Between syncs, and within these real times. More of them would take a slow disk from its nodes.
+const GAP: Millis = 2 * SECOND;
+const REAL_GAP: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
 const SHORTEST_STALL: Duration = Duration::from_millis(25);
 
 /// Notes each slow sync, until it is cancelled.
 pub async fn watch(stage: Arc<Stage>) -> Result<()> {
-    let dir = stage.fleet.world();
+    let dir = stage.fleet.nodes()[0].dir();
+    let gap = Duration::from_nanos(stage.clock.real_ns(GAP)).clamp(REAL_GAP.0, REAL_GAP.1);
     let file = Arc::new(tempfile::tempfile_in(dir).at(dir)?);
     loop {
         let (file, clock) = (file.clone(), stage.clock);
@@ -26,8 +32,8 @@ pub async fn watch(stage: Arc<Stage>) -> Result<()> {
         });
         let took = sync.await.expect("a sync neither panics nor is cancelled").at(dir)?;
         if took.end - took.start >= clock.span(SHORTEST_STALL.as_nanos() as u64) {
-            stage.notes.lock().disk_stalls.push(took);
+            stage.note(Note::DiskStall(took));
         }
-        tokio::time::sleep(GAP).await;
+        tokio::time::sleep(gap).await;
     }
 }

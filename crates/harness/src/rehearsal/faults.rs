@@ -15,6 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::task::block_in_place;
 
+use super::notes::Note;
 use super::stage::Stage;
 use crate::disk::Snapshot;
 use crate::error::{At, Result};
@@ -61,10 +62,13 @@ pub fn spoil_results(stage: &Stage) -> Result<()> {
     let spell = |fault: &Fault| {
         let FaultKind::WrongResults { share, lasting } = fault.kind else { return None };
         let [from_ns, to_ns] = [fault.at, fault.at + lasting].map(|at| stage.clock.host_ns_at(at));
-        stage.saw(from_ns, fault.node, Evidence::WrongResults { lasting });
+        if stage.done.starts == 0 {
+            stage.saw(from_ns, fault.node, Evidence::WrongResults { lasting });
+        }
         Some(WrongResults { node: fault.node, from_ns, to_ns, share })
     };
-    let wrong = stage.scenario.faults.iter().filter_map(spell).collect();
+    let own = stage.scenario.faults.iter().filter(|fault| stage.is_here(fault.node));
+    let wrong = own.filter_map(spell).collect();
     let (seed, runtime_noise) = (stage.scenario.seed, stage.scenario.runtime_noise);
     World { seed, runtime_noise, bias: stage.scenario.bias, wrong }
         .write(stage.fleet.world())
@@ -80,14 +84,23 @@ pub async fn play(stage: Arc<Stage>, node: NodeId) -> Result<()> {
         snapshots: HashMap::new(),
         rng: StdRng::seed_from_u64(stage.scenario.seed ^ (u64::from(node.0) << 48)),
     };
+    let mut cues = cues(&stage.scenario.faults, node).into_iter();
+    if stage.done.starts > 0 {
+        let played = stage.done.cues.get(&node).copied().unwrap_or(0);
+        cues.by_ref().take(played).try_for_each(|cue| victim.recall(cue))?;
+        stage.note(Note::Left(node, block_in_place(|| victim.node.intact_packs())?));
+    }
     stage.clock.reach(0).await;
-    victim.come_up().await?;
-    stage.notes.lock().all_up_at = stage.clock.now();
-    for cue in cues(&stage.scenario.faults, node) {
+    if victim.outages == 0 {
+        victim.come_up().await?;
+        stage.note(Note::Up(stage.clock.now()));
+    }
+    for cue in cues {
         victim.keep_up_until(cue.at).await?;
         // Even a fault that only freezes the node for a moment ends its contacts' windows.
         victim.announce(None);
         block_in_place(|| victim.suffer(cue))?;
+        stage.note(Note::Played(node));
         if victim.outages == 0 {
             victim.come_up().await?;
         }
@@ -107,7 +120,7 @@ struct Victim<'a> {
 
 impl Victim<'_> {
     fn announce(&self, client: Option<Client>) {
-        self.stage.presence[self.node.id().index()].send_replace(client);
+        self.stage.announce(self.node.id(), client);
     }
 
     fn saw(&self, evidence: Evidence) {
@@ -145,15 +158,45 @@ impl Victim<'_> {
             Phase::Prepare => drop(self.snapshots.insert(cue.fault, self.node.snapshot()?)),
             Phase::End => self.outages -= 1,
             Phase::Begin => {
-                self.outages += u32::from(fault.outage().is_some());
+                self.saw(Evidence::Fault(fault.kind));
+                self.bear(fault)?;
                 self.begin(cue.fault, fault.kind)?;
             }
         }
         Ok(())
     }
 
+    /// Restores what a cue that an earlier start played had left in memory.
+    fn recall(&mut self, cue: Cue) -> Result<()> {
+        let fault = self.stage.scenario.faults[cue.fault];
+        match cue.phase {
+            Phase::Prepare => drop(self.snapshots.insert(cue.fault, self.node.next_snapshot())),
+            Phase::End => self.outages -= 1,
+            Phase::Begin => {
+                self.snapshots.remove(&cue.fault);
+                self.bear(fault)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The part of a fault that lasts, and that is not on the node's disk.
+    fn bear(&mut self, fault: Fault) -> Result<()> {
+        self.outages += u32::from(fault.outage().is_some());
+        match fault.kind {
+            FaultKind::Destroy => _ = self.stage.counts.lock().destroyed.insert(fault.node),
+            FaultKind::Drift { ppm } => {
+                self.node.skew_clock(|clock| clock.drift_ppm = ppm.into())?
+            }
+            FaultKind::ClockJump { by_ms } => self.node.skew_clock(|clock| {
+                clock.wall_offset_ms = clock.wall_offset_ms.saturating_add(by_ms);
+            })?,
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn begin(&mut self, index: usize, kind: FaultKind) -> Result<()> {
-        self.saw(Evidence::Fault(kind));
         match kind {
             FaultKind::Crash { .. } => self.kill()?,
             FaultKind::Pause { .. } => self.node.pause()?,
@@ -168,15 +211,9 @@ impl Victim<'_> {
                 self.node.roll_back(&snapshot)?;
                 self.saw(Evidence::DiskReplaced(self.node.intact_packs()?));
             }
-            FaultKind::Drift { ppm } => {
-                self.node.skew_clock(|clock| clock.drift_ppm = ppm.into())?;
-                self.saw(Evidence::Drift { ppm: ppm.into() });
-            }
-            FaultKind::ClockJump { by_ms } => self.node.skew_clock(|clock| {
-                clock.wall_offset_ms = clock.wall_offset_ms.saturating_add(by_ms);
-            })?,
+            FaultKind::Drift { ppm } => self.saw(Evidence::Drift { ppm: ppm.into() }),
             FaultKind::Rot { share } => self.rot(share)?,
-            FaultKind::WrongResults { .. } => {}
+            FaultKind::ClockJump { .. } | FaultKind::WrongResults { .. } => {}
         }
         Ok(())
     }
@@ -185,7 +222,7 @@ impl Victim<'_> {
     fn kill(&self) -> Result<()> {
         self.node.kill();
         let (node, died_ns) = (self.node.id(), host_ns());
-        self.stage.notes.lock().deaths.push((node, died_ns));
+        self.stage.note(Note::Died(node, died_ns));
         self.stage.saw(died_ns, node, Evidence::Inspected(self.node.intact_packs()?));
         Ok(())
     }
@@ -196,7 +233,7 @@ impl Victim<'_> {
         for rotted in self.node.rot(share, &mut self.rng)? {
             self.saw(Evidence::Rotted(rotted.pack));
             if rotted.open {
-                self.stage.notes.lock().open_rot.push((self.node.id(), rotted));
+                self.stage.note(Note::OpenRot(self.node.id(), rotted.pack));
             }
         }
         Ok(())

@@ -8,6 +8,7 @@ use corvid_core::ids::{Hash, NodeId};
 use corvid_formats::scenario::RawItem;
 use corvid_kinds::synthetic::{raw_item, stored_size};
 
+use super::notes::Note;
 use super::stage::Stage;
 use crate::error::Result;
 
@@ -19,7 +20,9 @@ pub async fn play(stage: Arc<Stage>, node: NodeId) -> Result<()> {
     let outages = stage.outages(node);
     let appears = |item: &RawItem| !outages.iter().any(|outage| outage.contains(&item.at));
     let size = |item: &RawItem| stored_size(item.size, stage.scenario.data_scale);
-    let mut items = stage.scenario.production.items(node).filter(appears).peekable();
+    // What fell due while the machine had no power is put late.
+    let done = stage.done.puts.get(&node).copied().unwrap_or(0);
+    let mut items = stage.scenario.production.items(node).filter(appears).skip(done).peekable();
     while let Some(first) = items.next() {
         stage.clock.reach(first.at).await;
         let (now, mut bytes, mut batch) = (stage.clock.now(), size(&first), vec![first]);
@@ -67,11 +70,10 @@ async fn put(
 /// An item counts from when it was due, so a node that is slow to take it gains nothing.
 fn note(stage: &Stage, item: RawItem, bytes: &[u8], refusal: Option<Problem>) {
     let RawItem { at, node, name, .. } = item;
+    let lag = refusal.is_none().then(|| stage.clock.now().saturating_sub(at));
     let evidence = match refusal {
         None => {
-            let mut notes = stage.notes.lock();
-            notes.progress.raw_items += 1;
-            notes.put_lags.push(stage.clock.now().saturating_sub(at));
+            stage.counts.lock().progress.raw_items += 1;
             Evidence::Produced { name, hash: Hash::of(bytes) }
         }
         Some(problem) => {
@@ -82,4 +84,5 @@ fn note(stage: &Stage, item: RawItem, bytes: &[u8], refusal: Option<Problem>) {
         }
     };
     stage.saw(stage.clock.host_ns_at(at), node, evidence);
+    stage.note(Note::Put(node, lag));
 }

@@ -3,17 +3,27 @@
 //! Each node has its own players: an instrument, planners, a reader of results, and the faults.
 //! All but the faults reach it through its public API alone. They write down what they saw, and
 //! afterwards the audit gets that together with the logs and the disks, in true time.
+//!
+//! [`rehearse`] does both on one machine. On several, each plays its [`Part`] in the same way, and
+//! a [`Collector`] gathers what they wrote.
 
 mod agreement;
+mod clocks;
+mod collecting;
+mod deposition;
 mod disk_probe;
 mod faults;
+mod gauges;
 mod instrument;
+mod notes;
+mod part;
 mod planner;
 mod results;
+mod serving;
 mod stage;
 mod testimony;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,14 +31,19 @@ use std::{fmt, panic};
 
 use corvid_audit::Report;
 use corvid_audit::chronicle::Chronicle;
-use corvid_audit::costs::Cost;
-use corvid_audit::evidence::Totals;
+use corvid_audit::evidence::Evidence;
 use corvid_core::time::Millis;
+use corvid_daemon::clock::host_ns;
 use corvid_formats::Scenario;
+use rayon::prelude::*;
 use serde::Serialize;
 use tokio::task::{JoinSet, block_in_place};
 
+pub use self::collecting::Collector;
+use self::notes::{Done, Folder, Note};
+pub use self::part::Part;
 use self::stage::Stage;
+use self::testimony::Source;
 use crate::error::Result;
 use crate::fleet::{Links, LocalFleet, Options};
 use crate::node::LocalNode;
@@ -75,6 +90,34 @@ pub struct Conduct {
     /// Nodes that ended by themselves, and requests that were refused.
     pub mishaps: Vec<String>,
     pub late_windows: Vec<LateWindow>,
+    /// Empty for a run on one machine.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<MachineConduct>,
+}
+
+/// How one of several machines played its part. Its clock's figures are in real time.
+#[derive(Clone, Debug, Serialize)]
+pub struct MachineConduct {
+    pub host: String,
+    pub nodes: usize,
+    /// More than one after a power cut.
+    pub starts: usize,
+    /// It played to its end, and the audit has all that it wrote.
+    pub complete: bool,
+    /// Against the auditor's clock, in its first start.
+    pub clock_behind_ms: f64,
+    pub clock_drift_ppm: f64,
+    /// How well its clock is known. `None` if a start was never measured, and was taken on trust.
+    pub clock_error_ms: Option<f64>,
+    /// How long it held its emulator up in all, in mission time.
+    pub stalled_s: f64,
+}
+
+impl Outcome {
+    /// An audit that lacks some of a machine's evidence proves nothing.
+    pub fn is_clean(&self) -> bool {
+        self.report.is_clean() && self.rehearsal.machines.iter().all(|machine| machine.complete)
+    }
 }
 
 /// Sixty seconds of contact after which two nodes did not agree.
@@ -104,11 +147,23 @@ pub async fn rehearse(
     dir: &Path,
     program: PathBuf,
     policy: Option<String>,
-    mut show: impl FnMut(Progress),
+    show: impl FnMut(Progress),
 ) -> Result<Outcome> {
-    let began = Instant::now();
-    let windows = agreement::Windows::of(&scenario);
-    let options = Options {
+    let (began, options) = (Instant::now(), options(&scenario, program, policy));
+    let fleet = block_in_place(|| LocalFleet::lay_out(dir, &scenario.fleet_path, options))?;
+    let folder = Folder(dir.into());
+    let stage = Arc::new(Stage::new(scenario, fleet, &folder, HashMap::new(), Done::default())?);
+    play(&stage, show).await?;
+
+    let nodes = stage.scenario.fleet.ids().collect();
+    let source = Source { host: None, nodes, starts: vec![(folder, None)] };
+    let mut outcome = block_in_place(|| testimony::audit(&stage.scenario, vec![source]))?;
+    outcome.rehearsal.real_s = began.elapsed().as_secs_f64();
+    Ok(outcome)
+}
+
+fn options(scenario: &Scenario, program: PathBuf, policy: Option<String>) -> Options {
+    Options {
         program,
         links: Links::Trace(scenario.contacts.clone()),
         forecast: scenario.forecast.clone(),
@@ -118,28 +173,38 @@ pub async fn rehearse(
         seed: scenario.seed,
         runtime_noise: scenario.runtime_noise,
         bias: scenario.bias,
-    };
-    let fleet = block_in_place(|| LocalFleet::launch(dir, &scenario.fleet_path, options))?;
-    let stage = Arc::new(Stage::new(scenario, fleet));
-    let _curtain = Curtain(&stage);
-    faults::spoil_results(&stage)?;
+    }
+}
 
+/// Plays this machine's nodes until the scenario ends or has destroyed them all, and leaves the
+/// evidence in its files.
+async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> {
+    let _curtain = Curtain(stage);
+    faults::spoil_results(stage)?;
+    // After a power cut, each node's disk is read before it starts.
+    if stage.done.starts == 0 {
+        block_in_place(|| stage.fleet.spawn_all())?;
+    }
     let mut players = JoinSet::new();
-    for node in stage.scenario.fleet.ids() {
+    for node in stage.fleet.nodes().iter().map(LocalNode::id) {
         players.spawn(faults::play(stage.clone(), node));
         players.spawn(instrument::play(stage.clone(), node));
         players.spawn(results::follow(stage.clone(), node));
     }
-    for requests in planner::queues(&stage.scenario) {
+    for requests in planner::queues(stage) {
         players.spawn(planner::play(stage.clone(), requests));
     }
-    let (agreement_windows, agreement_stride) = (windows.all, windows.stride);
-    let chosen_windows = windows.chosen();
-    players.spawn(agreement::watch(stage.clone(), windows));
+    let watcher = stage.clone();
+    players.spawn(async move {
+        let windows = block_in_place(|| agreement::Windows::of(&watcher.scenario));
+        agreement::watch(watcher, windows).await
+    });
     players.spawn(disk_probe::watch(stage.clone()));
+    players.spawn(gauges::watch(stage.clone()));
 
     let mut ticks = tokio::time::interval(PROGRESS_PERIOD);
-    loop {
+    let has_nodes = || stage.counts.lock().destroyed.len() < stage.fleet.nodes().len();
+    while has_nodes() && !stage.notebook.has_failed() {
         tokio::select! {
             () = stage.clock.reach(stage.scenario.duration) => break,
             _ = ticks.tick() => show(stage.progress()),
@@ -148,22 +213,29 @@ pub async fn rehearse(
             }
         }
     }
-    show(Progress { now: stage.scenario.duration, ..stage.progress() });
+    show(Progress { now: stage.clock.now().min(stage.scenario.duration), ..stage.progress() });
     players.shutdown().await;
     let submitters: BTreeSet<_> = stage.scenario.submissions.iter().map(|it| it.node).collect();
     for node in submitters {
         // Without an answer the audit has only the log, which can make it stricter but not laxer.
-        let _ = tokio::time::timeout(LAST_CALL, results::ask_for_flags(&stage, node)).await;
+        let _ = tokio::time::timeout(LAST_CALL, results::ask_for_flags(stage, node)).await;
     }
-    block_in_place(|| stage.fleet.kill_all());
+    block_in_place(|| end(stage))
+}
 
-    let totals = totals(&stage.fleet);
-    let (report, chronicle, conduct) = block_in_place(|| testimony::audit(&stage, totals))?;
-    let real_s = began.elapsed().as_secs_f64();
-    let skipped_windows = chosen_windows - report.contacts_checked as usize;
-    let rehearsal =
-        Conduct { real_s, agreement_windows, agreement_stride, skipped_windows, ..conduct };
-    Ok(Outcome { report, rehearsal, chronicle })
+/// Kills the nodes, and notes what is on their disks.
+fn end(stage: &Stage) -> Result<()> {
+    stage.scenario.fleet.ids().for_each(|node| stage.announce(node, None));
+    stage.fleet.kill_all();
+    let end_ns = host_ns();
+    gauges::read(stage);
+    stage.fleet.nodes().par_iter().try_for_each(|node| {
+        node.intact_packs().map(|packs| stage.saw(end_ns, node.id(), Evidence::Inspected(packs)))
+    })?;
+    stage.note(Note::Ended);
+    stage.notebook.close()?;
+    stage.over.set(()).expect("a stage is played once");
+    Ok(())
 }
 
 /// Ends the processes at once, though players that are being cancelled still share the fleet.
@@ -172,23 +244,6 @@ struct Curtain<'a>(&'a Stage);
 impl Drop for Curtain<'_> {
     fn drop(&mut self) {
         self.0.fleet.kill_all();
-    }
-}
-
-fn totals(fleet: &LocalFleet) -> Totals {
-    let cost = |node: &LocalNode| Cost { metadata_bytes: 0, process: Some(node.footprint()) };
-    let mut costs: Vec<_> = fleet.nodes().iter().map(cost).collect();
-    for contact in fleet.emulator().contacts() {
-        for node in [contact.a, contact.b] {
-            costs[node.index()].metadata_bytes += contact.traffic.metadata_bytes;
-        }
-    }
-    let traffic = fleet.emulator().traffic();
-    Totals {
-        payload_bytes: traffic.payload_bytes,
-        metadata_bytes: traffic.metadata_bytes,
-        costs,
-        ..Totals::default()
     }
 }
 
@@ -206,6 +261,22 @@ impl fmt::Display for Outcome {
             "agreement   checked in {} of {} windows, {} excused by a stall",
             report.contacts_checked, rehearsal.agreement_windows, report.late_agreements
         )?;
+        if let Some(error) =
+            rehearsal.machines.iter().filter_map(|it| it.clock_error_ms).reduce(f64::max)
+        {
+            writeln!(
+                f,
+                "machines    {}, with clocks known to {error:.1} ms",
+                rehearsal.machines.len()
+            )?;
+        }
+        for MachineConduct { host, complete, clock_error_ms, .. } in &rehearsal.machines {
+            if !complete {
+                writeln!(f, "INCOMPLETE  some of the evidence of {host} is missing")?;
+            } else if clock_error_ms.is_none() {
+                writeln!(f, "machines    the clock of {host} was not always measured")?;
+            }
+        }
         for mishap in &rehearsal.mishaps {
             writeln!(f, "mishap      {mishap}")?;
         }

@@ -11,9 +11,9 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io;
 use corvid_daemon::clock::host_ns;
-use corvid_formats::Scenario;
 use corvid_formats::scenario::{Ask, Request};
 
+use super::notes::Note;
 use super::results::from_hex;
 use super::stage::{RETRY_AFTER, Stage};
 use crate::error::Result;
@@ -22,22 +22,26 @@ use crate::setup::{FORECAST, forecast_csv};
 /// Few enough that the longest names fit a request.
 const NAMES_A_CALL: usize = limits::ITEMS / 2;
 
-/// Requests that must be made in order. Orders for a plan that has yet to reach their node wait
-/// for it, so they queue apart from the node's other requests.
-pub fn queues(scenario: &Scenario) -> impl Iterator<Item = Vec<Request>> + use<> {
+/// The indexes of this machine's requests that must be made in order. Orders for a plan that has yet
+/// to reach their node wait for it, so they queue apart from the node's other requests.
+pub fn queues(stage: &Stage) -> impl Iterator<Item = Vec<usize>> + use<> {
     let mut queues: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for request in &scenario.requests {
+    for (index, request) in stage.scenario.requests.iter().enumerate() {
+        if !stage.is_here(request.node) || stage.done.requests.contains(&index) {
+            continue;
+        }
         let plan = match request.ask {
             Ask::Order { submission, .. } => Some(submission),
             _ => None,
         };
-        queues.entry((request.node, plan)).or_default().push(request.clone());
+        queues.entry((request.node, plan)).or_default().push(index);
     }
     queues.into_values()
 }
 
-pub async fn play(stage: Arc<Stage>, requests: Vec<Request>) -> Result<()> {
-    for Request { at, node, ask } in requests {
+pub async fn play(stage: Arc<Stage>, requests: Vec<usize>) -> Result<()> {
+    for index in requests {
+        let Request { at, node, ask } = stage.scenario.requests[index].clone();
         stage.clock.reach(at).await;
         let verdict = match ask {
             Ask::Submit(submission) => submit(&stage, node, submission).await,
@@ -63,13 +67,14 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<Request>) -> Result<()> {
             Ask::Seal { prefix } => seal(&stage, node, prefix).await,
             Ask::Retire(lost) => {
                 // A peer may not yet have noticed that the destroyed node's link is dead.
-                let retire = &Retire { node: stage.node(lost).name().to_owned(), linked: true };
+                let retire = &Retire { node: stage.name(lost).to_owned(), linked: true };
                 stage.ask(node, |client| async move { client.retire(retire).await }).await.map(drop)
             }
         };
         if let Err(problem) = verdict {
             stage.mishap(node, format!("refused a request: {problem}"));
         }
+        stage.note(Note::Asked(index));
     }
     Ok(())
 }
@@ -91,7 +96,7 @@ async fn submit(stage: &Stage, node: NodeId, submission: usize) -> Verdict {
     if stage.plan_ids[submission].set(answer.plan).is_ok() {
         stage.saw(sent_ns, node, Evidence::Submitted { submission, plan });
         let repeats = stage.scenario.repeats(submission, 0..=u32::MAX).len();
-        stage.notes.lock().progress.tasks += u64::from(answer.tasks) * repeats as u64;
+        stage.counts.lock().progress.tasks += u64::from(answer.tasks) * repeats as u64;
     }
     Ok(())
 }
@@ -143,7 +148,11 @@ async fn give_order(
         Some((repeat, numbers)) => {
             format!("{}-{}..{}", repeat.name, numbers.start(), numbers.end())
         }
-        None => stage.plan_ids[submission].wait().await.clone(),
+        None if stage.is_here(stage.scenario.submissions[submission].node) => {
+            stage.plan_ids[submission].wait().await.clone()
+        }
+        // Only the machine that submits a plan learns its id.
+        None => plan.def().name.clone(),
     };
     for tasks in selections {
         let order = &Order { tasks, action: action.clone() };

@@ -63,13 +63,13 @@ pub async fn follow(stage: Arc<Stage>, node: NodeId) -> Result<()> {
         let query = &FeedQuery { cursor: cursor.take(), wait_ms };
         let feed = stage.ask(node, |client| async move { client.feed(query).await }).await;
         let feed = feed.map_err(|problem| stage.node(node).error(format!("feed: {problem}")))?;
-        stage.notes.lock().missed_feed_events += feed.missed;
+        stage.counts.lock().missed_feed_events += feed.missed;
         cursor = Some(feed.cursor);
 
         let news: Option<Vec<_>> = feed.events.into_iter().map(Announced::parse).collect();
         let mut news = news.ok_or_else(|| stage.node(node).error("its feed is garbled"))?;
         news.retain(|result| heard.insert((result.task, result.hash, result.is_final)));
-        stage.notes.lock().unread_results += news.len() as u64;
+        stage.counts.lock().unread_results += news.len() as u64;
         if last_reread.elapsed() >= REREAD_PERIOD {
             news.append(&mut unread);
             last_reread = Instant::now();
@@ -90,7 +90,7 @@ pub async fn follow(stage: Arc<Stage>, node: NodeId) -> Result<()> {
 /// Asks a node which tasks are flagged. A kill between a commit and its log entry hides a flag from
 /// the log, and it is not announced again.
 pub async fn ask_for_flags(stage: &Stage, node: NodeId) -> Option<()> {
-    let client = stage.presence[node.index()].borrow().clone()?;
+    let client = stage.presence(node)?.0;
     let mut query = FlagsQuery { stale: true, ..FlagsQuery::default() };
     loop {
         let page = client.flags(&query).await.ok()?.answer;
@@ -111,10 +111,10 @@ fn note(stage: &Stage, node: NodeId, host_ns: u64, result: &Announced, read: Has
         // The client was told two things, and the audit must hear both.
         stage.saw(host_ns, node, Evidence::Told(result.notice(result.hash)));
     }
-    let mut notes = stage.notes.lock();
-    notes.unread_results -= 1;
-    let counts = result.is_final && notes.accepted.insert(result.task);
-    notes.progress.results += u64::from(counts);
+    let mut counts = stage.counts.lock();
+    counts.unread_results -= 1;
+    let is_new = result.is_final && counts.accepted.insert(result.task);
+    counts.progress.results += u64::from(is_new);
 }
 
 /// The hash of the bytes that the node serves for each result, if it serves any.

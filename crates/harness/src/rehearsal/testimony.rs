@@ -1,101 +1,198 @@
-//! Gathers the logs, the disks and the players' notes, and hands them to the audit in true order.
+//! Merges what every machine wrote down, and hands it to the audit in true order.
 
-use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use corvid_audit::chronicle::Chronicle;
-use corvid_audit::evidence::{self, AGREEMENT_TIME, Answer, Evidence, Totals};
+use corvid_audit::Auditor;
+use corvid_audit::costs::Cost;
+use corvid_audit::evidence::{AGREEMENT_TIME, Answer, Evidence, Totals};
 use corvid_audit::report::Percentiles;
-use corvid_audit::{Auditor, Report};
-use corvid_core::ids::{NodeId, PackId};
-use corvid_core::io::Notice;
-use corvid_core::pack::SharedManifest;
+use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
-use corvid_daemon::clock::host_ns;
-use corvid_daemon::event_log::{Entry, Event};
 use corvid_formats::Scenario;
-use corvid_kinds::synthetic::{Run, answer_hash, read_runs, runtime_factor, stored_size};
-use parking_lot::Mutex;
+use corvid_formats::scenario::FaultKind;
+use corvid_kinds::synthetic::{answer_hash, stored_size};
 use rayon::prelude::*;
 
-use super::agreement::{Disagreement, excuses, longest_stall, stalled};
-use super::stage::{Sighting, Stage};
-use super::{Conduct, LateWindow};
-use crate::error::{At, Result};
-use crate::node::LocalNode;
+use super::agreement::{Disagreement, Windows, excuses, longest_stall, stalled};
+use super::clocks::TrueTime;
+use super::deposition::{Dated, Deposition, Manifests, Timeline};
+use super::notes::Folder;
+use super::{Conduct, LateWindow, MachineConduct, Outcome};
+use crate::clock::Scale;
+use crate::error::Result;
 
-/// How far apart two processes' readings of one moment can be, in real milliseconds.
-const TIMESTAMP_ERROR_MS: f64 = 2.0;
+/// How far apart two processes' readings of one moment can be on one machine.
+const TIMESTAMP_ERROR_NS: i64 = 2_000_000;
 
-/// Call when every node is dead.
-pub fn audit(stage: &Stage, totals: Totals) -> Result<(Report, Chronicle, Conduct)> {
-    let end_ns = host_ns();
-    let notes = std::mem::take(&mut *stage.notes.lock());
-    let manifests = Manifests::default();
-    let question = |node: &LocalNode| {
-        let own_rot = notes.open_rot.iter().filter(|(victim, _)| *victim == node.id());
-        let mut witness = Witness {
-            stage,
-            node: node.id(),
-            manifests: &manifests,
-            open_rot: own_rot.map(|(_, rotted)| rotted.pack).collect(),
-            sightings: Vec::new(),
-            timeline: Timeline::default(),
-        };
-        node.events()?.into_iter().for_each(|entry| witness.read(entry));
-        let packs = node.intact_packs()?.into_iter().map(|pack| manifests.share(pack));
-        witness.saw(end_ns, Evidence::Inspected(packs.collect()));
-        Ok((witness.sightings, witness.timeline))
-    };
-    let slack = (TIMESTAMP_ERROR_MS * stage.scenario.time_scale).ceil() as Millis;
-    let (answers, (runs, mut auditor)) = rayon::join(
-        || stage.fleet.nodes().par_iter().map(question).collect::<Result<Vec<_>>>(),
-        || {
-            rayon::join(
-                || read_runs(stage.fleet.world()).at(stage.fleet.world()),
-                || Auditor::new(&stage.scenario, right_answers(&stage.scenario), slack),
-            )
-        },
+/// Where one machine's evidence is.
+pub struct Source {
+    /// `None` if the whole run was here.
+    pub host: Option<String>,
+    pub nodes: Vec<NodeId>,
+    /// In order, each with its clock if that was measured.
+    pub starts: Vec<(Folder, Option<TrueTime>)>,
+}
+
+/// Leaves `real_s` to the caller.
+pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
+    let (scale, manifests) = (Scale(scenario.time_scale), Manifests::default());
+    let errors = sources.iter().flat_map(|it| &it.starts).filter_map(|(_, time)| time.as_ref());
+    let error_ns = errors.map(|time| time.error_ns).max().unwrap_or(0);
+    let slack = scale.mission(TIMESTAMP_ERROR_NS + 2 * error_ns).max(1);
+    let read = |source| Machine::read(scenario, source, &manifests);
+    let (machines, mut auditor) = rayon::join(
+        || sources.into_par_iter().map(read).collect::<Result<Vec<_>>>(),
+        || Auditor::new(scenario, right_answers(scenario), slack),
     );
-    let (logged, timelines): (Vec<_>, Vec<_>) = answers?.into_iter().unzip();
+    let mut machines = machines?;
 
-    let mut sightings = notes.sightings;
-    sightings.extend(logged.into_iter().flatten());
-    sightings.extend(runs?.into_iter().map(|run| ran(stage, run, &notes.deaths, end_ns)));
-
-    let (time_scale, data_scale) = (stage.scenario.time_scale, stage.scenario.data_scale);
-    let emulator_stalls = stage.fleet.emulator().stalls();
+    let mut evidence = Vec::new();
+    machines.iter_mut().for_each(|machine| machine.testify(scenario, &mut evidence));
     let mut late_windows = Vec::new();
-    for late in notes.disagreements {
-        let window = explain(stage, &late, &timelines, &[&emulator_stalls, &notes.disk_stalls]);
+    let starts = machines.iter_mut().flat_map(|machine| &mut machine.starts);
+    let mut disagreements = Vec::from_iter(starts.flat_map(|it| it.disagreements.drain(..)));
+    disagreements.sort_by_key(|late| late.during.start);
+    for late in disagreements {
+        let window = explain(scenario, &late, &machines);
         let Disagreement { node, during, mut contact, .. } = late;
         contact.stalled = window.excused;
         late_windows.push(window);
-        let (host_ns, evidence) =
-            (stage.clock.host_ns_at(during.end), Evidence::Contact(contact.into()));
-        sightings.push(Sighting { host_ns, node, evidence });
+        let at_ns = scale.real_ns(during.end);
+        evidence.push(Dated { at_ns, node, evidence: Evidence::Contact(contact.into()) });
     }
 
     // Stable, because a log's entries can share a stamp.
-    sightings.par_sort_by_key(|sighting| sighting.host_ns);
-    for Sighting { host_ns, node, evidence } in sightings {
-        auditor.observe(stage.clock.at_host_ns(host_ns), node, evidence);
+    evidence.par_sort_by_key(|dated| dated.at_ns);
+    for Dated { at_ns, node, evidence } in evidence {
+        auditor.observe(scale.mission(at_ns), node, evidence);
     }
-    let conduct = Conduct {
-        time_scale,
-        data_scale,
-        snapshot_lag_p99_s: Percentiles::of(notes.snapshot_lags).p99,
-        start_lag_s: notes.all_up_at as f64 / 1e3,
-        put_lag_p99_s: Percentiles::of(notes.put_lags).p99,
-        stalled_s: emulator_stalls.iter().map(|s| s.end - s.start).sum::<Millis>() as f64 / 1e3,
-        unread_results: notes.unread_results,
-        missed_feed_events: notes.missed_feed_events,
+    let chronicle = auditor.chronicle(scenario, scenario.data_scale);
+    let report = auditor.finish(totals(scenario, &machines));
+    let windows = Windows::of(scenario);
+    let rehearsal = Conduct {
+        agreement_windows: windows.all,
+        agreement_stride: windows.stride,
+        skipped_windows: windows.chosen().saturating_sub(report.contacts_checked as usize),
         late_windows,
-        mishaps: notes.mishaps,
-        ..Conduct::default()
+        ..conduct(scenario, &machines)
     };
-    let chronicle = auditor.chronicle(&stage.scenario, data_scale);
-    Ok((auditor.finish(totals), chronicle, conduct))
+    Ok(Outcome { report, rehearsal, chronicle })
+}
+
+struct Machine {
+    host: Option<String>,
+    nodes: Vec<NodeId>,
+    starts: Vec<Deposition>,
+}
+
+impl Machine {
+    fn read(scenario: &Scenario, source: Source, manifests: &Manifests) -> Result<Self> {
+        let Source { host, nodes, starts } = source;
+        let read = |(folder, time)| Deposition::read(scenario, &nodes, &folder, time, manifests);
+        let starts = starts.into_iter().map(read).filter_map(Result::transpose);
+        Ok(Self { starts: starts.collect::<Result<_>>()?, host, nodes })
+    }
+
+    /// Gives up its evidence, with what the nodes could not know: how the machine's clock drifted,
+    /// and when it lost power.
+    fn testify(&mut self, scenario: &Scenario, all: &mut Vec<Dated>) {
+        let (scale, mut cut_ns) = (Scale(scenario.time_scale), None);
+        for start in &mut self.starts {
+            let began_ns = start.span_ns.start;
+            for &node in self.nodes.iter().filter(|_| start.drift_ppm != 0.0) {
+                let ppm = start.drift_ppm + planted_drift(scenario, node, scale.mission(began_ns));
+                all.push(Dated { at_ns: began_ns, node, evidence: Evidence::Drift { ppm } });
+            }
+            // The disks show what the logs could not say: the commits of the last moment, and any
+            // write that was counted on without having been synced.
+            for (at_ns, (node, packs)) in cut_ns.into_iter().cycle().zip(start.left.drain(..)) {
+                let at = scale.mission(at_ns);
+                if !scenario.outages(node).any(|outage| outage.contains(&at)) {
+                    let crash = FaultKind::Crash { lasting: scale.mission(began_ns - at_ns) };
+                    all.push(Dated { at_ns, node, evidence: Evidence::Fault(crash) });
+                }
+                all.push(Dated { at_ns, node, evidence: Evidence::Inspected(packs) });
+            }
+            all.append(&mut std::mem::take(&mut start.evidence));
+            cut_ns = (!start.ended).then_some(start.span_ns.end);
+        }
+    }
+
+    fn stalled_s(&self) -> f64 {
+        let stalls = self.starts.iter().flat_map(|start| &start.link_stalls);
+        seconds(stalls.map(|stall| stall.end - stall.start).sum())
+    }
+
+    fn conduct(&self) -> Option<MachineConduct> {
+        let millis = |ns: i64| ns as f64 / 1e6;
+        let errors: Option<Vec<_>> = self.starts.iter().map(|start| start.error_ns).collect();
+        Some(MachineConduct {
+            host: self.host.clone()?,
+            nodes: self.nodes.len(),
+            starts: self.starts.len(),
+            complete: self.starts.last().is_some_and(|last| last.ended),
+            clock_behind_ms: self.starts.first().map_or(0.0, |first| millis(first.behind_ns)),
+            clock_drift_ppm: self.starts.first().map_or(0.0, |first| first.drift_ppm),
+            clock_error_ms: errors.and_then(|errors| errors.into_iter().max()).map(millis),
+            stalled_s: self.stalled_s(),
+        })
+    }
+}
+
+/// The drift that the scenario has given the node by then.
+fn planted_drift(scenario: &Scenario, node: NodeId, at: Millis) -> f64 {
+    let mut earlier = scenario.faults.iter().rev().filter(|it| it.node == node && it.at < at);
+    let ppm = earlier.find_map(|fault| match fault.kind {
+        FaultKind::Drift { ppm } => Some(ppm),
+        _ => None,
+    });
+    ppm.map_or(0.0, f64::from)
+}
+
+fn seconds(span: Millis) -> f64 {
+    span as f64 / 1e3
+}
+
+fn conduct(scenario: &Scenario, machines: &[Machine]) -> Conduct {
+    let starts = || machines.iter().flat_map(|machine| &machine.starts);
+    let p99 = |lags: fn(&Deposition) -> &Vec<Millis>| {
+        Percentiles::of(starts().flat_map(lags).copied().collect()).p99
+    };
+    let firsts = machines.iter().filter_map(|machine| machine.starts.first());
+    // After a power cut, a node announces its results again.
+    let lasts = machines.iter().filter_map(|machine| machine.starts.last());
+    Conduct {
+        time_scale: scenario.time_scale,
+        data_scale: scenario.data_scale,
+        snapshot_lag_p99_s: p99(|start| &start.snapshot_lags),
+        put_lag_p99_s: p99(|start| &start.put_lags),
+        start_lag_s: seconds(firsts.flat_map(|start| &start.ups).copied().max().unwrap_or(0)),
+        stalled_s: machines.iter().map(Machine::stalled_s).fold(0.0, f64::max),
+        unread_results: lasts.map(|start| start.gauges.unread_results).sum(),
+        missed_feed_events: starts().map(|start| start.gauges.missed_feed_events).sum(),
+        mishaps: starts().flat_map(|start| &start.mishaps).cloned().collect(),
+        machines: machines.iter().filter_map(Machine::conduct).collect(),
+        ..Conduct::default()
+    }
+}
+
+fn totals(scenario: &Scenario, machines: &[Machine]) -> Totals {
+    let costs = vec![Cost::default(); scenario.fleet.nodes.len()];
+    let mut totals = Totals { costs, ..Totals::default() };
+    for gauges in machines.iter().flat_map(|machine| &machine.starts).map(|start| &start.gauges) {
+        totals.payload_bytes += gauges.traffic.payload_bytes;
+        totals.metadata_bytes += gauges.traffic.metadata_bytes;
+        for (node, bytes) in &gauges.metadata_bytes {
+            totals.costs[node.index()].metadata_bytes += bytes;
+        }
+        for (node, footprint) in &gauges.footprints {
+            let sum = totals.costs[node.index()].process.get_or_insert_default();
+            sum.peak_rss_bytes = sum.peak_rss_bytes.max(footprint.peak_rss_bytes);
+            sum.cpu_ms += footprint.cpu_ms;
+            sum.records_bytes = footprint.records_bytes;
+        }
+    }
+    totals
 }
 
 fn right_answers(scenario: &Scenario) -> Answer {
@@ -109,113 +206,36 @@ fn right_answers(scenario: &Scenario) -> Answer {
 }
 
 /// Says where a late window's time went, as far as that was measured. Nothing that a node says of
-/// itself is an excuse: only the `stalls` of the host, and the kernel's count of waits.
+/// itself is an excuse: only the stalls of the two nodes' hosts, and the kernel's count of waits.
 fn explain(
-    stage: &Stage,
+    scenario: &Scenario,
     Disagreement { node, during, starved, contact }: &Disagreement,
-    timelines: &[Timeline],
-    stalls: &[&[Range<Millis>]],
+    machines: &[Machine],
 ) -> LateWindow {
     let pair = [*node, contact.peer];
-    let [own, other] = pair.map(|node| &timelines[node.index()]);
-    let longest = longest_stall(during, stalls);
-    let sessions = own.sessions.iter().chain(&other.sessions);
+    let hosts = machines.iter().filter(|it| pair.iter().any(|node| it.nodes.contains(node)));
+    let starts = hosts.flat_map(|machine| &machine.starts);
+    let stalls = starts.clone().flat_map(|it| [&it.link_stalls[..], &it.disk_stalls]);
+    let stalls = Vec::from_iter(stalls);
+    let timelines = starts.flat_map(|start| &start.timelines).filter(|it| pair.contains(&it.0));
+    let timelines = timelines.map(|(_, timeline)| timeline);
+    let spent = |spans: fn(&Timeline) -> &[Range<Millis>]| {
+        seconds(stalled(during, &Vec::from_iter(timelines.clone().map(spans))))
+    };
+    let longest = longest_stall(during, &stalls);
+    let sessions = timelines.clone().flat_map(|timeline| &timeline.sessions);
     // A session that began too late must not look like one that was up all along.
     let near = during.start..during.end + AGREEMENT_TIME;
     let linked = sessions.filter(|(peer, at)| pair.contains(peer) && near.contains(at));
-    let seconds = |span: Millis| span as f64 / 1e3;
     LateWindow {
-        nodes: pair.map(|node| stage.node(node).name().to_owned()),
+        nodes: pair.map(|node| scenario.fleet.node(node).name.clone()),
         from_s: seconds(during.start),
         linked_after_s: linked.map(|(_, at)| at - during.start).max().map(seconds),
         starved_s: seconds(*starved),
-        stalled_s: seconds(stalled(during, stalls)),
+        stalled_s: seconds(stalled(during, &stalls)),
         longest_stall_s: seconds(longest),
-        busy_s: seconds(stalled(during, &[&own.long_turns, &other.long_turns])),
-        committing_s: seconds(stalled(during, &[&own.slow_commits, &other.slow_commits])),
-        excused: excuses(stage.scenario.time_scale, longest.max(*starved)),
+        busy_s: spent(|timeline| &timeline.long_turns),
+        committing_s: spent(|timeline| &timeline.slow_commits),
+        excused: excuses(scenario.time_scale, longest.max(*starved)),
     }
-}
-
-/// What a node's log says of its own delays and its links.
-#[derive(Default)]
-struct Timeline {
-    slow_commits: Vec<Range<Millis>>,
-    long_turns: Vec<Range<Millis>>,
-    /// With whom, and when each began.
-    sessions: Vec<(NodeId, Millis)>,
-}
-
-/// Every node that held a pack logged its manifest, and one copy in memory serves for all.
-#[derive(Default)]
-struct Manifests(Mutex<HashMap<PackId, SharedManifest>>);
-
-impl Manifests {
-    fn share(&self, manifest: SharedManifest) -> SharedManifest {
-        let first = self.0.lock().entry(manifest.id).or_insert_with(|| manifest.clone()).clone();
-        if first == manifest { first } else { manifest }
-    }
-}
-
-/// Turns one node's event log into evidence.
-struct Witness<'a> {
-    stage: &'a Stage,
-    node: NodeId,
-    manifests: &'a Manifests,
-    /// Packs that rotted before they were whole.
-    open_rot: HashSet<PackId>,
-    sightings: Vec<Sighting>,
-    timeline: Timeline,
-}
-
-impl Witness<'_> {
-    fn saw(&mut self, host_ns: u64, evidence: Evidence) {
-        self.sightings.push(Sighting { host_ns, node: self.node, evidence });
-    }
-
-    fn read(&mut self, Entry { host_ns, local, event }: Entry) {
-        let clock = self.stage.clock;
-        let last = |ns| clock.at_host_ns(host_ns - ns)..clock.at_host_ns(host_ns);
-        match event {
-            // Its list of packs is unverified, and the disk was read when the last process died.
-            Event::Started { start, .. } => {
-                self.saw(host_ns.saturating_sub(clock.real_ns(local)), Evidence::Started(start));
-            }
-            Event::Stored(manifest) => {
-                let pack = manifest.id;
-                self.saw(host_ns, Evidence::Stored(self.manifests.share(manifest)));
-                if self.open_rot.remove(&pack) {
-                    self.saw(host_ns, Evidence::Rotted(pack));
-                }
-            }
-            Event::Dropped(pack) => self.saw(host_ns, Evidence::Dropped(pack)),
-            // These count only when a client has read the bytes.
-            Event::Notice(Notice::Final { .. } | Notice::Delivered { .. }) => {}
-            Event::Saved { pack, .. } => self.saw(host_ns, Evidence::SaidSaved(pack)),
-            Event::Notice(notice) => self.saw(host_ns, Evidence::Told(notice)),
-            Event::SlowCommit { ns } => self.timeline.slow_commits.push(last(ns)),
-            Event::Busy { ns } => self.timeline.long_turns.push(last(ns)),
-            Event::LinkUp(peer) => self.timeline.sessions.push((peer, clock.at_host_ns(host_ns))),
-            Event::LinkDown(_) => {}
-        }
-    }
-}
-
-/// A run that was killed left no end. It is charged its whole runtime, or until its node died.
-fn ran(stage: &Stage, run: Run, deaths: &[(NodeId, u64)], end_ns: u64) -> Sighting {
-    let Run { task: name, node, start_ns, end, .. } = run;
-    let latest_end = || {
-        let scenario = &stage.scenario;
-        let tasks = scenario.all_tasks();
-        let estimate = tasks.producer(&name).map_or(0, |task| tasks.block(task).runtime) as f64;
-        let factor =
-            runtime_factor(scenario.seed, &name, scenario.runtime_noise) * scenario.bias.runtime;
-        let runtime = (estimate * factor / scenario.fleet.node(node).speed) as Millis;
-        let deaths = deaths.iter().filter(|&&(dead, at_ns)| dead == node && at_ns >= start_ns);
-        let due_ns = start_ns + stage.clock.real_ns(runtime);
-        deaths.map(|&(_, at_ns)| at_ns).fold(due_ns.min(end_ns), u64::min)
-    };
-    let host_ns = end.map_or_else(latest_end, |end| end.at_ns);
-    let (began, output) = (stage.clock.at_host_ns(start_ns), end.map(|end| end.output));
-    Sighting { host_ns, node, evidence: Evidence::Ran(evidence::Run { name, began, output }) }
 }
