@@ -44,6 +44,15 @@ impl Entry {
         });
     }
 
+    /// Keeps a long shard that a peer sent in place of this one, if the two are now equal. Another
+    /// thread decoded it, and the allocator would not reuse that thread's memory for a copy.
+    pub fn adopt_if_equal(&mut self, theirs: &Shard) {
+        let runs = self.shard.run_count();
+        if runs > SLICES && runs == theirs.run_count() && self.shard.digest() == theirs.digest() {
+            self.shard = theirs.clone();
+        }
+    }
+
     /// A part of the shard that holds all that changed after `version`.
     pub fn since(&self, key: ShardKey, version: u64) -> Shard {
         let has_older = |slices: &&[u64; SLICES]| slices.iter().any(|&slice| slice <= version);

@@ -101,6 +101,7 @@ impl Ledger {
             Some(entry) => {
                 let Some(news) = entry.shard.facts_new_in(facts) else { return };
                 entry.change(key, &news, version);
+                entry.adopt_if_equal(facts);
                 self.writing.write(key, entry, news.clone());
                 news
             }

@@ -1,5 +1,7 @@
 //! The last few strings and hashes of a session, which both of its ends remember alike.
 
+use smallvec::SmallVec;
+
 const TEXTS: usize = 8;
 /// Only so much of a string is remembered.
 const TEXT_BYTES: usize = 128;
@@ -12,15 +14,15 @@ pub type HashBytes = [u8; 32];
 /// last digits.
 #[derive(Default)]
 pub struct Texts {
-    slots: [Vec<u8>; TEXTS],
+    slots: [SmallVec<[u8; 48]>; TEXTS],
     next: usize,
 }
 
 impl Texts {
     /// The slot whose string begins most like this one, and how many bytes they share.
     pub fn nearest(&self, text: &[u8]) -> (u8, usize) {
-        let shared = |known: &Vec<u8>| known.iter().zip(text).take_while(|(a, b)| a == b).count();
-        (0..).zip(self.slots.iter().map(shared)).max_by_key(|&(_, bytes)| bytes).unwrap_or((0, 0))
+        let shared = self.slots.iter().map(|known| shared_bytes(known, text));
+        (0..).zip(shared).max_by_key(|&(_, bytes)| bytes).unwrap_or((0, 0))
     }
 
     pub fn beginning(&self, slot: u8, bytes: usize) -> Option<&[u8]> {
@@ -36,6 +38,13 @@ impl Texts {
         self.slots[slot].clear();
         self.slots[slot].extend_from_slice(&text[..text.len().min(TEXT_BYTES)]);
     }
+}
+
+/// How many bytes two strings begin with alike.
+fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+    let whole = 8 * words.take_while(|(a, b)| a == b).count();
+    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
 }
 
 /// Many tasks read the same map, and a result often follows the results that it was built on.
