@@ -371,7 +371,7 @@ class Figures:
         if shares.keys() == REGIMES.keys():
             out += text(
                 f"In a simulated sol of 63 nodes, {shares['reference']} as many tasks are on time as "
-                f"a scheduler with perfect foresight could manage. That is {shares['lander-lost']} "
+                f"a scheduler with perfect foresight could at best manage. That is {shares['lander-lost']} "
                 f"with a lander destroyed, {shares['home-lost']} with the plan's home destroyed, "
                 f"{shares['tactical']} with 4-hour deadlines, {shares['overload']} with twice the "
                 f"work, and {shares['thin']} with a tenth of the link rates."
