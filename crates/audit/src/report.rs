@@ -1,4 +1,4 @@
-//! The report of `run` and `sim`. docs/simulator.md gives each field's meaning.
+//! The report of `run` and `sim`. The crate's README gives each field's meaning.
 
 use std::collections::BTreeMap;
 use std::fmt;
