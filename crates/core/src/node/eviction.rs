@@ -6,10 +6,10 @@ use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
-use crate::io::Notice;
+use crate::io::{Effect, Notice};
 use crate::ledger::copies::Arrived;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::pack::Lineage;
+use crate::pack::{Item, Lineage, Manifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
 
@@ -35,6 +35,8 @@ enum Reach {
     Announced,
     /// Also those that were announced a moment ago, as all are by a start, but not in this step.
     Told,
+    /// Also those that a running task has opened, and results whose notice has yet to leave.
+    InUse,
 }
 
 impl Tenant {
@@ -43,7 +45,7 @@ impl Tenant {
             Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
             Self::Repair | Self::Asked => Reach::Needed,
             Self::Output => Reach::Pinned,
-            Self::Instrument => Reach::Told,
+            Self::Instrument => Reach::InUse,
         }
     }
 }
@@ -86,15 +88,18 @@ impl Node {
         if short(self, bytes) {
             self.drop_partials_while(|_, _| true, |node| short(node, bytes));
         }
+        if tenant == Tenant::Instrument {
+            self.clear_for_instrument(|node| short(node, bytes));
+        }
         // What this node has a use for comes back, so it must not go unless that makes the room.
         let would_do = |node: &Self| {
-            let spares = node.unread_spares(tenant.reach());
+            let spares = node.spares(tenant.reach());
             let within = spares.filter(|stored| node.is_within(tenant.reach(), stored));
             let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
             node.taken_bytes() - freed + bytes <= node.capacity()
         };
         if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
-            for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told] {
+            for reach in [Reach::Needed, Reach::Pinned] {
                 if short(self, bytes) && reach <= tenant.reach() {
                     self.evict_while(reach, |node| short(node, bytes));
                 }
@@ -104,6 +109,20 @@ impl Node {
             Err(self.capacity().saturating_sub(self.taken_bytes()))
         } else {
             Ok(())
+        }
+    }
+
+    /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
+    fn clear_for_instrument(&mut self, short: impl Fn(&Self) -> bool + Copy) {
+        for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told, Reach::InUse] {
+            match reach {
+                Reach::Needed => self.abandon_fetches_while(|it| it.is_cache, short),
+                Reach::InUse => self.abandon_fetches_while(|_| true, short),
+                _ => {}
+            }
+            if short(self) {
+                self.evict_while(reach, short);
+            }
         }
     }
 
@@ -149,7 +168,7 @@ impl Node {
         let policy = self.policy.borrow();
         let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
         let mut spare: Vec<_> =
-            self.unread_spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
+            self.spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
         drop(policy);
         spare.sort_unstable();
         for (_, pack) in spare {
@@ -161,18 +180,18 @@ impl Node {
         }
     }
 
-    /// The copies that may be deleted, and that nobody is reading or about to read.
-    fn unread_spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
+    /// The copies that may be deleted, but for those whose readers this reach leaves alone.
+    fn spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
         let grace = match reach {
             Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
             Reach::Announced => TIME_TO_TELL,
-            Reach::Told => 0,
+            Reach::Told | Reach::InUse => 0,
         };
+        let is_in_use = |pack| self.disk.untold.contains(&pack) || self.slots.reads(pack);
         self.shelf.packs().filter(move |stored| {
             stored.spare
                 && stored.announced.is_none_or(|at| at + grace <= self.now)
-                && !self.disk.untold.contains(&stored.manifest.id)
-                && !self.slots.reads(stored.manifest.id)
+                && (reach == Reach::InUse || !is_in_use(stored.manifest.id))
         })
     }
 
@@ -180,7 +199,7 @@ impl Node {
         match reach {
             Reach::Cached => !self.needs(stored),
             Reach::Needed => !self.is_pinned(stored),
-            Reach::Pinned | Reach::Announced | Reach::Told => true,
+            Reach::Pinned | Reach::Announced | Reach::Told | Reach::InUse => true,
         }
     }
 
@@ -191,39 +210,63 @@ impl Node {
     /// Whether this node has a use for a pack that it is allowed to delete.
     pub(super) fn needs(&self, stored: &Stored) -> bool {
         let manifest = &stored.manifest;
+        let own = manifest.id.start.node == self.me;
         let awaited = |&node: &_| {
-            let own = manifest.id.start.node == self.me;
             node == self.me
                 || own && self.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
         };
         self.addressees(manifest).iter().any(awaited)
+            || own && self.has_yet_to_announce(manifest)
             || self.is_pinned(stored)
             || manifest.items.iter().any(|item| self.is_input_of_duty(&item.name))
     }
 
-    /// Whether the pack has a result of a plan submitted here that may yet be accepted. Planners
-    /// hear of a result only once it is both accepted and here, so such a pack must come back.
-    fn has_yet_to_announce(&self, pack: PackId) -> bool {
-        let items = self.shelf.get(pack).into_iter().flat_map(|stored| &stored.manifest.items);
-        items.filter_map(|item| item.lineage()).any(|Lineage { task, run, .. }| {
+    /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
+    /// a result is final only once it is both accepted and here, so such a pack must come back.
+    fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
+        manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
             let is_open = |cell: &TaskCell| {
                 !cell.closed
-                    && !cell.marked(*run, Marks::REFUSED)
+                    && !cell.marked(run, Marks::REFUSED)
                     && !Chances::of(self).deadlocked(cell)
             };
-            self.ledger.header(task.plan).is_some_and(|header| header.homes.contains(&self.me))
-                && self.ledger.task(*task).is_none_or(|cell| is_open(cell))
+            // Nothing is announced before its plan is known.
+            if !self.plans.contains_key(&task.plan) {
+                return self.is_bound_here(manifest);
+            }
+            self.ledger.task(task).is_none_or(|cell| is_open(cell))
+                && self.is_awaited_here(task, manifest)
         })
+    }
+
+    /// Takes back what the step in the making says of the pack's results. Tells whether it said anything.
+    fn take_back_notices(&mut self, manifest: &Manifest) -> bool {
+        let was_untold = self.disk.untold.remove(&manifest.id);
+        if was_untold {
+            self.step.effects.retain(|effect| match effect {
+                Effect::Notice(Notice::Final { task, .. } | Notice::Delivered { task, .. }) => {
+                    manifest.items.iter().all(|item| item.task() != Some(*task))
+                }
+                _ => true,
+            });
+        }
+        was_untold
     }
 
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.ledger.pack(pack).cloned() else { return };
         let Some(keepers) = self.custody.suspects().releases(&cell, self.me) else { return };
-        if cell.arrival(self.me) == Some(Arrived::Here) {
-            let state =
-                if self.has_yet_to_announce(pack) { Arrived::Lost } else { Arrived::Evicted };
-            self.ledger.add_to_pack(pack, cell.report(self.me, state));
+        let Some(manifest) = self.shelf.get(pack).map(|it| it.manifest.clone()) else { return };
+        let has_arrived = cell.arrival(self.me) == Some(Arrived::Here);
+        // A maker reports no arrival of what it delivers to itself, unless it has to ask for it back.
+        let may_be_awaited = has_arrived || pack.start.node == self.me;
+        if self.take_back_notices(&manifest)
+            || may_be_awaited && self.has_yet_to_announce(&manifest)
+        {
+            self.ledger.add_to_pack(pack, cell.report(self.me, Arrived::Lost));
+        } else if has_arrived {
+            self.ledger.add_to_pack(pack, cell.report(self.me, Arrived::Evicted));
         }
         self.notice(Notice::Evicted { pack, keepers });
         self.unshelve(pack);

@@ -31,6 +31,15 @@ pub struct Incoming {
     since: Millis,
     /// The peer that takes the fetch over, once the driver has stopped it.
     next: Option<Source>,
+    /// Its room is taken, and its bytes go as soon as the driver has stopped the fetch.
+    is_abandoned: bool,
+}
+
+impl Incoming {
+    fn idle(manifest: SharedManifest, bytes: u64) -> Self {
+        let (from, custody, is_cache, since, next, is_abandoned) = Default::default();
+        Self { manifest, bytes, from, custody, is_cache, since, next, is_abandoned }
+    }
 }
 
 /// A peer that has consigned a pack, and its terms.
@@ -89,9 +98,8 @@ impl Node {
         }
         self.effect(Effect::Fetch(peer, manifest.clone(), rank));
         let (from, is_cache) = (Some(peer), tenant == Tenant::Cache);
-        let (since, next) = (self.now, None);
-        self.incoming
-            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, since, next });
+        let idle = Incoming::idle(manifest, bytes);
+        self.incoming.insert(pack, Incoming { from, custody, is_cache, since: self.now, ..idle });
     }
 
     /// Stops a fetch that has taken far longer than `source` would need. Tells whether it did.
@@ -116,12 +124,17 @@ impl Node {
             && self.full_size(manifest.size()) > self.room_for(Tenant::Guest)
     }
 
-    /// Whether these results were here before, and wait for nothing but votes. Until they have
-    /// them, they would only push out others that are in the same case.
+    /// Whether these results were here before, and wait for nothing that this node could do with them.
+    /// Until they are accepted, they would only push out others that are in the same case.
     fn can_wait_elsewhere(&self, manifest: &Manifest) -> bool {
         let waits_for_votes = |&Lineage { task, run, .. }: &Lineage| {
-            let verify = self.plan_of(task).is_none_or(|known| known.plan.block(task.index).verify);
-            let cell = self.ledger.task(task).filter(|cell| !verify && !cell.flagged());
+            let Some(known) = self.plan_of(task) else { return true };
+            let cell = self.ledger.task(task);
+            // It is the homes that compare runs, and check what they were built on.
+            if !known.header.homes.contains(&self.me) {
+                return cell.is_none_or(|cell| !cell.closed);
+            }
+            let cell = cell.filter(|cell| !known.plan.block(task.index).verify && !cell.flagged());
             cell.is_some_and(|cell| cell.marked(run, Marks::GROUNDED))
         };
         self.ledger.pack(manifest.id).is_some_and(|c| c.arrival(self.me) == Some(Arrived::Lost))
@@ -152,6 +165,9 @@ impl Node {
     }
 
     pub(super) fn fetched(&mut self, pack: PackId) {
+        if self.incoming.get(&pack).is_some_and(|incoming| incoming.is_abandoned) {
+            return self.drop_partial(pack);
+        }
         let Some(Incoming { manifest, from, custody, next, .. }) = self.incoming.remove(&pack)
         else {
             return;
@@ -171,6 +187,9 @@ impl Node {
 
     pub(super) fn fetch_failed(&mut self, peer: NodeId, pack: PackId) {
         if let Some(incoming) = self.incoming.get_mut(&pack).filter(|i| i.from == Some(peer)) {
+            if incoming.is_abandoned {
+                return self.drop_partial(pack);
+            }
             (incoming.from, incoming.since) = (None, self.now);
             let next = incoming.next.take().map(|source| (source, incoming.manifest.clone()));
             if self.peers.contains_key(&peer) {
@@ -202,9 +221,7 @@ impl Node {
 
     pub(super) fn resume_partial(&mut self, manifest: SharedManifest) {
         let (pack, bytes) = (manifest.id, self.full_size(manifest.size()));
-        let (from, custody, is_cache, since, next) = Default::default();
-        self.incoming
-            .insert(pack, Incoming { manifest, bytes, from, custody, is_cache, since, next });
+        self.incoming.insert(pack, Incoming::idle(manifest, bytes));
     }
 
     pub(super) fn drop_partial(&mut self, pack: PackId) {
@@ -212,7 +229,8 @@ impl Node {
             self.write(Write::Delete(RecordKey::Partial(pack)));
             self.write(Write::DropPack(pack));
             let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
-            peers.for_each(|peer| self.send_receipt(peer, pack));
+            let linked: Vec<_> = peers.filter(|peer| self.peers.contains_key(peer)).collect();
+            linked.into_iter().for_each(|peer| self.send_receipt(peer, pack));
         }
     }
 
@@ -240,6 +258,25 @@ impl Node {
         let stale = self.incoming.values().filter(is_stale);
         let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
         packs.into_iter().for_each(|pack| self.drop_partial(pack));
+    }
+
+    /// Takes the room of the chosen packs that peers are sending, the latest to begin first. Each stays
+    /// on the list until the driver answers, so that its answer cannot be taken for a later fetch's.
+    pub(super) fn abandon_fetches_while(
+        &mut self,
+        chosen: impl Fn(&Incoming) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) {
+        while pressed(self)
+            && let Some((peer, incoming)) = (self.incoming.values_mut())
+                .filter(|it| !it.is_abandoned && chosen(it))
+                .filter_map(|it| Some((it.from?, it)))
+                .max_by_key(|(_, it)| it.since)
+        {
+            (incoming.bytes, incoming.is_abandoned) = (0, true);
+            let pack = incoming.manifest.id;
+            self.effect(Effect::StopFetch(peer, pack));
+        }
     }
 
     /// Gives up the chosen partial packs that no peer is sending, the longest idle first.

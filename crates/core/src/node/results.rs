@@ -17,7 +17,7 @@ use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::task::{Marks, TaskCell};
-use crate::pack::{Item, Lineage, Provisional};
+use crate::pack::{Item, Lineage, Manifest, Provisional};
 use crate::time::{Millis, SOL};
 
 /// How long another plan's result is asked for. Its holders have been cut off before.
@@ -62,7 +62,7 @@ impl Node {
         if self.rolls.contradict(name, hash) {
             self.flag(task);
         }
-        if self.is_delivered_here(task, place) {
+        if self.is_delivered_here(task, &self.shelf.pack_at(place).manifest) {
             self.announce(place, Notice::Delivered { task, hash });
         }
         self.compare(name, task);
@@ -93,8 +93,14 @@ impl Node {
         self.notice(notice);
     }
 
-    fn is_delivered_here(&self, task: TaskId, place: Place) -> bool {
-        let manifest = &self.shelf.pack_at(place).manifest;
+    /// Whether this node tells its clients when the task's result in this pack is final.
+    pub(super) fn is_awaited_here(&self, task: TaskId, manifest: &Manifest) -> bool {
+        self.plan_of(task).is_some_and(|known| {
+            known.header.homes.contains(&self.me) || self.is_delivered_here(task, manifest)
+        })
+    }
+
+    fn is_delivered_here(&self, task: TaskId, manifest: &Manifest) -> bool {
         (manifest.id.start.node == self.me || manifest.label.to.contains(&self.me))
             && self.plans[&task.plan].plan.deliver(task.index).contains(&self.me)
     }
@@ -191,9 +197,10 @@ impl Node {
             let item = self.shelf.item(place);
             let Some(lineage) = item.lineage() else { continue };
             let (task, run, hash) = (lineage.task, lineage.run, item.blob.hash);
-            let Some(known) = self.plan_of(task) else { continue };
-            let awaited_here =
-                known.header.homes.contains(&self.me) || self.is_delivered_here(task, place);
+            if self.plan_of(task).is_none() {
+                continue;
+            }
+            let awaited_here = self.is_awaited_here(task, &self.shelf.pack_at(place).manifest);
             if self.plans.len() > 1 && (awaited_here || self.spec().role > Role::Rover) {
                 self.call_for_rivals(name, place, task);
             }

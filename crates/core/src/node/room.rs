@@ -153,7 +153,9 @@ impl Node {
     /// What a tenant can have if everything that may be deleted is.
     pub(super) fn room_for(&self, tenant: Tenant) -> u64 {
         let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
-        for incoming in self.incoming.values().filter(|incoming| incoming.from.is_some()) {
+        // Whatever is arriving is still on its sender, so it makes way for raw data.
+        let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
+        for incoming in arriving.filter(|_| tenant != Tenant::Instrument) {
             *if incoming.is_cache { &mut caching } else { &mut stuck } += incoming.bytes;
         }
         let free = self.capacity().saturating_sub(stuck);
@@ -166,7 +168,7 @@ impl Node {
             Tenant::Guest => self.reserve() + self.awaited_room().saturating_sub(share),
             Tenant::Asked | Tenant::Output if results < share => self.reserve() / 32,
             Tenant::Asked | Tenant::Output => self.reserve() / 4,
-            // Cache cannot be deleted while it arrives, and peers may send it without end.
+            // Only raw data can displace cache while it arrives, and peers may send it without end.
             Tenant::Cache if caching > 0 => return (free / 2).saturating_sub(caching),
             Tenant::Cache | Tenant::Instrument => 0,
         };

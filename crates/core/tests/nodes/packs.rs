@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, TaskId};
-use corvid_core::io::{Command, Effect, Event, Notice};
-use corvid_core::pack::{Label, Origin, SharedManifest};
+use corvid_core::io::{Command, Effect, Event, Notice, Staged};
+use corvid_core::pack::{Blob, Label, Origin, SharedManifest};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE};
@@ -137,4 +137,23 @@ fn a_pin_is_the_last_copy_to_make_way_for_records() {
     assert_eq!(kept_with_room_for(2 * size), [true, true]);
     assert_eq!(kept_with_room_for(size), [true, false]);
     assert_eq!(kept_with_room_for(0), [false, false]);
+}
+
+#[test]
+fn a_result_whose_notice_has_yet_to_leave_makes_way_for_raw_data_and_is_not_announced() {
+    let mut bench = Bench::new();
+    bench.submit(5, &plan(0..4, vec![at_node_0(block("a", 1, &[], false))]));
+    bench.link_all();
+    bench.run_until(|_| false);
+    let (disk, storage) = (bench.hosts[5].disk.clone(), bench.fleet.nodes[5].storage_bytes);
+    for (size, is_kept) in [(1, true), (storage - storage / 200, false)] {
+        let mut home = bench.start(5, &disk);
+        let blob = Blob { hash: Hash::of(b"raw"), size, tree: false };
+        let (name, attributes) = ("raw".into(), Vec::new());
+        let put = Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes };
+        home.command(0, put).unwrap();
+        let is_final = |effect: &Effect| matches!(effect, Effect::Notice(Notice::Final { .. }));
+        assert_eq!(home.poll(0).effects.iter().any(is_final), is_kept);
+        assert_eq!(home.locate("a/1").is_some(), is_kept);
+    }
 }

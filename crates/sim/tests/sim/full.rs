@@ -6,6 +6,7 @@ use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
 
+use crate::hauling::has;
 use crate::{FAST, MB, Outcome, SLOW, audited};
 
 const TASKS: u32 = 20;
@@ -281,4 +282,72 @@ fn a_flood_does_not_keep_sending_what_a_peer_has_no_room_to_keep() -> Outcome {
     assert!((200 * MB..=400 * MB).contains(&sent), "{sent} bytes");
     audited(world);
     Ok(())
+}
+
+#[test]
+fn a_pack_that_is_still_arriving_makes_way_for_raw_data_and_comes_later() -> Outcome {
+    let mut world = Script::new().rovers(1, "100 MB").landers(2).start();
+    let [rover, first, second] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(first, second, 10 * FAST);
+    world.put_now(first, "map", 80 * MB)?;
+    world.command(rover, Command::Pin { node: rover, names: vec!["map".into()], keep: true })?;
+    world.connect(rover, first, FAST);
+    assert!(world.wait_for(HOUR, |world| world.disk(rover).used_bytes() > 60 * MB)?);
+    assert!(!has(&world, rover, "map"));
+    world.put_now(rover, "raw", 60 * MB)?;
+    world.run_for(2 * SECOND)?;
+    assert!(world.disk(rover).used_bytes() < 61 * MB);
+    assert!(world.wait_for(HOUR, |world| has(world, rover, "map"))?);
+    assert!(world.audit().was_saved("raw"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn the_input_of_a_running_task_makes_way_for_raw_data() -> Outcome {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['map']\nnodes = ['rover-1']\n\
+                runtime = '1h'\noutput_size = '1 kB'\ndeadline = '1d'\n";
+    let mut world = Script::new().rovers(1, "100 MB").landers(3).submit("lander-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect_all(&nodes, 10 * FAST);
+    world.put_now(nodes[1], "map", 80 * MB)?;
+    assert!(world.wait_for(HOUR, |world| has(world, nodes[0], "map"))?);
+    world.run_for(30 * MINUTE)?;
+    world.put_now(nodes[0], "raw", 60 * MB)?;
+    assert!(world.wait_for(35 * MINUTE, |world| world.audit().is_final("t"))?);
+    assert_eq!(world.audit().runners("t").len(), 1);
+    audited(world);
+    Ok(())
+}
+
+/// A rover gives up its copy of a result for raw data while the votes for it are missing.
+fn is_delivered_again_when_accepted(maker: &str) -> Outcome {
+    let plan = format!(
+        "witnesses = ['lander-{{1..4}}']\n[[tasks]]\nname = 't'\nkind = 'work'\nnodes = ['{maker}']\n\
+         deliver = ['rover-1']\nruntime = '1m'\noutput_size = '60 MB'\ndeadline = '1d'\n"
+    );
+    let mut world = Script::new().rovers(1, "100 MB").landers(4).submit("lander-1", &plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let rover = nodes[0];
+    world.connect_all(&nodes[..3], 10 * FAST);
+    assert!(world.wait_for(6 * HOUR, |world| has(world, rover, "t"))?);
+    world.run_for(HOUR)?;
+    world.cut_all(&nodes[..3]);
+    world.put_now(rover, "raw", 60 * MB)?;
+    world.run_for(MINUTE)?;
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * MINUTE)?;
+    assert!(!has(&world, rover, "t") && !world.audit().is_final("t"));
+    world.connect_all(&nodes[1..], 10 * FAST);
+    assert!(world.wait_for(6 * HOUR, |world| world.audit().is_final("t"))?);
+    world.connect_all(&nodes, 10 * FAST);
+    assert!(world.wait_for(HOUR, |world| has(world, rover, "t"))?);
+    comes_to_rest(&mut world)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_delivered_result_that_was_evicted_before_its_acceptance_comes_back() -> Outcome {
+    is_delivered_again_when_accepted("lander-2")
 }

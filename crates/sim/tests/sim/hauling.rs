@@ -25,7 +25,7 @@ fn count_on(world: &Simulation, node: NodeId, name: &str, count: u32) -> usize {
     (1..=count).filter(|i| has(world, node, &format!("{name}/{i}"))).count()
 }
 
-fn has(world: &Simulation, node: NodeId, name: &str) -> bool {
+pub fn has(world: &Simulation, node: NodeId, name: &str) -> bool {
     world.node(node).is_some_and(|node| node.locate(name).is_some())
 }
 
