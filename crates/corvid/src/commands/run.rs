@@ -129,9 +129,11 @@ pub fn progress(duration: Millis) -> anyhow::Result<impl FnMut(Progress)> {
     let (bar, mut lines) = (ProgressBar::new(duration).with_style(style), 0);
     Ok(move |Progress { now, nodes_up, raw_items, tasks, results }| {
         let [now_text, end] = [now, duration].map(hours_and_minutes);
+        // One of several machines reads results of plans that it did not submit.
+        let of = if results <= tasks { format!(" of {tasks}") } else { String::new() };
         let line = format!(
             "{now_text} of {end}  {nodes_up} nodes up, {raw_items} raw items, \
-             {results} of {tasks} tasks accepted"
+             {results}{of} tasks accepted"
         );
         if io::stderr().is_terminal() {
             bar.set_position(now);
