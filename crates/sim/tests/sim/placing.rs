@@ -110,6 +110,7 @@ fn a_bid_that_nobody_answers_does_not_hide_where_the_lead_input_is() -> Outcome 
     // The holder makes the lead input, so the answer is left to it. But it loses its disk first.
     world.cut_all(&all);
     world.put_now(holder, "raw/lead", MB)?;
+    world.run_for(SECOND)?;
     world.inject(holder, FaultKind::Crash { lasting: SECOND });
     world.run_for(MINUTE)?;
     world.connect(holder, keeper, FAST);
