@@ -15,7 +15,7 @@ pub use self::dispatch::Shipping;
 pub use self::lore::LinkLore;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
-use crate::time::{HOUR, Millis, SECOND};
+use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::Outcome;
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
@@ -26,6 +26,8 @@ const BACKLOG_PACKS: usize = 256;
 const SHORT_QUEUE: usize = 64;
 /// How long it is remembered that the peer took a pack as cache.
 const CACHED_MEMORY: Millis = 2 * HOUR;
+/// A pack that the peer keeps putting off is still offered this often.
+const LONGEST_PAUSE: Millis = 20 * MINUTE;
 
 #[derive(Debug, Default)]
 pub struct Courier {
@@ -113,8 +115,9 @@ impl Courier {
         // A pack that it has got since costs only a manifest, and asking again costs a round trip.
         let is_far = self.window.is_far();
         self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks);
-        self.declined.clear();
-        self.pauses.clear();
+        // What it has put off stays put off, or each round would begin the quick tries again.
+        self.stock.extend(self.declined.iter().map(|&(pack, _)| (pack, Stock::Declined)));
+        self.pauses.retain(|pack, _| self.stock.contains_key(pack));
         (self.swept, self.no_room_for) = (false, None);
     }
 
@@ -231,7 +234,9 @@ impl Courier {
                 Stock::Declined
             }
             Outcome::NotNow => {
-                let pause = self.pauses.entry(pack).and_modify(|it| *it = (2 * *it).max(SECOND));
+                let double =
+                    |pause: &mut Millis| *pause = (2 * *pause).clamp(SECOND, LONGEST_PAUSE);
+                let pause = self.pauses.entry(pack).and_modify(double);
                 self.declined.push((pack, now + *pause.or_default()));
                 Stock::Declined
             }
@@ -248,7 +253,10 @@ mod tests {
     #[test]
     fn a_pack_that_is_always_put_off_is_tried_ever_more_rarely() {
         let (mut courier, pack, mut tries) = (Courier::expecting(1), PackId::default(), 0);
-        for now in (0..60 * SECOND).step_by(100) {
+        for now in (0..2 * HOUR).step_by(100) {
+            if now % (10 * MINUTE) == 0 {
+                courier.forget(now);
+            }
             courier.retry_declined(now);
             if courier.is_open(pack) {
                 tries += 1;
@@ -256,6 +264,7 @@ mod tests {
                 courier.receipted(NodeId(1), pack, &Outcome::NotNow, now);
             }
         }
-        assert_eq!(tries, 7);
+        // Thirteen tries take the pause to its longest, in 34 minutes.
+        assert_eq!(tries, 13 + 4);
     }
 }
