@@ -34,8 +34,10 @@ pub struct Panels {
 struct Panel {
     /// Empty until a plan names them, or they are this node's standing panel.
     witnesses: Vec<NodeId>,
-    plans: BTreeSet<PlanId>,
-    /// The one whose home should have most seats: the largest of the latest [`SEASON`].
+    /// Each with its [`SEASON`] and size.
+    plans: BTreeMap<PlanId, (Millis, u32)>,
+    /// The one whose home should have most seats: the largest of the latest season. Nodes that know
+    /// the same plans must agree on it, in whatever order they heard of them.
     foremost: Option<((Millis, u32), PlanId)>,
     /// The nodes of which an answer is known.
     answered: BTreeSet<NodeId>,
@@ -68,10 +70,14 @@ impl Panels {
     pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
         let id = PanelId::of(&header.witnesses);
         let panel = self.all.entry(id).or_default();
-        panel.plans.insert(plan);
         let rank = (header.submitted / SEASON, header.tasks);
-        if panel.foremost.is_none_or(|(best, _)| best < rank) {
-            self.add(header.witnesses.clone()).foremost = Some((rank, plan));
+        let foremost = match panel.plans.insert(plan, rank) {
+            // It turns out to have been submitted earlier elsewhere.
+            Some(before) if before != rank => panel.plans.iter().map(|(&it, &by)| (by, it)).max(),
+            _ => panel.foremost.max(Some((rank, plan))),
+        };
+        if foremost != panel.foremost {
+            self.add(header.witnesses.clone()).foremost = foremost;
         }
     }
 
@@ -91,7 +97,7 @@ impl Panels {
 
 impl Panel {
     fn findings(&self, ledger: &Ledger) -> Findings {
-        Findings::of(ledger, self.plans.iter().copied())
+        Findings::of(ledger, self.plans.keys().copied())
     }
 
     fn header<'a>(&self, ledger: &'a Ledger) -> Option<&'a Shared<Header>> {
@@ -110,7 +116,7 @@ impl Node {
     }
 
     pub(super) fn terms_changed(&mut self, id: PanelId) {
-        let plans = Vec::from_iter(self.panels.touch(id).plans.iter().copied());
+        let plans = Vec::from_iter(self.panels.touch(id).plans.keys().copied());
         for plan in plans {
             self.follow_if_seated(plan);
             if let Some(known) = self.plans.get(&plan).filter(|it| !it.open_batches.is_empty()) {

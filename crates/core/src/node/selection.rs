@@ -197,7 +197,8 @@ impl Node {
     }
 
     /// The other nodes. Those of one role tend to be cut off together or not at all, so the wait for
-    /// one of this node's role counts as a third.
+    /// one of this node's role counts as a third. One that is overdue comes last, since a new panel
+    /// with a dead witness could not bear another loss before its first term.
     fn by_nearness(&self, waits: &BTreeMap<NodeId, Millis>) -> Vec<NodeId> {
         let mut others: Vec<NodeId> =
             self.fleet.ids().filter(|&node| node != self.me && !self.is_retired(node)).collect();
@@ -206,7 +207,14 @@ impl Node {
             let is_alike = role == self.spec().role;
             let wait = waits.get(&node).map(|wait| wait * if is_alike { 1 } else { 3 });
             let is_unknown = wait.is_none() && !is_alike;
-            (wait.unwrap_or(Millis::MAX), is_unknown, Reverse(role), node.0.abs_diff(self.me.0))
+            let is_overdue = self.absences.is_overdue(node);
+            (
+                is_overdue,
+                wait.unwrap_or(Millis::MAX),
+                is_unknown,
+                Reverse(role),
+                node.0.abs_diff(self.me.0),
+            )
         });
         others
     }

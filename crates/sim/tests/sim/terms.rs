@@ -2,6 +2,7 @@
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
+use corvid_core::ledger::terms::TermId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -199,5 +200,57 @@ fn a_change_of_term_costs_little_for_each_of_many_open_plans() -> Outcome {
     assert!(!voters(&world, home).contains(&lost));
     let each = (world.metadata_bytes() - before) / PLANS / all.len() as u64;
     assert!(each < 100, "each node was sent {each} bytes for each plan");
+    Ok(())
+}
+
+fn open_term(world: &Simulation, at: NodeId) -> Option<TermId> {
+    let terms = world.node(at)?.ledger().terms_of(world.plan_id(0)?)?;
+    terms.opened().filter(|_| terms.proposed.is_empty()).map(|term| term.id)
+}
+
+#[test]
+fn two_homes_of_like_plans_do_not_pass_the_lead_back_and_forth() -> Outcome {
+    // Each hears of the other's plan first, and hears again of its own after a wipe.
+    let other = plan(2).replace("out/", "other/");
+    let script = Script::new().rovers(4, "1 GB").landers(3);
+    let mut world = script.submit("lander-1", &plan(2)).submit("lander-2", &other).start();
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    let [first, second, a, b] = world.ids(["lander-1", "lander-2", "rover-1", "rover-2"]);
+    for (first_meets, second_meets) in [(a, b), (b, a)] {
+        world.cut_all(&all);
+        world.connect(first, first_meets, FAST);
+        world.connect(second, second_meets, FAST);
+        world.run_for(10 * MINUTE)?;
+        if first_meets == a {
+            [first, second]
+                .into_iter()
+                .for_each(|it| world.inject(it, FaultKind::Wipe { lasting: MINUTE }));
+        }
+    }
+    world.connect_all(&all, FAST);
+    world.run_for(6 * HOUR)?;
+    let settled = open_term(&world, first);
+    world.run_for(6 * HOUR)?;
+    assert!(settled.is_some() && open_term(&world, first) == settled);
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_chooses_its_own_witnesses_leaves_out_one_that_is_overdue() -> Outcome {
+    // By the forecast it never meets rover-8, and meets the lander too seldom to rely on it.
+    let row = |peer| format!("0,864000,rover-4,{peer},{FAST}\n");
+    let rows = ["rover-5", "rover-6", "rover-7"].map(row).concat();
+    let mut world = (Script::new().rovers(8, "1 GB").landers(1))
+        .file("forecast.csv", &format!("start,end,a,b,rate\n{rows}"))
+        .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
+        .with("forecast = 'forecast.csv'\n[[submit]]\nat = '60h'\nnode = 'rover-4'\nplan = 'late.toml'")
+        .start();
+    let [home, lost] = world.ids(["rover-4", "rover-5"]);
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_for(HOUR)?;
+    world.inject(lost, FaultKind::Destroy);
+    world.run_for(60 * HOUR)?;
+    let header = world.node(home).unwrap().ledger().header(world.plan_id(0).unwrap()).unwrap();
+    assert!(header.witnesses.contains(&home) && !header.witnesses.contains(&lost), "{header:?}");
     Ok(())
 }
