@@ -29,6 +29,8 @@ const REVIEWS_A_TURN: u64 = 12;
 const PATIENCES_A_DEADLINE: u64 = 4;
 /// Planners still come for the results of a plan of this age, however short its deadlines were.
 const RECENT: Millis = 2 * SOL;
+/// By the wall clocks of a fleet, a plan may look this much older than it is.
+const CLOCK_DOUBT: Millis = 5 * SOL;
 
 pub type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -38,6 +40,8 @@ pub struct Homes {
     absent: BTreeSet<NodeId>,
     /// The plans whose homes are all absent, each with since when on the local clock.
     vacant: BTreeMap<PlanId, Millis>,
+    /// Since when each plan is known, on the local clock.
+    known_since: BTreeMap<PlanId, Millis>,
     next_review: Millis,
 }
 
@@ -124,6 +128,7 @@ impl Node {
         }
         self.homes.next_review = self.now + self.fleet.silence / TURNS_A_SILENCE / REVIEWS_A_TURN;
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+            self.homes.known_since.entry(plan).or_insert(self.now);
             self.follow_leader(plan);
             if self.is_my_turn(plan) {
                 self.join_homes(plan, false, self.mission_time());
@@ -152,7 +157,7 @@ impl Node {
             && may_act(self.me)
             && self.sync.takes_plan(plan)
             && vacant_for >= place() * (self.fleet.silence / TURNS_A_SILENCE)
-            && self.needs_a_home(plan, known)
+            && self.needs_a_home(plan, known, place() == 0)
     }
 
     /// A rover is overdue only after the longest usual cut, and by then the deadlines may have passed.
@@ -170,16 +175,22 @@ impl Node {
 
     /// The results of a plan that was old when its homes were last heard of stay where they have come
     /// to rest, until a planner asks or one turns up that no home got.
-    fn needs_a_home(&self, plan: PlanId, known: &Known) -> bool {
+    ///
+    /// Wall clocks step, so the node that `is_first` in line believes them only once it has itself
+    /// known the plan for that long. A needless takeover costs less than a missing one.
+    fn needs_a_home(&self, plan: PlanId, known: &Known, is_first: bool) -> bool {
         let homes = &known.header.homes;
         let unheard = homes.iter().map(|&home| self.clocks.silence(home, self.now)).min();
         let last_heard = self.mission_time().saturating_sub(unheard.unwrap_or(0));
+        let known_for = self.now - self.homes.known_since[&plan];
+        let is_doubted = is_first && known_for.saturating_sub(unheard.unwrap_or(0)) < RECENT;
+        let recent = if is_doubted { RECENT + CLOCK_DOUBT } else { RECENT };
         let is_stranded = |manifest: &Manifest| {
             let awaited = |cell: &PackCell| homes.iter().all(|&home| cell.awaited_by(home));
             manifest.tasks().any(|task| task.plan == plan)
                 && self.ledger.pack(manifest.id).is_some_and(|cell| awaited(cell))
         };
-        last_heard < known.header.submitted.saturating_add(RECENT)
+        last_heard < known.header.submitted.saturating_add(recent)
             || known.live_blocks(last_heard).next().is_some()
             || self.has_repeats_to_come(plan)
             || self.shelf.packs().any(|stored| is_stranded(&stored.manifest))

@@ -177,3 +177,21 @@ fn an_old_finished_plan_moves_only_when_a_planner_asks() -> Outcome {
     assert_eq!(audited(world).accepted, u64::from(FRAMES));
     Ok(())
 }
+
+#[test]
+fn a_recent_plan_is_taken_over_though_the_wall_clocks_make_it_look_old() -> Outcome {
+    let mut world = half_done(Script::new(), "lander-1")?;
+    take_frames(&mut world, FRAMES / 2 + 1..=FRAMES)?;
+    world.run_for(HOUR)?;
+    for node in nodes(&world) {
+        world.inject(node, FaultKind::ClockJump { by_ms: 3 * SOL as i64 });
+        world.inject(node, FaultKind::Crash { lasting: MINUTE });
+    }
+    world.run_for(HOUR)?;
+    let ([lost, heir, _], [rover, ..]) = (world.ids(LANDERS), world.ids(ROVERS));
+    world.inject(lost, FaultKind::Destroy);
+    world.run_for(24 * HOUR)?;
+    assert!(homes(&world, rover) == [heir, lost] && has_all_results(&world, heir));
+    audited(world);
+    Ok(())
+}
