@@ -59,6 +59,11 @@ impl Auditor {
         self.tasks.named(name).is_some_and(|task| self.progress.journeys[task].final_at.is_some())
     }
 
+    /// Whether any node has accepted a result of this task.
+    pub fn was_accepted(&self, name: &str) -> bool {
+        self.tasks.named(name).is_some_and(|task| self.accepted.accepted(task).is_some())
+    }
+
     pub fn was_flagged(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.accepted.is_flagged(task))
     }

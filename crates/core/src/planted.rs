@@ -21,6 +21,8 @@ pub enum Bug {
     SkipBatch,
     /// A release covers the packs below its horizon that its node had not heard of.
     ReleaseUnheard,
+    /// A task that a seal has had skipped is never revived.
+    StaySkipped,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -30,13 +32,14 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
         Self::VoteTwice,
         Self::SkipBatch,
         Self::ReleaseUnheard,
+        Self::StaySkipped,
     ];
 
     /// Gives the bug to every node that runs on this thread.

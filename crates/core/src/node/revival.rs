@@ -2,6 +2,7 @@
 //!
 //! No node can be sure that its disk has lost nothing, so a list can be short. The tasks that it
 //! skipped run after all, unless another input is void. A result that was gathered without the name is flagged.
+//! The same goes for the output of a skipped task that had run before its input was lost, and is accepted.
 
 use std::collections::BTreeSet;
 
@@ -15,10 +16,13 @@ use crate::ledger::runs::Shared;
 use crate::ledger::task::{Skip, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::pack::Lineage;
+use crate::planted::Bug;
 
 #[derive(Debug, Default)]
 pub struct Late {
     names: BTreeSet<Box<str>>,
+    /// The outputs of tasks that were skipped, and accepted all the same.
+    accepted: BTreeSet<Box<str>>,
     /// Something may have been done without one of them.
     stale: bool,
 }
@@ -37,7 +41,11 @@ impl Late {
     }
 
     pub fn suspect(&mut self) {
-        self.stale |= !self.is_empty();
+        self.stale |= !self.is_empty() || !self.accepted.is_empty();
+    }
+
+    pub fn add_accepted(&mut self, output: String) {
+        self.stale |= self.accepted.insert(output.into());
     }
 }
 
@@ -83,7 +91,8 @@ impl Node {
     /// Follows the late names through every plan.
     pub(super) fn revive(&mut self) {
         while std::mem::take(&mut self.seals.late.stale) {
-            let mut names = Vec::from_iter(self.seals.late.names.iter().map(|n| n.to_string()));
+            let Late { names, accepted, .. } = &self.seals.late;
+            let mut names = Vec::from_iter(names.iter().chain(accepted).map(|n| n.to_string()));
             let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
             while let Some(name) = names.pop() {
                 for (task, position) in self.readers_of(&name) {
@@ -122,6 +131,7 @@ impl Node {
     /// it did. `has_input` says that one of its inputs is not void.
     fn review_skip(&mut self, task: TaskId, has_input: bool) -> bool {
         let cell = self.ledger.task(task).filter(|c| !c.closed && c.skip() != Skip::NEVER);
+        let cell = cell.filter(|_| !Bug::StaySkipped.is_planted());
         let Some((skip, skipped)) = cell.map(|cell| (cell.skip(), cell.skipped())) else {
             return false;
         };

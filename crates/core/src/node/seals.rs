@@ -205,13 +205,17 @@ impl Node {
     pub(super) fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
         let Some(known) = self.plans.get(&plan) else { return };
         let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        if !self.seals.late.is_empty()
-            && self.ledger.tasks(plan, tasks.clone()).any(|(_, cell)| cell.skip() != Skip::NEVER)
-        {
+        let mut names = Vec::new();
+        let cells = self.ledger.tasks(plan, tasks);
+        for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
             self.seals.late.suspect();
+            let outputs = tasks.map(|task| known.plan.name(task));
+            if cell.closed {
+                outputs.for_each(|name| self.seals.late.add_accepted(name));
+            } else if cell.skipped() {
+                names.extend(outputs);
+            }
         }
-        let skipped = self.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.skipped());
-        let names: Vec<_> = skipped.flat_map(|(run, _)| run).map(|k| known.plan.name(k)).collect();
         names.iter().for_each(|name| self.void(name, only));
     }
 

@@ -16,6 +16,7 @@ use corvid_core::time::{HOUR, Millis};
 use corvid_formats::Scenario;
 
 pub use self::case::Case;
+pub use self::progress::check_progress;
 pub use self::terms::check_terms;
 use crate::Simulation;
 

@@ -1,7 +1,8 @@
 //! What a fleet that is left in peace must get done.
 
 use corvid_core::Node;
-use corvid_core::ids::{NodeId, PlanId, TaskId};
+use corvid_core::ids::{NameKey, NodeId, PlanId, TaskId};
+use corvid_core::ledger::task::TaskCell;
 use corvid_core::time::Millis;
 use corvid_core::time::SOL;
 use corvid_formats::scenario::{Ask, Fault, FaultKind, RawItem, Submission};
@@ -54,8 +55,17 @@ pub fn check_group(world: &Simulation, case: &Case) -> Result<(), String> {
     if !case.has_room || case.options.policy == "flood" {
         return Ok(());
     }
-    let group = Group { world, nodes: &case.group, has_quorum: case.has_quorum };
-    group.check().map_err(|stuck| format!("{stuck}; the group is {:?}", names(world, &case.group)))
+    check_progress(world, &case.group, case.has_quorum)
+}
+
+/// The same for any nodes that have been linked for long enough.
+pub fn check_progress(
+    world: &Simulation,
+    nodes: &[NodeId],
+    has_quorum: bool,
+) -> Result<(), String> {
+    let group = Group { world, nodes, has_quorum };
+    group.check().map_err(|stuck| format!("{stuck}; the group is {:?}", names(world, nodes)))
 }
 
 struct Group<'a> {
@@ -101,12 +111,13 @@ impl Group<'_> {
                 return Err(format!("no node took over {}", submission.plan.def().name));
             }
             for index in 0..submission.plan.task_count() {
-                self.check_task(submission, index, home).map_err(|stuck| {
-                    format!(
-                        "{stuck}; its state is {:?}",
-                        informed.ledger().task(TaskId { plan: id, index }).map(|cell| &**cell)
-                    )
-                })?;
+                let cell = informed.ledger().task(TaskId { plan: id, index }).map(|cell| &**cell);
+                if cell.is_some_and(TaskCell::skipped) && self.is_void(&submission.plan.name(index))
+                {
+                    continue;
+                }
+                self.check_task(submission, index, home)
+                    .map_err(|stuck| format!("{stuck}; its state is {cell:?}"))?;
             }
         }
         Ok(())
@@ -162,6 +173,22 @@ impl Group<'_> {
         Ok(())
     }
 
+    /// Whether the manual has a seal rule this name out: it is raw data that a seal leaves out and
+    /// the group lacks, or a task that is built on such, and was not accepted first.
+    fn is_void(&self, name: &str) -> bool {
+        let (scenario, audit) = (self.world.scenario(), self.world.audit());
+        let Some((submission, task)) = scenario.producer(name) else {
+            return !self.has(name) && self.members().any(|node| leaves_out(node, name));
+        };
+        let plan = &scenario.submissions[submission].plan;
+        let mut voids = plan.inputs(task).into_iter().map(|input| self.is_void(&input)).peekable();
+        !audit.was_accepted(name)
+            && match plan.block(task).gather {
+                true => voids.peek().is_some() && voids.all(|is_void| is_void),
+                false => voids.any(|is_void| is_void),
+            }
+    }
+
     fn members(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter_map(|&id| self.world.node(id))
     }
@@ -185,6 +212,12 @@ impl Group<'_> {
             |least| audit.packs_of(name).iter().any(|&pack| audit.holders(pack).len() >= least);
         held(2) || audit.was_saved(name) && (!self.has(name) || audit.was_released(name))
     }
+}
+
+/// Whether the node knows a seal over the name whose list lacks it.
+fn leaves_out(node: &Node, name: &str) -> bool {
+    let list = |(at, _)| node.ledger().seal(NameKey::of(&name[..=at]))?.names();
+    name.match_indices('/').filter_map(list).any(|list| list.iter().all(|listed| listed != name))
 }
 
 /// Whether the node has the plan's definition.
