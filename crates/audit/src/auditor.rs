@@ -57,6 +57,8 @@ pub struct Auditor {
     pub(crate) outlooks: BTreeMap<usize, crate::report::Foreseen>,
     /// Who lost a disk, and when.
     pub(crate) disk_losses: Vec<(NodeId, Millis)>,
+    /// The latest [`Evidence::HoldsOpen`], with when and where.
+    held_open: Option<(Millis, NodeId, Hash)>,
     /// A node can mint before the harness has its answer to the submission.
     early_mints: Vec<(Millis, NodeId, Notice)>,
 }
@@ -86,6 +88,7 @@ impl Auditor {
             refusals: BTreeMap::new(),
             outlooks: BTreeMap::new(),
             disk_losses: Vec::new(),
+            held_open: None,
             early_mints: Vec::new(),
             tasks,
             fleet,
@@ -113,6 +116,7 @@ impl Auditor {
             }
             Evidence::Stored(manifest) => self.stored(at, node, &manifest),
             Evidence::Dropped(pack) => self.dropped(at, node, pack),
+            Evidence::HoldsOpen(hash) => self.held_open = Some((at, node, hash)),
             Evidence::Told(notice) => self.told(at, node, notice),
             Evidence::SaidSaved(pack) => {
                 self.saved.said_saved(pack, &self.copies, &mut self.findings);
@@ -308,7 +312,9 @@ impl Auditor {
             let sealed: FxHashSet<_> = own.filter(|run| run.start.node == node).collect();
             runs.filter(|run| run.node == node && run.gave_output).count() > sealed.len()
         };
-        if !self.accepted.packs(task, Some(hash)).any(has) && !made() {
+        // So may what it has salvaged from a rotten pack.
+        let is_open = self.held_open == Some((at, node, hash));
+        if !self.accepted.packs(task, Some(hash)).any(has) && !is_open && !made() {
             self.findings.broke(Promise::Accepted, |_| {
                 format!("said that {} was readable, without its bytes", self.tasks.name(task))
             });

@@ -43,6 +43,8 @@ pub enum Evidence {
     Stored(SharedManifest),
     /// The node deleted a pack's bytes.
     Dropped(PackId),
+    /// At this moment, the node's disk has these bytes intact in a pack that is still open.
+    HoldsOpen(Hash),
     /// The node told its clients this.
     Told(Notice),
     /// The same as [`Notice::Saved`], from a driver that has only the pack's id.

@@ -148,6 +148,20 @@ fn having_run_a_task_excuses_that_word_only_while_the_output_is_in_an_open_pack(
 }
 
 #[test]
+fn a_salvaged_result_is_readable_only_where_and_when_its_own_bytes_were_seen() {
+    let broken = |minute: u64, node, bytes: &str| {
+        let pack = named_result(0, "old/t", "old/t");
+        let rot = [Evidence::Rotted(pack.id), Evidence::Dropped(pack.id)].map(|it| (MINUTE, 1, it));
+        let seen = (minute * MINUTE, node, Evidence::HoldsOpen(Hash::of(bytes.as_bytes())));
+        let stored = [0, 1, 2].map(|node| stored(node, pack.clone()));
+        let story = stored.into_iter().chain(rot).chain([seen, is_final(3 * MINUTE, 1, "old/t")]);
+        play("[]", story).accepted
+    };
+    let stories = [(3, 1, "old/t"), (2, 1, "old/t"), (3, 2, "old/t"), (3, 1, "other")];
+    assert_eq!(stories.map(|(minute, node, bytes)| broken(minute, node, bytes)), [0, 1, 1, 1]);
+}
+
+#[test]
 fn only_its_own_late_copy_excuses_a_home_for_not_flagging_a_mismatch() {
     let broken = |late_node| {
         let [right, wrong] =

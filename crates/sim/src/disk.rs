@@ -1,6 +1,6 @@
 //! What is durable on one node.
 
-use corvid_core::ids::PackId;
+use corvid_core::ids::{Hash, PackId};
 use corvid_core::io::Write;
 use corvid_core::pack::{Blob, Extent, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
@@ -212,6 +212,15 @@ impl Disk {
         let Some(bytes) = self.packs.get(&pack) else { return Vec::new() };
         let intact = (0..).zip(bytes.items()).filter(|(_, (at, _))| !bytes.rotten.contains(at));
         intact.map(|(index, _)| index).collect()
+    }
+
+    /// Whether these bytes are intact in an open pack, on a disk that may have had to salvage them.
+    pub fn has_salvaged(&self, hash: Hash) -> bool {
+        let holds = |bytes: &PackBytes| {
+            bytes.items().any(|(at, blob)| blob.hash == hash && !bytes.rotten.contains(&at))
+        };
+        let is_open = |pack| self.records.contains_key(&RecordKey::OpenItem(pack, 0));
+        self.has_rotted && self.packs.iter().any(|(&pack, bytes)| is_open(pack) && holds(bytes))
     }
 
     pub fn is_rotten(&self, pack: PackId) -> bool {

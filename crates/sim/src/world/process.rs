@@ -10,7 +10,7 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::Node;
 use corvid_core::ids::{JobId, NodeId, PackId, StartId};
 use corvid_core::io::gate::StepNumber;
-use corvid_core::io::{Boot, Effect, Event, Staged};
+use corvid_core::io::{Boot, Effect, Event, Notice, Staged};
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, Millis};
 use rand::Rng;
@@ -282,7 +282,14 @@ impl World {
             Effect::Suspend(job) => self.suspend_job(id, job),
             Effect::Resume(job) => self.resume_job(id, job),
             Effect::Discard(staged) => self.unstage(id, staged),
-            Effect::Notice(notice) => self.observe(id, Evidence::Told(notice)),
+            Effect::Notice(notice) => {
+                if let Notice::Final { hash, .. } | Notice::Delivered { hash, .. } = notice
+                    && self.hosts[id].disk.has_salvaged(hash)
+                {
+                    self.observe(id, Evidence::HoldsOpen(hash));
+                }
+                self.observe(id, Evidence::Told(notice));
+            }
         }
     }
 }

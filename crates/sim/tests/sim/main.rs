@@ -19,6 +19,7 @@ mod placing;
 mod planted;
 mod relays;
 mod releasing;
+mod salvage;
 mod scheduling;
 mod stalls;
 mod standing;
