@@ -5,11 +5,9 @@ use super::known::Known;
 use super::pace::SLOWEST_TEMPO;
 use crate::ids::PlanId;
 use crate::io::Write;
-use crate::ledger::cards::{Latest, Profile};
-use crate::ledger::runs::Shared;
-use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::ledger::Ledger;
 use crate::record::Record;
-use crate::time::{HOUR, MINUTE, Millis};
+use crate::time::{HOUR, Millis};
 
 /// How often a node's profile is renewed when nothing notable has changed.
 const PROFILE_LIFE: Millis = 3 * HOUR;
@@ -22,33 +20,36 @@ impl Node {
             return;
         }
         let last = self.pace.last_chores.replace(self.now);
-        for plan in self.plans.open_ids() {
-            self.close_batches(plan);
-        }
+        self.close_all_batches();
         self.pace.rest_from_chores(self.plans.open().count(), self.custody.outbound.len());
-        if !self.plans.open().any(|(plan, _)| self.sync.takes_plan(plan)) {
-            self.custody.popular.clear();
-        }
+
         self.review_connection();
-        self.panels.review_all();
+        self.review_all_panels();
         self.set_tempo();
-        self.review_silence();
+        if self.absences.is_review_due(&self.fleet, self.now) {
+            self.review_absences();
+        }
         self.claim_orphans();
-        self.drop_needless_partials();
-        self.count_awaited_results();
-        self.shed_duties();
-        self.let_go();
-        self.releases.retry_stowed();
-        self.drop_relayed();
-        self.trim();
+        self.tidy();
         self.collapse();
+        self.deliver();
         self.publish_profile(
             last.is_none_or(|last| last / PROFILE_LIFE != self.now / PROFILE_LIFE),
         );
         self.renew_couriers();
-        self.requests.stale = true;
+        self.review_wants();
         self.save_clocks();
         self.is_due(self.pace.next_chores());
+    }
+
+    /// Acts on who has gone missing or been heard again.
+    pub(super) fn review_absences(&mut self) {
+        let have_changed = self.update_suspects();
+        if have_changed {
+            self.review_every_pack();
+        }
+        self.review_homes(have_changed);
+        self.deliver();
     }
 
     pub(super) fn save_clocks(&mut self) {
@@ -71,31 +72,6 @@ impl Node {
 
     fn pace_at(&mut self, tempo: Millis) {
         self.pace.set_tempo(tempo, self.contacts.well_connected.then_some(self.peers.len()));
-    }
-
-    /// Publishes this node's profile if it is `due`, or if it has met someone new.
-    pub(super) fn publish_profile(&mut self, due: bool) {
-        let published = self.ledger.profile(self.me);
-        published.into_iter().for_each(|profile| self.contacts.recall(profile));
-        let known = published.map_or(0, |profile| profile.value.neighbours.len());
-        if !due && self.contacts.waits(self.now).count() <= known + known / 4 {
-            return;
-        }
-        let minutes =
-            |(node, wait): (_, Millis)| (node, (wait / MINUTE).try_into().unwrap_or(u16::MAX));
-        let value = Profile {
-            neighbours: self.contacts.waits(self.now).map(minutes).collect(),
-            slots: self.slot_count(),
-            queued_tasks: self.agenda.len() as u32,
-            used_mb: (self.shelf.used_bytes / 1_000_000) as u32,
-            written_min: (self.mission_time() / MINUTE) as u32,
-        };
-        let revision = published.map_or(0, |profile| profile.revision.saturating_add(1));
-        self.contacts.published = Some(revision);
-        self.ledger.add(
-            ShardKey::Profile(self.me),
-            Shard::Profile(Shared::new(Latest { revision, value })),
-        );
     }
 }
 

@@ -233,14 +233,14 @@ impl Node {
     /// node with slots that has the inputs, and can hand the task on with them. But with no
     /// neighbour to take it, the claim would only keep it from a distant node that could run it.
     fn could_rescue(&self, cell: &TaskCell) -> bool {
-        let Some(lost) = self.debtor(cell).filter(|&node| self.custody.is_silent(node)) else {
+        let Some(lost) = self.debtor(cell).filter(|&node| self.suspects.is_silent(node)) else {
             return false;
         };
         let absence = self.clocks.silence(lost, self.now);
         self.contacts.meetings.iter().any(|(&node, meetings)| {
             meetings.parted.is_none_or(|at| self.now - at < absence)
                 && self.fleet.node(node).slots > 0
-                && !self.custody.is_silent(node)
+                && !self.suspects.is_silent(node)
                 && !cell.tried_on(node)
         })
     }

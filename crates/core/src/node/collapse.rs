@@ -18,7 +18,7 @@ use crate::wire::Message;
 /// carries a late acceptance to others before it lets go of it.
 const SWEEP: Millis = 12 * HOUR;
 /// Plans, relayed results and clocks are left alone until they are this old.
-const OLD: Millis = 2 * SOL;
+pub const OLD: Millis = 2 * SOL;
 /// The least time between searches for plans that can doze, which go through them all.
 const DOZE_GAP: Millis = 10 * MINUTE;
 /// A contact that began before a sweep has this long at most to bring all that was known then.
@@ -69,18 +69,6 @@ impl Node {
         self.step.writes.extend(self.ledger.fold(version));
         let leased = self.lease_clocks();
         self.clocks.forget_old(OLD, self.now, |start| leased.contains(&start));
-    }
-
-    fn doze_old_plans(&mut self, also_slow_ones: bool) {
-        let now = self.mission_time();
-        for known in self.plans.values_mut() {
-            if known.header.submitted.saturating_add(OLD) < now
-                && (also_slow_ones || !known.plan.is_slow_to_wake())
-                && (known.open_batches.is_empty() || known.live_blocks(now).next().is_none())
-            {
-                known.doze(&self.fleet);
-            }
-        }
     }
 
     /// A sweep can fall between the start of a contact and its first exchange. It cannot wait for

@@ -7,19 +7,17 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::shelf::Stored;
-use super::suspects::Suspects;
-use crate::absence::News;
+use super::signals::Signal;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Notice, Write};
 use crate::ledger::SeriesId;
-use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
-use crate::record::{Record, RecordKey};
+use crate::record::RecordKey;
 
 /// A full lander offers the duty for this many packs at a time: a few gigabytes.
 const SHED_PACKS: usize = 256;
@@ -28,7 +26,7 @@ const SHED_PACKS: usize = 256;
 pub struct Custody {
     /// The two highest roles in the fleet, highest first. Copies drain until they get there.
     final_roles: [Role; 2],
-    suspects: Suspects,
+
     /// Packs that some peer may need from this node.
     pub outbound: BTreeSet<PackId>,
     /// Packs that hold an input of many open tasks.
@@ -43,29 +41,13 @@ impl Custody {
     pub fn new(fleet: &Fleet) -> Self {
         Self {
             final_roles: final_roles(fleet, &[]),
-            suspects: Suspects::default(),
+
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
             spare_bytes: 0,
             undrained_bytes: 0,
             stuck_result_bytes: 0,
         }
-    }
-
-    pub fn expect_roles(&mut self, fleet: &Fleet, retired: &[NodeId]) {
-        self.final_roles = final_roles(fleet, retired);
-    }
-
-    pub fn suspects(&self) -> &Suspects {
-        &self.suspects
-    }
-
-    pub fn is_silent(&self, node: NodeId) -> bool {
-        self.suspects.is_silent(node)
-    }
-
-    pub fn is_sound(&self, cell: &PackCell) -> bool {
-        self.suspects.is_sound(cell)
     }
 
     /// Whether the pack's keepers are of the roles on which copies come to rest.
@@ -103,9 +85,7 @@ impl Node {
 
     /// Whether no other node is known to keep the pack.
     pub fn is_last_copy(&self, pack: PackId) -> bool {
-        self.keepers(pack)
-            .iter()
-            .all(|&node| node == self.me || self.custody.suspects.is_suspect(node))
+        self.keepers(pack).iter().all(|&node| node == self.me || self.suspects.is_suspect(node))
     }
 
     /// Puts a whole, verified pack on the shelf.
@@ -113,7 +93,7 @@ impl Node {
         let (pack, items) = (manifest.id, manifest.items.len());
         let bytes = self.full_size(manifest.size());
         self.releases.consider(&manifest);
-        self.rolls.review(pack);
+        self.signal(Signal::PackShelved(pack));
         if self.is_bound_here(&manifest) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());
             results.for_each(|lineage| self.sync.take_plan(lineage.task.plan));
@@ -125,16 +105,16 @@ impl Node {
 
     /// Takes a pack off the shelf and the disk.
     pub(super) fn unshelve(&mut self, pack: PackId) {
-        let Some((stored, gone)) = self.shelf.remove(pack) else { return };
+        let Some(stored) = self.shelf.remove(pack) else { return };
         self.custody.count_out(&stored);
         self.custody.outbound.remove(&pack);
         self.custody.popular.remove(&pack);
         if !self.abandon_open(&stored.manifest) {
             self.write(Write::Delete(RecordKey::Pack(pack)));
         }
-        self.note_departure(&stored.manifest);
+
         self.write(Write::DropPack(pack));
-        gone.into_iter().for_each(|index| self.name_left(&stored.manifest.items[index].name));
+        self.signal(Signal::PackLeft(stored.manifest));
     }
 
     pub(super) fn lose_pack(&mut self, pack: PackId) {
@@ -179,7 +159,7 @@ impl Node {
         let role = self.fleet.role(me);
         let Some(stored) = self.shelf.get_mut(pack) else { return };
         custody.count_out(stored);
-        stored.spare = custody.suspects.releases(&cell, me).is_some();
+        stored.spare = self.suspects.releases(&cell, me).is_some();
         stored.stuck_result = !stored.spare && manifest.label.is_results();
         stored.undrained = !cell.released && cell.kept_by(me) && (role == Role::Rover || !drained);
         custody.count(stored, u64::saturating_add);
@@ -194,11 +174,11 @@ impl Node {
             || !drained
             || awaited
             || makes_way
-            || !custody.suspects.is_secure(&cell)
+            || !self.suspects.is_secure(&cell)
             || self.habits.flood
         {
             custody.outbound.insert(pack);
-            self.reconsider(pack);
+            self.signal(Signal::PackChanged(pack));
         } else {
             custody.outbound.remove(&pack);
         }
@@ -220,8 +200,8 @@ impl Node {
         // A retired node cannot say that its copy is gone, so whoever has the pack says it.
         let lost = cell.keepers().filter(|&keeper| keeper != me && self.is_retired(keeper));
         lost.filter_map(|keeper| cell.retract(keeper)).for_each(|fact| facts.join(&fact));
-        let calls = |cell: &PackCell| self.custody.suspects.calls_on(cell, me, &self.fleet);
-        let is_secure = self.custody.suspects.is_secure(&cell);
+        let calls = |cell: &PackCell| self.suspects.calls_on(cell, me, &self.fleet);
+        let is_secure = self.suspects.is_secure(&cell);
         let is_full = |keeper: NodeId| {
             let load = self.peers.get(&keeper).and_then(|peer| peer.load.as_ref());
             self.fleet.role(keeper) > Role::Rover && load.is_some_and(|it| it.room_bytes == 0)
@@ -268,49 +248,6 @@ impl Node {
         }
     }
 
-    /// Takes in what a peer has heard of the fleet's clocks.
-    pub(super) fn hear_beacons(&mut self, beacons: &[Beacon]) {
-        let mut is_back = false;
-        for &beacon in beacons {
-            let node = beacon.start.node;
-            let is_suspect = self.custody.suspects.is_suspect(node);
-            let before = is_suspect.then(|| self.clocks.silence(node, self.now));
-            self.clocks.hear(beacon, self.now);
-            is_back |= before.is_some_and(|age| self.clocks.silence(node, self.now) < age / 2);
-        }
-        if is_back {
-            self.review_absences();
-        }
-    }
-
-    /// Reviews who is absent, if that is due.
-    pub(super) fn review_silence(&mut self) {
-        if self.absences.is_review_due(&self.fleet, self.now) {
-            self.review_absences();
-        }
-    }
-
-    /// Notes who has gone missing or been heard again, and reviews every pack if anyone has.
-    pub(super) fn review_absences(&mut self) {
-        let age = |node| {
-            (node == self.me || !self.is_retired(node)).then(|| self.clocks.silence(node, self.now))
-        };
-        let ages: Vec<_> = self.fleet.ids().map(age).collect();
-        let neighbours = |node| {
-            let profile = self.ledger.profile(node).into_iter();
-            profile.flat_map(|latest| &latest.value.neighbours).map(|met| met.0).collect()
-        };
-        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
-        self.absences.review(self.me, self.now, &news);
-        self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
-        let suspects = Suspects::new(&self.fleet, &self.absences, &ages);
-        if suspects != self.custody.suspects {
-            self.custody.suspects = suspects;
-            self.review_every_pack();
-        }
-        self.review_homes();
-    }
-
     /// Offers its duties to others, while it needs their room for results.
     pub(super) fn shed_duties(&mut self) {
         if self.is_crowded_out() {
@@ -333,19 +270,26 @@ impl Node {
         Some(NameKey::of(&self.shelf.get(pack)?.manifest.items.get(index)?.name))
     }
 
-    /// Tells every part that waits for datasets about one that is now here.
+    /// Makes an item of a stored pack known by its name.
     pub(super) fn item_arrived(&mut self, pack: PackId, index: usize) {
         let Some(name) = self.item_key(pack, index) else { return };
-        let (place, first) = self.shelf.index(pack, index, name);
-        if first {
-            self.name_arrived(place, None);
-        }
+        let place = self.shelf.index(pack, index, name);
         if self.requests.is_wanted(name, self.me) {
             let lineage = self.shelf.item(place).lineage();
             lineage.into_iter().for_each(|lineage| self.sync.take_plan(lineage.task.plan));
         }
-        self.requests.arrived(name, pack);
-        self.recall_acceptance(place);
-        self.file_result(name, place);
+        self.signal(Signal::ItemArrived(name, place));
+    }
+
+    /// Has a pack that many tasks read spread ahead of need.
+    pub(super) fn note_popular(&mut self, pack: PackId) {
+        if self.custody.popular.insert(pack) {
+            self.signal(Signal::PackChanged(pack));
+        }
+    }
+
+    /// Copies drain to the highest roles among the nodes that still serve.
+    pub(super) fn note_retired(&mut self, retired: &[NodeId]) {
+        self.custody.final_roles = final_roles(&self.fleet, retired);
     }
 }

@@ -10,6 +10,7 @@ pub use self::arrears::Arrears;
 use super::Node;
 use super::agenda::{Duty, State};
 use super::known::Inputs;
+use super::signals::Signal;
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::plan::Block;
@@ -36,7 +37,7 @@ impl Node {
         for plan in self.plans.open_ids() {
             self.review_duties(plan, 0..self.plans[&plan].plan.task_count());
         }
-        self.contacts.status_wanted = true;
+        self.pace.status_wanted = true;
     }
 
     /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
@@ -113,8 +114,10 @@ impl Node {
             }
         }
         self.agenda.arrears = arrears;
+        if updates.iter().any(|(_, duty)| duty.is_some_and(|duty| duty.state == State::Short)) {
+            self.signal(Signal::DatasetLacking);
+        }
         for (task, duty) in updates {
-            self.requests.stale |= duty.is_some_and(|duty| duty.state == State::Short);
             if duty.is_none() {
                 self.stop_job(task);
             }

@@ -161,7 +161,7 @@ impl Node {
     /// Whether the pack has two keepers that are in touch, so that no repair will need this copy.
     fn is_secure(&self, stored: &Stored) -> bool {
         let cell = self.ledger.pack(stored.manifest.id);
-        cell.is_some_and(|cell| self.custody.suspects().is_secure(cell))
+        cell.is_some_and(|cell| self.suspects.is_secure(cell))
     }
 
     fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
@@ -256,7 +256,7 @@ impl Node {
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.ledger.pack(pack).cloned() else { return };
-        let Some(keepers) = self.custody.suspects().releases(&cell, self.me) else { return };
+        let Some(keepers) = self.suspects.releases(&cell, self.me) else { return };
         let Some(manifest) = self.shelf.get(pack).map(|it| it.manifest.clone()) else { return };
         let has_arrived = cell.arrival(self.me) == Some(Arrived::Here);
         // A maker reports no arrival of what it delivers to itself, unless it has to ask for it back.

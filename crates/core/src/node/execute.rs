@@ -13,6 +13,7 @@ use self::starting::Waiting;
 use super::Node;
 use super::lost_runs::must_run_alone;
 use super::room::Tenant;
+use super::signals::Signal;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
 use crate::ledger::estimates::Factor;
@@ -118,22 +119,22 @@ impl Node {
         self.slots.throttle = Some((slots, self.now.saturating_add(lasting)));
         let until = self.mission_time().saturating_add(lasting);
         self.write(Write::Put(Record::Throttle(slots, until)));
-        self.contacts.status_wanted = true;
-        self.publish_profile(true);
+        self.pace.status_wanted = true;
+        self.signal(Signal::SlotsChanged);
     }
 
     pub(super) fn resume_throttle(&mut self, slots: u32, until: Millis) {
         self.slots.throttle = Some((slots, until.saturating_sub(self.mission_time())));
     }
 
-    pub(super) fn start_jobs(&mut self) {
+    /// Brings the slots and the agenda up to date, before jobs are started.
+    pub(super) fn prepare_jobs(&mut self) {
         if self.slots.throttle.is_some_and(|(_, until)| self.is_due(until)) {
             self.write(Write::Delete(RecordKey::Throttle));
             self.slots.throttle = None;
         }
-        self.lend_urgency();
+
         self.work_off_arrears();
-        self.fill_slots();
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
@@ -171,7 +172,9 @@ impl Node {
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
         for (name, position) in self.plans[&task.plan].real_inputs(task.index).collect::<Vec<_>>() {
             let Ok(place) = self.input_copy(task.plan, &name) else {
-                self.hold_back(task, &name);
+                self.hold_back(task);
+                self.signal(Signal::HeldBack(task, name));
+                self.review_duties(task.plan, task.alone());
                 return Some(());
             };
             let (item, extent) = self.shelf.open(place);
@@ -243,14 +246,6 @@ impl Node {
         Some(())
     }
 
-    pub(super) fn note_read(&mut self, pack: PackId) {
-        self.shelf.wake(pack);
-        if let Some(stored) = self.shelf.get_mut(pack) {
-            stored.usage.last_read = self.now;
-            stored.usage.reads = stored.usage.reads.saturating_add(1);
-        }
-    }
-
     /// The nodes that a result of this task must reach. Leaving out this node, unless it is a
     /// home, lets results that it delivers to itself share a pack with the rest.
     fn destinations(&self, task: TaskId) -> Vec<NodeId> {
@@ -270,6 +265,10 @@ impl Node {
                 self.step.effects.push(Effect::Stop(id));
             }
         }
+    }
+
+    pub(super) fn job_exited(&mut self, id: JobId) {
+        self.slots.vacate(id, self.now);
     }
 
     pub(super) fn job_aborted(&mut self, id: JobId) {

@@ -157,7 +157,7 @@ impl Node {
         self.publish_troubles();
         // Failing takes no time, so this node looks idle, and peers must hear why before they see that.
         if self.failures.appetite(&kind) > before {
-            self.push();
+            self.push_soon();
         }
     }
 
@@ -232,7 +232,6 @@ impl Node {
         self.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
         let fitting = self.failures.cramped.iter().filter(|(_, (_, needed))| *needed <= room);
         self.excuse(fitting.map(|(&task, &(run, _))| (task, run)).collect());
-        self.settle();
     }
 
     /// Takes up the streaks of the last start. It may have been mended, so it does not rest.
@@ -346,7 +345,7 @@ impl Node {
                 block.demand(&self.fleet).fits(node)
                     && spec.storage_bytes > needed.max(self.fleet.node(to).storage_bytes)
                     && !cell.tried_on(node)
-                    && !self.custody.is_silent(node)
+                    && !self.suspects.is_silent(node)
             })
     }
 }

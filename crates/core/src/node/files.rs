@@ -17,7 +17,7 @@ impl Node {
         }
         let file = FileId { kind, hash: Hash::of(bytes), parts: Part::count(bytes) };
         self.ledger.add_parts(bytes, |number| ShardKey::File(file, number));
-        self.push();
+        self.push_soon();
         Ok(())
     }
 

@@ -36,7 +36,7 @@ impl Node {
             parts: Part::count(&bytes),
         };
         self.ledger.add_parts(&bytes, |number| ShardKey::Forecast(edition, number));
-        self.push();
+        self.push_soon();
         Ok(())
     }
 

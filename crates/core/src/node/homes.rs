@@ -1,24 +1,23 @@
 //! Where a plan's results are gathered, and taking over when no home is left.
-//!
-//! A pack's label names only the homes that its maker knew of. So whoever has the pack adds the
-//! plan's present homes, and a new home gets whole packs without asking for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 
 use super::Node;
+use super::addressees::Nodes;
 use super::known::Known;
+use super::signals::Signal;
+use super::suspects::Suspects;
 use crate::fleet::{Fleet, Role};
-use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::ids::{NodeId, PlanId};
 use crate::io::{Notice, Refusal};
-use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::pack::Manifest;
 use crate::plan::Block;
 use crate::time::{Millis, SOL};
-use crate::vault::PackSet;
 
 /// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
 /// over, and to be heard of. By default that is two hours.
@@ -32,12 +31,8 @@ const RECENT: Millis = 2 * SOL;
 /// By the wall clocks of a fleet, a plan may look this much older than it is.
 const CLOCK_DOUBT: Millis = 5 * SOL;
 
-pub type Nodes = SmallVec<[NodeId; 4]>;
-
 #[derive(Debug, Default)]
 pub struct Homes {
-    /// The nodes that were overdue or retired at the last review.
-    absent: BTreeSet<NodeId>,
     /// The plans whose homes are all absent, each with since when on the local clock.
     vacant: BTreeMap<PlanId, Millis>,
     /// Since when each plan is known, on the local clock.
@@ -45,42 +40,12 @@ pub struct Homes {
     next_review: Millis,
 }
 
-impl Homes {
-    pub fn is_absent(&self, node: NodeId) -> bool {
-        self.absent.contains(&node)
-    }
-
-    /// The nodes that are before `me` in line to take the plan over. The order follows from
-    /// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
-    /// in their basin. Of these, landers have the room and the links, and witnesses the votes.
-    fn ahead_in_line(
-        &self,
-        me: NodeId,
-        header: &Header,
-        ledger: &Ledger,
-        fleet: &Fleet,
-    ) -> impl Iterator<Item = NodeId> {
-        let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
-        let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
-        let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
-        let rank = move |node: NodeId| {
-            let role = match fleet.role(node) {
-                Role::Lander => 0,
-                Role::Archive => 1,
-                Role::Rover => 2,
-            };
-            (!close.contains(&node), role, !header.witnesses.contains(&node), node)
-        };
-        fleet.ids().filter(move |&node| !self.is_absent(node) && rank(node) < rank(me))
-    }
-}
-
 impl Node {
     /// The plan's homes in order of precedence, with the absent ones last.
     pub fn homes_of(&self, plan: PlanId) -> Vec<NodeId> {
         let Some(header) = self.ledger.header(plan) else { return Vec::new() };
         let mut homes = self.ledger.takeovers(plan).precedence(header, &self.fleet);
-        homes.sort_by_key(|&home| self.homes.is_absent(home));
+        homes.sort_by_key(|&home| self.suspects.is_overdue(home));
         homes
     }
 
@@ -89,41 +54,9 @@ impl Node {
         self.homes_of(plan).first().copied()
     }
 
-    /// Every node that is to have the pack, absent or not: those on its label, and the present
-    /// homes of its plans.
-    pub(super) fn addressees(&self, manifest: &Manifest) -> Nodes {
-        let mut nodes = Nodes::from_slice(&manifest.label.to);
-        let stored = self.shelf.in_memory(manifest.id);
-        for plan in stored.map_or_else(|| manifest.plans(), |stored| stored.plans.clone()) {
-            for &home in self.ledger.header(plan).iter().flat_map(|header| &header.homes) {
-                nodes.extend((!nodes.contains(&home)).then_some(home));
-            }
-        }
-        nodes
-    }
-
-    /// The nodes that the pack is bound for now, whether or not it has arrived there. With none,
-    /// it rests on its keepers until one is heard of again, or another takes over.
-    pub(super) fn bound_for(&self, manifest: &Manifest) -> Nodes {
-        let mut nodes = self.addressees(manifest);
-        nodes.retain(|node| !self.homes.is_absent(*node));
-        nodes
-    }
-
-    pub(super) fn is_bound_here(&self, manifest: &Manifest) -> bool {
-        self.addressees(manifest).contains(&self.me)
-    }
-
-    /// Follows who is absent, and takes over the plans for which this node's turn has come.
-    pub(super) fn review_homes(&mut self) {
-        let is_absent = |&node: &NodeId| node != self.me && self.absences.is_overdue(node);
-        let absent = self.fleet.ids().filter(is_absent).collect();
-        let before = std::mem::replace(&mut self.homes.absent, absent);
-        let changed: Nodes = before.symmetric_difference(&self.homes.absent).copied().collect();
-        if !changed.is_empty() {
-            self.stir_all();
-            self.reroute(|node| changed.contains(&node));
-        } else if self.now < self.homes.next_review {
+    /// Follows each plan's leader, and takes over the plans for which this node's turn has come.
+    pub(super) fn review_homes(&mut self, suspects_changed: bool) {
+        if !suspects_changed && self.now < self.homes.next_review {
             return;
         }
         self.homes.next_review = self.now + self.fleet.silence / TURNS_A_SILENCE / REVIEWS_A_TURN;
@@ -139,8 +72,9 @@ impl Node {
     fn is_my_turn(&mut self, plan: PlanId) -> bool {
         let known = &self.plans[&plan];
         let homes = &known.header.homes;
-        let are_absent = homes.iter().all(|&home| self.homes.is_absent(home));
-        let is_lost = |&home: &NodeId| self.homes.is_absent(home) || self.may_be_lost(home, known);
+        let are_absent = homes.iter().all(|&home| self.suspects.is_overdue(home));
+        let is_lost =
+            |&home: &NodeId| self.suspects.is_overdue(home) || self.may_be_lost(home, known);
         if !homes.iter().all(is_lost) {
             self.homes.vacant.remove(&plan);
             return false;
@@ -149,7 +83,8 @@ impl Node {
         // A lander keeps many of the results anyway, so only a lander acts on a mere suspicion.
         let may_act = |node| are_absent || self.fleet.role(node) == Role::Lander;
         let place = || {
-            let ahead = self.homes.ahead_in_line(self.me, &known.header, &self.ledger, &self.fleet);
+            let ahead =
+                ahead_in_line(self.me, &known.header, &self.ledger, &self.fleet, &self.suspects);
             ahead.filter(|&node| may_act(node)).count() as u64
         };
         // An old disk may not show that another node has taken over.
@@ -201,7 +136,7 @@ impl Node {
         let header = self.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?;
         if self.ledger.takeovers(plan).precedence(header, &self.fleet)[0] != self.me {
             self.join_homes(plan, true, self.mission_time());
-            self.push();
+            self.push_soon();
         }
         Ok(())
     }
@@ -269,46 +204,37 @@ impl Node {
         };
         if std::mem::replace(&mut known.home, leader) != leader {
             let tasks = known.header.tasks;
-            self.tasks_changed(plan, 0..tasks);
+            self.signal(Signal::TasksChanged(plan, 0..tasks));
         }
     }
 
-    /// Sets the plan's results on their way to these new homes.
     fn homes_joined(&mut self, plan: PlanId, joined: &[NodeId]) {
         if !joined.is_empty() {
-            self.call_up_stowed(plan, joined);
-            self.reroute(|node| joined.contains(&node));
+            self.signal(Signal::HomesJoined(plan, joined.into()));
         }
     }
+}
 
-    /// Reviews the packs in memory that are to reach one of the nodes that `concerns` picks.
-    fn reroute(&mut self, concerns: impl Fn(NodeId) -> bool) {
-        let manifests = self.shelf.packs().map(|stored| &stored.manifest);
-        let packs = manifests.filter(|pack| self.addressees(pack).into_iter().any(&concerns));
-        let packs: Vec<_> = packs.map(|manifest| manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
-    }
-
-    fn call_up_stowed(&mut self, id: PlanId, homes: &[NodeId]) {
-        let stowed = &self.shelf.stowed;
-        let Some(known) = self.plans.get(&id).filter(|_| !stowed.inventory.packs.is_empty()) else {
-            return;
+/// The nodes that are before `me` in line to take the plan over. The order follows from
+/// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
+/// in their basin. Of these, landers have the room and the links, and witnesses the votes.
+fn ahead_in_line(
+    me: NodeId,
+    header: &Header,
+    ledger: &Ledger,
+    fleet: &Fleet,
+    suspects: &Suspects,
+) -> impl Iterator<Item = NodeId> {
+    let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
+    let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
+    let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
+    let rank = move |node: NodeId| {
+        let role = match fleet.role(node) {
+            Role::Lander => 0,
+            Role::Archive => 1,
+            Role::Rover => 2,
         };
-        let tasks = known.plan.tasks_among(|prefix| stowed.vault.has_under(prefix));
-        let names = tasks.into_iter().flatten().map(|task| NameKey::of(&known.plan.name(task)));
-        let mut packs = PackSet::default();
-        packs.extend(names.flat_map(|name| stowed.packs_with(name)));
-        packs.iter().for_each(|pack| self.note_awaited(pack, homes));
-    }
-
-    /// A stowed pack is judged by its cell alone, so that must name the nodes that still await it.
-    /// While one of them is present, the pack takes its turns in memory as for a repair.
-    pub(super) fn note_awaited(&mut self, pack: PackId, by: &[NodeId]) {
-        for &node in by {
-            let cell = self.ledger.pack(pack).filter(|_| !self.is_retired(node));
-            if let Some(cell) = cell.filter(|it| !it.released && it.arrival(node).is_none()) {
-                self.ledger.add_to_pack(pack, cell.report(node, Arrived::Lost));
-            }
-        }
-    }
+        (!close.contains(&node), role, !header.witnesses.contains(&node), node)
+    };
+    fleet.ids().filter(move |&node| !suspects.is_overdue(node) && rank(node) < rank(me))
 }

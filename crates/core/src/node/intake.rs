@@ -3,6 +3,7 @@
 use super::Node;
 use super::packing::PACK_ITEMS;
 use super::room::Tenant;
+use super::signals::Signal;
 use super::wants::TooLarge;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Write};
@@ -89,7 +90,7 @@ impl Node {
         if self.make_room(bytes, tenant).is_err() {
             self.incoming.extend(partial.map(|partial| (pack, partial)));
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
-                self.requests.turn_away(name, TooLarge { bytes, offered_by: peer });
+                self.signal(Signal::TurnedAway(name, TooLarge { bytes, offered_by: peer }));
             }
             return self.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
         }
@@ -148,7 +149,7 @@ impl Node {
 
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let cell = self.ledger.pack(manifest.id);
-        let sound = cell.is_some_and(|cell| self.custody.is_sound(cell));
+        let sound = cell.is_some_and(|cell| self.suspects.is_sound(cell));
         // Results that were here and gave up their room would only push out others in turn.
         let has_been_here = cell.is_some_and(|it| it.arrival(self.me) == Some(Arrived::Evicted));
         if self.is_bound_here(manifest) && !has_been_here && !self.can_wait_elsewhere(manifest) {
@@ -174,9 +175,7 @@ impl Node {
         };
         self.write(Write::Delete(RecordKey::Partial(pack)));
         self.write(Write::Put(Record::Pack(manifest.clone())));
-        if let Some(peer) = from.and_then(|peer| self.peers.get_mut(&peer)) {
-            peer.courier.has(pack);
-        }
+        from.into_iter().for_each(|peer| self.signal(Signal::PackFetched(peer, pack)));
         if !self.tenant(&manifest, custody).is_own() {
             self.note_relayed(&manifest);
         }
@@ -238,7 +237,7 @@ impl Node {
     pub(super) fn is_needless(&self, manifest: &Manifest) -> bool {
         self.ledger.pack(manifest.id).is_some_and(|cell| {
             cell.released
-                || self.custody.suspects().is_secure(cell)
+                || self.suspects.is_secure(cell)
                     && self.custody.is_drained(&self.fleet, cell)
                     && !self.addressees(manifest).iter().any(|&node| cell.awaited_by(node))
                     && self.wanted_names(manifest).next().is_none()

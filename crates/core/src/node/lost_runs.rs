@@ -45,10 +45,6 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn load(&mut self, tasks: Vec<TaskId>) {
-        (self.written, self.careful_jobs) = (Some(tasks), CAREFUL_JOBS);
-    }
-
     /// Whether the next job must wait until the list names it. The first always does, or a crash
     /// could leave no sign that the node had started.
     pub fn must_wait(&mut self, cell: &TaskCell) -> bool {
@@ -62,11 +58,6 @@ impl Roster {
             return None;
         }
         Some(Write::Put(Record::Running(self.written.insert(tasks.collect()).clone())))
-    }
-
-    pub fn close(&mut self) -> Write {
-        self.closed = true;
-        Write::Delete(RecordKey::Running)
     }
 }
 
@@ -105,7 +96,6 @@ impl Node {
             std::mem::replace(&mut self.roster.suspects, Suspects { tasks, looked: self.now });
         found.retain(|(task, _)| earlier.tasks.contains(task));
         found.into_iter().for_each(|(task, fact)| self.ledger.add_to_task(task, fact));
-        self.settle();
     }
 
     pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
@@ -128,5 +118,15 @@ impl Node {
             // Under this start's name: if the disk is old, the run itself may have given a result.
             self.run_lost(task, RunId { start: self.start, attempt: 0 }, tasks.len() == 1);
         }
+    }
+
+    /// Takes the list that a start left which did not stop cleanly.
+    pub(super) fn load_roster(&mut self, tasks: Vec<TaskId>) {
+        (self.roster.written, self.roster.careful_jobs) = (Some(tasks), CAREFUL_JOBS);
+    }
+
+    pub(super) fn close_roster(&mut self) {
+        self.roster.closed = true;
+        self.write(Write::Delete(RecordKey::Running));
     }
 }

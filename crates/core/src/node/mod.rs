@@ -4,6 +4,7 @@
 //! below reacts to the changes that concern it. So a fact has the same effect whether it was made
 //! here, heard from a peer or read from disk.
 
+mod addressees;
 mod agenda;
 mod chores;
 mod claims;
@@ -33,6 +34,7 @@ mod packing;
 mod panels;
 mod peers;
 mod plans;
+mod reading;
 mod relayed;
 mod released;
 mod releases;
@@ -45,9 +47,11 @@ mod room;
 mod seals;
 mod seating;
 mod selection;
+mod sessions;
 mod sharing;
 mod shelf;
 mod shortage;
+mod signals;
 mod sites;
 mod standing;
 mod stems;
@@ -57,19 +61,24 @@ mod submit;
 mod suspects;
 mod throttles;
 mod upgrade;
+mod voids;
+mod wall;
 mod wants;
 mod witness;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use self::execute::logged_task;
 pub use self::shortage::Shortage;
+use self::signals::Signal;
 pub use self::submit::Submission;
+use self::wants::REQUEST_LIFE;
 use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
-use crate::ids::{NameKey, NodeId, PackId, StartId};
+use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
 use crate::io::{Boot, Command, Effect, Event, Notice, Refusal, Reply, Step, Write};
 pub use crate::ledger::TokenSnapshot;
 use crate::ledger::clocks::Clocks;
@@ -92,11 +101,14 @@ pub struct Node {
     habits: Habits,
     /// The local clock.
     now: Millis,
+    wall: wall::WallClock,
     step: Step,
+    signals: VecDeque<Signal>,
 
     ledger: Ledger,
     clocks: Clocks,
     absences: Absences,
+    suspects: suspects::Suspects,
     sync: Sync,
     pace: pace::Pace,
     peers: BTreeMap<NodeId, peers::Peer>,
@@ -111,6 +123,7 @@ pub struct Node {
     throttling: throttles::Throttling,
     failures: failures::Failures,
     roster: lost_runs::Roster,
+    promises: BTreeMap<NodeId, sharing::Promises>,
     watch: results::Watch,
     panels: panels::Panels,
 
@@ -141,17 +154,20 @@ impl Node {
             habits: policy.habits(),
             policy: RefCell::new(policy),
             now: 0,
+            wall: wall::WallClock::new(boot.wall),
             step: Step::default(),
+            signals: VecDeque::new(),
             ledger: match boot.fleet.role(boot.start.node) {
                 Role::Rover => Ledger::abridging(boot.start.node),
                 Role::Lander | Role::Archive => Ledger::default(),
             },
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
             absences: Absences::default(),
+            suspects: suspects::Suspects::default(),
             sync: Sync::new(boot.start, is_scoped(&boot.fleet)),
             pace: pace::Pace::default(),
             peers: BTreeMap::new(),
-            contacts: contacts::Contacts::new(boot.wall),
+            contacts: contacts::Contacts::default(),
             shipping: courier::Shipping::default(),
             plans: directory::Directory::default(),
             homes: homes::Homes::default(),
@@ -161,6 +177,7 @@ impl Node {
             throttling: throttles::Throttling::default(),
             failures: failures::Failures::default(),
             roster: lost_runs::Roster::default(),
+            promises: BTreeMap::new(),
             watch: results::Watch::default(),
             panels: panels::Panels::default(),
             shelf: shelf::Shelf::new(boot.vault, boot.data_scale),
@@ -200,13 +217,13 @@ impl Node {
                 Record::Fold(key, runs) => self.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.clocks.hear(*b, 0)),
-                Record::Departed(number, names) => self.seals.departed.load(number, names),
+                Record::Departed(number, names) => self.load_departed(number, names),
                 Record::DepartedBundle(number, count, names) => {
-                    self.seals.departed.load_bundle(number, count, names)
+                    self.load_departed_bundle(number, count, names)
                 }
                 Record::Throttle(slots, until) => self.resume_throttle(slots, until),
                 Record::Number(_) => {}
-                Record::Running(tasks) => self.roster.load(tasks),
+                Record::Running(tasks) => self.load_roster(tasks),
                 Record::Patterns(patterns) => self.absences = Absences::resume(patterns),
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
@@ -220,7 +237,10 @@ impl Node {
             }
         }
         self.refile_parts(old_parts);
-        packs.into_iter().for_each(|manifest| self.shelve(manifest, false));
+        for manifest in packs {
+            self.shelve(manifest, false);
+            self.deliver();
+        }
         self.seal_leftovers(open_items);
         if had_loss {
             self.ask_for_own_names();
@@ -250,7 +270,7 @@ impl Node {
             Event::Received(peer, message) => self.receive(peer, message),
             Event::Fetched(_, pack) => self.fetched(pack),
             Event::FetchFailed(peer, pack) => self.fetch_failed(peer, pack),
-            Event::Exited(job) => self.slots.vacate(job, self.now),
+            Event::Exited(job) => self.job_exited(job),
             Event::Finished { job, output, blob } => self.job_ended(job, output, blob, false),
             Event::Failed { job, log, blob } => self.job_ended(job, log, blob, true),
             Event::Aborted(job) => self.job_aborted(job),
@@ -258,7 +278,7 @@ impl Node {
             Event::Salvaged { pack, index, bytes } => self.salvage(pack, index, bytes),
             Event::Stopping => {
                 self.save_clocks();
-                self.step.writes.push(self.roster.close());
+                self.close_roster();
             }
             Event::Rotten(pack) => self.lose_pack(pack),
             Event::Disk { metadata_bytes, free_bytes } => self.measure(metadata_bytes, free_bytes),
@@ -268,6 +288,13 @@ impl Node {
 
     pub fn command(&mut self, now: Millis, command: Command) -> Result<Reply, Refusal> {
         self.now = self.now.max(now);
+        let outcome = self.obey(command);
+        // A put can delete copies, and be refused all the same.
+        self.settle();
+        outcome
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Reply, Refusal> {
         let mut reply = Reply::Done;
         match command {
             Command::Put { name, bytes, blob, priority, attributes } => {
@@ -276,7 +303,9 @@ impl Node {
             Command::Flush => self.seal_all(),
             Command::Submit(def) => reply = self.submit(def)?,
             Command::Pin { node, names, keep } => self.pin(node, names, keep)?,
-            Command::Fetch(names) => names.iter().for_each(|name| self.request(NameKey::of(name))),
+            Command::Fetch(names) => {
+                names.iter().for_each(|name| self.request(NameKey::of(name), REQUEST_LIFE))
+            }
             Command::Order { plan, tasks, order } => self.order(plan, &tasks, &order)?,
             Command::BeginOrder { plan, tasks, order } => self.begin_order(plan, tasks, order)?,
             Command::EndOrder => self.end_order(),
@@ -294,7 +323,6 @@ impl Node {
                 self.order_repeats(plan, numbers, &tasks, &order)?
             }
         }
-        self.settle();
         Ok(reply)
     }
 
@@ -304,44 +332,101 @@ impl Node {
         self.step.wake_at = Millis::MAX;
         self.do_chores();
         self.repeat_in_time();
+        self.deliver();
         self.repair_in_time();
         self.stow_in_time();
         self.settle();
         self.let_go_in_time();
         self.settle();
         // Before jobs, lest one gather without an input that is here, and again for new packs.
-        self.publish_rolls();
+        self.review_names();
         self.review_failures();
         self.throttle_in_time();
         self.start_jobs();
-        self.step.writes.extend(self.roster.update(self.slots.listed()));
         self.seal_in_time();
-        self.publish_rolls();
+        self.deliver();
+        self.review_names();
         self.publish_wants();
         self.settle();
         self.review_panels();
+        self.settle();
+        self.schedule_panels();
         self.send_status();
         self.ask_peers_to_recall();
         self.feed_archives();
-        self.dispatch();
+        self.settle();
+        let newly_wanted = self.take_newly_wanted();
+        self.dispatch(newly_wanted);
         self.push_in_time();
         self.ledger.write_changes(&mut self.step.writes);
-        self.disk.untold.clear();
+        self.note_told();
         std::mem::take(&mut self.step)
     }
 
-    /// Lets every part react to the ledger's changes, until the reactions change nothing more.
+    /// Publishes the rolls that are called for, and acts on the late names in any roll.
+    fn review_names(&mut self) {
+        while self.publish_rolls() {
+            self.settle();
+        }
+        while let Some(misled) = self.revive() {
+            self.settle();
+            misled.into_iter().for_each(|plan| self.adopt_afresh(plan));
+            self.settle();
+        }
+    }
+
+    fn start_jobs(&mut self) {
+        self.lend_urgency();
+        self.settle();
+        self.prepare_jobs();
+        // The room for one job's output can cost another its input.
+        while self.fill_slot() {
+            self.deliver();
+        }
+        self.deliver();
+        self.report_jobs();
+    }
+
+    fn release(&mut self, prefixes: Vec<String>, names: &[String]) -> Result<(), Refusal> {
+        for release in self.draft_release(prefixes, names)? {
+            self.publish_release(release);
+            // The next can build on this one once it has been heard.
+            self.settle();
+        }
+        self.let_go();
+        self.push_soon();
+        Ok(())
+    }
+
+    /// Lets every component react to the signals and to the ledger's changes, until the reactions
+    /// change nothing more.
     fn settle(&mut self) {
         loop {
+            self.deliver();
             let changes = self.ledger.take_changes();
             if changes.is_empty() {
-                return;
+                break;
             }
             for change in changes {
                 self.react(&change);
+                self.deliver();
                 self.sync.note(change);
             }
         }
+        if std::mem::take(&mut self.pace.push_wanted) {
+            self.push();
+        }
+    }
+
+    fn tasks_changed(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.count_votes(plan, tasks.clone());
+        self.void_skipped(plan, tasks.clone(), None);
+        self.review_results(plan, tasks.clone());
+        self.count_late_tasks(plan, tasks.clone());
+        self.note_orders(plan, tasks.clone());
+        self.ask_for_new_results(plan, tasks.clone());
+        self.review_bids(plan, tasks.clone());
+        self.review_duties(plan, tasks);
     }
 
     fn react(&mut self, Change { key, range, .. }: &Change) {
@@ -356,14 +441,20 @@ impl Node {
             ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
             ShardKey::Packs(series) => self.packs_changed(series, range.clone()),
             ShardKey::Terms(panel) => self.terms_changed(panel),
-            ShardKey::Answer(panel, by) => self.panels.add_answer(panel, by),
+            ShardKey::Answer(panel, by) => self.answer_heard(panel, by),
             ShardKey::Wants(node) => self.wants_changed(node),
             ShardKey::Pins(node) if node == self.me => self.pins_changed(),
-            ShardKey::Estimates => self.estimates_changed(),
+            ShardKey::Estimates => {
+                self.estimates_changed();
+                self.set_tempo();
+            }
             ShardKey::Late(_) | ShardKey::Throttles(_) => {}
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Release(id) => self.release_heard(id),
-            ShardKey::Seal(prefix) => self.seal_heard(prefix),
+            ShardKey::Seal(prefix) => {
+                self.seal_heard(prefix);
+                self.apply_new_seal(prefix);
+            }
             ShardKey::Forecast(edition, _) => self.forecast_changed(edition),
             ShardKey::File(file, _) => self.file_changed(file),
             ShardKey::Omitted(_) => self.omitted_heard(*key),
@@ -402,7 +493,7 @@ impl Node {
     }
 
     fn mission_time(&self) -> Millis {
-        self.contacts.mission_time(self.now)
+        self.wall.mission_time(self.now)
     }
 
     fn load(&self) -> Load {
@@ -461,5 +552,14 @@ impl Node {
 
     fn notice(&mut self, notice: Notice) {
         self.effect(Effect::Notice(notice));
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    /// Has the ledger's changes sent to the peers in this step, whatever the pace.
+    fn push_soon(&mut self) {
+        self.pace.push_wanted = true;
     }
 }

@@ -19,7 +19,7 @@ impl Node {
     ) -> Result<(), Refusal> {
         self.check_order(plan, tasks, order)?;
         self.give(plan, tasks, order, self.mission_time());
-        self.push();
+        self.push_soon();
         Ok(())
     }
 

@@ -32,6 +32,10 @@ pub struct Pace {
     /// The least time until the next.
     chore_rest: Millis,
     pub last_status: Millis,
+    /// This node's load has changed in a way that its peers should soon hear of.
+    pub status_wanted: bool,
+    /// The ledger's changes are to go out as soon as they have been reacted to.
+    pub push_wanted: bool,
 }
 
 impl Default for Pace {
@@ -45,6 +49,8 @@ impl Default for Pace {
             last_chores: None,
             chore_rest: 0,
             last_status: 0,
+            status_wanted: false,
+            push_wanted: false,
         }
     }
 }

@@ -7,11 +7,13 @@ use super::Node;
 use super::departed::EarlierBytes;
 use super::orders::check_priority;
 use super::room::Tenant;
+use super::signals::Signal;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
 use crate::pack::{Blob, Item, Label, Manifest, Origin};
 use crate::plan::check_name;
-use crate::policy::{self, Usage};
+use crate::policy;
+use crate::policy::Usage;
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
 
@@ -158,9 +160,8 @@ impl Node {
         Arc::make_mut(&mut stored.manifest).items.shrink_to_fit();
         let manifest = stored.manifest.clone();
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
-        self.review_own(&manifest);
+        self.signal(Signal::PackSealed(manifest.clone()));
         self.write(Write::Put(Record::Pack(manifest)));
-        self.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
         self.review_pack(pack, true);
     }
 
@@ -220,7 +221,7 @@ impl Node {
             let manifest = Arc::new(Manifest { id: self.new_pack_id(&label), label, items });
             self.write(Write::Rename { from: old, to: manifest.id });
             self.write(Write::Put(Record::Pack(manifest.clone())));
-            self.review_own(&manifest);
+            self.signal(Signal::PackSealed(manifest.clone()));
             self.shelve(manifest, true);
         }
     }

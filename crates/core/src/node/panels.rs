@@ -81,15 +81,6 @@ impl Panels {
         }
     }
 
-    pub fn add_answer(&mut self, id: PanelId, by: NodeId) {
-        self.touch(id).answered.insert(by);
-    }
-
-    /// Call when nodes may have come or gone.
-    pub fn review_all(&mut self) {
-        self.due = self.all.keys().map(|&id| (id, 0)).collect();
-    }
-
     pub fn ids(&self) -> impl Iterator<Item = PanelId> {
         self.all.keys().copied()
     }
@@ -125,6 +116,15 @@ impl Node {
         }
     }
 
+    pub(super) fn answer_heard(&mut self, id: PanelId, by: NodeId) {
+        self.panels.touch(id).answered.insert(by);
+    }
+
+    /// Call when nodes may have come or gone.
+    pub(super) fn review_all_panels(&mut self) {
+        self.panels.due = self.panels.all.keys().map(|&id| (id, 0)).collect();
+    }
+
     pub(super) fn join_panel(&mut self, plan: PlanId) {
         self.ledger.header(plan).inspect(|header| self.panels.add_plan(plan, header));
         self.follow_if_seated(plan);
@@ -151,8 +151,12 @@ impl Node {
         }
         // All votes wait for these few facts, so they do not wait for the pace.
         if self.ledger.version() != version {
-            self.push();
+            self.push_soon();
         }
+    }
+
+    /// Call once the changes that a review made have been reacted to.
+    pub(super) fn schedule_panels(&mut self) {
         // This node's own step waits for others, so it calls for no review at once.
         self.panels.due.values_mut().filter(|at| **at == 0).for_each(|at| *at = self.now + TURN);
         if let Some(&next) = self.panels.due.values().min() {

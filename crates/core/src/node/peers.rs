@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use super::courier::Courier;
-use super::intake::Source;
-use super::sharing::Promises;
+use super::signals::Signal;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
 use crate::io::Effect;
-use crate::ledger::runs::digest_of;
+use crate::ledger::cards::{Latest, Profile};
+use crate::ledger::clocks::Beacon;
+use crate::ledger::runs::{Shared, digest_of};
+use crate::ledger::{Shard, ShardKey};
 use crate::policy::Load;
 use crate::sync::{SyncMessage, is_scoped};
-use crate::time::{Millis, SECOND};
+use crate::time::{MINUTE, Millis, SECOND};
 use crate::wire::{Gauges, Message};
 
 /// A clock is told again once its reading has moved on by this many beats.
@@ -27,7 +29,7 @@ pub struct Peer {
     pub load: Option<Load>,
     pub level: bool,
     pub courier: Courier,
-    pub promises: Promises,
+
     /// The work that it has handed to this node in this session.
     pub taken: Millis,
     /// For each clock, the last reading that either side told the other.
@@ -39,11 +41,7 @@ pub fn kind_digest(kind: &str, version: &str) -> u64 {
 }
 
 impl Node {
-    pub(super) fn link_up(&mut self, peer: NodeId) {
-        self.link_down(peer);
-        if peer == self.me || !self.fleet.contains(peer) || self.is_retired(peer) {
-            return;
-        }
+    pub(super) fn open_session(&mut self, peer: NodeId) {
         self.contacts.meet(peer, self.now);
         if self.peers.is_empty() {
             self.pace.last_status = self.now;
@@ -56,15 +54,12 @@ impl Node {
         let installed = self.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
         let kinds = installed.map(|(name, kind)| kind_digest(name, &kind.version)).collect();
         let hello =
-            Message::Hello { start: self.start, wall: self.contacts.wall_time(self.now), kinds };
+            Message::Hello { start: self.start, wall: self.wall.wall_time(self.now), kinds };
         self.send(peer, hello);
         let open = self.sync.open(peer);
         self.send(peer, Message::Sync(open));
         self.send_clocks(peer);
         self.review_connection();
-        // A short contact may be the only chance for what has gathered since the last.
-        self.pace.seal.spend(self.now);
-        self.seal_all();
     }
 
     /// Where round trips are dear, the peer makes its offers while the ledgers are being levelled.
@@ -76,14 +71,13 @@ impl Node {
         }
     }
 
-    pub(super) fn link_down(&mut self, peer: NodeId) {
+    pub(super) fn close_session(&mut self, peer: NodeId) {
         if let Some(gone) = self.peers.remove(&peer) {
             self.contacts.part(peer, gone.since..self.now);
             let rate = gone.courier.window.measured_bytes_per_s();
             self.contacts.links.learn(peer, self.mission_time(), self.now - gone.since, rate);
             self.sync.close(peer);
-            self.panels.review_all();
-            self.suspend_fetches(peer);
+
             gone.courier.window.packs().for_each(|pack| self.reconsider(pack));
             if self.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
@@ -97,67 +91,50 @@ impl Node {
         let steady = self.contacts.steady(self.now).filter(|node| self.peers.contains_key(node));
         let well_connected = 2 * (steady.count() + 1) > self.fleet.nodes.len();
         if std::mem::replace(&mut self.contacts.well_connected, well_connected) != well_connected {
-            self.set_tempo();
+            self.signal(Signal::ConnectionChanged);
         }
     }
 
-    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+    pub(super) fn hear_hello(&mut self, from: NodeId, wall: Millis, kinds: Vec<u64>) {
+        self.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
+        self.wall.compare_walls(from, wall, self.now);
+    }
+
+    /// Notes clock readings that the peer need not be told.
+    pub(super) fn note_readings(&mut self, from: NodeId, beacons: &[Beacon]) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        match message {
-            Message::Hello { start, wall, kinds } if start.node == from => {
-                peer.kinds = kinds;
-                self.contacts.compare_walls(from, wall, self.now);
-            }
-            Message::Hello { .. } => {}
-            Message::Clocks(beacons) => {
-                for beacon in &beacons {
-                    let reading = peer.readings.entry(beacon.start).or_default();
-                    *reading = beacon.reading_s.max(*reading);
-                }
-                self.hear_beacons(&beacons);
-            }
-            Message::Sync(message) => {
-                let states_scope = matches!(
-                    message,
-                    SyncMessage::Open { scope: Some(_), .. } | SyncMessage::Widen(_)
-                );
-                let effects = &mut self.step.effects;
-                let level =
-                    self.sync.receive(&mut self.ledger, from, message, &mut sender(effects));
-                if level && !std::mem::replace(&mut peer.level, true) {
-                    peer.courier.sweep_again();
-                    self.settle();
-                    self.pass_on_parting(from);
-                    self.ask_to_recall(from);
-                    self.panels.review_all();
-                    self.send_load(from);
-                }
-                if states_scope {
-                    self.send_clocks(from);
-                }
-            }
-            Message::Status { load, taken, gauges } => {
-                self.contacts.meetings.entry(from).or_default().gauges = Some((gauges, self.now));
-                peer.load = Some(load.bounded());
-                peer.courier.retry_declined(self.now);
-                if peer.level {
-                    self.share(from, taken);
-                }
-            }
-            Message::Handed(work) => peer.taken = peer.taken.saturating_add(work),
-            Message::Offer(packs) => self.answer_offer(from, &packs),
-            Message::Lacks(lacks) => self.offer_answered(from, &lacks),
-            Message::Consign { manifest, cell, custody, repair, rank, holders } => {
-                self.hear_of_holders(manifest.id, from, &holders);
-                self.consigned(Source { peer: from, custody, repair, rank }, manifest, cell)
-            }
-            Message::Receipt { pack, outcome } => self.receipted(from, pack, outcome),
+        for beacon in beacons {
+            let reading = peer.readings.entry(beacon.start).or_default();
+            *reading = beacon.reading_s.max(*reading);
         }
+    }
+
+    /// Tells whether this message has made the two ledgers level for the first time.
+    pub(super) fn hear_sync(&mut self, from: NodeId, message: SyncMessage) -> bool {
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        let effects = &mut self.step.effects;
+        let level = self.sync.receive(&mut self.ledger, from, message, &mut sender(effects));
+        let is_newly_level = level && !std::mem::replace(&mut peer.level, true);
+        if is_newly_level {
+            peer.courier.sweep_again();
+        }
+        is_newly_level
+    }
+
+    pub(super) fn hear_status(&mut self, from: NodeId, load: Load, gauges: Gauges) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        self.contacts.meetings.entry(from).or_default().gauges = Some((gauges, self.now));
+        peer.load = Some(load.bounded());
+        peer.courier.retry_declined(self.now);
+    }
+
+    pub(super) fn hear_handed(&mut self, from: NodeId, work: Millis) {
+        self.peers.entry(from).and_modify(|peer| peer.taken = peer.taken.saturating_add(work));
     }
 
     /// Sends the clocks of which the peer has no reading, or one that is many beats old. A
     /// rover with a scope is spared those of distant rovers.
-    fn send_clocks(&mut self, to: NodeId) {
+    pub(super) fn send_clocks(&mut self, to: NodeId) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let step_s = (CLOCK_BEATS * self.pace.tempo() / SECOND) as u32;
         let scoped = self.fleet.role(to) == Role::Rover && is_scoped(&self.fleet);
@@ -191,7 +168,7 @@ impl Node {
         }
     }
 
-    fn send_load(&mut self, to: NodeId) {
+    pub(super) fn send_load(&mut self, to: NodeId) {
         let taken = self.peers.get(&to).map_or(0, |peer| peer.taken);
         self.send(to, Message::Status { load: self.load(), taken, gauges: self.gauges() });
     }
@@ -201,12 +178,12 @@ impl Node {
         if self.peers.is_empty() {
             return;
         }
-        if self.contacts.status_wanted && self.is_due(self.pace.status.ready_at(self.is_busy())) {
+        if self.pace.status_wanted && self.is_due(self.pace.status.ready_at(self.is_busy())) {
             self.pace.status.spend(self.now);
         } else if !self.is_due(self.pace.next_status()) {
             return;
         }
-        self.contacts.status_wanted = false;
+        self.pace.status_wanted = false;
         self.pace.last_status = self.now;
         self.is_due(self.pace.next_status());
         let level = self.peers.iter().filter(|(_, peer)| peer.level);
@@ -224,9 +201,34 @@ impl Node {
         }
     }
 
+    /// Sends the ledger's changes, all of which must have been reacted to.
     pub(super) fn push(&mut self) {
-        self.settle();
         self.sync.push(&self.ledger, &mut sender(&mut self.step.effects));
+    }
+
+    /// Publishes this node's profile if it is `due`, or if it has met someone new.
+    pub(super) fn publish_profile(&mut self, due: bool) {
+        let published = self.ledger.profile(self.me);
+        published.into_iter().for_each(|profile| self.contacts.recall(profile));
+        let known = published.map_or(0, |profile| profile.value.neighbours.len());
+        if !due && self.contacts.waits(self.now).count() <= known + known / 4 {
+            return;
+        }
+        let minutes =
+            |(node, wait): (_, Millis)| (node, (wait / MINUTE).try_into().unwrap_or(u16::MAX));
+        let value = Profile {
+            neighbours: self.contacts.waits(self.now).map(minutes).collect(),
+            slots: self.slot_count(),
+            queued_tasks: self.agenda.len() as u32,
+            used_mb: (self.shelf.used_bytes / 1_000_000) as u32,
+            written_min: (self.mission_time() / MINUTE) as u32,
+        };
+        let revision = published.map_or(0, |profile| profile.revision.saturating_add(1));
+        self.contacts.published = Some(revision);
+        self.ledger.add(
+            ShardKey::Profile(self.me),
+            Shard::Profile(Shared::new(Latest { revision, value })),
+        );
     }
 }
 

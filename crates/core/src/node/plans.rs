@@ -7,15 +7,19 @@ use rustc_hash::FxHashSet;
 use smallvec::{SmallVec, smallvec};
 
 use super::Node;
+use super::collapse::OLD;
 use super::known::Known;
-use super::shelf::{Place, Stored};
+use super::shelf::{NameChange, Place, Stored};
+use super::signals::Signal;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PlanId, TaskId};
-use crate::ledger::BatchId;
+use crate::ids::{NameKey, PackId, PlanId, TaskId};
+use crate::ledger::runs::Shared;
 use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::task::TaskCell;
+use crate::ledger::{BatchId, Header, Shard, ShardKey};
 use crate::pack::SharedManifest;
 use crate::plan::Plan;
+use crate::vault::PackSet;
 
 /// An input that this many tasks share, beside their own, is spread ahead of need.
 const POPULAR_TASKS: usize = 64;
@@ -32,7 +36,7 @@ impl Node {
         self.plans.announce(id, &header.name);
         if let Some(known) = self.plans.get_mut(&id) {
             if std::mem::replace(&mut known.header, header.clone()) != header {
-                self.tasks_changed(id, 0..header.tasks);
+                self.signal(Signal::TasksChanged(id, 0..header.tasks));
             }
             return;
         }
@@ -44,13 +48,14 @@ impl Node {
     }
 
     pub(super) fn adopt(&mut self, id: PlanId, mut known: Known) {
+        // What is on the shelf is counted for the new plan below, and must not be again.
+        self.count_names();
         known.home = self.acting_home(id).unwrap_or(known.home);
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
         self.plans.insert(id, known);
         self.note_repeat(id);
         self.close_batches(id);
-        self.quicken_for(id);
-        self.await_results_of(id);
+        self.signal(Signal::PlanAdopted(id));
         self.wake_outputs(id);
         let manifests = self.packs_that_may_concern(id, &plan);
         let mut seen = FxHashSet::default();
@@ -71,12 +76,14 @@ impl Node {
             }
             let mut made = places.iter().filter_map(|&place| self.shelf.item(place).lineage());
             if made.any(|made| made.task.plan == id) || plan.producer(&item.name).is_some() {
-                places.into_iter().for_each(|place| self.file_result(name, place));
+                self.signal(Signal::OutputFound(name));
             }
         }
         self.count_stowed_inputs(id, seen);
         self.recall_voids(id);
-        BatchId::covering(id, 0..tasks).for_each(|(_, tasks)| self.tasks_changed(id, tasks));
+        for (_, tasks) in BatchId::covering(id, 0..tasks) {
+            self.signal(Signal::TasksChanged(id, tasks));
+        }
     }
 
     /// The items in memory that a new plan may make or read, or that say they are its results. This
@@ -141,8 +148,18 @@ impl Node {
         uses.any(|(plan, tasks, _)| self.agenda.within(plan, tasks).next().is_some())
     }
 
+    /// Brings the counts of the tasks' inputs in line with the shelf.
+    pub(super) fn count_names(&mut self) {
+        while let Some(change) = self.next_name_change() {
+            match change {
+                NameChange::Arrived(place) => self.name_arrived(place, None),
+                NameChange::Left(name) => self.name_left(&name),
+            }
+        }
+    }
+
     /// Counts a name that now has a usable copy, for one plan or for all.
-    pub(super) fn name_arrived(&mut self, place: Place, only: Option<PlanId>) {
+    fn name_arrived(&mut self, place: Place, only: Option<PlanId>) {
         let (item, extent) = self.shelf.open(place);
         let made_here = extent.pack.start.node == self.me;
         // Data that is older than the plan may have left its maker, so its keepers speak up too.
@@ -178,42 +195,38 @@ impl Node {
                 complete.into_iter().for_each(|tasks| self.inputs_changed(plan, tasks));
             }
         }
-        if sharers >= POPULAR_TASKS && self.custody.popular.insert(extent.pack) {
-            self.reconsider(extent.pack);
+        if sharers >= POPULAR_TASKS {
+            self.note_popular(extent.pack);
         }
     }
 
     pub(super) fn name_left(&mut self, name: &str) {
-        self.requests.stale = true;
+        self.signal(Signal::DatasetLacking);
         for (plan, tasks, position) in self.uses_of(name, None) {
             if let Some(known) = self.plans.get_mut(&plan) {
                 known.count_input(tasks.clone(), position, false);
                 known.held_back.extract_if(tasks.clone(), |_| true).for_each(drop);
-                self.requests.forget(plan, tasks.clone());
+                self.signal(Signal::InputsLost(plan, tasks.clone()));
                 self.inputs_changed(plan, tasks);
             }
         }
     }
 
     /// Holds back a task whose input is here by name, but not as a copy that it may read.
-    pub(super) fn hold_back(&mut self, task: TaskId, input: &str) {
-        for producer in self.producers(input).collect::<Vec<_>>() {
-            self.watch.add(producer, NameKey::of(input));
-        }
+    pub(super) fn hold_back(&mut self, task: TaskId) {
         if let Some(known) = self.plans.get_mut(&task.plan) {
             known.held_back.insert(task.index);
             self.plans.has_held_back = true;
         }
-        self.requests.forget(task.plan, task.alone());
-        self.review_duties(task.plan, task.alone());
     }
 
-    /// Lets the tasks that were held back for this copy's name try again.
-    pub(super) fn resume_readers(&mut self, place: Place) {
-        if !self.plans.has_held_back {
-            return;
-        }
-        for (plan, tasks, _) in self.uses_of(&self.shelf.item(place).name, None) {
+    pub(super) fn note_early_result(&mut self, plan: PlanId, pack: PackId) {
+        self.plans.note_early_result(plan, pack);
+    }
+
+    /// Lets the tasks that were held back for this name try again.
+    pub(super) fn resume_readers(&mut self, name: &str) {
+        for (plan, tasks, _) in self.uses_of(name, None) {
             let Some(known) = self.plans.get_mut(&plan) else { continue };
             if known.held_back.extract_if(tasks.clone(), |_| true).count() > 0 {
                 self.inputs_changed(plan, tasks);
@@ -223,18 +236,103 @@ impl Node {
 
     fn inputs_changed(&mut self, plan: PlanId, tasks: Range<u32>) {
         if self.habits.flood || self.agenda.within(plan, tasks.clone()).next().is_some() {
-            self.review_duties(plan, tasks);
+            self.signal(Signal::DutiesStale(plan, tasks));
         }
     }
 
-    pub(super) fn tasks_changed(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.count_votes(plan, tasks.clone());
-        self.void_skipped(plan, tasks.clone(), None);
-        self.review_results(plan, tasks.clone());
-        self.count_late_tasks(plan, tasks.clone());
-        self.plans.lending.note_orders(plan, self.ledger.tasks(plan, tasks.clone()));
-        self.ask_for_new_results(plan, tasks.clone());
-        self.review_bids(plan, tasks.clone());
-        self.review_duties(plan, tasks);
+    /// The stowed packs that hold an input of the plan's open batches.
+    fn stowed_inputs(&self, id: PlanId) -> PackSet {
+        let (stowed, known) = (&self.shelf.stowed, &self.plans[&id]);
+        let batches = known.open_batches.iter().map(|&number| BatchId { plan: id, number });
+        let blocks: Vec<_> = batches.flat_map(|batch| known.plan.by_block(batch.tasks())).collect();
+        let inputs = blocks.iter().map(|(tasks, b)| tasks.len() as u64 * u64::from(b.input_count));
+        // Whichever is fewer: the plan's names to look up, or the stowed names to match.
+        let mut packs = PackSet::default();
+        if inputs.sum::<u64>() <= stowed.inventory.items {
+            for pieces in blocks.chunk_by(|(_, a), (_, b)| a.tasks == b.tasks) {
+                let first = pieces[0].0.start;
+                for position in known.plan.inputs_among(first, |it| stowed.vault.has_under(it)) {
+                    // An input that neighbours share is looked up once.
+                    let mut last = String::new();
+                    for task in pieces.iter().flat_map(|(tasks, _)| tasks.clone()) {
+                        let name = known.plan.input(task, position);
+                        if name != last {
+                            packs.extend(stowed.packs_with(NameKey::of(&name)));
+                        }
+                        last = name;
+                    }
+                }
+            }
+        } else {
+            for (name, pack) in stowed.vault.under("", "") {
+                known.plan.consumers(&name, |_, _| _ = packs.insert(pack));
+            }
+        }
+        packs
+    }
+
+    /// Counts the plan's stowed inputs where they lie, a pack at a time. `seen` holds the names with
+    /// several copies that have been counted.
+    pub(super) fn count_stowed_inputs(&mut self, id: PlanId, mut seen: FxHashSet<NameKey>) {
+        if self.shelf.stowed.inventory.packs.is_empty() {
+            return;
+        }
+        for pack in self.stowed_inputs(id).iter() {
+            let Some(manifest) = self.shelf.stowed.get(pack).map(|s| s.manifest.clone()) else {
+                continue;
+            };
+            for item in &manifest.items {
+                if self.uses_of(&item.name, Some(id)).is_empty() {
+                    continue;
+                }
+                let name = NameKey::of(&item.name);
+                let copies = self.shelf.copies(name);
+                if (copies.len() == 1 || seen.insert(name))
+                    && let Some(&place) = copies.iter().find(|place| !place.refused)
+                {
+                    self.name_arrived(place, Some(id));
+                }
+            }
+            self.forget_reads();
+        }
+    }
+
+    /// Wakes the packs with a name that the plan makes: another plan's rivals, or its own results on
+    /// a node that has become a home.
+    pub(super) fn wake_outputs(&mut self, id: PlanId) {
+        // The results of a plan that is read from disk were judged before they were stowed.
+        if self.has_recovered() && !self.shelf.stowed.inventory.packs.is_empty() {
+            let plan = self.plans[&id].plan.clone();
+            let tasks = plan.tasks_among(|prefix| self.shelf.stowed.vault.has_under(prefix));
+            for task in tasks.into_iter().flatten() {
+                self.wake_name(NameKey::of(&plan.name(task)));
+            }
+        }
+    }
+
+    pub(super) fn close_all_batches(&mut self) {
+        self.plans.open_ids().into_iter().for_each(|plan| self.close_batches(plan));
+    }
+
+    pub(super) fn doze_old_plans(&mut self, also_slow_ones: bool) {
+        let now = self.mission_time();
+        for known in self.plans.values_mut() {
+            if known.header.submitted.saturating_add(OLD) < now
+                && (also_slow_ones || !known.plan.is_slow_to_wake())
+                && (known.open_batches.is_empty() || known.live_blocks(now).next().is_none())
+            {
+                known.doze(&self.fleet);
+            }
+        }
+    }
+
+    /// Files a new plan, mints its tokens and takes it up.
+    pub(super) fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
+        let header = Shared::new(header);
+        self.ledger.add_definition(id, bytes);
+        self.ledger.add(ShardKey::Header(id), Shard::Header(header.clone()));
+        let known = Known::new(Arc::new(plan), header, &self.fleet);
+        self.mint(id, &known);
+        self.adopt(id, known);
     }
 }

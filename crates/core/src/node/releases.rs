@@ -100,11 +100,12 @@ impl Releases {
 }
 
 impl Node {
-    pub(super) fn release(
+    /// Cuts a planner's release into shards, which are to be published in turn.
+    pub(super) fn draft_release(
         &mut self,
         prefixes: Vec<String>,
         names: &[String],
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<ExactRelease>, Refusal> {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
         self.seal_all();
@@ -114,16 +115,16 @@ impl Node {
             ..Release::default()
         });
         let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
-        for release in named.chain(prefixed) {
+        let exact = |release: Release| {
             let release = Release { horizon: known.release.horizon.clone(), ..release };
-            let exact = ExactRelease { base: None, release, unheard: known.unheard.clone() };
-            let shard = self.releases.known.shard_for(exact);
-            self.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
-            self.settle();
-        }
-        self.let_go();
-        self.push();
-        Ok(())
+            ExactRelease { base: None, release, unheard: known.unheard.clone() }
+        };
+        Ok(named.chain(prefixed).map(exact).collect())
+    }
+
+    pub(super) fn publish_release(&mut self, exact: ExactRelease) {
+        let shard = self.releases.known.shard_for(exact);
+        self.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
     }
 
     /// Whether every copy of the name that is here is due to be deleted. The same bytes must then be

@@ -84,7 +84,7 @@ impl Node {
         for (pack, entry @ (woken, _)) in std::mem::take(&mut self.repairs.awake) {
             let Some(stored) = self.shelf.in_memory(pack) else { continue };
             let at_rest = self.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
-            let can_wait = self.ledger.pack(pack).is_some_and(|cell| self.custody.is_sound(cell));
+            let can_wait = self.ledger.pack(pack).is_some_and(|cell| self.suspects.is_sound(cell));
             let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = !self.peers.is_empty() && woken + patience <= self.now;
             if moving.contains(&pack)

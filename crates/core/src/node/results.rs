@@ -13,6 +13,8 @@ use super::Node;
 use super::known::Known;
 use super::names::maker;
 use super::shelf::Place;
+use super::signals::Signal;
+use super::wants::REQUEST_LIFE;
 use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
@@ -45,11 +47,11 @@ impl Node {
     pub(super) fn file_result(&mut self, name: NameKey, place: Place) {
         let item = self.shelf.item(place);
         let Some(task) = maker(item) else {
-            self.rolls.review(self.shelf.pack_at(place).manifest.id);
             return self.judge_if_contested(name);
         };
         let Some(known) = self.plans.get(&task.plan) else {
-            return self.plans.note_early_result(task.plan, self.shelf.pack_at(place).manifest.id);
+            return self
+                .signal(Signal::EarlyResult(task.plan, self.shelf.pack_at(place).manifest.id));
         };
         // No verdict on the task would ever reach it, and work built on it would be redone for ever.
         if known.plan.producer(&item.name) != Some(task.index) {
@@ -57,7 +59,7 @@ impl Node {
         }
         let hash = item.blob.hash;
         if item.lineage().is_some_and(|lineage| lineage.inputs.contains(&Hash::VOID)) {
-            self.seals.late.suspect();
+            self.signal(Signal::DidWithoutInput);
         }
         if self.rolls.contradict(name, hash) {
             self.flag(task);
@@ -80,17 +82,6 @@ impl Node {
 
     fn output_of(&self, task: TaskId) -> Option<NameKey> {
         Some(NameKey::of(&self.plan_of(task)?.plan.name(task.index)))
-    }
-
-    /// Tells clients that a result is readable. The notice waits for the disk, and the result must
-    /// not be evicted before it is out.
-    fn announce(&mut self, place: Place, notice: Notice) {
-        let pack = self.shelf.pack_at(place).manifest.id;
-        if let Some(stored) = self.shelf.get_mut(pack) {
-            stored.announced = Some(self.now);
-            self.disk.untold.insert(pack);
-        }
-        self.notice(notice);
     }
 
     /// Whether this node tells its clients when the task's result in this pack is final.
@@ -177,7 +168,7 @@ impl Node {
             if !self.is_closed(rival) {
                 self.watch.add(rival, name);
             } else if self.accepted_hash(name, rival).is_none() {
-                self.request_for(name, RIVAL_PATIENCE);
+                self.signal(Signal::Wanted(name, RIVAL_PATIENCE));
             }
         }
     }
@@ -229,8 +220,8 @@ impl Node {
         if places.len() > 1 {
             self.compare_sources(&self.shelf.usable(name).collect::<Vec<_>>());
         }
-        if let Some(&place) = places.first() {
-            self.resume_readers(place);
+        if let Some(&place) = places.first().filter(|_| self.plans.has_held_back) {
+            self.signal(Signal::NameJudged(self.shelf.item(place).name.clone()));
         }
     }
 
@@ -241,13 +232,6 @@ impl Node {
     fn refuse(&mut self, name: NameKey, place: Place, task: TaskId, run: RunId) {
         self.mark(task, run, Marks::REFUSED);
         self.put_aside(name, place);
-    }
-
-    fn put_aside(&mut self, name: NameKey, place: Place) {
-        if self.shelf.refuse(name, place) {
-            let name = self.shelf.item(place).name.clone();
-            self.name_left(&name);
-        }
     }
 
     /// Marks a result as grounded once its inputs are accepted, or as refused if one of them lost.
@@ -269,7 +253,7 @@ impl Node {
                 }
                 None => {
                     if let Some(input) = input.filter(|_| may_fetch) {
-                        self.request(input);
+                        self.signal(Signal::Wanted(input, REQUEST_LIFE));
                     }
                     // One at a time, or a task with many inputs would be judged once for each.
                     return self.watch.add(task, name);
@@ -301,5 +285,18 @@ impl Node {
         let woken = self.watch.0.extract_if(TaskId::range(plan, tasks), |_, _| true);
         let names: Vec<NameKey> = woken.flat_map(|(_, names)| names).collect();
         names.into_iter().for_each(|name| self.judge(name));
+    }
+
+    /// Files the copies of a name that were here before a plan that makes it.
+    pub(super) fn file_copies(&mut self, name: NameKey) {
+        let places: SmallVec<[Place; 2]> = self.shelf.usable(name).collect();
+        places.into_iter().for_each(|place| self.file_result(name, place));
+    }
+
+    /// Has the name judged again once any task that makes it is accepted.
+    pub(super) fn watch_name(&mut self, name: &str) {
+        for producer in self.producers(name).collect::<Vec<_>>() {
+            self.watch.add(producer, NameKey::of(name));
+        }
     }
 }

@@ -24,7 +24,7 @@ impl Node {
         }
         let fact = Retired([(node, self.mission_time())].into());
         self.ledger.add(ShardKey::Retired, Shard::Retired(Shared::new(fact)));
-        self.push();
+        self.push_soon();
         Ok(())
     }
 
@@ -34,9 +34,9 @@ impl Node {
             self.link_down(node);
             self.notice(Notice::Retired(node));
         }
-        self.custody.expect_roles(&self.fleet, &retired);
+        self.note_retired(&retired);
         self.review_absences();
         self.review_every_pack();
-        self.panels.review_all();
+        self.review_all_panels();
     }
 }

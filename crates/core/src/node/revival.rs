@@ -88,32 +88,40 @@ impl Node {
         seals.map(|seal| Seal::list_name(&seal.prefix))
     }
 
-    /// Follows the late names through every plan.
-    pub(super) fn revive(&mut self) {
-        while std::mem::take(&mut self.seals.late.stale) {
-            let Late { names, accepted, .. } = &self.seals.late;
-            let mut names = Vec::from_iter(names.iter().chain(accepted).map(|n| n.to_string()));
-            let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
-            while let Some(name) = names.pop() {
-                for (task, position) in self.readers_of(&name) {
-                    let exists = !self.is_void(task.plan, &name, &mut Lists::default());
-                    let reversed = self.review_skip(task, exists);
-                    if exists && self.restore_input(task, position) {
-                        misled.insert(task.plan);
-                    }
-                    // One that was skipped on one side of a cut can be accepted on the other.
-                    let came_back = self.ledger.task(task).is_some_and(|cell| {
-                        cell.skip() > if cell.closed { Skip::NEVER } else { Skip::FIRST }
-                    });
-                    if came_back && (followed.insert(task) || reversed) {
-                        names.push(self.plans[&task.plan].plan.name(task.index));
-                    }
+    pub(super) fn note_accepted(&mut self, name: String) {
+        self.seals.late.add_accepted(name);
+    }
+
+    pub(super) fn recheck_late_names(&mut self) {
+        self.seals.late.suspect();
+    }
+
+    /// Follows the late names through every plan, if anything may have been done without one. Gives
+    /// the plans whose inputs must then be counted afresh.
+    pub(super) fn revive(&mut self) -> Option<BTreeSet<PlanId>> {
+        if !std::mem::take(&mut self.seals.late.stale) {
+            return None;
+        }
+        let Late { names, accepted, .. } = &self.seals.late;
+        let mut names = Vec::from_iter(names.iter().chain(accepted).map(|n| n.to_string()));
+        let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(name) = names.pop() {
+            for (task, position) in self.readers_of(&name) {
+                let exists = !self.is_void(task.plan, &name, &mut Lists::default());
+                let reversed = self.review_skip(task, exists);
+                if exists && self.restore_input(task, position) {
+                    misled.insert(task.plan);
+                }
+                // One that was skipped on one side of a cut can be accepted on the other.
+                let came_back = self.ledger.task(task).is_some_and(|cell| {
+                    cell.skip() > if cell.closed { Skip::NEVER } else { Skip::FIRST }
+                });
+                if came_back && (followed.insert(task) || reversed) {
+                    names.push(self.plans[&task.plan].plan.name(task.index));
                 }
             }
-            self.settle();
-            misled.into_iter().for_each(|plan| self.adopt_afresh(plan));
-            self.settle();
         }
+        Some(misled)
     }
 
     /// Each with the position of that input. Tasks that are over count too.

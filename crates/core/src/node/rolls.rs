@@ -162,19 +162,20 @@ impl Node {
         }
     }
 
-    /// Publishes the rolls that are called for, and acts on the late names in any roll.
-    pub(super) fn publish_rolls(&mut self) {
-        let mut lists = Lists::default();
+    /// Publishes the rolls that are called for. Tells whether there were any, since one can call for more.
+    pub(super) fn publish_rolls(&mut self) -> bool {
+        let (mut lists, version) = (Lists::default(), self.ledger.version());
         loop {
-            self.shelf.stowed.forget_reads();
+            self.forget_reads();
             self.search_prefixes();
-            let Some(pack) = self.rolls.unreviewed.pop_first() else { return self.revive() };
+            let Some(pack) = self.rolls.unreviewed.pop_first() else {
+                return self.ledger.version() != version;
+            };
             let Some(stored) = self.shelf.get(pack).filter(|stored| !stored.open) else { continue };
             let manifest = stored.manifest.clone();
             self.add_stems(&manifest);
             if let Some(audience) = self.audience_of(&manifest, &mut lists) {
                 self.publish_roll(&manifest, audience);
-                self.settle();
             }
         }
     }
@@ -203,5 +204,16 @@ impl Node {
         }
         let shared = pack.raw().any(|item| self.may_be_shared(&item.name, pack.id.start.node));
         shared.then_some(Audience::Keepers)
+    }
+
+    pub(super) fn review_roll(&mut self, pack: PackId) {
+        self.rolls.review(pack);
+    }
+
+    /// Has raw data looked at that bears the name of a plan's output.
+    pub(super) fn review_raw_copies(&mut self, name: NameKey) {
+        for place in self.shelf.usable(name).filter(|&place| self.shelf.item(place).is_raw()) {
+            self.rolls.review(self.shelf.pack_at(place).manifest.id);
+        }
     }
 }

@@ -200,4 +200,18 @@ impl Node {
         let (needed_bytes, free_bytes) = (self.disk.awaited_bytes, self.room_for(Tenant::Output));
         (needed_bytes > free_bytes).then_some(Shortage { needed_bytes, free_bytes })
     }
+
+    /// The chores of storage, which give up what is no longer worth its room.
+    pub(super) fn tidy(&mut self) {
+        if !self.plans.open().any(|(plan, _)| self.sync.takes_plan(plan)) {
+            self.custody.popular.clear();
+        }
+        self.drop_needless_partials();
+        self.count_awaited_results();
+        self.shed_duties();
+        self.let_go();
+        self.releases.retry_stowed();
+        self.drop_relayed();
+        self.trim();
+    }
 }

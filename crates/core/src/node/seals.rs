@@ -1,20 +1,15 @@
-//! Sealed prefixes, and what becomes of the tasks whose inputs will never exist.
-//!
-//! A name is *void* if a seal leaves it out, or if the task that would make it is skipped. A task
-//! with a void input is skipped, unless it gathers: then it runs on the rest. A name that
-//! turns up all the same is [late](super::revival).
+//! Sealed prefixes, and the lists of the raw data under them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 
 use super::Node;
 use super::departed::{Departed, entry};
 use super::revival::Late;
-use crate::ids::{NameKey, PlanId};
+use crate::ids::NameKey;
 use crate::io::{Refusal, Reply, Sealing};
 use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
-use crate::ledger::task::{Skip, TaskCell};
 use crate::ledger::{Shard, ShardKey};
 use crate::pack::Manifest;
 use crate::plan::{Outline, Plan, check_name, check_prefix};
@@ -28,8 +23,12 @@ pub struct Seals {
 }
 
 impl Seals {
+    pub fn is_empty(&self) -> bool {
+        self.prefixes.is_empty()
+    }
+
     /// Every seal over a name in the outline is among these.
-    fn around(&self, outline: &Outline) -> BTreeSet<String> {
+    pub fn around(&self, outline: &Outline) -> BTreeSet<String> {
         let mut found = BTreeSet::new();
         for text in outline.prefixes() {
             let folders = (0..text.len()).filter(|&at| text[at] == b'/').map(|at| &text[..=at]);
@@ -80,8 +79,7 @@ impl Node {
         } else if let Some(cause) = self.doubt_of_own_names().filter(|_| !partial) {
             return Err(Refusal::Incomplete { prefix, cause });
         }
-        let vault = self.shelf.stowed.vault.clone();
-        vault.under(&prefix, "").for_each(|(_, pack)| self.shelf.wake(pack));
+        self.wake_under(&prefix);
         let (own, others) = self.raw_under(&prefix);
         // Copies of another node's data are no proof that it has no more.
         let put_here = !own.is_empty() || empty && others.is_empty();
@@ -95,7 +93,7 @@ impl Node {
             );
         }
         self.ledger.add(ShardKey::Seal(key), Shard::Seal(Shared::new(Seal::new(prefix, &names))));
-        self.push();
+        self.push_soon();
         Ok(Reply::Sealed(names))
     }
 
@@ -172,71 +170,13 @@ impl Node {
         let rolls = self.public_rolls().map(|(_, roll)| roll);
         let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&seal.prefix)));
         rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
-        for plan in self.plans.readers_under(&seal.prefix) {
-            self.apply_seal(prefix, plan);
-        }
     }
 
-    /// Tells a plan that has just been taken up of the names that were void before it came.
-    pub(super) fn recall_voids(&mut self, plan: PlanId) {
-        if self.seals.prefixes.is_empty() || self.plans[&plan].open_batches.is_empty() {
-            return;
-        }
-        for prefix in self.seals.around(self.plans[&plan].plan.inputs_outline()) {
-            self.apply_seal(NameKey::of(&prefix), plan);
-        }
-        let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
-        for other in suppliers.into_iter().filter(|&id| id != plan) {
-            self.void_skipped(other, 0..self.plans[&other].plan.task_count(), Some(plan));
-        }
+    pub(super) fn load_departed(&mut self, number: u32, names: Vec<Box<str>>) {
+        self.seals.departed.load(number, names);
     }
 
-    fn apply_seal(&mut self, prefix: NameKey, plan: PlanId) {
-        let known = self.plans.get(&plan).filter(|known| !known.open_batches.is_empty());
-        let (Some(seal), Some(known)) = (self.ledger.seal(prefix), known) else { return };
-        let (mut inputs, mut lists) = (known.plan.inputs_under(&seal.prefix), Lists::default());
-        inputs.retain(|name| {
-            self.is_sealed_out(name, &mut lists) && self.producer_of(name).is_none()
-        });
-        inputs.iter().for_each(|name| self.void(name, Some(plan)));
-    }
-
-    /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
-    pub(super) fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
-        let Some(known) = self.plans.get(&plan) else { return };
-        let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        let mut names = Vec::new();
-        let cells = self.ledger.tasks(plan, tasks);
-        for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
-            self.seals.late.suspect();
-            let outputs = tasks.map(|task| known.plan.name(task));
-            if cell.closed {
-                outputs.for_each(|name| self.seals.late.add_accepted(name));
-            } else if cell.skipped() {
-                names.extend(outputs);
-            }
-        }
-        names.iter().for_each(|name| self.void(name, only));
-    }
-
-    fn void(&mut self, name: &str, only: Option<PlanId>) {
-        let counted = self.shelf.holds(NameKey::of(name));
-        // This leaves a revived task as it is, since this node may have yet to hear why it was.
-        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::FIRST));
-        for (plan, tasks, position) in self.uses_of(name, only) {
-            if self.may_yet_be_made(plan, name) {
-                continue;
-            }
-            let Some(known) = self.plans.get_mut(&plan) else { continue };
-            if !known.plan.block(tasks.start).gather {
-                self.ledger.apply(plan, tasks, skip);
-            } else {
-                for task in known.do_without(tasks.clone(), position, counted) {
-                    self.ledger.apply(plan, task..task + 1, skip);
-                }
-                self.requests.forget(plan, tasks.clone());
-                self.review_duties(plan, tasks);
-            }
-        }
+    pub(super) fn load_departed_bundle(&mut self, number: u32, count: u32, names: Vec<u8>) {
+        self.seals.departed.load_bundle(number, count, names);
     }
 }

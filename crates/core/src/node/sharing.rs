@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::agenda::{Duty, State};
+use super::signals::Signal;
 use super::wants::TooLarge;
 use crate::ids::{NodeId, PackId, PlanId, TaskId};
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
-use crate::wire::Message;
 
 /// The most tasks that one round promises to one peer.
 const ROUND_TASKS: usize = 4096;
@@ -94,8 +94,8 @@ impl Promises {
 impl Node {
     /// Decides afresh what to give a peer that has just said how busy it is.
     pub(super) fn share(&mut self, to: NodeId, taken: Millis) {
-        let Some(peer) = self.peers.get_mut(&to) else { return };
-        let mut promises = std::mem::take(&mut peer.promises);
+        let Some(peer) = self.peers.get(&to) else { return };
+        let mut promises = self.promises.remove(&to).unwrap_or_default();
         let load = promises.corrected(peer.load.clone().unwrap_or_default(), taken);
         (promises.groups, promises.packs) = Default::default();
 
@@ -113,11 +113,13 @@ impl Node {
                 self.promise(&mut promises, to, lading.tasks(lane).take(ROUND_TASKS), work);
             }
         }
-        if let Some(peer) = self.peers.get_mut(&to) {
-            promises.packs().for_each(|pack| peer.courier.consider(pack));
-            peer.promises = promises;
-        }
-        self.keep_promises(to);
+        self.promises.insert(to, promises);
+        self.signal(Signal::Promised(to));
+    }
+
+    /// Promises last for one session.
+    pub(super) fn forget_promises(&mut self, to: NodeId) {
+        self.promises.remove(&to);
     }
 
     /// Promises as many of the tasks as the peer can run, up to `work`.
@@ -158,32 +160,29 @@ impl Node {
         Some(packs)
     }
 
-    /// Hands over the promised tasks whose inputs the peer now has.
-    pub(super) fn keep_promises(&mut self, to: NodeId) {
-        let Some(peer) = self.peers.get_mut(&to).filter(|peer| !peer.promises.groups.is_empty())
-        else {
-            return;
-        };
+    /// Hands over the promised tasks whose inputs the peer now has. Gives their work, if there are any.
+    pub(super) fn keep_promises(&mut self, to: NodeId) -> Option<Millis> {
+        let promises = self.promises.get_mut(&to).filter(|it| !it.groups.is_empty())?;
+        let peer = self.peers.get(&to)?;
         let has = |&pack: &PackId| {
             peer.courier.known_to_have(pack)
                 || self.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
         };
-        let due = peer.promises.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
+        let due = promises.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
         let mut duties: Vec<(TaskId, Duty)> = (due.flat_map(|(_, tasks)| tasks))
             .filter_map(|task| Some((task, self.agenda.get(task)?)))
             .filter(|(_, duty)| matches!(duty.state, State::Ready | State::Misfit | State::Short))
             .collect();
         if duties.is_empty() {
-            return;
+            return None;
         }
-        let work = peer.promises.record(duties.iter().map(|&(_, duty)| duty));
+        let work = promises.record(duties.iter().map(|&(_, duty)| duty));
         duties.sort_unstable_by_key(|&(task, _)| task);
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
             let (first, _) = span[0];
             self.hand_off(first.plan, first.index..first.index + span.len() as u32, to);
         }
-        self.push();
-        self.send(to, Message::Handed(work));
+        Some(work)
     }
 
     pub(super) fn hand_off(&mut self, plan: PlanId, tasks: Range<u32>, to: NodeId) {

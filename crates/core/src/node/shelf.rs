@@ -1,6 +1,6 @@
 //! The packs that this node stores, and an index of the names in them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,6 +29,15 @@ pub struct Shelf {
     pub used_bytes: u64,
     /// Of the packs in memory.
     pub item_count: usize,
+    /// In order, those that have yet to be taken.
+    name_changes: VecDeque<NameChange>,
+}
+
+/// A name has got its first usable copy, or lost its last.
+#[derive(Debug)]
+pub enum NameChange {
+    Arrived(Place),
+    Left(Box<str>),
 }
 
 #[derive(Debug)]
@@ -97,7 +106,18 @@ impl Shelf {
         let stowed = Stowed::new(vault, data_scale);
         let used_bytes = stowed.bytes();
         let (slots, vacant, packs, slot_of, names, stirred) = Default::default();
-        Self { slots, vacant, packs, slot_of, names, stowed, stirred, used_bytes, item_count: 0 }
+        Self {
+            slots,
+            vacant,
+            packs,
+            slot_of,
+            names,
+            stowed,
+            stirred,
+            used_bytes,
+            item_count: 0,
+            name_changes: VecDeque::new(),
+        }
     }
 
     pub fn get(&self, pack: PackId) -> Option<&Stored> {
@@ -191,12 +211,23 @@ impl Shelf {
         (stored.offsets.len() - 1, offset)
     }
 
-    /// Files an item under its name. Also tells whether the name had no usable copy before.
-    pub fn index(&mut self, pack: PackId, index: usize, name: NameKey) -> (Place, bool) {
+    /// Files an item under its name.
+    pub fn index(&mut self, pack: PackId, index: usize, name: NameKey) -> Place {
         self.wake_name(name);
-        self.file(pack, index, name)
+        let (place, first) = self.file(pack, index, name);
+        self.name_changes.extend(first.then_some(NameChange::Arrived(place)));
+        place
     }
 
+    pub fn next_name_change(&mut self) -> Option<NameChange> {
+        self.name_changes.pop_front()
+    }
+
+    pub fn has_name_changes(&self) -> bool {
+        !self.name_changes.is_empty()
+    }
+
+    /// Also tells whether the name had no usable copy before.
     fn file(&mut self, pack: PackId, index: usize, name: NameKey) -> (Place, bool) {
         self.stowed.forget_copies();
         let place =
@@ -208,14 +239,18 @@ impl Shelf {
         (place, first)
     }
 
-    /// Marks a copy as refused, and tells whether that left the name with no usable copy.
-    pub fn refuse(&mut self, name: NameKey, place: Place) -> bool {
+    /// Marks a copy as one that lost.
+    pub fn refuse(&mut self, name: NameKey, place: Place) {
         self.wake_name(name);
         self.stowed.forget_copies();
         let slot = self.slot_of.get(&self.pack_at(place).manifest.id).copied();
         let is_it = |p: &&mut Place| (Some(p.slot), p.index) == (slot, place.index);
         let found = self.names.get_mut(&name).and_then(|all| all.iter_mut().find(is_it));
-        found.is_some_and(|found| !std::mem::replace(&mut found.refused, true)) && !self.holds(name)
+        if found.is_some_and(|found| !std::mem::replace(&mut found.refused, true))
+            && !self.holds(name)
+        {
+            self.name_changes.push_back(NameChange::Left(self.item(place).name.clone()));
+        }
     }
 
     /// Whether an item of the pack has a copy that is refused, or that has other bytes.
@@ -226,14 +261,15 @@ impl Shelf {
         })
     }
 
-    /// Removes a pack. Also gives the indices of the items whose names it leaves unusable.
-    pub fn remove(&mut self, pack: PackId) -> Option<(Stored, Vec<usize>)> {
+    pub fn remove(&mut self, pack: PackId) -> Option<Stored> {
         self.wake(pack);
         self.stirred.remove(pack);
         let (stored, mut gone) = self.take(pack)?;
         self.used_bytes -= stored.usage.bytes;
         gone.retain(|&index| !self.holds(NameKey::of(&stored.manifest.items[index].name)));
-        Some((stored, gone))
+        let names = gone.into_iter().map(|index| stored.manifest.items[index].name.clone());
+        self.name_changes.extend(names.map(NameChange::Left));
+        Some(stored)
     }
 
     /// Leaves a pack to the vault, which must have it.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use super::Node;
+use super::signals::Signal;
 use super::submit::plan_id;
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal};
@@ -139,7 +140,7 @@ impl Node {
         let now = self.mission_time();
         let begun = self.standing.pending.extract_if(.., |_, begins| *begins <= now);
         for (plan, _) in Vec::from_iter(begun) {
-            self.review_duties(plan, 0..self.plans[&plan].header.tasks);
+            self.signal(Signal::DutiesStale(plan, 0..self.plans[&plan].header.tasks));
         }
         let next = self.standing.pending.values().copied().fold(next, Millis::min);
         self.standing.next_review = self.now + next.saturating_sub(now).clamp(SECOND, REVIEW_GAP);
@@ -258,7 +259,7 @@ impl Node {
         made.into_iter().flatten().for_each(|(_, plan)| self.give(plan, tasks, order, now));
         let orders = Shard::StandingOrders(Shared::new(StandingOrders([fact].into())));
         self.ledger.add(ShardKey::StandingOrders(standing), orders);
-        self.push();
+        self.push_soon();
         Ok(())
     }
 

@@ -89,7 +89,8 @@ impl Node {
                 let stem = choose(&item.name, name, self.ledger.stems(maker).map_or(&none, |s| s));
                 let stems = Shard::Stems(Shared::new(Stems([stem.into()].into())));
                 self.ledger.add(ShardKey::Stems(maker), stems);
-                self.settle();
+                // The next name may have the same stem.
+                self.stems_changed(maker);
             }
         }
     }

@@ -8,15 +8,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
-
 use super::Node;
 use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId};
+use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
-use crate::ledger::BatchId;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::pack::Lineage;
 use crate::time::{MINUTE, Millis, SECOND};
@@ -132,7 +129,7 @@ impl Node {
     /// Whether these tokens leave a node that has the pack nothing to say, and nothing to send but
     /// to an archive.
     pub(super) fn is_at_rest(&self, cell: &PackCell) -> bool {
-        let suspects = self.custody.suspects();
+        let suspects = &self.suspects;
         !cell.released
             && cell.saved()
             && cell.keepers().all(|keeper| self.fleet.role(keeper) > Role::Rover)
@@ -142,7 +139,7 @@ impl Node {
             && cell.arrivals.iter().all(|arrival| match arrival.state {
                 Arrived::Here => true,
                 Arrived::Evicted => arrival.node != self.me,
-                Arrived::Lost => self.homes.is_absent(arrival.node),
+                Arrived::Lost => self.suspects.is_overdue(arrival.node),
             })
     }
 
@@ -245,76 +242,6 @@ impl Node {
         }
     }
 
-    /// The stowed packs that hold an input of the plan's open batches.
-    fn stowed_inputs(&self, id: PlanId) -> PackSet {
-        let (stowed, known) = (&self.shelf.stowed, &self.plans[&id]);
-        let batches = known.open_batches.iter().map(|&number| BatchId { plan: id, number });
-        let blocks: Vec<_> = batches.flat_map(|batch| known.plan.by_block(batch.tasks())).collect();
-        let inputs = blocks.iter().map(|(tasks, b)| tasks.len() as u64 * u64::from(b.input_count));
-        // Whichever is fewer: the plan's names to look up, or the stowed names to match.
-        let mut packs = PackSet::default();
-        if inputs.sum::<u64>() <= stowed.inventory.items {
-            for pieces in blocks.chunk_by(|(_, a), (_, b)| a.tasks == b.tasks) {
-                let first = pieces[0].0.start;
-                for position in known.plan.inputs_among(first, |it| stowed.vault.has_under(it)) {
-                    // An input that neighbours share is looked up once.
-                    let mut last = String::new();
-                    for task in pieces.iter().flat_map(|(tasks, _)| tasks.clone()) {
-                        let name = known.plan.input(task, position);
-                        if name != last {
-                            packs.extend(stowed.packs_with(NameKey::of(&name)));
-                        }
-                        last = name;
-                    }
-                }
-            }
-        } else {
-            for (name, pack) in stowed.vault.under("", "") {
-                known.plan.consumers(&name, |_, _| _ = packs.insert(pack));
-            }
-        }
-        packs
-    }
-
-    /// Counts the plan's stowed inputs where they lie, a pack at a time. `seen` holds the names with
-    /// several copies that have been counted.
-    pub(super) fn count_stowed_inputs(&mut self, id: PlanId, mut seen: FxHashSet<NameKey>) {
-        if self.shelf.stowed.inventory.packs.is_empty() {
-            return;
-        }
-        for pack in self.stowed_inputs(id).iter() {
-            let Some(manifest) = self.shelf.stowed.get(pack).map(|s| s.manifest.clone()) else {
-                continue;
-            };
-            for item in &manifest.items {
-                if self.uses_of(&item.name, Some(id)).is_empty() {
-                    continue;
-                }
-                let name = NameKey::of(&item.name);
-                let copies = self.shelf.copies(name);
-                if (copies.len() == 1 || seen.insert(name))
-                    && let Some(&place) = copies.iter().find(|place| !place.refused)
-                {
-                    self.name_arrived(place, Some(id));
-                }
-            }
-            self.shelf.stowed.forget_reads();
-        }
-    }
-
-    /// Wakes the packs with a name that the plan makes: another plan's rivals, or its own results on
-    /// a node that has become a home.
-    pub(super) fn wake_outputs(&mut self, id: PlanId) {
-        // The results of a plan that is read from disk were judged before they were stowed.
-        if self.has_recovered() && !self.shelf.stowed.inventory.packs.is_empty() {
-            let plan = self.plans[&id].plan.clone();
-            let tasks = plan.tasks_among(|prefix| self.shelf.stowed.vault.has_under(prefix));
-            for task in tasks.into_iter().flatten() {
-                self.shelf.wake_name(NameKey::of(&plan.name(task)));
-            }
-        }
-    }
-
     /// Brings room on offer to guests up to the margin and `bytes` more, as far as stowed packs
     /// that may be deleted allow. What is only cached goes. What is needed stays, evictable.
     pub(super) fn free_stowed_room(&mut self, bytes: u64) {
@@ -325,7 +252,7 @@ impl Node {
         }
         let spare = |pack| {
             let cell = self.ledger.pack(pack)?;
-            self.custody.suspects().releases(cell, self.me)?;
+            self.suspects.releases(cell, self.me)?;
             // A pack's number is the best sign of its age that is at hand.
             Some((cell.arrival(self.me).is_some(), pack.seq, pack))
         };

@@ -6,12 +6,10 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::Node;
-use super::known::Known;
 use super::selection::Choice;
 use crate::ids::{Hash, NodeId, PlanId};
 use crate::io::{Refusal, Reply};
-use crate::ledger::runs::Shared;
-use crate::ledger::{Header, Shard, ShardKey};
+use crate::ledger::Header;
 use crate::plan::{Draft, Plan, PlanDef, lies_inside};
 use crate::time::Millis;
 
@@ -80,7 +78,8 @@ impl Node {
         if let Some(plan) = self.find_plan(&plan) {
             // The planner expects its results here, whether or not this node heard of it first.
             self.become_home(current.unwrap_or(plan));
-            self.push();
+            self.push_soon();
+            self.settle();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
         }
         let Choice { witnesses, warnings } = self.weigh(&plan, &apart)?;
@@ -101,7 +100,8 @@ impl Node {
         if let Some(repeat) = repeat {
             self.make_repeats(repeat.standing);
         }
-        self.push();
+        self.push_soon();
+        self.settle();
         Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
     }
 
@@ -162,16 +162,6 @@ impl Node {
             }
         }
         Ok(())
-    }
-
-    /// Files a new plan, mints its tokens and takes it up.
-    pub(super) fn launch(&mut self, id: PlanId, plan: Plan, bytes: &[u8], header: Header) {
-        let header = Shared::new(header);
-        self.ledger.add_definition(id, bytes);
-        self.ledger.add(ShardKey::Header(id), Shard::Header(header.clone()));
-        let known = Known::new(Arc::new(plan), header, &self.fleet);
-        self.mint(id, &known);
-        self.adopt(id, known);
     }
 }
 

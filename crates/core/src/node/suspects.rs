@@ -5,10 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use crate::absence::Absences;
+use super::Node;
+use crate::absence::{Absences, News};
 use crate::fleet::Fleet;
 use crate::ids::NodeId;
+use crate::io::Write;
+use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::PackCell;
+use crate::record::Record;
 use crate::time::Millis;
 
 #[derive(Debug, Default, PartialEq)]
@@ -32,12 +36,16 @@ impl Suspects {
         }
     }
 
+    pub fn is_overdue(&self, node: NodeId) -> bool {
+        self.overdue.contains(&node)
+    }
+
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.silent.contains(&node)
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.overdue.contains(&node) || self.is_silent(node)
+        self.is_overdue(node) || self.is_silent(node)
     }
 
     /// Whether two nodes keep the pack, and neither is silent.
@@ -59,7 +67,39 @@ impl Suspects {
     /// impossible to delete, so mere silence calls only on a node that keeps the pack anyway.
     pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {
         let keeps = cell.kept_by(me);
-        let is_lost = |node| self.overdue.contains(&node) || keeps && self.is_silent(node);
+        let is_lost = |node| self.is_overdue(node) || keeps && self.is_silent(node);
         cell.calls_on(me, |node| fleet.role(node), is_lost)
+    }
+}
+
+impl Node {
+    /// Takes in what a peer has heard of the fleet's clocks. Tells whether a suspect is back.
+    pub(super) fn hear_beacons(&mut self, beacons: &[Beacon]) -> bool {
+        let mut is_back = false;
+        for &beacon in beacons {
+            let node = beacon.start.node;
+            let is_suspect = self.suspects.is_suspect(node);
+            let before = is_suspect.then(|| self.clocks.silence(node, self.now));
+            self.clocks.hear(beacon, self.now);
+            is_back |= before.is_some_and(|age| self.clocks.silence(node, self.now) < age / 2);
+        }
+        is_back
+    }
+
+    /// Notes who has gone missing or been heard again, and tells whether anyone has.
+    pub(super) fn update_suspects(&mut self) -> bool {
+        let age = |node| {
+            (node == self.me || !self.is_retired(node)).then(|| self.clocks.silence(node, self.now))
+        };
+        let ages: Vec<_> = self.fleet.ids().map(age).collect();
+        let neighbours = |node| {
+            let profile = self.ledger.profile(node).into_iter();
+            profile.flat_map(|latest| &latest.value.neighbours).map(|met| met.0).collect()
+        };
+        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
+        self.absences.review(self.me, self.now, &news);
+        self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
+        let suspects = Suspects::new(&self.fleet, &self.absences, &ages);
+        std::mem::replace(&mut self.suspects, suspects) != self.suspects
     }
 }

@@ -55,7 +55,7 @@ impl Node {
             self.throttling.take_up(throttle);
             self.throttle(slots, lasting);
         }
-        self.push();
+        self.push_soon();
         Ok(())
     }
 

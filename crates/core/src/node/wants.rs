@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use self::missing::{Missing, Reader};
 use super::Node;
+use super::shelf::Place;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Refusal;
 use crate::ledger::cards::{Pins, Wants};
@@ -22,7 +23,7 @@ use crate::time::{HOUR, Millis};
 const WANTS: usize = 512;
 /// The most names that may be pinned on one node.
 const PINS: usize = 100_000;
-const REQUEST_LIFE: Millis = 24 * HOUR;
+pub const REQUEST_LIFE: Millis = 24 * HOUR;
 /// When there are too many names to ask for at once, each share is asked for this many beats.
 const TURN_BEATS: u64 = 90;
 /// The most tasks whose missing inputs are worked out in one step, and about the most inputs.
@@ -44,7 +45,7 @@ pub struct Requests {
     /// The wanted names that there was no room for.
     too_large: FxHashMap<NameKey, TooLarge>,
     /// This node's published wants may be out of date.
-    pub stale: bool,
+    stale: bool,
 
     /// Every node's wants as last seen, and indexed by name and by the local pack that has it.
     seen: BTreeMap<NodeId, (Shared<Wants>, BTreeSet<PackId>)>,
@@ -78,10 +79,6 @@ impl Requests {
         self.by_pack.keys().copied()
     }
 
-    pub fn take_newly_wanted(&mut self) -> Vec<PackId> {
-        std::mem::take(&mut self.newly_wanted)
-    }
-
     pub fn arrived(&mut self, name: NameKey, pack: PackId) {
         self.fetches.remove(&name);
         self.too_large.remove(&name);
@@ -89,15 +86,6 @@ impl Requests {
             self.stale = true;
             self.link(node, pack);
         }
-    }
-
-    pub fn turn_away(&mut self, name: NameKey, pack: TooLarge) {
-        self.too_large.insert(name, pack);
-    }
-
-    /// Drops what was noted about these tasks' inputs, because one has gone.
-    pub fn forget(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.missing.forget(plan, tasks);
     }
 
     fn link(&mut self, node: NodeId, pack: PackId) {
@@ -127,11 +115,7 @@ impl Requests {
 }
 
 impl Node {
-    pub(super) fn request(&mut self, name: NameKey) {
-        self.request_for(name, REQUEST_LIFE);
-    }
-
-    pub(super) fn request_for(&mut self, name: NameKey, life: Millis) {
+    pub(super) fn request(&mut self, name: NameKey, life: Millis) {
         let until = self.requests.fetches.entry(name).or_default();
         self.requests.stale |= *until == 0;
         *until = (self.now + life).max(*until);
@@ -271,6 +255,29 @@ impl Node {
         let names = self.requests.too_large.iter().filter(|&(_, &pack)| fits(pack));
         let readers = names.filter_map(|(&name, _)| self.requests.missing.reader(name));
         readers.flat_map(|reader| self.short_readers(reader).take(TASKS_A_STEP)).collect()
+    }
+
+    /// Has this node's wants worked out again.
+    pub(super) fn review_wants(&mut self) {
+        self.requests.stale = true;
+    }
+
+    pub(super) fn note_arrival(&mut self, name: NameKey, place: Place) {
+        self.requests.arrived(name, self.shelf.pack_at(place).manifest.id);
+    }
+
+    pub(super) fn note_turned_away(&mut self, name: NameKey, pack: TooLarge) {
+        self.requests.too_large.insert(name, pack);
+    }
+
+    /// Drops what was noted about these tasks' inputs, because one has gone.
+    pub(super) fn forget_missing(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.requests.missing.forget(plan, tasks);
+    }
+
+    /// The packs here that some node has come to want since the last call.
+    pub(super) fn take_newly_wanted(&mut self) -> Vec<PackId> {
+        std::mem::take(&mut self.requests.newly_wanted)
     }
 }
 

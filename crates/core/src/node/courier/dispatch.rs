@@ -9,8 +9,9 @@ use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::Node;
-use crate::node::homes::Nodes;
+use crate::node::addressees::Nodes;
 use crate::node::peers::Peer;
+use crate::node::sharing::Promises;
 use crate::node::shelf::Stored;
 use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::plan::DEFAULT_PRIORITY;
@@ -96,9 +97,25 @@ impl Node {
         self.shipping.changed.push(pack);
     }
 
+    /// No peer can have a pack that has only just been sealed.
+    pub(in crate::node) fn note_new_pack(&mut self, pack: PackId) {
+        self.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
+    }
+
+    pub(in crate::node) fn note_sender(&mut self, from: NodeId, pack: PackId) {
+        self.peers.entry(from).and_modify(|peer| peer.courier.has(pack));
+    }
+
+    /// Has the inputs of the work that is promised to a peer considered for it.
+    pub(in crate::node) fn consider_promised(&mut self, to: NodeId) {
+        if let (Some(peer), Some(promises)) = (self.peers.get_mut(&to), self.promises.get(&to)) {
+            promises.packs().for_each(|pack| peer.courier.consider(pack));
+        }
+    }
+
     /// Tells each courier of the changed packs that may concern its peer.
-    fn pass_on_changes(&mut self) {
-        let mut packs = self.requests.take_newly_wanted();
+    fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
+        let mut packs = newly_wanted;
         packs.iter().for_each(|&pack| self.shipping.waybills.forget_readers(pack));
         packs.append(&mut self.shipping.changed);
         packs.extend(self.shipping.withheld.take_due(self.now));
@@ -119,8 +136,8 @@ impl Node {
         }
     }
 
-    pub(in crate::node) fn dispatch(&mut self) {
-        self.pass_on_changes();
+    pub(in crate::node) fn dispatch(&mut self, newly_wanted: Vec<PackId>) {
+        self.pass_on_changes(newly_wanted);
         // What only one peer need have goes to the first, so those that are likely to be quick lead.
         let place = |(&id, Peer { courier, .. }): (&NodeId, &Peer)| {
             let is_stalled = courier.quiet_for(self.now) > self.patience(id, 0);
@@ -191,13 +208,14 @@ impl Node {
         let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
         let is_live = is_awaited || !cell.saved();
         let results = if is_live { self.results_in(&stored.manifest) } else { Default::default() };
-        let promised = peer.promises.waiting_for(pack).map(|(it, tasks)| Stake {
-            node: to,
-            due: it.due,
-            priority: it.priority,
-            tasks,
-            work: 0,
-        });
+        let promised =
+            self.promises.get(&to).and_then(|it| it.waiting_for(pack)).map(|(it, tasks)| Stake {
+                node: to,
+                due: it.due,
+                priority: it.priority,
+                tasks,
+                work: 0,
+            });
         let cargo = Cargo {
             pack,
             label,
@@ -205,7 +223,7 @@ impl Node {
             waited: self.now - stored.usage.arrived,
             bytes,
             cell,
-            sound: self.custody.is_sound(cell),
+            sound: self.suspects.is_sound(cell),
             repair: self.needs_repair(stored, cell),
             leaving: leaving_until.is_some(),
             lately_cached: peer.courier.lately_cached(pack),
@@ -227,7 +245,7 @@ impl Node {
 
     /// A keeper that was lost before its receipt came left no token here, so time counts too.
     fn needs_repair(&self, stored: &Stored, cell: &PackCell) -> bool {
-        !self.custody.is_sound(cell)
+        !self.suspects.is_sound(cell)
             && (cell.was_saved() || self.now - stored.usage.arrived > self.fleet.silence)
     }
 
@@ -259,7 +277,11 @@ impl Node {
         let (mut packs, sweeps) = peer.courier.take_pending();
         if sweeps {
             packs.extend(self.shipping.sweeps.pressing().chain(self.custody.popular.clone()));
-            packs.extend(self.requests.wanted_packs().chain(peer.promises.packs()));
+            packs.extend(
+                self.requests
+                    .wanted_packs()
+                    .chain(self.promises.get(&to).into_iter().flat_map(Promises::packs)),
+            );
             // Copies drain upwards, so a peer of a lower role takes none of the backlog.
             let takes_backlog = self.fleet.role(to) >= self.fleet.role(self.me);
             peer.courier.allow_backlog(if takes_backlog { self.custody.outbound.len() } else { 0 });
@@ -339,7 +361,7 @@ impl Node {
         };
         let label = &stored.manifest.label;
         self.habits.flood
-            || !self.custody.suspects().is_secure(cell)
+            || !self.suspects.is_secure(cell)
             || cell.kept_by(self.me) && self.is_crowded_out()
             || !label.is_results() && label.priority > DEFAULT_PRIORITY
             || self.bound_for(&stored.manifest).iter().any(|&node| cell.awaited_by(node))
@@ -353,13 +375,18 @@ impl Node {
                 false => self.shipping.waybills.add_holder(pack, from),
             }
         }
-        self.keep_promises(from);
     }
 
-    pub(in crate::node) fn receipted(&mut self, from: NodeId, pack: PackId, outcome: Outcome) {
-        let Some(Peer { courier, .. }) = self.peers.get_mut(&from) else { return };
+    /// Tells whether the peer now has the pack.
+    pub(in crate::node) fn receipted(
+        &mut self,
+        from: NodeId,
+        pack: PackId,
+        outcome: Outcome,
+    ) -> bool {
+        let Some(Peer { courier, .. }) = self.peers.get_mut(&from) else { return false };
         if !courier.receipted(from, pack, &outcome, self.now) {
-            return;
+            return false;
         }
         courier
             .window
@@ -370,10 +397,9 @@ impl Node {
         if self.shipping.withheld.until.remove(&pack).is_some() || !courier.known_to_have(pack) {
             self.reconsider(pack);
         }
-        if let Outcome::Stored { cell, .. } = outcome {
-            self.shipping.waybills.add_holder(pack, from);
-            self.ledger.add_to_pack(pack, cell);
-            self.keep_promises(from);
-        }
+        let Outcome::Stored { cell, .. } = outcome else { return false };
+        self.shipping.waybills.add_holder(pack, from);
+        self.ledger.add_to_pack(pack, cell);
+        true
     }
 }

@@ -14,6 +14,7 @@ use crate::ledger::runs::Shared;
 use crate::ledger::task::{Orders, TaskCell};
 use crate::node::Node;
 use crate::node::known::Known;
+use crate::node::signals::Signal;
 use crate::plan::{Block, Makers, Reads};
 use crate::time::Millis;
 
@@ -307,8 +308,14 @@ impl Node {
                 pieces(&before, tasks).filter(move |&(_, was)| was != need).map(|(tasks, _)| tasks)
             };
             let changed = pieces(&known.loans, 0..known.plan.task_count()).flat_map(differs);
-            Vec::from_iter(changed).into_iter().for_each(|tasks| self.review_duties(plan, tasks));
-            self.contacts.status_wanted = true;
+            for tasks in Vec::from_iter(changed) {
+                self.signal(Signal::DutiesStale(plan, tasks));
+            }
+            self.pace.status_wanted = true;
         }
+    }
+
+    pub(in crate::node) fn note_orders(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.plans.lending.note_orders(plan, self.ledger.tasks(plan, tasks));
     }
 }

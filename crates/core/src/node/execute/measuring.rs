@@ -124,7 +124,7 @@ impl Node {
         if let Some((runs, factors)) = news {
             self.ledger.correct(class, runs, factors);
             // The pace of its chatter was set by the wrong estimates too.
-            self.push();
+            self.push_soon();
         }
     }
 
@@ -142,9 +142,8 @@ impl Node {
             stale.extend(blocks.filter(is_stale).map(|block| (plan, block.tasks.clone())));
         }
         // A peer whose queue has just proved long shares it when it hears who is idle.
-        self.contacts.status_wanted = true;
+        self.pace.status_wanted = true;
         stale.into_iter().for_each(|(plan, tasks)| self.review_duties(plan, tasks));
-        self.set_tempo();
     }
 }
 

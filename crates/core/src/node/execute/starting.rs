@@ -47,17 +47,19 @@ struct Blocked {
 }
 
 impl Node {
-    pub(super) fn fill_slots(&mut self) {
-        loop {
-            let blocked = self.serve_those_who_wait();
-            let may_start = self.agenda.has_ready() && self.is_due(self.slots.resting_until);
-            if !(may_start && (self.start_another(blocked) || self.preempt())) {
-                break;
-            }
-        }
+    /// Gives a free slot to a job, or makes one free. Tells whether there may be more to do.
+    pub(in crate::node) fn fill_slot(&mut self) -> bool {
+        let blocked = self.serve_those_who_wait();
+        let may_start = self.agenda.has_ready() && self.is_due(self.slots.resting_until);
+        may_start && (self.start_another(blocked) || self.preempt())
+    }
+
+    /// Tells the driver which jobs have been suspended or resumed, and the disk which are running.
+    pub(in crate::node) fn report_jobs(&mut self) {
         for suspended in [true, false] {
             self.slots.occupancy.announce(suspended, self.now, &mut self.step.effects);
         }
+        self.step.writes.extend(self.roster.update(self.slots.listed()));
     }
 
     fn room_for_jobs(&self) -> Capacity {
@@ -150,7 +152,7 @@ impl Node {
         if self.start_job(task, urgency).is_none() {
             self.rest();
         }
-        self.contacts.status_wanted |= !self.agenda.has_ready();
+        self.pace.status_wanted |= !self.agenda.has_ready();
     }
 
     /// The work at speed 1 that is left of the running jobs.

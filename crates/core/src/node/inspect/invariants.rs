@@ -13,6 +13,9 @@ impl Node {
     /// Describes a counter or an index that is out of line with what it stands for. Call it after
     /// [`Self::poll`]. It goes through all that is in memory, so it is for tests.
     pub fn check_invariants(&self) -> Outcome {
+        if !self.signals.is_empty() || self.shelf.has_name_changes() {
+            return Err(format!("ended a step with signals undelivered: {:?}", self.signals));
+        }
         self.ledger.check_invariants()?;
         self.shelf.check_invariants()?;
         self.check_custody()?;

@@ -85,6 +85,6 @@ impl<'a> Inspector<'a> {
     }
 
     pub fn mission_time(&self) -> Millis {
-        self.node.contacts.mission_time(self.now)
+        self.node.wall.mission_time(self.now)
     }
 }

@@ -103,14 +103,14 @@ impl Inspector<'_> {
     /// This start's contacts with each node, and the time from which none is missing. All are in
     /// mission time, and one that lasts ends now.
     pub fn timeline(&self) -> (Millis, BTreeMap<NodeId, Vec<Range<Millis>>>) {
-        let contacts = &self.node.contacts;
+        let (contacts, wall) = (&self.node.contacts, &self.node.wall);
         let lasting = self.node.peers.iter().map(|(&node, peer)| (node, peer.since..self.now));
         let mut spans = BTreeMap::<_, Vec<_>>::new();
         for (node, Range { start, end }) in contacts.ended.iter().cloned().chain(lasting) {
-            let span = contacts.mission_time(start)..contacts.mission_time(end);
+            let span = wall.mission_time(start)..wall.mission_time(end);
             spans.entry(node).or_default().push(span);
         }
-        (contacts.mission_time(contacts.complete_from), spans)
+        (wall.mission_time(contacts.complete_from), spans)
     }
 
     /// The most recent first.

@@ -132,7 +132,7 @@ impl Inspector<'_> {
         } else if dataset.keepers.contains(&self.node.me) {
             Hold::Keeper
         } else if let Some(&silent) =
-            dataset.keepers.iter().find(|&&k| self.node.custody.is_silent(k))
+            dataset.keepers.iter().find(|&&k| self.node.suspects.is_silent(k))
         {
             Hold::Silent(silent)
         } else if self.node.requests.is_pinned(NameKey::of(name)) {

@@ -56,8 +56,7 @@ impl Node {
             let has = pack.start.node == to
                 || self.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
                 || self.peers.get(&to).is_some_and(|peer| peer.courier.known_to_have(pack));
-            let is_promised =
-                || self.peers.values().any(|it| it.promises.waiting_for(pack).is_some());
+            let is_promised = || self.promises.values().any(|it| it.waiting_for(pack).is_some());
             match has {
                 true => Some(0),
                 false if is_promised() => None,
