@@ -1,8 +1,8 @@
 //! What a node does now and then, because time has passed rather than because anything happened.
 
 use super::Node;
-use super::known::Known;
-use super::pace::SLOWEST_TEMPO;
+use super::context::SLOWEST_TEMPO;
+use super::plans::Known;
 use crate::ids::PlanId;
 use crate::io::Write;
 use crate::ledger::Ledger;
@@ -16,62 +16,69 @@ const BEATS_A_DEADLINE: u64 = 500;
 
 impl Node {
     pub(super) fn do_chores(&mut self) {
-        if !self.is_due(self.pace.next_chores()) {
+        if !self.cx.is_due(self.cx.pace.next_chores()) {
             return;
         }
-        let last = self.pace.last_chores.replace(self.now);
-        self.close_all_batches();
-        self.pace.rest_from_chores(self.plans.open().count(), self.custody.outbound.len());
+        let last = self.cx.pace.last_chores.replace(self.cx.now);
+        self.plans_mut().close_all_batches();
+        self.cx
+            .pace
+            .rest_from_chores(self.plans.open().count(), self.storage.custody().outbound.len());
 
-        self.review_connection();
-        self.review_all_panels();
+        self.transport_mut().review_connection();
+        self.acceptance_mut().review_all_panels();
         self.set_tempo();
-        if self.absences.is_review_due(&self.fleet, self.now) {
+        if self.cx.absences.is_review_due(&self.cx.fleet, self.cx.now) {
             self.review_absences();
         }
-        self.claim_orphans();
-        self.tidy();
+        self.work_mut().claim_orphans();
+        self.storage_mut().tidy();
         self.collapse();
         self.deliver();
-        self.publish_profile(
-            last.is_none_or(|last| last / PROFILE_LIFE != self.now / PROFILE_LIFE),
-        );
-        self.renew_couriers();
-        self.review_wants();
+        let is_old = last.is_none_or(|last| last / PROFILE_LIFE != self.cx.now / PROFILE_LIFE);
+        self.transport_mut().publish_profile(is_old);
+        self.transport_mut().renew_couriers();
+        self.names_mut().review_wants();
         self.save_clocks();
-        self.is_due(self.pace.next_chores());
+        self.cx.is_due(self.cx.pace.next_chores());
     }
 
     /// Acts on who has gone missing or been heard again.
     pub(super) fn review_absences(&mut self) {
-        let have_changed = self.update_suspects();
+        let have_changed = self.cx.update_suspects();
         if have_changed {
-            self.review_every_pack();
+            self.storage_mut().review_every_pack();
         }
-        self.review_homes(have_changed);
+        self.plans_mut().review_homes(have_changed);
         self.deliver();
     }
 
     pub(super) fn save_clocks(&mut self) {
-        self.write(Write::Put(Record::Clocks(self.clocks.beacons(self.now).collect())));
+        self.cx.write(Write::Put(Record::Clocks(self.cx.clocks.beacons(self.cx.now).collect())));
     }
 
     /// Sets the pace by the quickest plan that can still be on time, or only just is not.
     pub(super) fn set_tempo(&mut self) {
-        let tempos =
-            self.plans.open().map(|(_, known)| tempo_of(&self.ledger, known, self.mission_time()));
+        let tempos = self
+            .plans
+            .open()
+            .map(|(_, known)| tempo_of(&self.cx.ledger, known, self.cx.mission_time()));
         self.pace_at(tempos.min().unwrap_or(SLOWEST_TEMPO));
     }
 
     /// The same when one plan has been added, without a look at the others.
     pub(super) fn quicken_for(&mut self, plan: PlanId) {
         self.pace_at(
-            tempo_of(&self.ledger, &self.plans[&plan], self.mission_time()).min(self.pace.tempo()),
+            tempo_of(&self.cx.ledger, &self.plans[&plan], self.cx.mission_time())
+                .min(self.cx.pace.tempo()),
         );
     }
 
     fn pace_at(&mut self, tempo: Millis) {
-        self.pace.set_tempo(tempo, self.contacts.well_connected.then_some(self.peers.len()));
+        self.cx.pace.set_tempo(
+            tempo,
+            self.transport.contacts().well_connected.then_some(self.transport.peers().len()),
+        );
     }
 }
 

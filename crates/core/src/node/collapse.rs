@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
-use super::peers::sender;
-use super::shelf::Place;
+use super::storage::Place;
+use super::transport::sender;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId, StartId, TaskId};
 use crate::ledger::runs::ranges_of;
@@ -38,23 +38,25 @@ pub struct Collapse {
 impl Node {
     pub(super) fn collapse(&mut self) {
         let (last, version) = self.collapse.swept;
-        let sweeps = self.now >= last + SWEEP;
+        let sweeps = self.cx.now >= last + SWEEP;
         self.forget_parting_in_time();
-        if sweeps || self.now >= self.collapse.next_doze {
-            self.collapse.next_doze = self.now + DOZE_GAP;
-            self.doze_old_plans(sweeps);
+        if sweeps || self.cx.now >= self.collapse.next_doze {
+            self.collapse.next_doze = self.cx.now + DOZE_GAP;
+            self.plans_mut().doze_old_plans(sweeps);
         }
         if !sweeps {
             return;
         }
-        self.collapse.swept = (self.now, self.ledger.version());
-        if self.spec().role == Role::Rover {
+        self.collapse.swept = (self.cx.now, self.cx.ledger.version());
+        if self.cx.spec().role == Role::Rover {
             // Other nodes' results were only passing through, and each holds a cell unabridged.
-            let packs = self.shelf.packs().map(|stored| &stored.manifest);
-            let relayed = packs.filter(|it| it.label.is_results() && it.id.start.node != self.me);
-            self.evict_unused(OLD, relayed.map(|pack| pack.id).collect());
+            let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
+            let relayed =
+                packs.filter(|it| it.label.is_results() && it.id.start.node != self.cx.me);
+            let relayed = relayed.map(|pack| pack.id).collect();
+            self.storage_mut().evict_unused(OLD, relayed);
         }
-        let mut batches: Vec<_> = self.ledger.quiet_batches(version).collect();
+        let mut batches: Vec<_> = self.cx.ledger.quiet_batches(version).collect();
         batches.retain(|batch| self.is_past(batch.plan));
         batches.sort_unstable();
         if !batches.is_empty() {
@@ -63,40 +65,41 @@ impl Node {
                 let held = held.remove(&batch).unwrap_or_default();
                 // A batch can have come abridged, after the result did.
                 held.iter().for_each(|&index| self.recall(TaskId { plan: batch.plan, index }));
-                self.collapse.parting.extend(self.ledger.abridge(batch, &ranges_of(held)));
+                self.collapse.parting.extend(self.cx.ledger.abridge(batch, &ranges_of(held)));
             }
         }
-        self.step.writes.extend(self.ledger.fold(version));
+        self.cx.step.writes.extend(self.cx.ledger.fold(version));
         let leased = self.lease_clocks();
-        self.clocks.forget_old(OLD, self.now, |start| leased.contains(&start));
+        self.cx.clocks.forget_old(OLD, self.cx.now, |start| leased.contains(&start));
     }
 
     /// A sweep can fall between the start of a contact and its first exchange. It cannot wait for
     /// that, since a node knows nothing of a contact until the handshake is over.
     pub(super) fn pass_on_parting(&mut self, peer: NodeId) {
         self.forget_parting_in_time();
-        self.sync.tell(peer, &self.collapse.parting, &mut sender(&mut self.step.effects));
+        self.cx.sync.tell(peer, &self.collapse.parting, &mut sender(&mut self.cx.step.effects));
     }
 
     fn forget_parting_in_time(&mut self) {
-        if self.now >= self.collapse.swept.0 + PARTING {
+        if self.cx.now >= self.collapse.swept.0 + PARTING {
             self.collapse.parting = Vec::new();
         }
     }
 
     /// While a home is cut off, this node may be the one to bring it the acceptances.
     fn is_past(&self, plan: PlanId) -> bool {
-        let in_touch =
-            |&home: &NodeId| self.clocks.silence(home, self.now) < SWEEP || self.is_retired(home);
-        self.ledger.header(plan).is_some_and(|header| {
-            header.submitted.saturating_add(OLD) < self.mission_time()
+        let in_touch = |&home: &NodeId| {
+            self.cx.clocks.silence(home, self.cx.now) < SWEEP || self.cx.is_retired(home)
+        };
+        self.cx.ledger.header(plan).is_some_and(|header| {
+            header.submitted.saturating_add(OLD) < self.cx.mission_time()
                 && header.homes.iter().all(in_touch)
         })
     }
 
     fn held_results(&self) -> BTreeMap<BatchId, BTreeSet<u32>> {
         let mut held: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        let items = self.shelf.packs().flat_map(|stored| &stored.manifest.items);
+        let items = self.storage.shelf().packs().flat_map(|stored| &stored.manifest.items);
         for task in items.filter_map(|item| Some(item.lineage()?.task)) {
             held.entry(BatchId::of(task)).or_default().insert(task.index);
         }
@@ -104,7 +107,7 @@ impl Node {
     }
 
     fn lease_clocks(&self) -> BTreeSet<StartId> {
-        let batches = self.ledger.shards().filter_map(|(_, shard)| match shard {
+        let batches = self.cx.ledger.shards().filter_map(|(_, shard)| match shard {
             Shard::Tasks(runs) => Some(runs),
             _ => None,
         });
@@ -114,26 +117,26 @@ impl Node {
 
     /// A result cannot be read by name, or built on for good, until it is known to be accepted.
     pub(super) fn recall_acceptance(&mut self, place: Place) {
-        if let Some(lineage) = self.shelf.item(place).lineage() {
+        if let Some(lineage) = self.storage.shelf().item(place).lineage() {
             self.recall(lineage.task);
         }
     }
 
     fn recall(&mut self, task: TaskId) {
-        self.collapse.unasked |= self.ledger.recall(task);
+        self.collapse.unasked |= self.cx.ledger.recall(task);
     }
 
     pub(super) fn ask_peers_to_recall(&mut self) {
         if std::mem::take(&mut self.collapse.unasked) {
-            let level = self.peers.iter().filter(|(_, peer)| peer.level);
+            let level = self.transport.peers().iter().filter(|(_, peer)| peer.level);
             let level: Vec<_> = level.map(|(&id, _)| id).collect();
             level.into_iter().for_each(|peer| self.ask_to_recall(peer));
         }
     }
 
     pub(super) fn ask_to_recall(&mut self, peer: NodeId) {
-        for parcel in Parcel::cut(self.ledger.recalled()) {
-            self.send(peer, Message::Sync(SyncMessage::Compare(parcel)));
+        for parcel in Parcel::cut(self.cx.ledger.recalled()) {
+            self.cx.send(peer, Message::Sync(SyncMessage::Compare(parcel)));
         }
     }
 }

@@ -16,13 +16,13 @@ impl Node {
             return Err(Refusal::Invalid(cause));
         }
         let file = FileId { kind, hash: Hash::of(bytes), parts: Part::count(bytes) };
-        self.ledger.add_parts(bytes, |number| ShardKey::File(file, number));
-        self.push_soon();
+        self.cx.ledger.add_parts(bytes, |number| ShardKey::File(file, number));
+        self.cx.push_soon();
         Ok(())
     }
 
     pub(super) fn file_changed(&mut self, file: FileId) {
-        if parts_of(file).all(|key| self.ledger.shard(key).is_some()) {
+        if parts_of(file).all(|key| self.cx.ledger.shard(key).is_some()) {
             self.files.insert(file);
         }
     }
@@ -34,7 +34,7 @@ impl Node {
 
     /// `None` unless it is whole and matches its hash.
     pub fn file(&self, file: FileId) -> Option<Vec<u8>> {
-        self.ledger.join_parts(parts_of(file)).filter(|bytes| Hash::of(bytes) == file.hash)
+        self.cx.ledger.join_parts(parts_of(file)).filter(|bytes| Hash::of(bytes) == file.hash)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::Node;
-use super::selection::Choice;
+use super::acceptance::Choice;
 use crate::ids::{Hash, NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::Header;
@@ -41,17 +41,17 @@ impl Node {
         let plan = Draft::from_iter(def.blocks).with_keys(def.keys).into_compact(
             def.name,
             def.witnesses,
-            &self.fleet,
+            &self.cx.fleet,
         );
         let plan = plan.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        self.submit_checked(self.now, Submission::new(plan, &[]))
+        self.submit_checked(self.cx.now, Submission::new(plan, &[]))
     }
 
     /// The id under which this node knows the plan. The first repeat stands for a standing plan.
     pub fn find_plan(&self, plan: &Plan) -> Option<PlanId> {
         if let Some(repeat) = plan.def().repeat() {
             let mut first =
-                self.standing.chain(repeat.standing)?.plans(repeat.first..=repeat.first);
+                self.plans.standing().chain(repeat.standing)?.plans(repeat.first..=repeat.first);
             return first.next().map(|(_, id)| id);
         }
         let is_same = |id: &PlanId| {
@@ -71,14 +71,15 @@ impl Node {
         submission: Submission,
     ) -> Result<Reply, Refusal> {
         let Submission { plan, bytes, apart } = submission;
-        self.now = self.now.max(now);
+        self.cx.now = self.cx.now.max(now);
         let tasks = plan.task_count();
-        let chain = plan.def().repeat().and_then(|repeat| self.standing.chain(repeat.standing));
-        let current = chain.map(|chain| chain.current(self.mission_time()));
+        let chain =
+            plan.def().repeat().and_then(|repeat| self.plans.standing().chain(repeat.standing));
+        let current = chain.map(|chain| chain.current(self.cx.mission_time()));
         if let Some(plan) = self.find_plan(&plan) {
             // The planner expects its results here, whether or not this node heard of it first.
-            self.become_home(current.unwrap_or(plan));
-            self.push_soon();
+            self.plans_mut().become_home(current.unwrap_or(plan));
+            self.cx.push_soon();
             self.settle();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
         }
@@ -86,21 +87,21 @@ impl Node {
 
         let id = plan_id(plan.content_hash(), &witnesses);
         // A header can outlive the only disk that had the rest, so what is missing is written anew.
-        let known_before = self.ledger.header(id).is_some();
-        let (now, repeat) = (self.mission_time(), plan.def().repeat().cloned());
+        let known_before = self.cx.ledger.header(id).is_some();
+        let (now, repeat) = (self.cx.mission_time(), plan.def().repeat().cloned());
         let header = Header {
             name: plan.def().name.clone(),
             witnesses,
             tasks,
             old_parts: 0,
             submitted: repeat.as_ref().map_or(now, |repeat| repeat.begins(now)),
-            homes: smallvec![self.me],
+            homes: smallvec![self.cx.me],
         };
-        self.launch(id, plan, &bytes, header);
+        self.plans_mut().launch(id, plan, &bytes, header);
         if let Some(repeat) = repeat {
-            self.make_repeats(repeat.standing);
+            self.plans_mut().make_repeats(repeat.standing);
         }
-        self.push_soon();
+        self.cx.push_soon();
         self.settle();
         Ok(Reply::Submitted { plan: id, tasks, known_before, warnings })
     }
@@ -114,11 +115,12 @@ impl Node {
     }
 
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
-        self.check_names(plan, apart)?;
+        self.lookup().check_names(plan, apart)?;
         self.check_inputs_outside(plan)?;
-        let Choice { witnesses, mut warnings } = self.choose_witnesses(plan.def());
-        warnings.extend(self.releases.warning(plan));
-        warnings.extend(self.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        let Choice { witnesses, mut warnings } = self.selection().choose_witnesses(plan.def());
+        warnings.extend(self.storage.releases().warning(plan));
+        warnings
+            .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
         Ok(Choice { witnesses, warnings })
     }
 
@@ -132,33 +134,14 @@ impl Node {
         });
         for input in inputs.take(SAMPLED_INPUTS) {
             let mut cuts = input.rmatch_indices('/').map(|(at, _)| at);
-            let enclosing = cuts.find_map(|at| Some((at, self.producer_of(&input[..at])?)));
+            let enclosing = cuts.find_map(|at| Some((at, self.plans.producer_of(&input[..at])?)));
             let Some((at, maker)) = enclosing else { continue };
             let can_exist = plan.producer(&input).is_some()
-                || self.producer_of(&input).is_some()
-                || self.locate(&input).is_some()
+                || self.plans.producer_of(&input).is_some()
+                || self.lookup().locate(&input).is_some()
                 || self.plans[&maker.plan].plan.input_under(&input[..=at]).is_some();
             if !can_exist {
                 return Err(Refusal::Invalid(lies_inside(&input, &input[..at])));
-            }
-        }
-        Ok(())
-    }
-
-    /// Refuses a plan that would make a name which is spoken for. It is known to share none with
-    /// the plans that are `apart`.
-    pub(super) fn check_names(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<(), Refusal> {
-        self.check_outputs_unsealed(plan)?;
-        // Tasks find their inputs by name, so this plan would build on the other's results.
-        let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
-        for id in rivals.iter().filter(|id| !apart.contains(id)) {
-            let known = &self.plans[id];
-            if let Some(name) = plan.shared_output(&known.plan) {
-                return Err(Refusal::Invalid(format!(
-                    "plan {} ({id}) already makes {name}; a name is bound once, so give this \
-                     plan's outputs new names",
-                    known.header.name
-                )));
             }
         }
         Ok(())

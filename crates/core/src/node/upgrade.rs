@@ -13,12 +13,12 @@ use crate::record::{Record, RecordKey};
 impl Node {
     /// A [`Record::Loss`] does not say which packs were forgotten, so it stands for all that are gone.
     pub(super) fn ask_for_own_names(&mut self) {
-        self.write(Write::Delete(RecordKey::Loss));
-        for shard in self.ledger.tokens().shards {
+        self.cx.write(Write::Delete(RecordKey::Loss));
+        for shard in self.cx.ledger.tokens().shards {
             if let (ShardKey::Packs(series), Shard::Packs(packs)) = shard
-                && series.start.node == self.me
+                && series.start.node == self.cx.me
             {
-                self.ledger.forget(series, &packs, |_, pack| !self.shelf.has(pack));
+                self.cx.ledger.forget(series, &packs, |_, pack| !self.storage.shelf().has(pack));
             }
         }
     }
@@ -30,18 +30,18 @@ impl Node {
     pub(super) fn refile_parts(&mut self, records: Vec<Record>) {
         let mut plans: BTreeMap<PlanId, Vec<u8>> = BTreeMap::new();
         for record in records {
-            self.write(Write::Delete(record.key()));
+            self.cx.write(Write::Delete(record.key()));
             if let Record::Shard(ShardKey::OldPart(id, _), Shard::Part(part)) = record {
                 plans.entry(id).or_default().extend_from_slice(&part.0);
             }
         }
         for (id, bytes) in plans {
             let is_it = |plan: Plan| {
-                let header = self.ledger.header(id);
+                let header = self.cx.ledger.header(id);
                 header.is_none_or(|header| plan_id(plan.content_hash(), &header.witnesses) == id)
             };
-            if Plan::from_bytes(&bytes, &self.fleet).is_ok_and(is_it) {
-                self.ledger.add_definition(id, &bytes);
+            if Plan::from_bytes(&bytes, &self.cx.fleet).is_ok_and(is_it) {
+                self.cx.ledger.add_definition(id, &bytes);
             }
         }
     }

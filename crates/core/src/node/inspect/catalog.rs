@@ -32,8 +32,8 @@ pub struct Filter {
 
 impl Inspector<'_> {
     pub fn catalog(&self) -> Catalog {
-        let saved = |pack| self.node.ledger.pack(pack).is_some_and(|tokens| tokens.saved());
-        let shelf = &self.node.shelf;
+        let saved = |pack| self.node.cx.ledger.pack(pack).is_some_and(|tokens| tokens.saved());
+        let shelf = self.node.storage.shelf();
         let packs =
             shelf.packs().map(|stored| (stored.manifest.clone(), saved(stored.manifest.id)));
         let (stowed, vault) = (shelf.stowed.inventory.packs.clone(), shelf.stowed.vault.clone());
@@ -42,28 +42,29 @@ impl Inspector<'_> {
 
     /// The raw data that is in doubt, whether or not it is here.
     pub(super) fn disputed_names(&self) -> Vec<String> {
-        let clashes = self.node.rolls.clashes.iter().map(|name| name.to_string());
-        clashes.chain(self.node.short_lists()).collect()
+        let clashes = self.node.names.rolls().clashes.iter().map(|name| name.to_string());
+        clashes.chain(self.node.lookup().short_lists()).collect()
     }
 
     /// How many stored items are not stowed. The node's memory follows this.
     pub fn items_in_memory(&self) -> usize {
-        self.node.shelf.item_count
+        self.node.storage.shelf().item_count
     }
 
     /// How many packs each node is the only known keeper of.
     pub fn sole_keepers(&self) -> BTreeMap<NodeId, u32> {
         let mut keepers = self.count_packs(|keepers, _| keepers.len() == 1);
         // A pack that is still being filled has no token yet.
-        for _ in self.node.shelf.packs().filter(|pack| pack.open) {
-            *keepers.entry(self.node.me).or_default() += 1;
+        for _ in self.node.storage.shelf().packs().filter(|pack| pack.open) {
+            *keepers.entry(self.node.cx.me).or_default() += 1;
         }
         keepers
     }
 
     /// For each node that is out of contact, how many packs have one of their two copies there.
     pub fn absent_keepers(&self) -> BTreeMap<NodeId, u32> {
-        let is_away = |node| node != self.node.me && !self.node.peers.contains_key(&node);
+        let is_away =
+            |node| node != self.node.cx.me && !self.node.transport.peers().contains_key(&node);
         self.count_packs(|keepers, keeper| keepers.len() == 2 && is_away(keeper))
     }
 
@@ -71,11 +72,11 @@ impl Inspector<'_> {
     /// retired node is no copy, and a released pack needs none.
     fn count_packs(&self, counts: impl Fn(&[NodeId], NodeId) -> bool) -> BTreeMap<NodeId, u32> {
         let mut totals = BTreeMap::new();
-        for (_, shard) in self.node.ledger.shards() {
+        for (_, shard) in self.node.cx.ledger.shards() {
             let Shard::Packs(series) = shard else { continue };
             for (packs, tokens) in series.iter().filter(|(_, tokens)| !tokens.released) {
                 let keepers: smallvec::SmallVec<[_; 2]> =
-                    tokens.keepers().filter(|&keeper| !self.node.is_retired(keeper)).collect();
+                    tokens.keepers().filter(|&keeper| !self.node.cx.is_retired(keeper)).collect();
                 for &keeper in keepers.iter().filter(|&&keeper| counts(&keepers, keeper)) {
                     *totals.entry(keeper).or_default() += packs.len() as u32;
                 }

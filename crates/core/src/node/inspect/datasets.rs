@@ -9,8 +9,7 @@ use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::copies::CopyToken;
 use crate::ledger::task::{Marks, Withdrawal};
 use crate::node::names::Unreadable;
-use crate::node::room::Tenant;
-use crate::node::shelf::Place;
+use crate::node::storage::{Place, Tenant};
 use crate::pack::{Extent, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +45,7 @@ impl Dataset<'_> {
 impl<'a> Inspector<'a> {
     /// Every stored copy of the name, the safest first. Several can have the same bytes.
     pub fn copies(&self, name: &str) -> SmallVec<[Dataset<'a>; 1]> {
-        let places = self.node.shelf.copies(NameKey::of(name)).iter();
+        let places = self.node.storage.shelf().copies(NameKey::of(name)).iter();
         let mut copies: SmallVec<[Dataset; 1]> =
             places.map(|&place| self.copy(place)).filter(|copy| *copy.item.name == *name).collect();
         copies.sort_by_key(|copy| (Reverse(copy.standing), copy.refused));
@@ -59,8 +58,8 @@ impl<'a> Inspector<'a> {
     }
 
     fn copy(&self, place: Place) -> Dataset<'a> {
-        let (item, extent) = self.node.shelf.open(place);
-        let tokens = self.node.ledger.pack(extent.pack);
+        let (item, extent) = self.node.storage.shelf().open(place);
+        let tokens = self.node.cx.ledger.pack(extent.pack);
         let result =
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
         let standing = match result {
@@ -75,11 +74,12 @@ impl<'a> Inspector<'a> {
             extent,
             standing,
             refused: lost && standing != Standing::Accepted,
-            flagged: result.is_some_and(|(cell, _)| cell.flagged()) || self.node.is_disputed(item),
+            flagged: result.is_some_and(|(cell, _)| cell.flagged())
+                || self.node.lookup().is_disputed(item),
             keepers: tokens.into_iter().flat_map(|tokens| tokens.keepers()).collect(),
             tokens: tokens.map_or(&[], |tokens| &tokens.top),
             released: tokens.is_some_and(|tokens| tokens.released),
-            priority: self.node.shelf.pack_at(place).manifest.label.priority,
+            priority: self.node.storage.shelf().pack_at(place).manifest.label.priority,
         }
     }
 
@@ -117,8 +117,8 @@ impl<'a> Inspector<'a> {
 
     /// Whether a flagged name would be refused to a reader, even if its bytes were here.
     fn is_refused(&self, name: &str) -> bool {
-        self.node.rolls.bindings(NameKey::of(name)).next().is_some()
-            || self.node.is_short_list(name)
+        self.node.names.rolls().bindings(NameKey::of(name)).next().is_some()
+            || self.node.lookup().is_short_list(name)
             || matches!(
                 self.choose_side(name, None),
                 Err(Unreadable::Ambiguous | Unreadable::Short)
@@ -127,10 +127,13 @@ impl<'a> Inspector<'a> {
 
     fn choose_side(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
         let mut candidates = self.datasets(name);
-        let decided = hash.is_none() && self.node.decider(name)?.is_some();
+        let decided = hash.is_none() && self.node.lookup().decider(name)?.is_some();
         if let Some(hash) = hash {
             candidates.retain(|dataset| dataset.item.blob.hash.to_string().starts_with(hash));
-        } else if candidates.iter().any(|it| !it.refused && self.node.has_raw_rival(it.item)) {
+        } else if candidates
+            .iter()
+            .any(|it| !it.refused && self.node.lookup().has_raw_rival(it.item))
+        {
             return Err(Unreadable::Ambiguous);
         } else if candidates.iter().any(|dataset| dataset.standing == Standing::Accepted) {
             candidates.retain(|dataset| dataset.standing == Standing::Accepted);
@@ -143,7 +146,8 @@ impl<'a> Inspector<'a> {
             }
         }
         let is_short = |dataset: &Dataset| {
-            dataset.flagged && dataset.item.lineage().is_some_and(|run| self.node.is_short(run))
+            dataset.flagged
+                && dataset.item.lineage().is_some_and(|run| self.node.lookup().is_short(run))
         };
         match candidates.pop() {
             None => Err(Unreadable::Absent),
@@ -156,15 +160,16 @@ impl<'a> Inspector<'a> {
     /// The most bytes, as stored, that a put of this name could now succeed with. Putting again
     /// what is here takes no room.
     pub fn room_to_put(&self, name: &str) -> u64 {
-        let free = self.node.room_for(Tenant::Instrument) / self.node.data_scale;
+        let free =
+            self.node.storage.room_for(&self.node.cx, Tenant::Instrument) / self.node.cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 
     /// The withdrawal of this result, or of one that it was built on.
     pub fn withdrawal_of(&self, dataset: &Dataset) -> Option<(TaskId, &'a Withdrawal)> {
         // Another plan may have made the same bytes under this name.
-        let copies = self.node.shelf.copies(NameKey::of(&dataset.item.name)).iter();
-        let twins = copies.map(|&place| self.node.shelf.item(place));
+        let copies = self.node.storage.shelf().copies(NameKey::of(&dataset.item.name)).iter();
+        let twins = copies.map(|&place| self.node.storage.shelf().item(place));
         let mut twins = twins.filter(|twin| twin.blob.hash == dataset.item.blob.hash);
         twins.find_map(|twin| self.withdrawal(twin.lineage()?.task))
     }

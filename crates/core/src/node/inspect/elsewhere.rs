@@ -60,13 +60,13 @@ impl Inspector<'_> {
     pub fn is_void(&self, name: &str) -> bool {
         match self.producer(name) {
             Some(maker) => self.cell(maker).is_some_and(TaskCell::skipped),
-            None => self.node.sealed_out(name).is_some(),
+            None => self.node.lookup().sealed_out(name).is_some(),
         }
     }
 
     /// The nodes that are asked to keep a copy.
     pub fn pinned_on(&self, name: &str) -> Vec<NodeId> {
-        let pin = |node| self.node.ledger.pins(node)?.0.get(name);
+        let pin = |node| self.node.cx.ledger.pins(node)?.0.get(name);
         self.fleet().ids().filter(|&node| pin(node).is_some_and(|&(_, keep)| keep)).collect()
     }
 }

@@ -32,9 +32,9 @@ pub fn flagged_names(
 
 impl Inspector<'_> {
     pub fn has_flag(&self, name: &str) -> bool {
-        self.node.producers(name).any(|task| self.cell(task).is_some_and(TaskCell::flagged))
-            || self.node.rolls.clashes.contains(name)
-            || self.node.is_short_list(name)
+        self.node.plans.producers(name).any(|task| self.cell(task).is_some_and(TaskCell::flagged))
+            || self.node.names.rolls().clashes.contains(name)
+            || self.node.lookup().is_short_list(name)
             || self.copies(name).iter().any(|copy| copy.flagged)
     }
 
@@ -63,11 +63,13 @@ impl Inspector<'_> {
         }
         let here =
             |bytes| self.copies(name).iter().any(|c| Fingerprint::of(c.item.blob.hash) == bytes);
-        for (_, node) in self.node.rolls.bindings(NameKey::of(name)).filter(|&(b, _)| !here(b)) {
+        for (_, node) in
+            self.node.names.rolls().bindings(NameKey::of(name)).filter(|&(b, _)| !here(b))
+        {
             let standing = Standing::Local;
             add(Side { node, plan: None, run: None, hash: None, standing, refused: false });
         }
-        for task in self.node.producers(name) {
+        for task in self.node.plans.producers(name) {
             let Some(cell) = self.cell(task) else { continue };
             let finished = cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED));
             for run in cell.accepted.iter().copied().chain(finished.map(|run| run.id)) {

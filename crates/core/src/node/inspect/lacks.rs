@@ -24,10 +24,11 @@ impl Inspector<'_> {
     pub fn lacks(&self, task: TaskId, most: usize) -> (usize, Vec<Lack>) {
         let lead = self.node.plans[&task.plan].plan.block(task.index).lead;
         let seen_on = self.cell(task).and_then(|cell| cell.sites.lead_seen_on());
-        let absent =
-            self.inputs(task).filter(|(_, it)| self.node.input_copy(task.plan, it).is_err());
+        let absent = self
+            .inputs(task)
+            .filter(|(_, it)| self.node.lookup().input_copy(task.plan, it).is_err());
         let mut lacks = Vec::from_iter(absent.map(|(position, name)| {
-            let Some(maker) = self.node.supplier(task.plan, &name) else {
+            let Some(maker) = self.node.plans.supplier(task.plan, &name) else {
                 let place = seen_on.filter(|_| position == lead);
                 return Lack { name, stage: None, exists: place.is_some(), place };
             };
@@ -54,7 +55,7 @@ impl Inspector<'_> {
         while let Some(task) = pending.pop() {
             for (_, name) in self.inputs(task) {
                 left = left.checked_sub(1)?;
-                let Some(maker) = self.node.supplier(task.plan, &name) else { continue };
+                let Some(maker) = self.node.plans.supplier(task.plan, &name) else { continue };
                 match self.stage(self.cell(maker)) {
                     stage if stage.is_stopped() => return Some((name, stage)),
                     Stage::Waiting if seen.insert(maker) => pending.push(maker),

@@ -67,7 +67,7 @@ impl Inspector<'_> {
         self.copies(name).iter().find_map(|copy| {
             let lineage = copy.item.lineage().filter(|it| it.task == task && !copy.refused)?;
             let runtime = lineage.runtime?.ratio().round() as u64;
-            Some(Estimate { runtime, output_bytes: self.node.full_size(copy.item.blob.size) })
+            Some(Estimate { runtime, output_bytes: self.node.cx.full_size(copy.item.blob.size) })
         })
     }
 }

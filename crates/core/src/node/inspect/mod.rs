@@ -57,8 +57,8 @@ impl Node {
     pub fn inspect(&self, now: Millis) -> Inspector<'_> {
         Inspector {
             node: self,
-            now: now.max(self.now),
-            chances: Chances::of(self),
+            now: now.max(self.cx.now),
+            chances: Chances::of(&self.cx),
             taint: OnceCell::new(),
         }
     }
@@ -66,25 +66,25 @@ impl Node {
 
 impl<'a> Inspector<'a> {
     pub fn fleet(&self) -> &'a Fleet {
-        &self.node.fleet
+        &self.node.cx.fleet
     }
 
     /// The forecast in use, with its revision if it was published and not given at the start.
     pub fn forecast(&self) -> (&'a Forecast, Option<u32>) {
-        (&self.node.forecast, self.node.ledger.edition.map(|edition| edition.revision))
+        (&self.node.cx.forecast, self.node.cx.ledger.edition.map(|edition| edition.revision))
     }
 
     /// A lander or archive of a large fleet then takes the plan, if it is another basin's.
     pub fn ask_about(&self, plan: PlanId) {
-        self.node.sync.ask_about(plan);
+        self.node.cx.sync.ask_about(plan);
     }
 
     /// Whether it is another node, and out of contact.
     pub fn is_away(&self, node: NodeId) -> bool {
-        node != self.node.me && !self.node.peers.contains_key(&node)
+        node != self.node.cx.me && !self.node.transport.peers().contains_key(&node)
     }
 
     pub fn mission_time(&self) -> Millis {
-        self.node.wall.mission_time(self.now)
+        self.node.cx.wall.mission_time(self.now)
     }
 }

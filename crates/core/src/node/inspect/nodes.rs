@@ -44,47 +44,53 @@ impl Inspector<'_> {
     /// Whether an old disk can no longer make an answer wrong. A fleet of one has no other disk
     /// to be older than.
     pub fn caught_up(&self) -> bool {
-        self.node.caught_up() || self.fleet().nodes.len() == 1
+        self.node.cx.caught_up() || self.fleet().nodes.len() == 1
     }
 
     pub fn knowledge(&self) -> Knowledge {
-        let others = self.fleet().ids().filter(|&node| node != self.node.me);
+        let others = self.fleet().ids().filter(|&node| node != self.node.cx.me);
         Knowledge {
-            me: self.node.me,
+            me: self.node.cx.me,
             caught_up: self.caught_up(),
-            links: self.node.peers.len() as u32,
+            links: self.node.transport.peers().len() as u32,
             heard: others.filter_map(|node| self.heard(node)).min(),
-            shortage: self.node.shortage(),
+            shortage: self.node.storage.shortage(&self.node.cx),
         }
     }
 
     /// The age of the newest word from a node, direct or carried.
     pub fn heard(&self, node: NodeId) -> Option<Millis> {
         // Clock readings are sent only now and then, so a session can be newer than the last.
-        let met = self.node.contacts.meetings.get(&node);
+        let met = self.node.transport.contacts().meetings.get(&node);
         let direct = met.map(|meetings| meetings.parted.map_or(0, |parted| self.now - parted));
-        let carried = self.node.clocks.last_heard(node, self.now).map(|(_, age)| age);
+        let carried = self.node.cx.clocks.last_heard(node, self.now).map(|(_, age)| age);
         direct.into_iter().chain(carried).min()
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {
-        self.node.is_retired(node)
+        self.node.cx.is_retired(node)
     }
 
     /// The kinds of which the node has failed tasks that others finished, and finished none since.
     pub fn failing_kinds(&self, node: NodeId) -> Vec<String> {
-        let troubles = self.node.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
+        let troubles = self.node.cx.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
         troubles.filter(|trouble| trouble.to_blame).map(|trouble| trouble.kind.clone()).collect()
     }
 
     /// The node must be in the fleet.
     pub fn report(&self, node: NodeId) -> NodeReport {
-        let told = match node == self.node.me {
-            true => Some((self.node.gauges(), self.now)),
-            false => self.node.contacts.meetings.get(&node).and_then(|meetings| meetings.gauges),
+        let told = match node == self.node.cx.me {
+            true => Some((self.node.summary().gauges(), self.now)),
+            false => self
+                .node
+                .transport
+                .contacts()
+                .meetings
+                .get(&node)
+                .and_then(|meetings| meetings.gauges),
         };
         let told = told.map(|(gauges, at)| (gauges, self.now - at));
-        let carried = self.node.ledger.profile(node).map(|profile| {
+        let carried = self.node.cx.ledger.profile(node).map(|profile| {
             let Profile { slots, queued_tasks, used_mb, written_min, .. } = profile.value;
             let used_bytes = u64::from(used_mb) * 1_000_000;
             let age = self.mission_time().saturating_sub(Millis::from(written_min) * MINUTE);
@@ -92,7 +98,7 @@ impl Inspector<'_> {
         });
         let newest = told.into_iter().chain(carried).min_by_key(|&(_, age)| age);
         NodeReport {
-            linked: self.node.peers.contains_key(&node),
+            linked: self.node.transport.peers().contains_key(&node),
             slots: newest.map_or(self.fleet().node(node).slots, |(gauges, _)| gauges.slots),
             queued_tasks: newest.map(|(gauges, _)| gauges.queued_tasks),
             used_bytes: newest.map(|(gauges, _)| gauges.used_bytes),
@@ -103,8 +109,9 @@ impl Inspector<'_> {
     /// This start's contacts with each node, and the time from which none is missing. All are in
     /// mission time, and one that lasts ends now.
     pub fn timeline(&self) -> (Millis, BTreeMap<NodeId, Vec<Range<Millis>>>) {
-        let (contacts, wall) = (&self.node.contacts, &self.node.wall);
-        let lasting = self.node.peers.iter().map(|(&node, peer)| (node, peer.since..self.now));
+        let (contacts, wall) = (self.node.transport.contacts(), &self.node.cx.wall);
+        let lasting =
+            self.node.transport.peers().iter().map(|(&node, peer)| (node, peer.since..self.now));
         let mut spans = BTreeMap::<_, Vec<_>>::new();
         for (node, Range { start, end }) in contacts.ended.iter().cloned().chain(lasting) {
             let span = wall.mission_time(start)..wall.mission_time(end);
@@ -115,7 +122,7 @@ impl Inspector<'_> {
 
     /// The most recent first.
     pub fn neighbours(&self) -> Vec<Neighbour> {
-        let mut neighbours: Vec<_> = (self.node.contacts.meetings.iter())
+        let mut neighbours: Vec<_> = (self.node.transport.contacts().meetings.iter())
             .map(|(&node, meetings)| Neighbour {
                 node,
                 contacts: meetings.count,

@@ -9,10 +9,8 @@ use super::stage::standing_runs;
 use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::task::TaskCell;
-use crate::node::directory::lending::{Loans, pieces};
-use crate::node::known::{Inputs, Known};
-use crate::node::lateness::due;
-use crate::node::room::Tenant;
+use crate::node::plans::{Inputs, Known, Loans, due, pieces};
+use crate::node::storage::Tenant;
 use crate::plan::Block;
 use crate::policy::{LaneId, Limit, Load, NextStep, Pending, Prospect, Urgency, View};
 use crate::time::Millis;
@@ -109,7 +107,7 @@ impl<'a> Inspector<'a> {
 
     pub(super) fn subject(&self, id: PlanId) -> Option<Subject<'a>> {
         let known = self.node.plans.get(&id)?;
-        let runs = self.node.ledger.tasks(id, 0..known.header.tasks);
+        let runs = self.node.cx.ledger.tasks(id, 0..known.header.tasks);
         let runs = runs.map(|(tasks, cell)| (tasks, &**cell)).collect();
         Some(Subject { id: Some(id), known, runs, loans: &known.loans, stuck: &[] })
     }
@@ -122,7 +120,8 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn survey(&self, subjects: &[Subject<'_>]) -> Survey {
-        let view = View { now: self.mission_time(), local_now: self.now, ..self.node.view() };
+        let summary = self.node.summary();
+        let view = View { now: self.mission_time(), local_now: self.now, ..summary.view() };
         let fates = Vec::from_iter(subjects.iter().map(|subject| self.fates(&view, subject)));
         let mut pending = BTreeMap::<Pending, u32>::new();
         for ((.., fate), tasks) in fates.iter().flatten() {
@@ -131,7 +130,7 @@ impl<'a> Inspector<'a> {
             }
         }
         let pending = Vec::from_iter(pending);
-        let prospects = self.node.policy.borrow().outlook(&view, &pending);
+        let prospects = self.node.cx.policy.borrow().outlook(&view, &pending);
         Survey { fates, pending, prospects }
     }
 
@@ -142,14 +141,16 @@ impl<'a> Inspector<'a> {
             return None;
         }
         let awaited = own.iter().filter(|((.., fate), _)| matches!(fate, Fate::Pending(_)));
-        let bytes = |block| self.node.ledger.expected(known.plan.block(block)).output_bytes as f64;
+        let bytes =
+            |block| self.node.cx.ledger.expected(known.plan.block(block)).output_bytes as f64;
         let needed: f64 =
             awaited.map(|(&(block, ..), &tasks)| bytes(block) * f64::from(tasks)).sum();
-        let fits = self.node.room_for(Tenant::Output) as f64 / needed.max(1.0);
-        let fits = if known.home == self.node.me { fits } else { 1.0 };
+        let fits =
+            self.node.storage.room_for(&self.node.cx, Tenant::Output) as f64 / needed.max(1.0);
+        let fits = if known.home == self.node.cx.me { fits } else { 1.0 };
         // Home counts its late tasks for the whole plan, so they are spread over those now due.
         let judged: u32 = own.iter().filter(|(it, _)| it.2 == Fate::Accepted).map(|it| it.1).sum();
-        let late = f64::from(subject.id.map_or(0, |id| self.node.ledger.late_tasks(id)))
+        let late = f64::from(subject.id.map_or(0, |id| self.node.cx.ledger.late_tasks(id)))
             / f64::from(judged.max(1));
         let (certain, mut accepted) = (Prospect::certain(), Prospect::certain());
         accepted.narrow(Limit::Overdue, [1.0 - late; 3]);
@@ -184,7 +185,7 @@ impl<'a> Inspector<'a> {
         let Subject { known, runs, loans, stuck, .. } = subject;
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
         for block in known.plan.blocks() {
-            let runtime = self.node.ledger.expected(block).runtime.max(1);
+            let runtime = self.node.cx.ledger.expected(block).runtime.max(1);
             let width = block.demand(view.fleet).cores().try_into().unwrap_or(u16::MAX);
             let Range { start, end } = block.tasks;
             runs = &runs[runs.partition_point(|(tasks, _)| tasks.end <= start)..];
@@ -253,7 +254,7 @@ impl<'a> Inspector<'a> {
         let is_idle = |load: &Load| {
             load.slots > 0 && load.running == 0 && load.lanes.iter().all(|lane| lane.ready == 0)
         };
-        match self.node.peers.get(&node) {
+        match self.node.transport.peers().get(&node) {
             Some(peer) => peer.load.as_ref().is_some_and(is_idle),
             None => node == view.me && is_idle(&view.load),
         }

@@ -12,8 +12,7 @@ use crate::io::Order;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{BatchId, Header};
-use crate::node::lateness::due;
-use crate::node::orders::fact_of;
+use crate::node::plans::{due, fact_of};
 use crate::plan::Plan;
 use crate::sync::is_scoped;
 use crate::time::Millis;
@@ -91,13 +90,14 @@ impl Inspector<'_> {
     }
 
     fn bare_state(&self, id: PlanId) -> Option<PlanState> {
-        let ledger = &self.node.ledger;
+        let ledger = &self.node.cx.ledger;
         let header = ledger.header(id)?.clone();
         let batches = BatchId::covering(id, 0..header.tasks)
             .filter_map(|(batch, _)| Some((batch.number, ledger.batch(batch)?.clone())))
             .collect();
         let voters = ledger.voters(id);
-        let (homes, mut submitters) = (self.node.homes_of(id), header.homes.to_vec());
+        let (homes, mut submitters) =
+            (self.node.plans.homes_of(&self.node.cx, id), header.homes.to_vec());
         submitters.retain(|&home| ledger.takeovers(id).is_submitter(&header, home));
         let chances = self.chances;
         Some(PlanState {
@@ -115,7 +115,7 @@ impl Inspector<'_> {
 
     fn defined(&self, state: PlanState) -> PlanState {
         // A lander has a distant plan's definition, but nothing to say of its tasks.
-        let is_distant = state.batches.is_empty() && is_scoped(&self.node.fleet);
+        let is_distant = state.batches.is_empty() && is_scoped(&self.node.cx.fleet);
         let definition = if is_distant { None } else { self.plan(state.id).cloned() };
         PlanState { definition, ..state }
     }

@@ -9,8 +9,7 @@ use crate::ids::PlanId;
 use crate::ledger::Header;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{TaskCell, Token};
-use crate::node::directory::lending::{Amendment, Loans, Need};
-use crate::node::known::Known;
+use crate::node::plans::{Amendment, Known, Loans, Need};
 use crate::plan::Plan;
 
 pub struct Preview {
@@ -26,16 +25,17 @@ impl Inspector<'_> {
         let header = Header {
             tasks: plan.task_count(),
             submitted: plan.def().repeat().map_or(now, |repeat| repeat.begins(now)),
-            homes: [node.me].into_iter().collect(),
+            homes: [node.cx.me].into_iter().collect(),
             ..Header::default()
         };
-        let known = Known::new(plan, Shared::new(header), &node.fleet);
+        let known = Known::new(plan, Shared::new(header), &node.cx.fleet);
         let cell = |holder| {
-            let token = Token { epoch: 0, issuer: node.start, hop: 0, holder, holder_end: None };
+            let token = Token { epoch: 0, issuer: node.cx.start, hop: 0, holder, holder_end: None };
             TaskCell { token: Some(token), ..TaskCell::default() }
         };
-        let lots = node.likely_holders(&known).into_iter();
-        let lots = Vec::from_iter(lots.map(|(tasks, site)| (tasks, cell(site.unwrap_or(node.me)))));
+        let lots = node.plans.likely_holders(&node.cx, &node.storage, &known).into_iter();
+        let lots =
+            Vec::from_iter(lots.map(|(tasks, site)| (tasks, cell(site.unwrap_or(node.cx.me)))));
         let runs = lots.iter().map(|(tasks, cell)| (tasks.clone(), cell)).collect();
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {
             (block.tasks.clone(), Need { priority: block.urgent_priority, ..Need::NONE })
@@ -64,7 +64,8 @@ impl Inspector<'_> {
         (subjects[0].runs, subjects[0].stuck) = (runs.collect(), stuck[1]);
         let ordered = subjects[0].runs.iter().filter(|(_, it)| it.orders.is_some() && !it.closed);
         let amended = ordered.map(|(tasks, cell)| (tasks.clone(), Amendment::of(cell))).collect();
-        let (loans, none) = (self.node.loans_if(state.id, amended), Loans::new());
+        let (loans, none) =
+            (self.node.plans.loans_if(&self.node.cx, state.id, amended), Loans::new());
         for subject in &mut subjects {
             subject.loans = subject.id.and_then(|id| loans.get(&id)).unwrap_or(&none);
         }

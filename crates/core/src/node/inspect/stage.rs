@@ -1,7 +1,7 @@
 //! Where a task stands, as a planner is told.
 
 use crate::ledger::task::{Marks, Phase, Run, TaskCell};
-use crate::node::Node;
+use crate::node::context::Context;
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,9 +37,9 @@ pub(in crate::node) struct Chances {
 }
 
 impl Chances {
-    pub fn of(node: &Node) -> Self {
-        let runners = node.fleet.nodes.iter().filter(|node| node.slots > 0).count();
-        Self { attempts: node.attempts(), runners }
+    pub fn of(cx: &Context) -> Self {
+        let runners = cx.fleet.nodes.iter().filter(|node| node.slots > 0).count();
+        Self { attempts: cx.attempts(), runners }
     }
 
     pub fn stage(self, cell: Option<&TaskCell>) -> Stage {

@@ -19,8 +19,8 @@ pub struct NamedRepeats {
 impl Inspector<'_> {
     /// Of two standing plans with one name, the later is meant.
     pub fn named_repeats(&self, name: &str) -> Option<NamedRepeats> {
-        let now = self.node.mission_time();
-        self.node.standing.chains().into_iter().find_map(|chain| {
+        let now = self.node.cx.mission_time();
+        self.node.plans.standing().chains().into_iter().find_map(|chain| {
             let numbers = chain.latest.1.numbers_named(name, chain.number_at(now))?;
             let made = chain.plans(numbers.clone()).map(|(_, plan)| plan).collect();
             let current = chain.current(now);

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rangemap::RangeMap;
 
@@ -82,7 +83,7 @@ impl Taint {
 impl<'a> Inspector<'a> {
     /// What would have to be traced for `taint` to be up to date, if anything.
     pub fn outdates(&self, taint: &Arc<Taint>) -> Option<Untraced> {
-        let (node, ledger) = (self.node, &self.node.ledger);
+        let (node, ledger) = (self.node, &self.node.cx.ledger);
         let differs = |key, shard: &Shard| match (key, shard) {
             (ShardKey::Tasks(batch), Shard::Tasks(runs)) => {
                 Marked::of(batch, runs) != *taint.marked.get(&batch).unwrap_or(&Marked::default())
@@ -96,7 +97,7 @@ impl<'a> Inspector<'a> {
             _ => None,
         };
         let batches: Vec<_> = changed.into_iter().flatten().filter_map(batch).collect();
-        let disputes = node.rolls.clashes.len() + node.seals.late.count();
+        let disputes = node.names.rolls().clashes.len() + node.names.seals().late.count();
         let has_causes = !taint.marked.is_empty() || disputes > 0;
         let new_plan = has_causes && node.plans.len() != taint.plans;
         if batches.is_empty() && disputes == taint.disputes && !new_plan {

@@ -8,8 +8,8 @@ use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, Run, TaskCell, Token};
 use crate::ledger::{Header, Shard, ShardKey};
-use crate::node::execute::log_name;
-use crate::node::lateness::due;
+use crate::node::plans::due;
+use crate::node::work::log_name;
 use crate::plan::{Outline, Plan};
 use crate::time::Millis;
 
@@ -34,7 +34,7 @@ pub struct TaskReport {
 impl<'a> Inspector<'a> {
     /// The plans that this node has heard of, oldest first. It may lack their definitions.
     pub fn headers(&self) -> Vec<(PlanId, &'a Header)> {
-        let mut headers: Vec<(PlanId, &Header)> = (self.node.ledger.shards())
+        let mut headers: Vec<(PlanId, &Header)> = (self.node.cx.ledger.shards())
             .filter_map(|shard| match shard {
                 (ShardKey::Header(id), Shard::Header(header)) => Some((id, &**header)),
                 _ => None,
@@ -46,7 +46,7 @@ impl<'a> Inspector<'a> {
 
     /// The plans of this name, oldest first.
     pub fn plans_named(&self, name: &str) -> Vec<PlanId> {
-        let dated = |id| Some((self.node.ledger.header(id)?.submitted, id));
+        let dated = |id| Some((self.node.cx.ledger.header(id)?.submitted, id));
         let plans: BTreeSet<_> = self.node.plans.named(name).filter_map(dated).collect();
         plans.into_iter().map(|(_, id)| id).collect()
     }
@@ -67,7 +67,7 @@ impl<'a> Inspector<'a> {
 
     /// The task whose output has this name.
     pub fn producer(&self, name: &str) -> Option<TaskId> {
-        self.node.producer_of(name)
+        self.node.plans.producer_of(name)
     }
 
     /// Whether it is flagged itself, or has a result that was built on a flagged name.
@@ -79,7 +79,7 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn cell(&self, task: TaskId) -> Option<&'a TaskCell> {
-        self.node.ledger.task(task).map(|cell| &**cell)
+        self.node.cx.ledger.task(task).map(|cell| &**cell)
     }
 
     pub(super) fn stage(&self, cell: Option<&TaskCell>) -> Stage {
@@ -101,7 +101,7 @@ impl<'a> Inspector<'a> {
             due: due(&known.header, block, cell),
             holder: held.and_then(TaskCell::holder),
             token: cell.and_then(|cell| cell.token),
-            lease_left: held.map(|cell| self.node.clocks.until_claimable(cell, self.now)),
+            lease_left: held.map(|cell| self.node.cx.clocks.until_claimable(cell, self.now)),
             readable: self.choose(&name, None).is_ok(),
             flagged: self.is_flagged(id),
             withdrawn: self.withdrawal(id).is_some(),

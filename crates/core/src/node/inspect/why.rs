@@ -5,7 +5,7 @@ use super::{Dataset, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
-use crate::node::agenda::State;
+use crate::node::work::State;
 use crate::plan::Plan;
 
 /// The most inputs of a task that are searched for one that is missing.
@@ -93,18 +93,18 @@ impl Inspector<'_> {
 
     /// Whether a planner has released the name. Its bytes may have come too late for that.
     pub fn is_released(&self, name: &str) -> bool {
-        self.node.releases.known.matches(name)
+        self.node.storage.releases().known.matches(name)
     }
 
     fn wait_to_run(&self, task: TaskId) -> Wait {
         let inputs = self.inputs(task).map(|(_, name)| name);
-        let lack = |name: &String| self.node.input_copy(task.plan, name).err();
+        let lack = |name: &String| self.node.lookup().input_copy(task.plan, name).err();
         let absent = inputs.filter(|name| lack(name).is_some());
         if let Some(name) = absent.clone().find(|name| lack(name) == Some(Unreadable::Ambiguous)) {
             return Wait::Flagged(name);
         }
         let unmade = absent.clone().filter_map(|name| {
-            let stage = self.stage(self.cell(self.node.supplier(task.plan, &name)?));
+            let stage = self.stage(self.cell(self.node.plans.supplier(task.plan, &name)?));
             matches!(stage, Stage::Waiting | Stage::Failed | Stage::Cancelled)
                 .then_some((name, stage))
         });
@@ -112,13 +112,23 @@ impl Inspector<'_> {
         if let Some((name, stage)) = unmade.min_by_key(|&(_, stage)| stage == Stage::Waiting) {
             return Wait::Producer(name, stage);
         }
-        match self.node.agenda.get(task).map(|duty| duty.state) {
+        match self.node.work.agenda().get(task).map(|duty| duty.state) {
             None => Wait::Holder,
-            Some(State::Short) if self.node.blocked_tasks(|_| true).contains(&task) => Wait::Room,
+            Some(State::Short)
+                if self
+                    .node
+                    .names
+                    .blocked_tasks(&self.node.plans, &self.node.work, |_| true)
+                    .contains(&task) =>
+            {
+                Wait::Room
+            }
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
-            Some(State::Ready) if self.node.is_stalled() => Wait::Room,
+            Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
+                Wait::Room
+            }
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
@@ -129,15 +139,15 @@ impl Inspector<'_> {
         let name = &dataset.item.name;
         if dataset.keepers.len() < 2 {
             Hold::Unsaved
-        } else if dataset.keepers.contains(&self.node.me) {
+        } else if dataset.keepers.contains(&self.node.cx.me) {
             Hold::Keeper
         } else if let Some(&silent) =
-            dataset.keepers.iter().find(|&&k| self.node.suspects.is_silent(k))
+            dataset.keepers.iter().find(|&&k| self.node.cx.suspects.is_silent(k))
         {
             Hold::Silent(silent)
-        } else if self.node.requests.is_pinned(NameKey::of(name)) {
+        } else if self.node.names.requests().is_pinned(NameKey::of(name)) {
             Hold::Pinned
-        } else if self.node.is_input_of_duty(name) {
+        } else if self.node.work.is_input_of_duty(&self.node.plans, name) {
             Hold::Input
         } else {
             Hold::None
@@ -153,7 +163,7 @@ impl Inspector<'_> {
         if !cell.results().any(|run| run.marks.has(Marks::GROUNDED)) {
             return Wait::FinalInputs;
         }
-        let (ledger, mut voters) = (&self.node.ledger, self.node.ledger.voters(task.plan));
+        let (ledger, mut voters) = (&self.node.cx.ledger, self.node.cx.ledger.voters(task.plan));
         let Some(terms) = ledger.terms_of(task.plan) else { return Wait::Term(voters) };
         let Some(base) = terms.base.as_ref().filter(|_| terms.proposed.is_empty()) else {
             return Wait::Term(terms.parties().into_iter().collect());

@@ -1,0 +1,330 @@
+//! Taking part in a panel's terms: answering proposals, making them, and opening one's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::seating::{Choosing, ORDINARY_GAP, Outlook, Sighting};
+use crate::ids::{NodeId, PlanId, StartId};
+use crate::ledger::findings::Findings;
+use crate::ledger::runs::Shared;
+use crate::ledger::terms::{Answer, Bid, PanelId, TermId, Terms};
+use crate::ledger::{Header, Ledger, Shard, ShardKey};
+use crate::node::access::AcceptanceMut;
+use crate::time::{Millis, SECOND, SOL};
+
+/// How long each member leaves the one before it to end a stall, when enough are linked to do so.
+const TURN: Millis = 2 * SECOND;
+/// Another node's proposal is left alone for a [`TURN`] that doubles with each attempt, up to this
+/// often. Otherwise two nodes that cannot see each other would outbid each other for ever.
+const MOST_DOUBLINGS: u32 = 11;
+/// Votes wait while a term is changed. So a term that works stays for this many times as long as
+/// it took to open.
+const LEAST_STAY: u64 = 3;
+/// Plans that are submitted by turns at several homes must not each bring a change of term.
+const SEASON: Millis = SOL / 2;
+
+#[derive(Debug, Default)]
+pub struct Panels {
+    all: BTreeMap<PanelId, Panel>,
+    /// Those to be reviewed, each with when on the local clock.
+    due: BTreeMap<PanelId, Millis>,
+    has_standing: bool,
+}
+
+#[derive(Debug, Default)]
+struct Panel {
+    /// Empty until a plan names them, or they are this node's standing panel.
+    witnesses: Vec<NodeId>,
+    /// Each with its [`SEASON`] and size.
+    plans: BTreeMap<PlanId, (Millis, u32)>,
+    /// The one whose home should have most seats: the largest of the latest season. Nodes that know
+    /// the same plans must agree on it, in whatever order they heard of them.
+    foremost: Option<((Millis, u32), PlanId)>,
+    /// The nodes of which an answer is known.
+    answered: BTreeSet<NodeId>,
+    /// This start's proposal, and when it was made.
+    bid: Option<(Bid, Millis)>,
+    /// The open term, and since when on the local clock it is known here.
+    opened: (Option<TermId>, Millis),
+    /// The same for the highest term.
+    highest: (Option<TermId>, Millis),
+    /// How long this start's last term took to open.
+    took: Option<Millis>,
+    /// Until then, a term that works is left as it is.
+    stays_until: Millis,
+    /// Since when the members that are linked here could open a term, but not accept in this one.
+    stalled_since: Option<Millis>,
+}
+
+impl Panels {
+    fn touch(&mut self, id: PanelId) -> &mut Panel {
+        self.due.insert(id, 0);
+        self.all.entry(id).or_default()
+    }
+
+    fn add(&mut self, witnesses: Vec<NodeId>) -> &mut Panel {
+        let panel = self.touch(PanelId::of(&witnesses));
+        panel.witnesses = witnesses;
+        panel
+    }
+
+    pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
+        let id = PanelId::of(&header.witnesses);
+        let panel = self.all.entry(id).or_default();
+        let rank = (header.submitted / SEASON, header.tasks);
+        let foremost = match panel.plans.insert(plan, rank) {
+            // It turns out to have been submitted earlier elsewhere.
+            Some(before) if before != rank => panel.plans.iter().map(|(&it, &by)| (by, it)).max(),
+            _ => panel.foremost.max(Some((rank, plan))),
+        };
+        if foremost != panel.foremost {
+            self.add(header.witnesses.clone()).foremost = foremost;
+        }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = PanelId> {
+        self.all.keys().copied()
+    }
+}
+
+impl Panel {
+    fn findings(&self, ledger: &Ledger) -> Findings {
+        Findings::of(ledger, self.plans.keys().copied())
+    }
+
+    fn header<'a>(&self, ledger: &'a Ledger) -> Option<&'a Shared<Header>> {
+        ledger.header(self.foremost?.1)
+    }
+
+    fn answers<'a>(&'a self, id: PanelId, ledger: &'a Ledger) -> impl Iterator<Item = &'a Answer> {
+        self.answered.iter().filter_map(move |&node| ledger.answer(id, node))
+    }
+}
+
+impl AcceptanceMut<'_> {
+    pub fn terms_changed(&mut self, id: PanelId) {
+        let plans = Vec::from_iter(self.acceptance.panels.touch(id).plans.keys().copied());
+        for plan in plans {
+            self.follow_if_seated(plan);
+            if let Some(known) = self.plans.get(&plan).filter(|it| !it.open_batches.is_empty()) {
+                self.count_votes(plan, 0..known.header.tasks);
+            }
+        }
+    }
+
+    pub fn answer_heard(&mut self, id: PanelId, by: NodeId) {
+        self.acceptance.panels.touch(id).answered.insert(by);
+    }
+
+    /// Call when nodes may have come or gone.
+    pub fn review_all_panels(&mut self) {
+        self.acceptance.panels.due = self.acceptance.panels.all.keys().map(|&id| (id, 0)).collect();
+    }
+
+    pub fn join_panel(&mut self, plan: PlanId) {
+        self.cx.ledger.header(plan).inspect(|header| self.acceptance.panels.add_plan(plan, header));
+        self.follow_if_seated(plan);
+    }
+
+    fn follow_if_seated(&mut self, plan: PlanId) {
+        if self.cx.ledger.terms_of(plan).is_some_and(|terms| terms.seat_of(self.cx.start).is_some())
+        {
+            self.cx.sync.take_plan(plan);
+        }
+    }
+
+    /// Every change of the ledger must have been reacted to, or an answer could leave out a plan.
+    pub fn review_panels(&mut self) {
+        // Only a panel that has a term can replace a lost witness, so this one waits for no plan.
+        if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_standing, true)
+        {
+            self.selection()
+                .own_standing_panel()
+                .map(|witnesses| self.acceptance.panels.add(witnesses));
+        }
+        let version = self.cx.ledger.version();
+        let due = self.acceptance.panels.due.extract_if(.., |_, at| *at <= self.cx.now);
+        for id in Vec::from_iter(due.map(|(id, _)| id)) {
+            let Some(mut panel) = self.acceptance.panels.all.remove(&id) else { continue };
+            self.review_panel(id, &mut panel);
+            self.acceptance.panels.all.insert(id, panel);
+        }
+        // All votes wait for these few facts, so they do not wait for the pace.
+        if self.cx.ledger.version() != version {
+            self.cx.push_soon();
+        }
+    }
+
+    /// Call once the changes that a review made have been reacted to.
+    pub fn schedule_panels(&mut self) {
+        // This node's own step waits for others, so it calls for no review at once.
+        self.acceptance
+            .panels
+            .due
+            .values_mut()
+            .filter(|at| **at == 0)
+            .for_each(|at| *at = self.cx.now + TURN);
+        if let Some(&next) = self.acceptance.panels.due.values().min() {
+            self.cx.is_due(next);
+        }
+    }
+
+    fn review_panel(&mut self, id: PanelId, panel: &mut Panel) {
+        let founding = || Shared::new(Terms::of(panel.witnesses.clone()));
+        let terms = self.cx.ledger.terms(id).cloned().unwrap_or_else(founding);
+        let opened = terms.opened().map(|term| term.id);
+        if panel.opened.0 != opened {
+            panel.opened = (opened, self.cx.now);
+        }
+        let highest = terms.highest().map(|term| term.id);
+        if panel.highest.0 != highest {
+            panel.highest = (highest, self.cx.now);
+        }
+        self.drop_spent_testimony(id, panel);
+        // What an old disk says before its node has met anyone would only unsettle the others.
+        if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
+            return;
+        }
+        panel.bid.take_if(|(bid, _)| !bid.stands(&terms));
+        if let Some((bid, since)) = &panel.bid
+            && let Some(opened) = bid.open(&terms, panel.answers(id, &self.cx.ledger), || {
+                panel.findings(&self.cx.ledger)
+            })
+        {
+            // One slow opening may only have waited for a member that was cut off.
+            let before =
+                panel.took.replace(self.cx.now - since).unwrap_or(ORDINARY_GAP / LEAST_STAY);
+            let stay = LEAST_STAY * before.min(self.cx.now - since);
+            (panel.stays_until, panel.stalled_since) = (self.cx.now + stay, None);
+            return self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
+        }
+        let outlook = self.outlook(id, panel, &terms);
+        let (proposal, again) = self.weigh_proposal(panel, &terms, &outlook);
+        self.acceptance.panels.due.extend(again.map(|at| (id, at)));
+        match proposal {
+            Some((terms, bid)) => {
+                panel.bid = Some((bid, self.cx.now));
+                self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(terms)));
+            }
+            None => self.answer(id, panel, &terms),
+        }
+    }
+
+    /// A term to propose now, if any, and when to look again though nothing has happened.
+    fn weigh_proposal(
+        &self,
+        panel: &mut Panel,
+        terms: &Terms,
+        outlook: &Outlook,
+    ) -> (Option<(Terms, Bid)>, Option<Millis>) {
+        let backoff = TURN << terms.attempts().min(MOST_DOUBLINGS);
+        let wait = match terms.proposed.last() {
+            Some(term) if term.proposer.node != self.cx.me => backoff,
+            // Proposals that cross spoil each other. This node's is the higher, so it goes first,
+            // once those on their way have arrived.
+            Some(_) if panel.bid.is_none() && terms.attempts() > 1 => backoff / 4,
+            _ => 0,
+        };
+        let left_until = panel.highest.1 + wait;
+        if self.cx.now < left_until {
+            panel.stalled_since = None;
+            return (None, Some(left_until));
+        }
+        let turn = outlook.turn_to_end_stall(terms);
+        panel.stalled_since = turn.map(|_| panel.stalled_since.unwrap_or(self.cx.now));
+        let turn_at = panel.stalled_since.zip(turn).map(|(since, turn)| since + turn * TURN);
+        let may_convene = outlook.convener(terms) == Some(self.cx.me) && outlook.can_settle(terms);
+        let choosing = Choosing {
+            quorum: self.cx.habits.quorum,
+            homes: panel.header(&self.cx.ledger).map_or(&[], |header| &header.homes),
+            term_age: self.cx.now - panel.opened.1,
+            candidates: &|| self.selection().candidates(),
+            share_fate: &|a, b| self.selection().share_fate(a, b),
+        };
+        let seats = || outlook.choose_seats(terms, &choosing);
+        let is_called_for = match (&panel.bid, terms.highest()) {
+            (Some((bid, _)), _) => !outlook.can_open(terms, bid) && outlook.can_settle(terms),
+            _ if turn_at.is_some_and(|at| at <= self.cx.now) => true,
+            _ if !may_convene => false,
+            (None, Some(term)) if terms.proposed.is_empty() => {
+                outlook.has_restarted_member(term)
+                    || self.cx.now >= panel.stays_until && !is_same(&term.seats, &seats())
+            }
+            _ => true,
+        };
+        let propose = || terms.propose(self.cx.start, seats(), outlook.starts(), outlook.retired());
+        let again =
+            [turn_at, outlook.changes_in().map(|span| self.cx.now + span), Some(panel.stays_until)];
+        let again = again.into_iter().flatten().filter(|&at| at > self.cx.now).min();
+        (is_called_for.then(propose).flatten(), again)
+    }
+
+    /// Answers the highest proposal, or else makes this start known if the highest term lacks it.
+    fn answer(&mut self, id: PanelId, panel: &Panel, terms: &Terms) {
+        let (highest, last) = (terms.highest(), self.cx.ledger.answer(id, self.cx.me));
+        let to = highest.map(|term| term.id);
+        let is_asked = !terms.proposed.is_empty();
+        let is_known = |seated: StartId| seated == self.cx.start;
+        let is_owed = match highest {
+            Some(term) if is_asked => term.proposer != self.cx.start,
+            Some(term) => !term.start_of(self.cx.me).is_none_or(is_known),
+            None => true,
+        };
+        if !is_owed || last.is_some_and(|last| (last.by, last.to) == (self.cx.start, to)) {
+            return;
+        }
+        let answer = Answer {
+            revision: last.map_or(0, |last| last.revision.saturating_add(1)),
+            by: self.cx.start,
+            to,
+            parties: terms.parties().into_iter().collect(),
+            testimony: is_asked.then(|| terms.testify(panel.findings(&self.cx.ledger))),
+        };
+        self.cx.ledger.add(ShardKey::Answer(id, self.cx.me), Shard::Answer(Shared::new(answer)));
+    }
+
+    /// Testimony is large, and of no use once the term that asked for it is open or moot.
+    fn drop_spent_testimony(&mut self, id: PanelId, panel: &Panel) {
+        let (opened, _) = panel.opened;
+        let answers = panel.answers(id, &self.cx.ledger);
+        let spent = answers.filter(|answer| answer.testimony.is_some() && answer.to <= opened);
+        for answer in Vec::from_iter(spent.map(|it| Answer { testimony: None, ..it.clone() })) {
+            let key = ShardKey::Answer(id, answer.by.node);
+            self.cx.ledger.add(key, Shard::Answer(Shared::new(answer)));
+        }
+    }
+
+    /// What this node knows of the panel's parties and witnesses.
+    fn outlook(&self, id: PanelId, panel: &Panel, terms: &Terms) -> Outlook {
+        let highest = terms.highest();
+        let sight = |node| {
+            let answer = self.cx.ledger.answer(id, node);
+            let answered = answer.filter(|it| it.to == highest.map(|term| term.id)).map(|it| it.by);
+            let asked = panel.bid.as_ref().and_then(|(bid, _)| bid.asked.get(&node).copied());
+            let mut seen = self.selection().sighting(node);
+            // A neighbour's start is certain. Of any other, the clocks tell least reliably.
+            if !seen.is_linked {
+                let seated = highest.and_then(|term| term.start_of(node));
+                let seated = seated.filter(|&start| start != Sighting::unknown_start(node));
+                let known = answered.or(asked).or(seated).or(seen.start);
+                seen.start = known.or(answer.map(|it| it.by));
+            }
+            (node, seen)
+        };
+        let nodes = terms.parties().into_iter().chain(terms.witnesses.iter().copied());
+        Outlook::new(
+            self.cx.me,
+            nodes.map(sight).collect(),
+            terms,
+            self.transport.contacts().well_connected,
+        )
+    }
+}
+
+fn is_same(seats: &[StartId], others: &[StartId]) -> bool {
+    let sorted = |seats: &[StartId]| {
+        let mut seats = seats.to_vec();
+        seats.sort_unstable();
+        seats
+    };
+    sorted(seats) == sorted(others)
+}

@@ -1,0 +1,310 @@
+//! Judging the results on this node's shelf: comparing duplicates, checking what each was built
+//! on, and telling clients when one is final.
+//!
+//! Token state names runs and holds no hashes. Whoever has two runs' manifests compares them and
+//! publishes the outcome. All results flow to their plan's home, so some node always does.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::Acceptance;
+use crate::fleet::Role;
+use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
+use crate::io::Notice;
+use crate::ledger::task::{Marks, TaskCell};
+use crate::node::access::AcceptanceMut;
+use crate::node::context::Context;
+use crate::node::names::{REQUEST_LIFE, maker};
+use crate::node::plans::Plans;
+use crate::node::signals::Signal;
+use crate::node::storage::Place;
+use crate::pack::{Item, Lineage, Manifest, Provisional};
+use crate::time::{Millis, SOL};
+
+/// How long another plan's result is asked for. Its holders have been cut off before.
+const RIVAL_PATIENCE: Millis = 10 * SOL;
+
+/// For each task, the local results to judge again when it is accepted.
+#[derive(Debug, Default)]
+pub struct Watch(BTreeMap<TaskId, SmallVec<[NameKey; 1]>>);
+
+impl Watch {
+    pub fn add(&mut self, task: TaskId, name: NameKey) {
+        let names = self.0.entry(task).or_default();
+        if names.last() != Some(&name) {
+            names.push(name);
+        }
+    }
+}
+
+impl Acceptance {
+    /// Whether this node tells its clients when the task's result in this pack is final.
+    pub fn is_awaited_here(
+        &self,
+        cx: &Context,
+        plans: &Plans,
+        task: TaskId,
+        manifest: &Manifest,
+    ) -> bool {
+        plans.plan_of(task).is_some_and(|known| {
+            known.header.homes.contains(&cx.me) || self.is_delivered_here(cx, plans, task, manifest)
+        })
+    }
+
+    fn is_delivered_here(
+        &self,
+        cx: &Context,
+        plans: &Plans,
+        task: TaskId,
+        manifest: &Manifest,
+    ) -> bool {
+        (manifest.id.start.node == cx.me || manifest.label.to.contains(&cx.me))
+            && plans[&task.plan].plan.deliver(task.index).contains(&cx.me)
+    }
+}
+
+impl AcceptanceMut<'_> {
+    /// Takes note of a dataset that has just been stored, if it is a result or a rival of one.
+    pub fn file_result(&mut self, name: NameKey, place: Place) {
+        let item = self.storage.shelf().item(place);
+        let Some(task) = maker(item) else {
+            return self.judge_if_contested(name);
+        };
+        let Some(known) = self.plans.get(&task.plan) else {
+            return self.cx.signal(Signal::EarlyResult(
+                task.plan,
+                self.storage.shelf().pack_at(place).manifest.id,
+            ));
+        };
+        // No verdict on the task would ever reach it, and work built on it would be redone for ever.
+        if known.plan.producer(&item.name) != Some(task.index) {
+            return self.storage.put_aside(name, place);
+        }
+        let hash = item.blob.hash;
+        if item.lineage().is_some_and(|lineage| lineage.inputs.contains(&Hash::VOID)) {
+            self.cx.signal(Signal::DidWithoutInput);
+        }
+        if self.names.rolls().contradict(name, hash) {
+            self.cx.flag(task);
+        }
+        if self.acceptance.is_delivered_here(
+            self.cx,
+            self.plans,
+            task,
+            &self.storage.shelf().pack_at(place).manifest,
+        ) {
+            self.storage.announce(self.cx, place, Notice::Delivered { task, hash });
+        }
+        self.compare(name, task);
+        self.judge(name);
+        // Results built on this task may have waited to learn its accepted hash.
+        if self.cx.is_closed(task) {
+            self.wake_watchers(task.plan, task.alone());
+        }
+    }
+
+    fn output_of(&self, task: TaskId) -> Option<NameKey> {
+        Some(NameKey::of(&self.plans.plan_of(task)?.plan.name(task.index)))
+    }
+
+    /// Publishes whether the task's runs that are stored here agree.
+    fn compare(&mut self, name: NameKey, task: TaskId) {
+        if self.storage.shelf().copies(name).len() < 2 {
+            return;
+        }
+        let items =
+            self.storage.shelf().copies(name).iter().map(|&place| self.storage.shelf().item(place));
+        let runs: Vec<(&Lineage, Hash)> = items
+            .filter_map(|item| Some((item.lineage().filter(|l| l.task == task)?, item.blob.hash)))
+            .collect();
+        let mut facts = TaskCell::default();
+        for &(lineage, hash) in &runs {
+            let twins =
+                runs.iter().filter(|(other, h)| *h == hash && other.inputs == lineage.inputs);
+            let first = twins.map(|(twin, _)| twin.run).min().filter(|&first| first != lineage.run);
+            facts.same.extend(first.map(|first| (first, lineage.run)));
+            // Runs that were built on rival results of one input are expected to differ.
+            let comparable = |other: &Lineage| {
+                other.inputs == lineage.inputs
+                    || other.provisional.is_empty() && lineage.provisional.is_empty()
+            };
+            let mut hashes: Vec<_> =
+                runs.iter().filter(|(o, _)| comparable(o)).map(|(_, h)| h).collect();
+            hashes.sort_unstable();
+            hashes.dedup();
+            if hashes.len() > 1 {
+                facts.mismatches = facts.mismatches.max(hashes.len().try_into().unwrap_or(u8::MAX));
+            }
+        }
+        facts.same.sort_unstable();
+        facts.same.dedup();
+        self.cx.publish_comparison(task, facts);
+    }
+
+    /// Flags each task whose result differs from what another plan, or an instrument, gave the
+    /// name. If it is not accepted yet, it then needs two nodes to agree, like any flagged task.
+    fn compare_sources(&mut self, places: &[Place]) {
+        // A result whose inputs may yet be refused proves nothing.
+        let is_firm = |item: &&Item| {
+            item.lineage().is_none_or(|l| l.provisional.is_empty() || self.cx.is_accepted(l))
+        };
+        let firm = places.iter().map(|&place| self.storage.shelf().item(place)).filter(is_firm);
+        let firm: Vec<_> = firm.map(|item| (maker(item), item.blob.hash)).collect();
+        for &(source, hash) in &firm {
+            let differs = firm.iter().any(|&(other, theirs)| other != source && theirs != hash);
+            if let Some(task) = source.filter(|&task| differs && self.plans.plan_of(task).is_some())
+            {
+                self.cx.flag(task);
+            }
+        }
+    }
+
+    /// Results flow to their own plan's homes, so those of two plans may never meet unasked. Homes
+    /// ask for them, and so do the nodes that know every plan, since a home may not.
+    fn call_for_rivals(&mut self, name: NameKey, place: Place, task: TaskId) {
+        let producers = self.plans.producers(&self.storage.shelf().item(place).name);
+        for rival in producers.filter(|&rival| rival != task).collect::<SmallVec<[_; 1]>>() {
+            self.cx.sync.take_plan(rival.plan);
+            if !self.cx.is_closed(rival) {
+                self.acceptance.watch.add(rival, name);
+            } else if self.lookup().accepted_hash(name, rival).is_none() {
+                self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
+            }
+        }
+    }
+
+    fn judge_if_contested(&mut self, name: NameKey) {
+        if self.storage.shelf().copies(name).len() > 1 {
+            self.judge(name);
+        }
+    }
+
+    /// Draws every conclusion about a name's results that the ledger allows, and watches for the
+    /// acceptances that would allow more.
+    fn judge(&mut self, name: NameKey) {
+        let places: SmallVec<[Place; 2]> = self.storage.shelf().usable(name).collect();
+        let mut told: SmallVec<[TaskId; 1]> = SmallVec::new();
+        for &place in &places {
+            let item = self.storage.shelf().item(place);
+            let Some(lineage) = item.lineage() else { continue };
+            let (task, run, hash) = (lineage.task, lineage.run, item.blob.hash);
+            if self.plans.plan_of(task).is_none() {
+                continue;
+            }
+            let awaited_here = self.acceptance.is_awaited_here(
+                self.cx,
+                self.plans,
+                task,
+                &self.storage.shelf().pack_at(place).manifest,
+            );
+            if self.plans.len() > 1 && (awaited_here || self.cx.spec().role > Role::Rover) {
+                self.call_for_rivals(name, place, task);
+            }
+            let Some(lineage) = self.storage.shelf().item(place).lineage() else { continue };
+            let (cell, accepted) =
+                (self.cx.ledger.task(task), self.lookup().accepted_hash(name, task));
+            if cell.is_some_and(|cell| cell.marked(run, Marks::REFUSED))
+                || accepted.is_some_and(|a| a != hash)
+            {
+                self.refuse(name, place, task, run);
+            } else if accepted.is_some() {
+                if awaited_here && !told.contains(&task) {
+                    told.push(task);
+                    self.storage.announce(self.cx, place, Notice::Final { task, hash });
+                }
+            } else {
+                let settled =
+                    cell.is_some_and(|cell| cell.closed || cell.marked(run, Marks::GROUNDED));
+                if !settled {
+                    self.ground(name, lineage.clone(), awaited_here);
+                }
+                if awaited_here || places.len() > 1 {
+                    self.acceptance.watch.add(task, name);
+                }
+            }
+        }
+        if places.len() > 1 {
+            self.compare_sources(&self.storage.shelf().usable(name).collect::<Vec<_>>());
+        }
+        if let Some(&place) = places.first().filter(|_| self.plans.has_held_back) {
+            self.cx.signal(Signal::NameJudged(self.storage.shelf().item(place).name.clone()));
+        }
+    }
+
+    fn mark(&mut self, task: TaskId, run: RunId, marks: Marks) {
+        self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, marks));
+    }
+
+    fn refuse(&mut self, name: NameKey, place: Place, task: TaskId, run: RunId) {
+        self.mark(task, run, Marks::REFUSED);
+        self.storage.put_aside(name, place);
+    }
+
+    /// Marks a result as grounded once its inputs are accepted, or as refused if one of them lost.
+    fn ground(&mut self, name: NameKey, lineage: Lineage, may_fetch: bool) {
+        // Inputs are mostly accepted in order, so once the last is, there is no more to wait for.
+        for &Provisional { position, task, run } in lineage.provisional.iter().rev() {
+            self.cx.sync.take_plan(task.plan);
+            let cell = self.cx.ledger.task(task).filter(|cell| !cell.accepted.is_empty());
+            if cell.is_some_and(|cell| cell.accepts(run)) {
+                continue;
+            }
+            // Another run of the input was accepted, and may have made the same bytes.
+            let input = cell.and_then(|_| self.output_of(task));
+            match input.and_then(|input| self.lookup().accepted_hash(input, task)) {
+                Some(hash) if lineage.inputs.get(position as usize) == Some(&hash) => {}
+                Some(_) => {
+                    self.mark(task, run, Marks::REFUSED);
+                    return self.mark(lineage.task, lineage.run, Marks::REFUSED);
+                }
+                None => {
+                    if let Some(input) = input.filter(|_| may_fetch) {
+                        self.cx.signal(Signal::Wanted(input, REQUEST_LIFE));
+                    }
+                    // One at a time, or a task with many inputs would be judged once for each.
+                    return self.acceptance.watch.add(task, name);
+                }
+            }
+        }
+        self.mark(lineage.task, lineage.run, Marks::GROUNDED);
+    }
+
+    pub fn review_results(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let (mut accepted, mut refused): (SmallVec<[_; 2]>, Vec<_>) = Default::default();
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+            if cell.runs.iter().any(|run| run.marks.has(Marks::REFUSED)) {
+                refused.push(tasks.clone());
+            }
+            if !cell.accepted.is_empty() && !self.acceptance.watch.0.is_empty() {
+                accepted.push(tasks);
+            }
+        }
+        for index in refused.into_iter().flatten() {
+            if let Some(name) = self.output_of(TaskId { plan, index }) {
+                self.judge(name);
+            }
+        }
+        accepted.into_iter().for_each(|tasks| self.wake_watchers(plan, tasks));
+    }
+
+    fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let woken = self.acceptance.watch.0.extract_if(TaskId::range(plan, tasks), |_, _| true);
+        let names: Vec<NameKey> = woken.flat_map(|(_, names)| names).collect();
+        names.into_iter().for_each(|name| self.judge(name));
+    }
+
+    /// Files the copies of a name that were here before a plan that makes it.
+    pub fn file_copies(&mut self, name: NameKey) {
+        let places: SmallVec<[Place; 2]> = self.storage.shelf().usable(name).collect();
+        places.into_iter().for_each(|place| self.file_result(name, place));
+    }
+
+    /// Has the name judged again once any task that makes it is accepted.
+    pub fn watch_name(&mut self, name: &str) {
+        for producer in self.plans.producers(name).collect::<Vec<_>>() {
+            self.acceptance.watch.add(producer, NameKey::of(name));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Passing each command of a client to the component that carries it out.
+
+use super::Node;
+use super::names::REQUEST_LIFE;
+use crate::ids::NameKey;
+use crate::io::{Command, Refusal, Reply};
+use crate::time::Millis;
+
+impl Node {
+    pub fn command(&mut self, now: Millis, command: Command) -> Result<Reply, Refusal> {
+        self.cx.now = self.cx.now.max(now);
+        let outcome = self.obey(command);
+        // A put can delete copies, and be refused all the same.
+        self.settle();
+        outcome
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Reply, Refusal> {
+        let mut reply = Reply::Done;
+        match command {
+            Command::Put { name, bytes, blob, priority, attributes } => {
+                self.storage_mut().put(name, bytes, blob, priority, attributes)?;
+            }
+            Command::Flush => self.storage_mut().seal_all(),
+            Command::Submit(def) => reply = self.submit(def)?,
+            Command::Pin { node, names, keep } => self.names_mut().pin(node, names, keep)?,
+            Command::Fetch(names) => names
+                .iter()
+                .for_each(|name| self.names_mut().request(NameKey::of(name), REQUEST_LIFE)),
+            Command::Order { plan, tasks, order } => {
+                self.plans_mut().order(plan, &tasks, &order)?
+            }
+            Command::BeginOrder { plan, tasks, order } => {
+                self.plans_mut().begin_order(plan, tasks, order)?
+            }
+            Command::EndOrder => self.plans_mut().end_order(),
+            Command::Throttle { slots, lasting } => self.work_mut().throttle(slots, lasting),
+            Command::SetThrottle { node, slots, after, lasting } => {
+                self.work_mut().set_throttle(node, slots, after, lasting)?
+            }
+            Command::Release { prefixes, names } => self.release(prefixes, &names)?,
+            Command::Seal(sealing) => reply = self.names_mut().seal_prefix(sealing)?,
+            Command::Publish(forecast) => self.transport_mut().publish(&forecast)?,
+            Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
+            Command::Retire(node) => self.retire(node)?,
+            Command::TakeOver(plan) => self.plans_mut().take_over(plan)?,
+            Command::OrderRepeats { plan, numbers, tasks, order } => {
+                self.plans_mut().order_repeats(plan, numbers, &tasks, &order)?
+            }
+        }
+        Ok(reply)
+    }
+
+    fn release(&mut self, prefixes: Vec<String>, names: &[String]) -> Result<(), Refusal> {
+        for release in self.storage_mut().draft_release(prefixes, names)? {
+            self.storage_mut().publish_release(release);
+            // The next can build on this one once it has been heard.
+            self.settle();
+        }
+        self.storage_mut().let_go();
+        self.cx.push_soon();
+        Ok(())
+    }
+}

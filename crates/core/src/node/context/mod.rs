@@ -1,0 +1,132 @@
+//! What every component shares: who the node is, its clocks, its ledger, and the step in the making.
+
+mod pace;
+mod suspects;
+mod tasks;
+mod wall;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use self::pace::Pace;
+pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
+pub use self::suspects::Suspects;
+use self::wall::WallClock;
+use super::signals::Signal;
+use crate::absence::Absences;
+use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
+use crate::ids::{NodeId, StartId};
+use crate::io::{Boot, Effect, Notice, Step, Write};
+use crate::ledger::Ledger;
+use crate::ledger::clocks::Clocks;
+use crate::policy::{Habits, Policy};
+use crate::sync::{Sync, is_scoped};
+use crate::time::Millis;
+use crate::wire::Message;
+
+pub struct Context {
+    pub fleet: Arc<Fleet>,
+    pub forecast: Arc<Forecast>,
+    pub me: NodeId,
+    pub start: StartId,
+    pub data_scale: u64,
+    pub policy: RefCell<Box<dyn Policy>>,
+    pub habits: Habits,
+    /// The local clock.
+    pub now: Millis,
+    pub wall: WallClock,
+    pub step: Step,
+    pub signals: VecDeque<Signal>,
+    pub ledger: Ledger,
+    pub clocks: Clocks,
+    pub absences: Absences,
+    pub suspects: Suspects,
+    pub sync: Sync,
+    pub pace: Pace,
+}
+
+impl Context {
+    pub fn new(boot: Boot, policy: Box<dyn Policy>) -> Self {
+        Self {
+            me: boot.start.node,
+            start: boot.start,
+            data_scale: boot.data_scale,
+            habits: policy.habits(),
+            policy: RefCell::new(policy),
+            now: 0,
+            wall: WallClock::new(boot.wall),
+            step: Step::default(),
+            signals: VecDeque::new(),
+            ledger: match boot.fleet.role(boot.start.node) {
+                Role::Rover => Ledger::abridging(boot.start.node),
+                Role::Lander | Role::Archive => Ledger::default(),
+            },
+            clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
+            absences: Absences::default(),
+            suspects: Suspects::default(),
+            sync: Sync::new(boot.start, is_scoped(&boot.fleet)),
+            pace: Pace::default(),
+            fleet: boot.fleet,
+            forecast: boot.forecast,
+        }
+    }
+
+    pub fn spec(&self) -> &NodeSpec {
+        self.fleet.node(self.me)
+    }
+
+    pub fn mission_time(&self) -> Millis {
+        self.wall.mission_time(self.now)
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        self.ledger.loaded_by.is_some()
+    }
+
+    /// Whether this start has finished a sync with a peer.
+    pub fn caught_up(&self) -> bool {
+        self.sync.caught_up()
+    }
+
+    pub fn is_retired(&self, node: NodeId) -> bool {
+        self.ledger.retired_at(node).is_some()
+    }
+
+    pub fn full_size(&self, stored_bytes: u64) -> u64 {
+        stored_bytes.saturating_mul(self.data_scale)
+    }
+
+    /// Whether `at` has come. If not, the driver is asked to poll then.
+    pub fn is_due(&mut self, at: Millis) -> bool {
+        if at > self.now {
+            self.step.wake_at = self.step.wake_at.min(at);
+        }
+        at <= self.now
+    }
+
+    pub fn write(&mut self, write: Write) {
+        self.step.writes.push(write);
+    }
+
+    pub fn effect(&mut self, effect: Effect) {
+        self.step.effects.push(effect);
+    }
+
+    pub fn send(&mut self, peer: NodeId, message: Message) {
+        self.effect(Effect::Send(peer, message));
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.effect(Effect::Notice(notice));
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    /// Has the ledger's changes sent to the peers in this step, whatever the pace.
+    pub fn push_soon(&mut self) {
+        self.pace.push_wanted = true;
+    }
+}

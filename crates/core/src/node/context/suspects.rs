@@ -1,0 +1,105 @@
+//! What a keeper's absence means for the copies that it keeps.
+//!
+//! Making a further copy is always safe, so a guess is reason enough. Refusing to delete one can
+//! cost new raw data, so that takes evidence which a node's own isolation does not give.
+
+use std::collections::BTreeSet;
+
+use super::Context;
+use crate::absence::{Absences, News};
+use crate::fleet::Fleet;
+use crate::ids::NodeId;
+use crate::io::Write;
+use crate::ledger::clocks::Beacon;
+use crate::ledger::copies::PackCell;
+use crate::record::Record;
+use crate::time::Millis;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Suspects {
+    /// Missed by their neighbours for longer than usual.
+    overdue: BTreeSet<NodeId>,
+    /// Unheard of for the fleet's `silence`, though perhaps only because this node is cut off.
+    silent: BTreeSet<NodeId>,
+    /// Missed by their neighbours for the fleet's `silence`.
+    gone: BTreeSet<NodeId>,
+}
+
+impl Suspects {
+    /// `ages` is as in [`News`](crate::absence::News). A retired node is suspect in every way.
+    pub fn new(fleet: &Fleet, absences: &Absences, ages: &[Option<Millis>]) -> Self {
+        let those = |test: &dyn Fn(NodeId) -> bool| fleet.ids().filter(|&it| test(it)).collect();
+        Self {
+            overdue: those(&|node| absences.is_overdue(node)),
+            silent: those(&|node| ages[node.index()].is_none_or(|age| age > fleet.silence)),
+            gone: those(&|node| absences.missed_for(node) > fleet.silence),
+        }
+    }
+
+    pub fn is_overdue(&self, node: NodeId) -> bool {
+        self.overdue.contains(&node)
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.silent.contains(&node)
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.is_overdue(node) || self.is_silent(node)
+    }
+
+    /// Whether two nodes keep the pack, and neither is silent.
+    pub fn is_sound(&self, cell: &PackCell) -> bool {
+        cell.saved() && !cell.keepers().any(|keeper| self.is_silent(keeper))
+    }
+
+    /// Whether two nodes keep the pack, and neither is even overdue. If not, it needs a further copy.
+    pub fn is_secure(&self, cell: &PackCell) -> bool {
+        cell.saved() && !cell.keepers().any(|keeper| self.is_suspect(keeper))
+    }
+
+    /// The two acknowledgments on which `me` may delete its copy.
+    pub fn releases(&self, cell: &PackCell, me: NodeId) -> Option<[NodeId; 2]> {
+        cell.releases(me, |keeper| self.gone.contains(&keeper))
+    }
+
+    /// Whether `me`, which has the bytes, should take a new token. That would make a cached copy
+    /// impossible to delete, so mere silence calls only on a node that keeps the pack anyway.
+    pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {
+        let keeps = cell.kept_by(me);
+        let is_lost = |node| self.is_overdue(node) || keeps && self.is_silent(node);
+        cell.calls_on(me, |node| fleet.role(node), is_lost)
+    }
+}
+
+impl Context {
+    /// Takes in what a peer has heard of the fleet's clocks. Tells whether a suspect is back.
+    pub fn hear_beacons(&mut self, beacons: &[Beacon]) -> bool {
+        let mut is_back = false;
+        for &beacon in beacons {
+            let node = beacon.start.node;
+            let is_suspect = self.suspects.is_suspect(node);
+            let before = is_suspect.then(|| self.clocks.silence(node, self.now));
+            self.clocks.hear(beacon, self.now);
+            is_back |= before.is_some_and(|age| self.clocks.silence(node, self.now) < age / 2);
+        }
+        is_back
+    }
+
+    /// Notes who has gone missing or been heard again, and tells whether anyone has.
+    pub fn update_suspects(&mut self) -> bool {
+        let age = |node| {
+            (node == self.me || !self.is_retired(node)).then(|| self.clocks.silence(node, self.now))
+        };
+        let ages: Vec<_> = self.fleet.ids().map(age).collect();
+        let neighbours = |node| {
+            let profile = self.ledger.profile(node).into_iter();
+            profile.flat_map(|latest| &latest.value.neighbours).map(|met| met.0).collect()
+        };
+        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
+        self.absences.review(self.me, self.now, &news);
+        self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
+        let suspects = Suspects::new(&self.fleet, &self.absences, &ages);
+        std::mem::replace(&mut self.suspects, suspects) != self.suspects
+    }
+}

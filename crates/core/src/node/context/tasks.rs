@@ -1,0 +1,79 @@
+//! What any component may ask the ledger about tasks, or say of them.
+
+use std::ops::Range;
+
+use super::Context;
+use crate::ids::{NodeId, PlanId, TaskId};
+use crate::io::{Lease, Notice};
+use crate::ledger::sites::Site;
+use crate::ledger::task::TaskCell;
+use crate::needs::Demand;
+use crate::pack::Lineage;
+use crate::time::Millis;
+
+/// A task may fail on this many nodes before it is given up on.
+const ATTEMPTS: usize = 3;
+
+impl Context {
+    pub fn attempts(&self) -> usize {
+        self.fleet.nodes.iter().filter(|node| node.slots > 0).take(ATTEMPTS).count().max(1)
+    }
+
+    pub fn hosts<'a>(&'a self, demand: Demand<'a>) -> impl Iterator<Item = NodeId> {
+        demand.hosts().filter(|&host| !self.is_retired(host))
+    }
+
+    pub fn is_closed(&self, task: TaskId) -> bool {
+        self.ledger.task(task).is_some_and(|cell| cell.closed)
+    }
+
+    pub fn is_accepted(&self, lineage: &Lineage) -> bool {
+        self.ledger.task(lineage.task).is_some_and(|cell| cell.accepts(lineage.run))
+    }
+
+    pub fn flag(&mut self, task: TaskId) {
+        self.publish_comparison(task, TaskCell { mismatches: 2, ..TaskCell::default() });
+    }
+
+    pub fn publish_comparison(&mut self, task: TaskId, facts: TaskCell) {
+        if facts.flagged() && self.ledger.task(task).is_none_or(|cell| !cell.flagged()) {
+            self.notice(Notice::Flagged(task));
+        }
+        if facts != TaskCell::default() {
+            self.ledger.add_to_task(task, facts);
+        }
+    }
+
+    /// A lease of the length that the policy asks for, but never too short to run the lot. It is
+    /// not cut at the deadline, which a node knows only by its wall clock.
+    pub fn lease_for(&self, holder: NodeId, work: Millis, longest: Millis, asked: Millis) -> Lease {
+        let spec = self.fleet.node(holder);
+        let run_time = (work / u64::from(spec.slots.max(1))).saturating_add(longest);
+        self.clocks.lease(asked.max((run_time as f64 / spec.speed) as Millis), self.now)
+    }
+
+    pub fn hand_off(&mut self, plan: PlanId, tasks: Range<u32>, to: NodeId) {
+        if self.is_retired(to) {
+            return;
+        }
+        let (clocks, now) = (&self.clocks, self.now);
+        self.ledger.apply(plan, tasks, |_, cell| clocks.hand_off(cell, to, now));
+    }
+
+    pub fn tokens_follow_data_here(&self) -> bool {
+        self.spec().role >= self.habits.tokens_follow_data_to && !self.habits.flood
+    }
+
+    /// Says that the lead input is here or, if not `sure`, will be. Tells whether that was news.
+    pub fn announce_site(&mut self, plan: PlanId, tasks: Range<u32>, sure: bool) -> bool {
+        let (me, before) = (self.me, self.ledger.version());
+        if self.tokens_follow_data_here() {
+            self.ledger.apply(plan, tasks, |_, cell| {
+                let told = cell.sites.named().is_some_and(|known| known.is_sure() || !sure);
+                (cell.holder().is_some_and(|holder| holder != me) && !told)
+                    .then(|| TaskCell::of_site(Site::of_lead(sure, me)))
+            });
+        }
+        self.ledger.version() > before
+    }
+}

@@ -1,0 +1,49 @@
+//! Names: which bytes each stands for, which will never exist, and which are asked for.
+
+mod departed;
+mod lookup;
+mod revival;
+mod rolls;
+mod seals;
+mod stems;
+mod wants;
+
+pub use self::departed::EarlierBytes;
+pub use self::lookup::{Unreadable, maker};
+use self::rolls::Rolls;
+pub use self::seals::Lists;
+use self::seals::Seals;
+use self::stems::Makers;
+use self::wants::Requests;
+pub use self::wants::{REQUEST_LIFE, TooLarge};
+use crate::io::Boot;
+
+pub struct Names {
+    requests: Requests,
+    seals: Seals,
+    rolls: Rolls,
+    stems: Makers,
+}
+
+impl Names {
+    pub fn new(boot: &Boot) -> Self {
+        Self {
+            requests: Requests::default(),
+            seals: Seals::default(),
+            rolls: Rolls::default(),
+            stems: Makers::new(&boot.fleet, boot.start.node),
+        }
+    }
+
+    pub fn requests(&self) -> &Requests {
+        &self.requests
+    }
+
+    pub fn seals(&self) -> &Seals {
+        &self.seals
+    }
+
+    pub fn rolls(&self) -> &Rolls {
+        &self.rolls
+    }
+}

@@ -1,0 +1,148 @@
+//! Finding the few names that two nodes may both have put, without listing all.
+//!
+//! Where raw data can come to rest on nodes that have none of it in common, its keepers publish
+//! each maker's [`Stems`]. Two nodes that put one name both have a stem of it. The packs of the one
+//! with the shorter stem get a [roll](super::rolls), which the other's keepers compare with theirs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use smallvec::SmallVec;
+
+use crate::fleet::{Fleet, Role};
+use crate::ids::NodeId;
+use crate::ledger::rolls::Stems;
+use crate::ledger::runs::Shared;
+use crate::ledger::{Shard, ShardKey};
+use crate::node::access::NamesMut;
+use crate::pack::Manifest;
+
+/// A stem is a whole name, or ends with one of these, or is empty.
+const JOINTS: [char; 4] = ['/', '-', '_', '.'];
+/// A stem is cut back by `n` joints to where a maker's others branch this many to the `n`th ways.
+/// The further back, the more likely that it covers other makers' names.
+const BRANCHES: usize = 4;
+/// A maker that has this many stems has the rest cut as short as they can be.
+const AMPLE_STEMS: usize = 1_000;
+/// Among so few nodes, any two pairs of keepers have one in common.
+const FEW_KEEPERS: usize = 3;
+
+/// Who has each stem.
+#[derive(Debug)]
+pub struct Makers {
+    /// Whether this node compares its raw data with other nodes'.
+    compares: bool,
+    makers: BTreeMap<Box<str>, SmallVec<[NodeId; 1]>>,
+}
+
+impl Makers {
+    pub fn new(fleet: &Fleet, me: NodeId) -> Self {
+        let carriers = fleet.ids().filter(|&node| fleet.role(node) != Role::Rover).count();
+        let compares = match carriers {
+            0 => fleet.nodes.len() > FEW_KEEPERS,
+            _ => carriers > FEW_KEEPERS && fleet.role(me) != Role::Rover,
+        };
+        Self { compares, makers: BTreeMap::new() }
+    }
+
+    fn of(&self, stem: &str) -> &[NodeId] {
+        self.makers.get(stem).map_or(&[], |makers| makers)
+    }
+}
+
+/// Those that a name could have, longest first.
+fn stems_of(name: &str) -> impl Iterator<Item = &str> {
+    let joints = name.rmatch_indices(JOINTS).map(|(at, _)| &name[..=at]);
+    [name].into_iter().chain(joints.filter(move |stem| stem.len() < name.len())).chain([""])
+}
+
+/// The stem to add for a name that has none. Most names say whose they are, and then end it there.
+fn choose<'a>(name: &'a str, maker: &str, known: &Stems) -> &'a str {
+    let is_signed = |stem: &&str| stem.trim_end_matches(JOINTS).ends_with(maker);
+    let under = |root: &'a str| {
+        let after = known.0.range::<str, _>((Bound::Excluded(root), Bound::Unbounded));
+        after.map_while(move |stem| stem.strip_prefix(root))
+    };
+    if known.0.len() >= AMPLE_STEMS {
+        let shortest = stems_of(name).filter(|stem| !stem.is_empty()).last();
+        return shortest.filter(|root| under(root).next().is_some()).unwrap_or("");
+    }
+    let is_crowded = |&(root, height): &(&'a str, u32)| {
+        let branches: BTreeSet<_> = under(root).map(|rest| rest.split(JOINTS).next()).collect();
+        branches.len() >= BRANCHES.saturating_pow(height)
+    };
+    let first = stems_of(name).nth(1).filter(|stem| !stem.is_empty()).unwrap_or(name);
+    let crowded = || Some(stems_of(first).zip(0..).skip(1).find(is_crowded)?.0);
+    stems_of(name).filter(is_signed).last().or_else(crowded).unwrap_or(first)
+}
+
+impl NamesMut<'_> {
+    /// Gives each name in the pack a stem.
+    pub(super) fn add_stems(&mut self, pack: &Manifest) {
+        let maker = pack.id.start.node;
+        if !self.names.stems.compares || !self.cx.fleet.contains(maker) {
+            return;
+        }
+        for item in pack.raw() {
+            if !stems_of(&item.name).any(|stem| self.names.stems.of(stem).contains(&maker)) {
+                let (name, none) = (&self.cx.fleet.node(maker).name, Stems::default());
+                let stem =
+                    choose(&item.name, name, self.cx.ledger.stems(maker).map_or(&none, |s| s));
+                let stems = Shard::Stems(Shared::new(Stems([stem.into()].into())));
+                self.cx.ledger.add(ShardKey::Stems(maker), stems);
+                // The next name may have the same stem.
+                self.stems_changed(maker);
+            }
+        }
+    }
+
+    pub fn stems_changed(&mut self, maker: NodeId) {
+        let known = self.cx.ledger.stems(maker).filter(|_| self.names.stems.compares).cloned();
+        for stem in known.iter().flat_map(|stems| &stems.0) {
+            if !self.names.stems.of(stem).contains(&maker) {
+                self.names.stems.makers.entry(stem.clone()).or_default().push(maker);
+                if stems_of(stem).flat_map(|stem| self.names.stems.of(stem)).any(|&n| n != maker) {
+                    self.review_under(stem);
+                }
+            }
+        }
+    }
+
+    /// Whether another node has a stem of this name that is as long as any of its maker's.
+    pub(super) fn may_be_shared(&self, name: &str, maker: NodeId) -> bool {
+        if !self.names.stems.compares {
+            return false;
+        }
+        let longest = stems_of(name).map(|stem| self.names.stems.of(stem)).find(|m| !m.is_empty());
+        longest.is_some_and(|makers| makers != [maker])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stems(names: impl Iterator<Item = String>) -> Vec<Box<str>> {
+        let mut known = Stems::default();
+        for name in names {
+            if !stems_of(&name).any(|stem| known.0.contains(stem)) {
+                known.0.insert(choose(&name, "rover-7", &known).into());
+            }
+        }
+        known.0.into_iter().collect()
+    }
+
+    #[test]
+    fn stems_stay_few_and_keep_what_tells_the_maker() {
+        let named = |name: fn(u32, u32) -> String| {
+            stems((0..30).flat_map(|sol| (0..200).map(move |frame| name(sol, frame))))
+        };
+        assert_eq!(named(|sol, k| format!("raw/rover-7/sol-{sol}/{k}/0")), ["raw/rover-7/".into()]);
+        let stems = named(|sol, k| format!("cam7/sol-{sol}/{k}/left.png"));
+        assert!(stems.len() < 30 * 20 && stems.iter().all(|stem| stem.starts_with("cam7/")));
+        let stems = named(|sol, k| format!("img/{sol}/r7_{k}.png"));
+        assert!(stems.len() < 30 * 20 && stems.iter().all(|stem| stem.contains("/r7_")));
+        let stems = named(|sol, k| format!("cam7/2027-03-{sol}T{}-{}-00_a-b-c.png", k / 9, k % 9));
+        assert!(stems.len() <= AMPLE_STEMS + 1 && stems.iter().all(|s| s.starts_with("cam7/")));
+    }
+}

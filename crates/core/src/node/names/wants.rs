@@ -1,0 +1,308 @@
+//! Asking the fleet for datasets by name, and noticing what others ask for.
+
+mod missing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use self::missing::{Missing, Reader};
+use super::Names;
+use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
+use crate::io::Refusal;
+use crate::ledger::cards::{Pins, Wants};
+use crate::ledger::runs::Shared;
+use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::node::access::NamesMut;
+use crate::node::plans::Plans;
+use crate::node::storage::Place;
+use crate::node::work::Work;
+use crate::plan::check_name;
+use crate::time::{HOUR, Millis};
+
+/// The most names that a node asks for at once: 6 kB to gossip. Each brings a whole pack.
+const WANTS: usize = 512;
+/// The most names that may be pinned on one node.
+const PINS: usize = 100_000;
+pub const REQUEST_LIFE: Millis = 24 * HOUR;
+/// When there are too many names to ask for at once, each share is asked for this many beats.
+const TURN_BEATS: u64 = 90;
+/// The most tasks whose missing inputs are worked out in one step, and about the most inputs.
+const TASKS_A_STEP: usize = 4 * WANTS;
+const INPUTS_A_STEP: u32 = 50_000;
+/// So few names cost next to nothing to ask for.
+const FEW_WANTS: usize = 8;
+
+type Nodes = SmallVec<[NodeId; 2]>;
+
+#[derive(Debug, Default)]
+pub struct Requests {
+    /// What this node's clients asked for, and until when.
+    fetches: BTreeMap<NameKey, Millis>,
+    pinned: FxHashSet<NameKey>,
+    missing: Missing,
+    /// An input has been made elsewhere since the wants were published.
+    newly_made: bool,
+    /// The wanted names that there was no room for.
+    too_large: FxHashMap<NameKey, TooLarge>,
+    /// This node's published wants may be out of date.
+    stale: bool,
+
+    /// Every node's wants as last seen, and indexed by name and by the local pack that has it.
+    seen: BTreeMap<NodeId, (Shared<Wants>, BTreeSet<PackId>)>,
+    by_name: FxHashMap<NameKey, Nodes>,
+    by_pack: BTreeMap<PackId, Nodes>,
+    newly_wanted: Vec<PackId>,
+}
+
+/// A pack that was turned away.
+#[derive(Clone, Copy, Debug)]
+pub struct TooLarge {
+    /// At full scale.
+    pub bytes: u64,
+    pub offered_by: NodeId,
+}
+
+impl Requests {
+    pub fn is_pinned(&self, name: NameKey) -> bool {
+        self.pinned.contains(&name)
+    }
+
+    pub fn is_wanted(&self, name: NameKey, by: NodeId) -> bool {
+        self.by_name.get(&name).is_some_and(|nodes| nodes.contains(&by))
+    }
+
+    pub fn wanters(&self, pack: PackId) -> &[NodeId] {
+        self.by_pack.get(&pack).map_or(&[], |nodes| nodes)
+    }
+
+    pub fn wanted_packs(&self) -> impl Iterator<Item = PackId> {
+        self.by_pack.keys().copied()
+    }
+
+    pub fn arrived(&mut self, name: NameKey, pack: PackId) {
+        self.fetches.remove(&name);
+        self.too_large.remove(&name);
+        for node in self.by_name.get(&name).cloned().unwrap_or_default() {
+            self.stale = true;
+            self.link(node, pack);
+        }
+    }
+
+    fn link(&mut self, node: NodeId, pack: PackId) {
+        if self.seen.get_mut(&node).is_some_and(|(_, packs)| packs.insert(pack)) {
+            self.by_pack.entry(pack).or_default().push(node);
+            self.newly_wanted.push(pack);
+        }
+    }
+
+    fn unlink(&mut self, node: NodeId) {
+        let Some((wants, packs)) = self.seen.remove(&node) else { return };
+        let without = |nodes: &mut Nodes| {
+            nodes.retain(|other| *other != node);
+            nodes.is_empty()
+        };
+        for name in &wants.value {
+            if self.by_name.get_mut(name).is_some_and(without) {
+                self.by_name.remove(name);
+            }
+        }
+        for pack in packs {
+            if self.by_pack.get_mut(&pack).is_some_and(without) {
+                self.by_pack.remove(&pack);
+            }
+        }
+    }
+}
+
+impl Names {
+    /// The short tasks that read the same name as this one.
+    fn short_readers(
+        &self,
+        plans: &Plans,
+        work: &Work,
+        Reader { task, position }: Reader,
+    ) -> impl Iterator<Item = TaskId> {
+        let name = plans[&task.plan].plan.input(task.index, position);
+        let uses = plans.uses_of(&name, None).into_iter();
+        uses.flat_map(|(plan, tasks, _)| work.agenda().short.range(TaskId::range(plan, tasks)))
+            .copied()
+    }
+
+    /// The short tasks that lack an input which was turned away, and which `fits` elsewhere.
+    pub fn blocked_tasks(
+        &self,
+        plans: &Plans,
+        work: &Work,
+        fits: impl Fn(TooLarge) -> bool,
+    ) -> BTreeSet<TaskId> {
+        let names = self.requests.too_large.iter().filter(|&(_, &pack)| fits(pack));
+        let readers = names.filter_map(|(&name, _)| self.requests.missing.reader(name));
+        readers
+            .flat_map(|reader| self.short_readers(plans, work, reader).take(TASKS_A_STEP))
+            .collect()
+    }
+}
+
+impl NamesMut<'_> {
+    pub fn request(&mut self, name: NameKey, life: Millis) {
+        let until = self.names.requests.fetches.entry(name).or_default();
+        self.names.requests.stale |= *until == 0;
+        *until = (self.cx.now + life).max(*until);
+    }
+
+    pub fn pin(&mut self, node: NodeId, names: Vec<String>, keep: bool) -> Result<(), Refusal> {
+        if !self.cx.fleet.contains(node) {
+            return Err(Refusal::Invalid(format!("the fleet has no node number {}", node.0)));
+        }
+        let known = self.cx.ledger.pins(node).map(|pins| &pins.0);
+        if known.map_or(0, BTreeMap::len) + names.len() > PINS && keep {
+            return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
+        }
+        let mut pins = Pins::default();
+        for name in names {
+            check_name(&name)?;
+            let revision =
+                known.and_then(|known| known.get(&name)).map_or(0, |(revision, _)| *revision);
+            pins.0.insert(name, (revision.saturating_add(1), keep));
+        }
+        self.cx.ledger.add(ShardKey::Pins(node), Shard::Pins(Shared::new(pins)));
+        Ok(())
+    }
+
+    pub fn pins_changed(&mut self) {
+        let names = self.cx.ledger.pins(self.cx.me).into_iter().flat_map(|pins| pins.names());
+        self.names.requests.pinned = names.map(NameKey::of).collect();
+        self.names.requests.stale = true;
+    }
+
+    pub fn wants_changed(&mut self, node: NodeId) {
+        let Some(wants) = self.cx.ledger.wants(node).cloned() else { return };
+        self.names.requests.unlink(node);
+        self.names.requests.seen.insert(node, (wants.clone(), BTreeSet::new()));
+        self.names.requests.stale |= node == self.cx.me;
+        for &name in &wants.value {
+            self.names.requests.by_name.entry(name).or_default().push(node);
+            for place in self.lookup().best_copies(name) {
+                self.names.requests.link(node, self.storage.shelf().pack_at(place).manifest.id);
+            }
+        }
+    }
+
+    pub fn publish_wants(&mut self) {
+        // Before the first sync, the tokens that this node thinks it holds may be long gone.
+        if !self.names.requests.stale || self.transport.peers().is_empty() || !self.cx.caught_up() {
+            return;
+        }
+        // A node that is idle for want of a result asks at once, or each link of a chain would wait.
+        let is_held_up = self.names.requests.newly_made
+            && self.work.slots().running() == 0
+            && self.cx.ledger.wants(self.cx.me).is_none_or(|wants| wants.value.len() <= FEW_WANTS);
+        if !is_held_up && !self.cx.is_due(self.cx.pace.wants.ready_at(false)) {
+            return;
+        }
+        (self.names.requests.stale, self.names.requests.newly_made) = (false, false);
+        self.cx.pace.wants.spend(self.cx.now);
+        let value = self.current_wants();
+        self.names.requests.too_large.retain(|name, _| value.binary_search(name).is_ok());
+        let published = self.cx.ledger.wants(self.cx.me);
+        if published.map_or(&[][..], |wants| &wants.value) != value {
+            let revision = published.map_or(0, |wants| wants.revision.saturating_add(1));
+            let wants = Shard::Wants(Shared::new(Wants { revision, value }));
+            self.cx.ledger.add(ShardKey::Wants(self.cx.me), wants);
+        }
+    }
+
+    fn current_wants(&mut self) -> Vec<NameKey> {
+        self.note_missing_inputs();
+        self.names.requests.fetches.retain(|_, until| self.cx.now < *until);
+        let turn = self.cx.now / (TURN_BEATS * self.cx.pace.tempo());
+        let mut missing = std::mem::take(&mut self.names.requests.missing);
+        let inputs = missing.pick(WANTS, turn, |name, reader| {
+            !self.lookup().has_final_copies(name)
+                && (self.work.agenda().short.contains(&reader.task)
+                    || self.names.short_readers(self.plans, self.work, reader).next().is_some())
+        });
+        self.names.requests.missing = missing;
+        let unmet = self
+            .names
+            .requests
+            .fetches
+            .keys()
+            .filter(|&&name| !self.lookup().has_final_copies(name));
+        let lacking =
+            self.names.requests.pinned.iter().filter(|&&name| !self.storage.shelf().holds(name));
+        let mut names: Vec<NameKey> = lacking.chain(unmet).chain(&inputs).copied().collect();
+        names.sort_unstable();
+        names.dedup();
+        if names.len() > WANTS {
+            // Taking turns keeps names that will never exist from crowding out the rest.
+            let first = (turn as usize).wrapping_mul(WANTS) % names.len();
+            names.rotate_left(first);
+            names.truncate(WANTS);
+            names.sort_unstable();
+        }
+        names
+    }
+
+    fn note_missing_inputs(&mut self) {
+        let mut inputs = 0;
+        for task in self.names.requests.missing.unnoted(&self.work.agenda().short, TASKS_A_STEP) {
+            if inputs >= INPUTS_A_STEP {
+                self.names.requests.stale = true;
+                return;
+            }
+            let known = &self.plans[&task.plan];
+            inputs += known.plan.block(task.index).input_count;
+            for (name, position) in known.real_inputs(task.index) {
+                if self.lookup().input_copy(task.plan, &name).is_err() {
+                    let maker = self.plans.supplier(task.plan, &name);
+                    let maker = maker.filter(|&maker| !has_result(&self.cx.ledger, maker));
+                    self.names.requests.missing.add(
+                        NameKey::of(&name),
+                        Reader { task, position },
+                        maker,
+                    );
+                }
+            }
+            self.names.requests.missing.note(task);
+        }
+    }
+
+    /// Asks for those of these tasks' results that short tasks have been waiting to exist.
+    pub fn ask_for_new_results(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let is_made = |task| has_result(&self.cx.ledger, task);
+        if self.names.requests.missing.made(TaskId::range(plan, tasks), is_made) {
+            (self.names.requests.stale, self.names.requests.newly_made) = (true, true);
+        }
+    }
+
+    /// Has this node's wants worked out again.
+    pub fn review_wants(&mut self) {
+        self.names.requests.stale = true;
+    }
+
+    pub fn note_arrival(&mut self, name: NameKey, place: Place) {
+        self.names.requests.arrived(name, self.storage.shelf().pack_at(place).manifest.id);
+    }
+
+    pub fn note_turned_away(&mut self, name: NameKey, pack: TooLarge) {
+        self.names.requests.too_large.insert(name, pack);
+    }
+
+    /// Drops what was noted about these tasks' inputs, because one has gone.
+    pub fn forget_missing(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.names.requests.missing.forget(plan, tasks);
+    }
+
+    /// The packs here that some node has come to want since the last call.
+    pub fn take_newly_wanted(&mut self) -> Vec<PackId> {
+        std::mem::take(&mut self.names.requests.newly_wanted)
+    }
+}
+
+fn has_result(ledger: &Ledger, task: TaskId) -> bool {
+    ledger.task(task).is_some_and(|cell| cell.closed || cell.results().next().is_some())
+}

@@ -1,0 +1,332 @@
+//! Making each task as urgent as the most urgent one that needs it, in any plan and after any order.
+//!
+//! Every node works this out from the plans and orders that it knows, so it adds nothing to token
+//! state. A cancelled task lends nothing, and a late one only its priority.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeMap;
+
+use super::Candidates;
+use crate::ids::PlanId;
+use crate::ledger::runs::Shared;
+use crate::ledger::task::{Orders, TaskCell};
+use crate::node::access::PlansMut;
+use crate::node::context::Context;
+use crate::node::plans::Plans;
+use crate::node::plans::known::Known;
+use crate::node::signals::Signal;
+use crate::plan::{Block, Makers, Reads};
+use crate::time::Millis;
+
+/// So few names are quicker to look up than to compare with other plans' templates.
+const FEW_NAMES: u64 = 64;
+/// Past this many names in one pass, a block that may be needed is taken to be needed whole.
+const MOST_NAMES: u64 = 1_000_000;
+
+/// A deadline in mission time, and a priority. Either passes on by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Need {
+    pub due: Millis,
+    pub priority: u8,
+}
+
+impl Need {
+    pub const NONE: Self = Self { due: Millis::MAX, priority: 0 };
+
+    fn or(self, other: Self) -> Self {
+        Self { due: self.due.min(other.due), priority: self.priority.max(other.priority) }
+    }
+
+    /// A deadline is lent only if it is earlier than the task's own, or that has passed.
+    pub fn with_loan(self, lent: Self) -> Self {
+        Self { due: if lent.due == Self::NONE.due { self.due } else { lent.due }, ..self.or(lent) }
+    }
+
+    /// The part of it that is more pressing than `other`.
+    fn beyond(self, other: Self) -> Self {
+        Self {
+            due: if self.due < other.due { self.due } else { Self::NONE.due },
+            priority: if self.priority > other.priority { self.priority } else { 0 },
+        }
+    }
+}
+
+/// What planners have changed about some tasks, as far as it bears on their urgency.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Amendment {
+    pub deadline: Option<Millis>,
+    pub priority: Option<u8>,
+    cancelled: bool,
+}
+
+impl Amendment {
+    pub fn of(cell: &TaskCell) -> Self {
+        let Some(Orders { deadline, priority, .. }) = cell.orders.as_deref() else {
+            return Self::default();
+        };
+        let (deadline, priority) = (deadline.map(|it| it.1), priority.map(|it| it.1));
+        Self { deadline, priority, cancelled: cell.cancelled() }
+    }
+}
+
+/// For the tasks of one plan, what they are lent beyond their own urgency.
+pub type Loans = RangeMap<u32, Need>;
+
+/// What has happened since the loans were worked out.
+#[derive(Debug, Default)]
+pub struct Lending {
+    new_plans: Vec<PlanId>,
+    amended: BTreeMap<PlanId, RangeMap<u32, Amendment>>,
+    /// A loan may have to be taken back, so all are worked out again.
+    stale: bool,
+    /// The earliest deadline that is lent.
+    expires: Option<Millis>,
+}
+
+impl Lending {
+    pub fn add_plan(&mut self, plan: PlanId) {
+        self.new_plans.push(plan);
+    }
+
+    pub fn note_orders<'a>(
+        &mut self,
+        plan: PlanId,
+        runs: impl Iterator<Item = (Range<u32>, &'a Shared<TaskCell>)>,
+    ) {
+        for (tasks, cell) in runs.filter(|(_, cell)| cell.orders.is_some() && !cell.closed) {
+            let amendment = Amendment::of(cell);
+            let differs = |known| {
+                pieces(known, tasks.clone()).any(|it| it.1.unwrap_or_default() != amendment)
+            };
+            if differs(self.amended.get(&plan).unwrap_or(&RangeMap::new())) {
+                self.amended.entry(plan).or_default().insert(tasks, amendment);
+                self.stale = true;
+            }
+        }
+    }
+}
+
+/// Cuts a range wherever the map's value changes.
+pub fn pieces<V: Copy + Eq>(
+    map: &RangeMap<u32, V>,
+    tasks: Range<u32>,
+) -> impl Iterator<Item = (Range<u32>, Option<V>)> {
+    let (mut at, end) = (tasks.start, tasks.end);
+    std::iter::from_fn(move || {
+        let next =
+            (at < end).then(|| (!map.is_empty()).then(|| map.overlapping(at..end).next()))?;
+        let (until, value) = match next.flatten() {
+            Some((run, &value)) if run.start <= at => (run.end.min(end), Some(value)),
+            Some((run, _)) => (run.start, None),
+            None => (end, None),
+        };
+        Some((std::mem::replace(&mut at, until)..until, value))
+    })
+}
+
+/// One walk from the tasks that need to the tasks that make.
+struct Pass<'a> {
+    plans: &'a Plans,
+    now: Millis,
+    amended: &'a BTreeMap<PlanId, RangeMap<u32, Amendment>>,
+    /// Those of the plans that it has changed.
+    loans: BTreeMap<PlanId, Loans>,
+    /// It builds on the loans that the plans have.
+    adds: bool,
+    unfollowed: Vec<(PlanId, Range<u32>, Need)>,
+    names: u64,
+}
+
+impl Pass<'_> {
+    /// What these tasks need for themselves, in runs.
+    fn own(&self, plan: PlanId, tasks: Range<u32>) -> Vec<(Range<u32>, Need)> {
+        let (known, none) = (&self.plans[&plan], RangeMap::new());
+        let amended = self.amended.get(&plan).unwrap_or(&none);
+        let runs = known.plan.by_block(tasks).flat_map(|(tasks, block)| {
+            let own = move |it: Option<_>| self.need_of(known, block, it.unwrap_or_default());
+            pieces(amended, tasks).map(move |(tasks, amendment)| (tasks, own(amendment)))
+        });
+        runs.collect()
+    }
+
+    fn need_of(&self, known: &Known, block: &Block, amendment: Amendment) -> Need {
+        let own = known.own_need(block, amendment);
+        match own.due < self.now {
+            _ if amendment.cancelled => Need::NONE,
+            true => Need { due: Need::NONE.due, ..own },
+            false => own,
+        }
+    }
+
+    fn lend_from(&mut self, plans: impl Iterator<Item = PlanId>) {
+        for plan in plans {
+            let definition = &self.plans[&plan].plan;
+            for block in definition.blocks().iter().filter(|block| block.input_count > 0) {
+                let own = self.own(plan, block.tasks.clone()).into_iter();
+                self.unfollowed.extend(own.map(|(tasks, need)| (plan, tasks, need)));
+            }
+        }
+        // With the earliest deadline going first, each task's changes once.
+        self.unfollowed.sort_by_key(|&(.., need)| std::cmp::Reverse(need.due));
+        let mut sources = BTreeMap::<PlanId, Candidates>::new();
+        while let Some((plan, tasks, need)) = self.unfollowed.pop() {
+            let reader = &self.plans[&plan].plan;
+            let sources = sources.entry(plan).or_insert_with(|| self.plans.makers_for(reader));
+            if sources.is_empty() {
+                continue;
+            }
+            for reads in reader.reads(tasks) {
+                self.follow(plan, sources, &reads, need);
+            }
+        }
+    }
+
+    /// Only the plans in `sources`, which is sorted, can make what the reader's plan reads.
+    fn follow(&mut self, reader: PlanId, sources: &[PlanId], reads: &Reads, need: Need) {
+        let mut unsure = Vec::new();
+        let by_templates = reads.count() > FEW_NAMES;
+        let plans = &self.plans;
+        let makers = by_templates.then(|| plans.makers_under([reads.prefix().as_bytes()]));
+        let makers = makers.into_iter().flatten().filter(|it| sources.binary_search(it).is_ok());
+        let makers = makers.map(|plan| (plan, &plans[&plan]));
+        for (plan, known) in makers.filter(|(_, known)| !known.open_batches.is_empty()) {
+            let is_amended = self.amended.contains_key(&plan);
+            let would_gain = |block: &Block| {
+                is_amended
+                    || need.beyond(self.need_of(known, block, Amendment::default())) != Need::NONE
+            };
+            match reads.makers_in(&known.plan, would_gain) {
+                Makers::Exactly(all) => all.into_iter().for_each(|it| self.lend(plan, it, need)),
+                Makers::Among(all) => unsure.extend(all.into_iter().map(|tasks| (plan, tasks))),
+            }
+        }
+        if by_templates && (unsure.is_empty() || self.names + reads.count() > MOST_NAMES) {
+            return unsure.into_iter().for_each(|(plan, tasks)| self.lend(plan, tasks, need));
+        }
+        self.names += reads.count();
+        let mut makers: Vec<(PlanId, Range<u32>)> = Vec::new();
+        reads.for_each(|name| match (self.plans.supplier(reader, name), makers.last_mut()) {
+            (Some(task), Some((plan, run))) if (*plan, run.end) == (task.plan, task.index) => {
+                run.end += 1
+            }
+            (task, _) => makers.extend(task.map(|task| (task.plan, task.alone()))),
+        });
+        makers.into_iter().for_each(|(plan, tasks)| self.lend(plan, tasks, need));
+    }
+
+    fn lend(&mut self, plan: PlanId, tasks: Range<u32>, need: Need) {
+        let known = &self.plans[&plan];
+        if known.open_batches.is_empty() {
+            return;
+        }
+        for (tasks, own) in self.own(plan, tasks) {
+            let need = need.beyond(own);
+            if need == Need::NONE {
+                continue;
+            }
+            let earlier = || if self.adds { known.loans.clone() } else { Loans::new() };
+            let loans = self.loans.entry(plan).or_insert_with(earlier);
+            for (tasks, lent) in Vec::from_iter(pieces(loans, tasks)) {
+                let lent = lent.unwrap_or(Need::NONE);
+                if need.or(lent) != lent {
+                    loans.insert(tasks.clone(), need.or(lent));
+                    self.unfollowed.push((plan, tasks, need.beyond(lent)));
+                }
+            }
+        }
+    }
+
+    /// Whether an open plan that came before these may read what this one makes.
+    fn is_awaited(&self, plan: PlanId, new: &[PlanId]) -> bool {
+        let maker = &self.plans[&plan].plan;
+        let is_older = |other: PlanId| new.binary_search(&other).is_err();
+        if u64::from(maker.task_count()) <= FEW_NAMES {
+            let uses =
+                (0..maker.task_count()).flat_map(|it| self.plans.uses_of(&maker.name(it), None));
+            return { uses }.any(|(reader, ..)| is_older(reader));
+        }
+        self.plans.readers_of(maker).filter(|&other| is_older(other)).any(|other| {
+            let known = &self.plans[&other];
+            let blocks = known.plan.blocks().iter().filter(|block| block.input_count > 0);
+            // Comparing many blocks with many would cost more than the pass that it could save.
+            known.plan.blocks().len() * maker.blocks().len() > MOST_NAMES as usize
+                || blocks.flat_map(|block| known.plan.reads(block.tasks.clone())).any(|reads| {
+                    let (Makers::Exactly(all) | Makers::Among(all)) =
+                        reads.makers_in(maker, |_| true);
+                    !all.is_empty()
+                })
+        })
+    }
+}
+
+impl Plans {
+    /// The loans that all plans would have, if these were the amendments of one of them.
+    pub fn loans_if(
+        &self,
+        cx: &Context,
+        plan: PlanId,
+        its: RangeMap<u32, Amendment>,
+    ) -> BTreeMap<PlanId, Loans> {
+        let mut amended = self.directory.lending.amended.clone();
+        amended.insert(plan, its);
+        let (now, loans, unfollowed) = (cx.mission_time(), BTreeMap::new(), Vec::new());
+        let mut pass =
+            Pass { plans: self, now, amended: &amended, loans, adds: false, unfollowed, names: 0 };
+        pass.lend_from(self.directory.open_ids().into_iter());
+        pass.loans
+    }
+}
+
+impl PlansMut<'_> {
+    /// Brings the loans, and the agenda, in line with the plans and orders that have come.
+    pub fn lend_urgency(&mut self) {
+        // A late task's deadline is taken back with the chores, so that many cost one pass.
+        let has_expired =
+            self.plans.directory.lending.expires.is_some_and(|due| due < self.cx.mission_time());
+        self.plans.directory.lending.stale |=
+            has_expired && self.cx.pace.last_chores == Some(self.cx.now);
+        if !self.plans.directory.lending.stale && self.plans.directory.lending.new_plans.is_empty()
+        {
+            return;
+        }
+        let mut new = std::mem::take(&mut self.plans.directory.lending.new_plans);
+        new.retain(|plan| !self.plans[plan].open_batches.is_empty());
+        new.sort_unstable();
+        let stale = std::mem::take(&mut self.plans.directory.lending.stale);
+        let (now, loans, unfollowed) = (self.cx.mission_time(), BTreeMap::new(), Vec::new());
+        let amended = &self.plans.directory.lending.amended;
+        let mut pass =
+            Pass { plans: self.plans, now, amended, loans, adds: true, unfollowed, names: 0 };
+        pass.adds = !stale && !new.iter().any(|&plan| pass.is_awaited(plan, &new));
+        if !pass.adds {
+            new = self.plans.open_ids();
+            pass.loans = new.iter().map(|&plan| (plan, Loans::new())).collect();
+        }
+        pass.lend_from(new.into_iter());
+        let Pass { loans, adds, .. } = pass;
+        let dues = loans.values().flat_map(|loans| loans.iter()).map(|(_, need)| need.due);
+        self.plans.directory.lending.expires =
+            dues.chain(self.plans.directory.lending.expires.filter(|_| adds)).min();
+        for (plan, loans) in loans {
+            let Some(known) = self.plans.directory.get_mut(&plan).filter(|it| it.loans != loans)
+            else {
+                continue;
+            };
+            let before = std::mem::replace(&mut known.loans, loans);
+            let differs = |(tasks, need): (Range<u32>, _)| {
+                pieces(&before, tasks).filter(move |&(_, was)| was != need).map(|(tasks, _)| tasks)
+            };
+            let changed = pieces(&known.loans, 0..known.plan.task_count()).flat_map(differs);
+            for tasks in Vec::from_iter(changed) {
+                self.cx.signal(Signal::DutiesStale(plan, tasks));
+            }
+            self.cx.pace.status_wanted = true;
+        }
+    }
+
+    pub fn note_orders(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.plans.directory.lending.note_orders(plan, self.cx.ledger.tasks(plan, tasks));
+    }
+}

@@ -1,0 +1,255 @@
+//! Where a plan's results are gathered, and taking over when no home is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::smallvec;
+
+use super::Plans;
+use super::known::Known;
+use crate::fleet::{Fleet, Role};
+use crate::ids::{NodeId, PlanId};
+use crate::io::{Notice, Refusal};
+use crate::ledger::copies::PackCell;
+use crate::ledger::runs::Shared;
+use crate::ledger::{Header, Ledger, Shard, ShardKey};
+use crate::node::access::PlansMut;
+use crate::node::context::{Context, Suspects};
+use crate::node::signals::Signal;
+use crate::node::storage::Nodes;
+use crate::pack::Manifest;
+use crate::plan::Block;
+use crate::time::{Millis, SOL};
+
+/// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
+/// over, and to be heard of. By default that is two hours.
+const TURNS_A_SILENCE: u64 = 24;
+/// Unless a node has come or gone, all plans are reviewed only this many times in a turn.
+const REVIEWS_A_TURN: u64 = 12;
+/// A home that is a rover is waited for no longer than one part in this many of a deadline.
+const PATIENCES_A_DEADLINE: u64 = 4;
+/// Planners still come for the results of a plan of this age, however short its deadlines were.
+const RECENT: Millis = 2 * SOL;
+/// By the wall clocks of a fleet, a plan may look this much older than it is.
+const CLOCK_DOUBT: Millis = 5 * SOL;
+
+#[derive(Debug, Default)]
+pub struct Homes {
+    /// The plans whose homes are all absent, each with since when on the local clock.
+    vacant: BTreeMap<PlanId, Millis>,
+    /// Since when each plan is known, on the local clock.
+    known_since: BTreeMap<PlanId, Millis>,
+    next_review: Millis,
+}
+
+impl Plans {
+    /// The plan's homes in order of precedence, with the absent ones last.
+    pub fn homes_of(&self, cx: &Context, plan: PlanId) -> Vec<NodeId> {
+        let Some(header) = cx.ledger.header(plan) else { return Vec::new() };
+        let mut homes = cx.ledger.takeovers(plan).precedence(header, &cx.fleet);
+        homes.sort_by_key(|&home| cx.suspects.is_overdue(home));
+        homes
+    }
+}
+
+impl PlansMut<'_> {
+    /// The home that leads the plan now, as far as this node can tell.
+    pub(super) fn acting_home(&self, plan: PlanId) -> Option<NodeId> {
+        self.plans.homes_of(self.cx, plan).first().copied()
+    }
+
+    /// Follows each plan's leader, and takes over the plans for which this node's turn has come.
+    pub fn review_homes(&mut self, suspects_changed: bool) {
+        if !suspects_changed && self.cx.now < self.plans.homes.next_review {
+            return;
+        }
+        self.plans.homes.next_review =
+            self.cx.now + self.cx.fleet.silence / TURNS_A_SILENCE / REVIEWS_A_TURN;
+        for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+            self.plans.homes.known_since.entry(plan).or_insert(self.cx.now);
+            self.follow_leader(plan);
+            if self.is_my_turn(plan) {
+                self.join_homes(plan, false, self.cx.mission_time());
+            }
+        }
+    }
+
+    fn is_my_turn(&mut self, plan: PlanId) -> bool {
+        let known = &self.plans.directory[&plan];
+        let homes = &known.header.homes;
+        let are_absent = homes.iter().all(|&home| self.cx.suspects.is_overdue(home));
+        let is_lost =
+            |&home: &NodeId| self.cx.suspects.is_overdue(home) || self.may_be_lost(home, known);
+        if !homes.iter().all(is_lost) {
+            self.plans.homes.vacant.remove(&plan);
+            return false;
+        }
+        let vacant_for = self.cx.now - *self.plans.homes.vacant.entry(plan).or_insert(self.cx.now);
+        // A lander keeps many of the results anyway, so only a lander acts on a mere suspicion.
+        let may_act = |node| are_absent || self.cx.fleet.role(node) == Role::Lander;
+        let place = || {
+            let ahead = ahead_in_line(
+                self.cx.me,
+                &known.header,
+                &self.cx.ledger,
+                &self.cx.fleet,
+                &self.cx.suspects,
+            );
+            ahead.filter(|&node| may_act(node)).count() as u64
+        };
+        // An old disk may not show that another node has taken over.
+        self.cx.caught_up()
+            && may_act(self.cx.me)
+            && self.cx.sync.takes_plan(plan)
+            && vacant_for >= place() * (self.cx.fleet.silence / TURNS_A_SILENCE)
+            && self.needs_a_home(plan, known, place() == 0)
+    }
+
+    /// A rover is overdue only after the longest usual cut, and by then the deadlines may have passed.
+    /// It goes on leading the plan until then, but the results are gathered elsewhere too.
+    fn may_be_lost(&self, home: NodeId, known: &Known) -> bool {
+        let (missed_for, now) = (self.cx.absences.missed_for(home), self.cx.mission_time());
+        let Some(age) = now.checked_sub(known.header.submitted) else { return false };
+        let is_at_risk = |block: &Block| {
+            age < block.deadline && missed_for > block.deadline / PATIENCES_A_DEADLINE
+        };
+        self.cx.fleet.role(home) == Role::Rover
+            && missed_for > self.cx.fleet.silence / TURNS_A_SILENCE
+            && known.live_blocks(now).any(is_at_risk)
+    }
+
+    /// The results of a plan that was old when its homes were last heard of stay where they have come
+    /// to rest, until a planner asks or one turns up that no home got.
+    ///
+    /// Wall clocks step, so the node that `is_first` in line believes them only once it has itself
+    /// known the plan for that long. A needless takeover costs less than a missing one.
+    fn needs_a_home(&self, plan: PlanId, known: &Known, is_first: bool) -> bool {
+        let homes = &known.header.homes;
+        let unheard = homes.iter().map(|&home| self.cx.clocks.silence(home, self.cx.now)).min();
+        let last_heard = self.cx.mission_time().saturating_sub(unheard.unwrap_or(0));
+        let known_for = self.cx.now - self.plans.homes.known_since[&plan];
+        let is_doubted = is_first && known_for.saturating_sub(unheard.unwrap_or(0)) < RECENT;
+        let recent = if is_doubted { RECENT + CLOCK_DOUBT } else { RECENT };
+        let is_stranded = |manifest: &Manifest| {
+            let awaited = |cell: &PackCell| homes.iter().all(|&home| cell.awaited_by(home));
+            manifest.tasks().any(|task| task.plan == plan)
+                && self.cx.ledger.pack(manifest.id).is_some_and(|cell| awaited(cell))
+        };
+        last_heard < known.header.submitted.saturating_add(recent)
+            || known.live_blocks(last_heard).next().is_some()
+            || self.has_repeats_to_come(plan)
+            || self.storage.shelf().packs().any(|stored| is_stranded(&stored.manifest))
+    }
+
+    /// A planner's order to lead the plan from here.
+    pub fn take_over(&mut self, plan: PlanId) -> Result<(), Refusal> {
+        let header = self.cx.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?;
+        if self.cx.ledger.takeovers(plan).precedence(header, &self.cx.fleet)[0] != self.cx.me {
+            self.join_homes(plan, true, self.cx.mission_time());
+            self.cx.push_soon();
+        }
+        Ok(())
+    }
+
+    /// Carries a planner's choice of this node over from one repeat of a standing plan to the next,
+    /// unless a planner has chosen another for that since.
+    pub(super) fn follow_on_as_home(&mut self, plan: PlanId, next: PlanId) {
+        let choice = |plan| {
+            let takeovers = self.cx.ledger.takeovers(plan);
+            let first = takeovers.precedence(self.cx.ledger.header(plan)?, &self.cx.fleet)[0];
+            takeovers.of(first).filter(|takeover| takeover.ordered).map(|it| (it.at, first))
+        };
+        let takeovers = self.cx.ledger.takeovers(plan);
+        if let Some(mine @ (at, node)) = choice(plan)
+            && node == self.cx.me
+            && choice(next).is_none_or(|other| other < mine)
+        {
+            self.join_homes(next, true, at);
+        } else if self
+            .cx
+            .ledger
+            .header(plan)
+            .is_some_and(|it| takeovers.is_submitter(it, self.cx.me))
+        {
+            self.become_home(next);
+        }
+    }
+
+    fn join_homes(&mut self, plan: PlanId, ordered: bool, at: Millis) {
+        let Some(header) = self.cx.ledger.header(plan) else { return };
+        let fact = self.cx.ledger.takeovers(plan).take(header, self.cx.me, ordered, at);
+        self.plans.standing.review_soon();
+        self.cx.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
+        self.cx.notice(Notice::TookOver(plan));
+        self.become_home(plan);
+    }
+
+    /// Has the plan's results brought here too. Its tasks, tokens and deadlines stay as they are.
+    pub fn become_home(&mut self, plan: PlanId) {
+        let Some(header) = self.cx.ledger.header(plan).filter(|it| !it.homes.contains(&self.cx.me))
+        else {
+            return;
+        };
+        let header = Header { homes: smallvec![self.cx.me], ..Header::clone(header) };
+        self.cx.ledger.add(ShardKey::Header(plan), Shard::Header(Shared::new(header)));
+        self.cx.sync.take_plan(plan);
+        self.adopt_afresh(plan);
+        self.homes_joined(plan, &[self.cx.me]);
+    }
+
+    pub fn header_changed(&mut self, plan: PlanId) {
+        let before = self.plans.get(&plan).map(|known| known.header.clone());
+        self.follow_leader(plan);
+        self.open_plan(plan);
+        if let (Some(before), Some(header)) = (before, self.cx.ledger.header(plan)) {
+            let is_earlier = header.submitted < before.submitted;
+            let joined = header.homes.iter().filter(|home| !before.homes.contains(home));
+            self.homes_joined(plan, &Nodes::from_iter(joined.copied()));
+            if is_earlier {
+                self.note_repeat(plan);
+            }
+        }
+    }
+
+    /// Aims the plan's scheduling at the home that leads it.
+    pub fn follow_leader(&mut self, plan: PlanId) {
+        let (Some(leader), Some(known)) =
+            (self.acting_home(plan), self.plans.directory.get_mut(&plan))
+        else {
+            return;
+        };
+        if std::mem::replace(&mut known.home, leader) != leader {
+            let tasks = known.header.tasks;
+            self.cx.signal(Signal::TasksChanged(plan, 0..tasks));
+        }
+    }
+
+    fn homes_joined(&mut self, plan: PlanId, joined: &[NodeId]) {
+        if !joined.is_empty() {
+            self.cx.signal(Signal::HomesJoined(plan, joined.into()));
+        }
+    }
+}
+
+/// The nodes that are before `me` in line to take the plan over. The order follows from
+/// replicated facts alone, so that all nodes agree on it. Those that the homes dealt with are
+/// in their basin. Of these, landers have the room and the links, and witnesses the votes.
+fn ahead_in_line(
+    me: NodeId,
+    header: &Header,
+    ledger: &Ledger,
+    fleet: &Fleet,
+    suspects: &Suspects,
+) -> impl Iterator<Item = NodeId> {
+    let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
+    let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
+    let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
+    let rank = move |node: NodeId| {
+        let role = match fleet.role(node) {
+            Role::Lander => 0,
+            Role::Archive => 1,
+            Role::Rover => 2,
+        };
+        (!close.contains(&node), role, !header.witnesses.contains(&node), node)
+    };
+    fleet.ids().filter(move |&node| !suspects.is_overdue(node) && rank(node) < rank(me))
+}

@@ -1,0 +1,47 @@
+//! The plans that a node knows: their homes, their repeats, where their tokens start, and which of
+//! their inputs are here.
+
+mod adoption;
+mod directory;
+mod homes;
+mod inputs;
+mod known;
+mod lateness;
+mod minting;
+mod orders;
+mod producers;
+mod sites;
+mod standing;
+mod voids;
+
+use std::ops::Deref;
+
+use self::directory::Directory;
+pub use self::directory::lending::{Amendment, Loans, Need, pieces};
+use self::homes::Homes;
+pub use self::known::{Inputs, Known};
+pub use self::lateness::due;
+pub use self::minting::LOT_TASKS;
+pub use self::orders::{check_priority, fact_of};
+use self::standing::Standing;
+
+#[derive(Default)]
+pub struct Plans {
+    directory: Directory,
+    homes: Homes,
+    standing: Standing,
+}
+
+impl Plans {
+    pub fn standing(&self) -> &Standing {
+        &self.standing
+    }
+}
+
+impl Deref for Plans {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        &self.directory
+    }
+}

@@ -1,0 +1,96 @@
+//! What planners say about tasks after submitting them.
+
+use std::ops::Range;
+
+use crate::ids::PlanId;
+use crate::io::{Order, Refusal, Write};
+use crate::ledger::task::{Marks, Orders, Run, TaskCell, Withdrawal};
+use crate::node::access::PlansMut;
+use crate::plan::MAX_PRIORITY;
+use crate::record::{Record, RecordKey};
+use crate::time::{Millis, SECOND};
+
+impl PlansMut<'_> {
+    pub fn order(
+        &mut self,
+        plan: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        self.check_order(plan, tasks, order)?;
+        self.give(plan, tasks, order, self.cx.mission_time());
+        self.cx.push_soon();
+        Ok(())
+    }
+
+    pub fn begin_order(
+        &mut self,
+        plan: PlanId,
+        tasks: Vec<Range<u32>>,
+        order: Order,
+    ) -> Result<(), Refusal> {
+        self.check_order(plan, &tasks, &order)?;
+        self.cx.write(Write::Put(Record::Order(plan, tasks, order, self.cx.mission_time())));
+        Ok(())
+    }
+
+    pub fn end_order(&mut self) {
+        self.cx.write(Write::Delete(RecordKey::Order));
+    }
+
+    /// Gives an order that an earlier start began. It keeps its time, so that one which was given
+    /// elsewhere since then still outranks it.
+    pub fn finish_order(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+        self.give(plan, tasks, order, at);
+        self.end_order();
+    }
+
+    pub(super) fn check_order(
+        &self,
+        plan: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let count = self.cx.ledger.header(plan).ok_or(Refusal::UnknownPlan(plan))?.tasks;
+        if let Some(range) = tasks.iter().find(|range| range.end > count) {
+            return Err(Refusal::Invalid(format!("the plan has {count} tasks, not {}", range.end)));
+        }
+        if let Order::Priority(priority) = *order { check_priority(priority) } else { Ok(()) }
+    }
+
+    pub(super) fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+        let revision = (at / SECOND) as u32;
+        for tasks in tasks {
+            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, revision));
+        }
+    }
+}
+
+pub fn check_priority(priority: u8) -> Result<(), Refusal> {
+    let cause = || format!("priority {priority} is not from 0 to {MAX_PRIORITY}");
+    if priority <= MAX_PRIORITY { Ok(()) } else { Err(Refusal::Invalid(cause())) }
+}
+
+/// An order outranks those that this node knows of. Among orders given apart, the later wins.
+pub fn fact_of(order: &Order, cell: &TaskCell, at_s: u32) -> Option<TaskCell> {
+    fn next<T>(known: Option<(u32, T)>, at_s: u32, value: T) -> Option<(u32, T)> {
+        Some((known.map_or(0, |(revision, _)| revision.saturating_add(1)).max(at_s), value))
+    }
+    let known = cell.orders.as_deref().cloned().unwrap_or_default();
+    let (mut orders, mut fact) = (Orders::default(), TaskCell::default());
+    match order {
+        Order::Withdraw { reason, successor } => {
+            orders.withdrawn =
+                Some(Withdrawal { reason: reason.clone(), successor: successor.clone() });
+        }
+        _ if cell.closed => return None,
+        Order::Cancel => orders.cancelled = next(known.cancelled, at_s, true),
+        Order::Retry => {
+            orders.cancelled = next(known.cancelled, at_s, false);
+            fact.runs = cell.failures().map(|run| Run { marks: Marks::REFUSED, ..*run }).collect();
+        }
+        Order::Priority(priority) => orders.priority = next(known.priority, at_s, *priority),
+        Order::Deadline(deadline) => orders.deadline = next(known.deadline, at_s, *deadline),
+    }
+    Some(TaskCell { orders: Some(Box::new(orders)), ..fact })
+}

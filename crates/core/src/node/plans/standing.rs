@@ -1,0 +1,286 @@
+//! Making the repeats of standing plans ahead of time, and beginning each when its time comes.
+//!
+//! The home that leads the latest repeat makes the next. That repeat always lies in the future, so
+//! whoever takes it over carries the standing plan on. Two homes that cannot talk make the same plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+use crate::ids::PlanId;
+use crate::io::{Notice, Order, Refusal};
+use crate::ledger::runs::Shared;
+use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
+use crate::ledger::{Header, Shard, ShardKey};
+use crate::node::access::PlansMut;
+use crate::node::signals::Signal;
+use crate::node::submit::plan_id;
+use crate::plan::{Plan, Repeat, StandingId};
+use crate::time::{MINUTE, Millis, SECOND};
+
+/// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
+/// than this many.
+const MOST_AHEAD: u64 = 48;
+/// A standing plan is looked at this often, in case its lead has moved.
+const REVIEW_GAP: Millis = 10 * MINUTE;
+/// A start that meets nobody waits this long before it trusts its disk to show the latest repeat.
+const ALONE: Millis = 30 * MINUTE;
+/// The most ranges of tasks in all the orders for one standing plan, which travel as one message.
+const MOST_RANGES: usize = 10_000;
+
+#[derive(Debug, Default)]
+pub struct Standing {
+    chains: BTreeMap<StandingId, Chain>,
+    /// The repeats that have yet to begin, each with when it does in mission time.
+    pending: BTreeMap<PlanId, Millis>,
+    /// On the local clock.
+    next_review: Millis,
+}
+
+/// What is known of one standing plan.
+#[derive(Debug)]
+pub struct Chain {
+    /// A number has two plans only if two nodes that could not talk made them differently.
+    repeats: BTreeSet<(u32, PlanId)>,
+    pub latest: (PlanId, Repeat),
+    /// When the latest begins, in mission time.
+    begins: Millis,
+}
+
+impl Chain {
+    pub fn plans(
+        &self,
+        numbers: RangeInclusive<u32>,
+    ) -> impl DoubleEndedIterator<Item = (u32, PlanId)> {
+        let (first, last) = (PlanId([0; 8]), PlanId([0xff; 8]));
+        self.repeats.range((*numbers.start(), first)..=(*numbers.end(), last)).copied()
+    }
+
+    fn beginning_of(&self, number: u32) -> Millis {
+        let Repeat { number: latest, period, .. } = self.latest.1;
+        let apart = period.saturating_mul(number.abs_diff(latest).into());
+        if number < latest {
+            self.begins.saturating_sub(apart)
+        } else {
+            self.begins.saturating_add(apart)
+        }
+    }
+
+    /// The number of the repeat that is under way at this mission time, or else of the nearest.
+    pub fn number_at(&self, now: Millis) -> u32 {
+        let Repeat { number, period, first, last, .. } = self.latest.1;
+        let since = (i128::from(now) - i128::from(self.begins)).div_euclid(period.max(1).into());
+        (i128::from(number) + since).min(last.unwrap_or(u32::MAX).into()).max(first.into()) as u32
+    }
+
+    /// That repeat, or the last before it that was made.
+    pub fn current(&self, now: Millis) -> PlanId {
+        let begun = self.plans(0..=self.number_at(now)).next_back();
+        begun.or_else(|| self.repeats.first().copied()).map_or(self.latest.0, |(_, plan)| plan)
+    }
+}
+
+impl Standing {
+    pub fn is_pending(&self, plan: PlanId) -> bool {
+        self.pending.contains_key(&plan)
+    }
+
+    pub fn chain(&self, standing: StandingId) -> Option<&Chain> {
+        self.chains.get(&standing)
+    }
+
+    /// The one that began last comes first.
+    pub fn chains(&self) -> Vec<&Chain> {
+        let mut chains = Vec::from_iter(self.chains.values());
+        chains.sort_by_key(|chain| std::cmp::Reverse(chain.beginning_of(chain.latest.1.first)));
+        chains
+    }
+
+    pub fn review_soon(&mut self) {
+        self.next_review = 0;
+    }
+
+    fn add(&mut self, plan: PlanId, repeat: &Repeat, begins: Millis, now: Millis) {
+        let latest = (plan, repeat.clone());
+        let new = || Chain { repeats: BTreeSet::new(), latest: latest.clone(), begins };
+        let chain = self.chains.entry(repeat.standing).or_insert_with(new);
+        chain.repeats.insert((repeat.number, plan));
+        if chain.repeats.last() == Some(&(repeat.number, plan)) {
+            (chain.latest, chain.begins) = (latest, begins);
+        }
+        if now < begins || self.is_pending(plan) {
+            self.pending.insert(plan, begins);
+        }
+        self.review_soon();
+    }
+}
+
+impl PlansMut<'_> {
+    /// Takes note of a plan that has just been taken up, or whose header changed, if it is a repeat.
+    pub(super) fn note_repeat(&mut self, plan: PlanId) {
+        let Some(known) = self.plans.directory.get(&plan) else { return };
+        let Some(repeat) = known.plan.def().repeat() else { return };
+        let (standing, number) = (repeat.standing, repeat.number);
+        self.plans.standing.add(plan, repeat, known.header.submitted, self.cx.mission_time());
+        self.cx.notice(Notice::Repeat { plan, standing, number });
+        self.follow_orders(standing, number..=number);
+    }
+
+    /// Begins the repeats whose time has come, and makes those that are due to be made.
+    pub fn repeat_in_time(&mut self) {
+        if self.plans.standing.chains.is_empty() || !self.cx.is_due(self.plans.standing.next_review)
+        {
+            return;
+        }
+        let mut next = Millis::MAX;
+        if self.cx.caught_up() || self.cx.now >= ALONE {
+            for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
+                self.stay_home(standing);
+                next = next.min(self.make_repeats(standing).unwrap_or(Millis::MAX));
+            }
+        }
+        let now = self.cx.mission_time();
+        let begun = self.plans.standing.pending.extract_if(.., |_, begins| *begins <= now);
+        for (plan, _) in Vec::from_iter(begun) {
+            self.cx.signal(Signal::DutiesStale(plan, 0..self.plans[&plan].header.tasks));
+        }
+        let next = self.plans.standing.pending.values().copied().fold(next, Millis::min);
+        self.plans.standing.next_review =
+            self.cx.now + next.saturating_sub(now).clamp(SECOND, REVIEW_GAP);
+        self.cx.is_due(self.plans.standing.next_review);
+    }
+
+    /// Whether this is the latest repeat of a standing plan that goes on. After a long pause it is old,
+    /// and yet it needs a home to make the next.
+    pub(super) fn has_repeats_to_come(&self, plan: PlanId) -> bool {
+        let mut chains = self.plans.standing.chains.values().filter(|chain| chain.latest.0 == plan);
+        chains.any(|chain| self.next_repeat(chain, chain.latest.1.number).is_some())
+    }
+
+    /// The number of the first repeat after that one which is to be made.
+    fn next_repeat(&self, chain: &Chain, after: u32) -> Option<u32> {
+        let (plan, repeat) = &chain.latest;
+        let (orders, tasks) =
+            (self.cx.ledger.standing_orders(repeat.standing), self.cx.ledger.header(*plan)?.tasks);
+        orders.next_wanted(after.checked_add(1)?, tasks).filter(|&number| repeat.has(number))
+    }
+
+    /// Gives the mission time at which to make the next, if that is up to this node.
+    pub fn make_repeats(&mut self, standing: StandingId) -> Option<Millis> {
+        let mut after = self.plans.standing.chain(standing)?.latest.1.number;
+        // After a long absence the missed repeats are made a few at a time, and their tasks run late.
+        for _ in 0..=MOST_AHEAD {
+            let chain = self.plans.standing.chain(standing)?;
+            let (latest, Repeat { period, .. }) = chain.latest;
+            let known = self.plans.get(&latest).filter(|known| known.home == self.cx.me)?;
+            let number = self.next_repeat(chain, after)?;
+            let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
+            let begins = chain.beginning_of(number);
+            if begins.saturating_sub(ahead) > self.cx.mission_time() {
+                return Some(begins - ahead);
+            }
+            // A plan that a planner gave these names already stands in for the repeat.
+            let plan = known.plan.repeated(number, &self.cx.fleet)?.ok();
+            if let Some(plan) =
+                plan.filter(|plan| self.lookup().check_names(plan, &BTreeSet::new()).is_ok())
+            {
+                self.make_repeat(latest, plan, begins);
+            }
+            after = number;
+        }
+        Some(self.cx.mission_time() + MINUTE)
+    }
+
+    /// A home that only stood in is left out, so that a standing plan goes back to its own.
+    fn make_repeat(&mut self, previous: PlanId, plan: Plan, begins: Millis) {
+        let (before, takeovers) =
+            (&self.plans[&previous].header, self.cx.ledger.takeovers(previous));
+        let mut header = Header { submitted: begins, ..Header::clone(before) };
+        header.name.clone_from(&plan.def().name);
+        header.homes.retain(|&mut home| {
+            home == self.cx.me || takeovers.is_chosen(home) && !self.cx.is_retired(home)
+        });
+        let (id, takeovers) =
+            (plan_id(plan.content_hash(), &header.witnesses), takeovers.among(&header));
+        let stands_in = takeovers.as_ref().is_some_and(|it| it.of(self.cx.me).is_some());
+        if let Some(takeovers) = takeovers {
+            self.cx.ledger.add(ShardKey::Takeovers(id), Shard::Takeovers(Shared::new(takeovers)));
+        }
+        let bytes = plan.to_bytes();
+        self.launch(id, plan, &bytes, header);
+        if stands_in {
+            self.cx.notice(Notice::TookOver(id));
+        }
+    }
+
+    /// A node that a planner made the home of the current repeat is also that of the later ones.
+    fn stay_home(&mut self, standing: StandingId) {
+        let Some(chain) = self.plans.standing.chain(standing) else { return };
+        let coming =
+            Vec::from_iter(chain.plans(chain.number_at(self.cx.mission_time())..=u32::MAX));
+        for pair in coming.windows(2) {
+            self.follow_on_as_home(pair[0].1, pair[1].1);
+        }
+    }
+
+    /// Gives an order for these repeats of the standing plan that `plan` belongs to.
+    pub fn order_repeats(
+        &mut self,
+        plan: PlanId,
+        numbers: RangeInclusive<u32>,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let invalid = |cause: &str| Refusal::Invalid(cause.into());
+        let known = self.plans.get(&plan).ok_or(Refusal::UnknownPlan(plan))?;
+        let repeat =
+            known.plan.def().repeat().ok_or_else(|| invalid("the plan does not repeat"))?;
+        let setting = match *order {
+            _ if numbers.is_empty() => return Err(invalid("the order names no repeat")),
+            Order::Cancel => Setting::Cancelled(true),
+            Order::Retry => Setting::Cancelled(false),
+            Order::Priority(priority) => Setting::Priority(priority),
+            Order::Deadline(deadline) => Setting::Deadline(deadline),
+            Order::Withdraw { .. } => {
+                return Err(invalid("results are withdrawn one repeat at a time"));
+            }
+        };
+        self.check_order(plan, tasks, order)?;
+        let (standing, earlier) =
+            (repeat.standing, self.cx.ledger.standing_orders(repeat.standing));
+        if earlier.range_count() + tasks.len() > MOST_RANGES {
+            let cause =
+                format!("a standing plan's orders can name at most {MOST_RANGES} runs of tasks");
+            return Err(Refusal::Invalid(cause));
+        }
+        let now = self.cx.mission_time();
+        let above = earlier.0.last().map_or(0, |last| last.revision.saturating_add(1));
+        let fact = StandingOrder {
+            revision: above.max((now / SECOND) as u32),
+            repeats: (*numbers.start(), *numbers.end()),
+            tasks: tasks.iter().map(|tasks| (tasks.start, tasks.end)).collect(),
+            setting,
+        };
+        // This also outranks what was said of single repeats, and gives failed tasks new attempts.
+        let made =
+            self.plans.standing.chain(standing).map(|chain| Vec::from_iter(chain.plans(numbers)));
+        made.into_iter().flatten().for_each(|(_, plan)| self.give(plan, tasks, order, now));
+        let orders = Shard::StandingOrders(Shared::new(StandingOrders([fact].into())));
+        self.cx.ledger.add(ShardKey::StandingOrders(standing), orders);
+        self.cx.push_soon();
+        Ok(())
+    }
+
+    /// Every node writes the orders into the repeats that it has, since the home may have made one
+    /// before it heard of them.
+    pub fn follow_orders(&mut self, standing: StandingId, numbers: RangeInclusive<u32>) {
+        let Some(chain) = self.plans.standing.chain(standing) else { return };
+        for (number, plan) in chain.plans(numbers) {
+            let orders =
+                Vec::from_iter(self.cx.ledger.standing_orders(standing).of(number).cloned());
+            for (order, tasks) in orders.iter().flat_map(|it| it.ranges().map(move |r| (it, r))) {
+                self.cx.ledger.apply(plan, tasks, |_, cell| (!cell.closed).then(|| order.fact()));
+            }
+        }
+        self.plans.standing.review_soon();
+    }
+}

@@ -1,0 +1,92 @@
+//! What becomes of the tasks whose inputs will never exist.
+//!
+//! A name is *void* if a seal leaves it out, or if the task that would make it is skipped. A task
+//! with a void input is skipped, unless it gathers: then it runs on the rest. A name that
+//! turns up all the same is *late*, and what was done for want of it is undone.
+
+use std::ops::Range;
+
+use crate::ids::{NameKey, PlanId};
+use crate::ledger::task::{Skip, TaskCell};
+use crate::node::access::PlansMut;
+use crate::node::names::Lists;
+use crate::node::signals::Signal;
+
+impl PlansMut<'_> {
+    /// Voids the names that a new seal leaves out.
+    pub fn apply_new_seal(&mut self, prefix: NameKey) {
+        let Some(seal) = self.cx.ledger.seal(prefix) else { return };
+        for plan in self.plans.readers_under(&seal.prefix) {
+            self.apply_seal(prefix, plan);
+        }
+    }
+
+    /// Tells a plan that has just been taken up of the names that were void before it came.
+    pub(super) fn recall_voids(&mut self, plan: PlanId) {
+        if self.names.seals().is_empty() || self.plans[&plan].open_batches.is_empty() {
+            return;
+        }
+        for prefix in self.names.seals().around(self.plans[&plan].plan.inputs_outline()) {
+            self.apply_seal(NameKey::of(&prefix), plan);
+        }
+        let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
+        for other in suppliers.into_iter().filter(|&id| id != plan) {
+            self.void_skipped(other, 0..self.plans[&other].plan.task_count(), Some(plan));
+        }
+    }
+
+    fn apply_seal(&mut self, prefix: NameKey, plan: PlanId) {
+        let known = self.plans.get(&plan).filter(|known| !known.open_batches.is_empty());
+        let (Some(seal), Some(known)) = (self.cx.ledger.seal(prefix), known) else { return };
+        let (mut inputs, mut lists) = (known.plan.inputs_under(&seal.prefix), Lists::default());
+        inputs.retain(|name| {
+            self.lookup().is_sealed_out(name, &mut lists) && self.plans.producer_of(name).is_none()
+        });
+        inputs.iter().for_each(|name| self.void(name, Some(plan)));
+    }
+
+    /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
+    pub fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
+        let Some(known) = self.plans.get(&plan) else { return };
+        let tasks = tasks.start..tasks.end.min(known.plan.task_count());
+        let (mut names, mut accepted, mut any) = (Vec::new(), Vec::new(), false);
+        let cells = self.cx.ledger.tasks(plan, tasks);
+        for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
+            any = true;
+            let outputs = tasks.map(|task| known.plan.name(task));
+            if cell.closed {
+                accepted.extend(outputs);
+            } else if cell.skipped() {
+                names.extend(outputs);
+            }
+        }
+        if any {
+            self.cx.signal(Signal::DidWithoutInput);
+        }
+        accepted.into_iter().for_each(|name| self.cx.signal(Signal::AcceptedThoughSkipped(name)));
+        names.iter().for_each(|name| self.void(name, only));
+    }
+
+    fn void(&mut self, name: &str, only: Option<PlanId>) {
+        // The shelf tells whether the name has been counted only if the counts are up to date.
+        self.count_names();
+        let counted = self.storage.shelf().holds(NameKey::of(name));
+        // This leaves a revived task as it is, since this node may have yet to hear why it was.
+        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::FIRST));
+        for (plan, tasks, position) in self.plans.uses_of(name, only) {
+            if self.plans.may_yet_be_made(self.cx, plan, name) {
+                continue;
+            }
+            let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
+            if !known.plan.block(tasks.start).gather {
+                self.cx.ledger.apply(plan, tasks, skip);
+            } else {
+                for task in known.do_without(tasks.clone(), position, counted) {
+                    self.cx.ledger.apply(plan, task..task + 1, skip);
+                }
+                self.cx.signal(Signal::InputsLost(plan, tasks.clone()));
+                self.cx.signal(Signal::DutiesStale(plan, tasks));
+            }
+        }
+    }
+}

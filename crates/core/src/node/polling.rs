@@ -1,0 +1,68 @@
+//! What a node does at each step, in the order that matters.
+
+use super::Node;
+use crate::io::Step;
+use crate::time::Millis;
+
+impl Node {
+    /// Call after any number of events and commands, and when `wake_at` comes.
+    pub fn poll(&mut self, now: Millis) -> Step {
+        self.cx.now = self.cx.now.max(now);
+        self.cx.step.wake_at = Millis::MAX;
+        self.do_chores();
+        self.plans_mut().repeat_in_time();
+        self.deliver();
+        self.storage_mut().repair_in_time();
+        self.storage_mut().stow_in_time();
+        self.settle();
+        self.storage_mut().let_go_in_time();
+        self.settle();
+        // Before jobs, lest one gather without an input that is here, and again for new packs.
+        self.review_names();
+        self.work_mut().review_failures();
+        self.work_mut().throttle_in_time();
+        self.start_jobs();
+        self.storage_mut().seal_in_time();
+        self.deliver();
+        self.review_names();
+        self.names_mut().publish_wants();
+        self.settle();
+        self.acceptance_mut().review_panels();
+        self.settle();
+        self.acceptance_mut().schedule_panels();
+        self.transport_mut().send_status();
+        self.ask_peers_to_recall();
+        self.storage_mut().feed_archives();
+        self.settle();
+        let newly_wanted = self.names_mut().take_newly_wanted();
+        self.transport_mut().dispatch(newly_wanted);
+        self.transport_mut().push_in_time();
+        self.cx.ledger.write_changes(&mut self.cx.step.writes);
+        self.storage.note_told();
+        std::mem::take(&mut self.cx.step)
+    }
+
+    /// Publishes the rolls that are called for, and acts on the late names in any roll.
+    fn review_names(&mut self) {
+        while self.names_mut().publish_rolls() {
+            self.settle();
+        }
+        while let Some(misled) = self.names_mut().revive() {
+            self.settle();
+            misled.into_iter().for_each(|plan| self.plans_mut().adopt_afresh(plan));
+            self.settle();
+        }
+    }
+
+    fn start_jobs(&mut self) {
+        self.plans_mut().lend_urgency();
+        self.settle();
+        self.work_mut().prepare_jobs();
+        // The room for one job's output can cost another its input.
+        while self.work_mut().fill_slot() {
+            self.deliver();
+        }
+        self.deliver();
+        self.work_mut().report_jobs();
+    }
+}

@@ -1,0 +1,65 @@
+//! Taking up what the disk holds, at a start.
+
+use super::Node;
+use super::storage::Leftover;
+use crate::absence::Absences;
+use crate::io::Write;
+use crate::ledger::ShardKey;
+use crate::record::Record;
+
+impl Node {
+    pub(super) fn recover(&mut self, mut records: Vec<Record>) {
+        // An order is finished once the ledger is whole.
+        records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
+        let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut had_loss = false;
+        for record in records {
+            match record {
+                Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
+                Record::Shard(ShardKey::OldPanel(_), _) => {
+                    self.cx.write(Write::Delete(record.key()))
+                }
+                Record::Shard(key, shard) => self.cx.ledger.load(key, &shard),
+                Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
+                Record::News(number, news) => self.cx.ledger.load_news(number, &news),
+                Record::Clocks(beacons) => beacons.iter().for_each(|b| self.cx.clocks.hear(*b, 0)),
+                Record::Departed(number, names) => self.names_mut().load_departed(number, names),
+                Record::DepartedBundle(number, count, names) => {
+                    self.names_mut().load_departed_bundle(number, count, names)
+                }
+                Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
+                Record::Number(_) => {}
+                Record::Running(tasks) => self.work_mut().load_roster(tasks),
+                Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
+                Record::Loss(_) => had_loss = true,
+                Record::Order(plan, tasks, order, at) => {
+                    self.plans_mut().finish_order(plan, &tasks, &order, at)
+                }
+                Record::Pack(manifest) => packs.push(manifest),
+                Record::Partial(manifest) => self.storage_mut().resume_partial(manifest),
+                Record::OpenItem { pack, index, label, item, .. } => {
+                    open_items.push(Leftover { pack, index, label, item });
+                }
+            }
+        }
+        self.refile_parts(old_parts);
+        for manifest in packs {
+            self.storage_mut().shelve(manifest, false);
+            self.deliver();
+        }
+        self.storage_mut().seal_leftovers(open_items);
+        if had_loss {
+            self.ask_for_own_names();
+        }
+        self.settle();
+        self.work_mut().recall_failures();
+        self.work_mut().count_lost_runs();
+        self.settle();
+        // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
+        self.storage_mut().stir_all();
+        self.cx.ledger.loaded_by = Some(self.cx.start);
+        // A put may come before the first poll, and must not delete on the word of a lost keeper.
+        self.review_absences();
+        self.settle();
+    }
+}

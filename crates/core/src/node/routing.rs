@@ -1,0 +1,145 @@
+//! Passing each signal, and each change of the ledger, to the components that it concerns.
+
+use std::ops::Range;
+
+use super::Node;
+use super::signals::Signal;
+use crate::ids::PlanId;
+use crate::ledger::{Change, ShardKey};
+
+/// Room for more signals than this is given back once they have been delivered.
+const KEPT_SIGNALS: usize = 1024;
+
+impl Node {
+    /// Lets every component react to the signals and to the ledger's changes, until the reactions
+    /// change nothing more.
+    pub(super) fn settle(&mut self) {
+        loop {
+            self.deliver();
+            let changes = self.cx.ledger.take_changes();
+            if changes.is_empty() {
+                break;
+            }
+            for change in changes {
+                self.react(&change);
+                self.deliver();
+                self.cx.sync.note(change);
+            }
+        }
+        if std::mem::take(&mut self.cx.pace.push_wanted) {
+            self.transport_mut().push();
+        }
+    }
+
+    /// Passes on every signal, also those that this raises.
+    pub(super) fn deliver(&mut self) {
+        loop {
+            // Whoever gets a signal may take the counts of the tasks' inputs for true.
+            if self.storage.shelf().has_name_changes() {
+                self.plans_mut().count_names();
+            }
+            let Some(signal) = self.cx.signals.pop_front() else { break };
+            self.route(signal);
+        }
+        self.cx.signals.shrink_to(KEPT_SIGNALS);
+    }
+
+    /// Nothing that is called from here deletes or stows a pack, so a [`Place`] lasts until it is used.
+    fn route(&mut self, signal: Signal) {
+        match signal {
+            Signal::PackShelved(pack) => self.names_mut().review_roll(pack),
+            Signal::PackFetched(from, pack) => self.transport_mut().note_sender(from, pack),
+            Signal::PackSealed(manifest) => {
+                self.names_mut().review_own(&manifest);
+                self.transport_mut().note_new_pack(manifest.id);
+            }
+            Signal::PackChanged(pack) => self.transport_mut().reconsider(pack),
+            Signal::PackLeft(manifest) => self.names_mut().note_departure(&manifest),
+            Signal::ItemArrived(name, place) => {
+                self.names_mut().note_arrival(name, place);
+                self.recall_acceptance(place);
+                self.acceptance_mut().file_result(name, place);
+            }
+            Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
+            Signal::PlanAdopted(plan) => {
+                self.quicken_for(plan);
+                self.storage_mut().await_results_of(plan);
+            }
+            Signal::OutputFound(name) => {
+                self.names_mut().review_raw_copies(name);
+                self.acceptance_mut().file_copies(name);
+            }
+            Signal::TasksChanged(plan, tasks) => self.tasks_changed(plan, tasks),
+            Signal::DutiesStale(plan, tasks) => self.work_mut().review_duties(plan, tasks),
+            Signal::InputsLost(plan, tasks) => self.names_mut().forget_missing(plan, tasks),
+            Signal::HomesJoined(plan, homes) => self.storage_mut().reroute(plan, &homes),
+            Signal::DidWithoutInput => self.names_mut().recheck_late_names(),
+            Signal::AcceptedThoughSkipped(name) => self.names_mut().note_accepted(name),
+            Signal::EarlyResult(plan, pack) => self.plans_mut().note_early_result(plan, pack),
+            Signal::NameJudged(name) => self.plans_mut().resume_readers(&name),
+            Signal::Wanted(name, life) => self.names_mut().request(name, life),
+            Signal::DatasetLacking => self.names_mut().review_wants(),
+            Signal::HeldBack(task, input) => {
+                self.acceptance_mut().watch_name(&input);
+                self.names_mut().forget_missing(task.plan, task.alone());
+            }
+            Signal::Promised(peer) => self.transport_mut().consider_promised(peer),
+            Signal::SlotsChanged => self.transport_mut().publish_profile(true),
+            Signal::ConnectionChanged => self.set_tempo(),
+        }
+    }
+
+    fn react(&mut self, Change { key, range, .. }: &Change) {
+        match *key {
+            ShardKey::Header(plan) => {
+                self.acceptance_mut().join_panel(plan);
+                self.plans_mut().header_changed(plan);
+            }
+            ShardKey::Part(definition, _) => self.plans_mut().open_plan(definition.plan),
+            ShardKey::Takeovers(plan) => self.plans_mut().follow_leader(plan),
+            ShardKey::StandingOrders(standing) => {
+                self.plans_mut().follow_orders(standing, 0..=u32::MAX)
+            }
+            ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
+            ShardKey::Packs(series) => self.storage_mut().packs_changed(series, range.clone()),
+            ShardKey::Terms(panel) => self.acceptance_mut().terms_changed(panel),
+            ShardKey::Answer(panel, by) => self.acceptance_mut().answer_heard(panel, by),
+            ShardKey::Wants(node) => self.names_mut().wants_changed(node),
+            ShardKey::Pins(node) if node == self.cx.me => self.names_mut().pins_changed(),
+            ShardKey::Estimates => {
+                self.work_mut().estimates_changed();
+                self.set_tempo();
+            }
+            ShardKey::Late(_) | ShardKey::Throttles(_) => {}
+            ShardKey::Retired => self.retired_changed(),
+            ShardKey::Release(id) => self.storage_mut().release_heard(id),
+            ShardKey::Seal(prefix) => {
+                self.names_mut().seal_heard(prefix);
+                self.plans_mut().apply_new_seal(prefix);
+            }
+            ShardKey::Forecast(edition, _) => self.transport_mut().forecast_changed(edition),
+            ShardKey::File(file, _) => self.file_changed(file),
+            ShardKey::Omitted(_) => self.names_mut().omitted_heard(*key),
+            ShardKey::Forgotten(series) => self.names_mut().forgotten_changed(series),
+            ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
+            ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
+            ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
+            ShardKey::Pins(_)
+            | ShardKey::Profile(_)
+            | ShardKey::Troubles(_)
+            | ShardKey::OldPart(..) => {}
+            ShardKey::OldPanel(_) => {}
+        }
+    }
+
+    fn tasks_changed(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.acceptance_mut().count_votes(plan, tasks.clone());
+        self.plans_mut().void_skipped(plan, tasks.clone(), None);
+        self.acceptance_mut().review_results(plan, tasks.clone());
+        self.plans_mut().count_late_tasks(plan, tasks.clone());
+        self.plans_mut().note_orders(plan, tasks.clone());
+        self.names_mut().ask_for_new_results(plan, tasks.clone());
+        self.plans_mut().review_bids(plan, tasks.clone());
+        self.work_mut().review_duties(plan, tasks);
+    }
+}

@@ -1,0 +1,78 @@
+//! The nodes that a pack is to reach.
+//!
+//! A pack's label names only the homes that its maker knew of. So whoever has the pack adds the
+//! plan's present homes, and a new home gets whole packs without asking for them.
+
+use smallvec::SmallVec;
+
+use super::Storage;
+use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::ledger::copies::Arrived;
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+use crate::pack::Manifest;
+use crate::vault::PackSet;
+
+pub type Nodes = SmallVec<[NodeId; 4]>;
+
+impl Storage {
+    /// Every node that is to have the pack, absent or not: those on its label, and the present
+    /// homes of its plans.
+    pub fn addressees(&self, cx: &Context, manifest: &Manifest) -> Nodes {
+        let mut nodes = Nodes::from_slice(&manifest.label.to);
+        let stored = self.shelf.in_memory(manifest.id);
+        for plan in stored.map_or_else(|| manifest.plans(), |stored| stored.plans.clone()) {
+            for &home in cx.ledger.header(plan).iter().flat_map(|header| &header.homes) {
+                nodes.extend((!nodes.contains(&home)).then_some(home));
+            }
+        }
+        nodes
+    }
+
+    /// The nodes that the pack is bound for now, whether or not it has arrived there. With none,
+    /// it rests on its keepers until one is heard of again, or another takes over.
+    pub fn bound_for(&self, cx: &Context, manifest: &Manifest) -> Nodes {
+        let mut nodes = self.addressees(cx, manifest);
+        nodes.retain(|node| !cx.suspects.is_overdue(*node));
+        nodes
+    }
+}
+
+impl StorageMut<'_> {
+    pub(super) fn is_bound_here(&self, manifest: &Manifest) -> bool {
+        self.storage.addressees(self.cx, manifest).contains(&self.cx.me)
+    }
+
+    /// Sets the plan's results on their way to these new homes.
+    pub fn reroute(&mut self, plan: PlanId, homes: &[NodeId]) {
+        self.call_up_stowed(plan, homes);
+        let manifests = self.storage.shelf.packs().map(|stored| &stored.manifest);
+        let packs = manifests
+            .filter(|it| self.storage.addressees(self.cx, it).iter().any(|to| homes.contains(to)));
+        let packs: Vec<_> = packs.map(|manifest| manifest.id).collect();
+        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+    }
+
+    fn call_up_stowed(&mut self, id: PlanId, homes: &[NodeId]) {
+        let stowed = &self.storage.shelf.stowed;
+        let Some(known) = self.plans.get(&id).filter(|_| !stowed.inventory.packs.is_empty()) else {
+            return;
+        };
+        let tasks = known.plan.tasks_among(|prefix| stowed.vault.has_under(prefix));
+        let names = tasks.into_iter().flatten().map(|task| NameKey::of(&known.plan.name(task)));
+        let mut packs = PackSet::default();
+        packs.extend(names.flat_map(|name| stowed.packs_with(name)));
+        packs.iter().for_each(|pack| self.note_awaited(pack, homes));
+    }
+
+    /// A stowed pack is judged by its cell alone, so that must name the nodes that still await it.
+    /// While one of them is present, the pack takes its turns in memory as for a repair.
+    pub(super) fn note_awaited(&mut self, pack: PackId, by: &[NodeId]) {
+        for &node in by {
+            let cell = self.cx.ledger.pack(pack).filter(|_| !self.cx.is_retired(node));
+            if let Some(cell) = cell.filter(|it| !it.released && it.arrival(node).is_none()) {
+                self.cx.ledger.add_to_pack(pack, cell.report(node, Arrived::Lost));
+            }
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Acting on copy tokens: taking and retracting them, and knowing which packs must still travel.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::Storage;
+use super::shelf::Stored;
+use crate::fleet::{Fleet, Role};
+use crate::ids::{NameKey, NodeId, PackId};
+use crate::io::{Notice, Write};
+use crate::ledger::SeriesId;
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::runs::{Lattice, Shared};
+use crate::ledger::task::{Marks, TaskCell};
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+use crate::node::signals::Signal;
+use crate::pack::{Manifest, SharedManifest};
+use crate::policy::Usage;
+use crate::record::RecordKey;
+
+/// A full lander offers the duty for this many packs at a time: a few gigabytes.
+const SHED_PACKS: usize = 256;
+
+#[derive(Debug)]
+pub struct Custody {
+    /// The two highest roles in the fleet, highest first. Copies drain until they get there.
+    final_roles: [Role; 2],
+
+    /// Packs that some peer may need from this node.
+    pub outbound: BTreeSet<PackId>,
+    /// Packs that hold an input of many open tasks.
+    pub popular: BTreeSet<PackId>,
+    pub spare_bytes: u64,
+    pub undrained_bytes: u64,
+    /// Sealed results that may not be deleted yet.
+    pub stuck_result_bytes: u64,
+}
+
+impl Custody {
+    pub fn new(fleet: &Fleet) -> Self {
+        Self {
+            final_roles: final_roles(fleet, &[]),
+
+            outbound: BTreeSet::new(),
+            popular: BTreeSet::new(),
+            spare_bytes: 0,
+            undrained_bytes: 0,
+            stuck_result_bytes: 0,
+        }
+    }
+
+    /// Whether the pack's keepers are of the roles on which copies come to rest.
+    pub fn is_drained(&self, fleet: &Fleet, cell: &PackCell) -> bool {
+        let mut roles = cell.keepers().map(|keeper| fleet.role(keeper));
+        let (first, second) = (roles.next(), roles.next());
+        [first.max(second), first.min(second)] == self.final_roles.map(Some)
+    }
+
+    pub fn count_out(&mut self, stored: &Stored) {
+        self.count(stored, u64::saturating_sub);
+    }
+
+    fn count(&mut self, stored: &Stored, change: fn(u64, u64) -> u64) {
+        let bytes = stored.usage.bytes;
+        self.stuck_result_bytes =
+            change(self.stuck_result_bytes, bytes * u64::from(stored.stuck_result));
+        self.spare_bytes = change(self.spare_bytes, bytes * u64::from(stored.spare));
+        self.undrained_bytes = change(self.undrained_bytes, bytes * u64::from(stored.undrained));
+    }
+}
+
+fn final_roles(fleet: &Fleet, retired: &[NodeId]) -> [Role; 2] {
+    let serving = fleet.ids().filter(|node| !retired.contains(node));
+    let mut roles: Vec<Role> = serving.map(|node| fleet.role(node)).collect();
+    roles.sort_unstable_by(|a, b| b.cmp(a));
+    [0, 1].map(|rank| roles.get(rank).copied().unwrap_or(Role::Rover))
+}
+
+impl Storage {
+    /// Has a pack that many tasks read spread ahead of need.
+    pub fn note_popular(&mut self, cx: &mut Context, pack: PackId) {
+        if self.custody.popular.insert(pack) {
+            cx.signal(Signal::PackChanged(pack));
+        }
+    }
+}
+
+impl StorageMut<'_> {
+    /// Puts a whole, verified pack on the shelf.
+    pub fn shelve(&mut self, manifest: SharedManifest, take_token: bool) {
+        let (pack, items) = (manifest.id, manifest.items.len());
+        let bytes = self.cx.full_size(manifest.size());
+        self.storage.releases.consider(&manifest);
+        self.cx.signal(Signal::PackShelved(pack));
+        if self.is_bound_here(&manifest) {
+            let results = manifest.items.iter().filter_map(|item| item.lineage());
+            results.for_each(|lineage| self.cx.sync.take_plan(lineage.task.plan));
+        }
+        self.storage.shelf.insert(
+            manifest,
+            Usage { bytes, arrived: self.cx.now, ..Usage::default() },
+            false,
+        );
+        (0..items).for_each(|index| self.item_arrived(pack, index));
+        self.review_pack(pack, take_token);
+    }
+
+    /// Takes a pack off the shelf and the disk.
+    pub(super) fn unshelve(&mut self, pack: PackId) {
+        let Some(stored) = self.storage.shelf.remove(pack) else { return };
+        self.storage.custody.count_out(&stored);
+        self.storage.custody.outbound.remove(&pack);
+        self.storage.custody.popular.remove(&pack);
+        if !self.abandon_open(&stored.manifest) {
+            self.cx.write(Write::Delete(RecordKey::Pack(pack)));
+        }
+
+        self.cx.write(Write::DropPack(pack));
+        self.cx.signal(Signal::PackLeft(stored.manifest));
+    }
+
+    pub fn lose_pack(&mut self, pack: PackId) {
+        self.drop_partial(pack);
+        self.unshelve(pack);
+        self.packs_changed(SeriesId::of(pack), pack.seq..pack.seq.saturating_add(1));
+    }
+
+    pub fn packs_changed(&mut self, series: SeriesId, seqs: Range<u32>) {
+        let pack = |seq| PackId { start: series.start, seq };
+        let mut owed = Vec::new();
+        for (seqs, cell) in
+            self.cx.ledger.series(series).iter().flat_map(|runs| runs.within(seqs.clone()))
+        {
+            let arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
+            if !cell.released && (arrived || cell.kept_by(self.cx.me)) {
+                // The ledger says that these are here. After a wipe or a rollback they may not be.
+                for missing in seqs.map(pack).filter(|&pack| !self.storage.shelf.has(pack)) {
+                    owed.extend(cell.retract(self.cx.me).map(|fact| (missing, fact)));
+                    owed.extend(arrived.then(|| (missing, cell.report(self.cx.me, Arrived::Lost))));
+                }
+            }
+        }
+        owed.into_iter().for_each(|(pack, fact)| self.cx.ledger.add_to_pack(pack, fact));
+        self.stir_among(series.start, seqs.clone());
+        let stored: SmallVec<[_; 8]> = self.storage.shelf.packs_of(series.start, seqs).collect();
+        stored.into_iter().for_each(|pack| self.review_pack(pack, false));
+    }
+
+    /// Brings what this node says and believes about a stored pack in line with its tokens.
+    pub(super) fn review_pack(&mut self, pack: PackId, take_token: bool) {
+        self.storage.shelf.wake(pack);
+        let Some(stored) = self.storage.shelf.get(pack).filter(|stored| !stored.open) else {
+            return;
+        };
+        let manifest = stored.manifest.clone();
+        let cell = self.speak_for(&manifest, take_token);
+        let awaited =
+            self.storage.bound_for(self.cx, &manifest).iter().any(|&node| cell.awaited_by(node));
+
+        let makes_way = cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx);
+
+        let (me, custody) = (self.cx.me, &mut self.storage.custody);
+        let drained = custody.is_drained(&self.cx.fleet, &cell);
+        let role = self.cx.fleet.role(me);
+        let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
+        custody.count_out(stored);
+        stored.spare = self.cx.suspects.releases(&cell, me).is_some();
+        stored.stuck_result = !stored.spare && manifest.label.is_results();
+        stored.undrained = !cell.released && cell.kept_by(me) && (role == Role::Rover || !drained);
+        custody.count(stored, u64::saturating_add);
+        let newly_saved = cell.saved() && !std::mem::replace(&mut stored.saved, true);
+        let token = cell.top.iter().find(|token| token.node == me).map(|token| token.number);
+        let new_token = token.filter(|&number| stored.token.replace(number) != Some(number));
+
+        if cell.released {
+            custody.outbound.remove(&pack);
+            self.storage.releases.doom(pack);
+        } else if stored.undrained
+            || !drained
+            || awaited
+            || makes_way
+            || !self.cx.suspects.is_secure(&cell)
+            || self.cx.habits.flood
+        {
+            custody.outbound.insert(pack);
+            self.cx.signal(Signal::PackChanged(pack));
+        } else {
+            custody.outbound.remove(&pack);
+        }
+        if let Some(number) = new_token {
+            self.cx.notice(Notice::Keeps { pack, number });
+        }
+        if newly_saved {
+            self.mark_saved(&manifest);
+            self.cx.notice(Notice::Saved(manifest));
+        }
+    }
+
+    /// Takes a token and reports the pack's arrival, as far as either is called for.
+    fn speak_for(&mut self, manifest: &Manifest, take_token: bool) -> Shared<PackCell> {
+        let me = self.cx.me;
+        let cell = self.cx.ledger.pack(manifest.id).cloned();
+        let cell = cell.unwrap_or_else(|| Shared::new(PackCell::default()));
+        let mut facts = PackCell::default();
+        // A retired node cannot say that its copy is gone, so whoever has the pack says it.
+        let lost = cell.keepers().filter(|&keeper| keeper != me && self.cx.is_retired(keeper));
+        lost.filter_map(|keeper| cell.retract(keeper)).for_each(|fact| facts.join(&fact));
+        let calls = |cell: &PackCell| self.cx.suspects.calls_on(cell, me, &self.cx.fleet);
+        let is_secure = self.cx.suspects.is_secure(&cell);
+        let is_full = |keeper: NodeId| {
+            let load = self.transport.peers().get(&keeper).and_then(|peer| peer.load.as_ref());
+            self.cx.fleet.role(keeper) > Role::Rover && load.is_some_and(|it| it.room_bytes == 0)
+        };
+        let relieves = take_token && cell.keepers().any(is_full);
+        // A sender may ask for a token unaware that the duty has already drained past this role.
+        let drained_past = is_secure
+            && !relieves
+            && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
+        let is_called = calls(&cell) && (!is_secure || self.has_room_to_keep(manifest.id));
+        if is_called || take_token && !cell.kept_by(me) && !drained_past {
+            let rests_here =
+                self.cx.spec().role >= self.storage.custody.final_roles[1].max(Role::Lander);
+            // A tidy token would stay below that of a full lander, and so never free its copy.
+            facts.join(&if relieves {
+                cell.take(me)
+            } else {
+                cell.take_tidily(me, rests_here, |cell| !calls(cell))
+            });
+        }
+        if cell.arrival(me) != Some(Arrived::Here) && self.is_bound_here(manifest) {
+            facts.join(&cell.report(me, Arrived::Here));
+        }
+        if facts == PackCell::default() {
+            return cell;
+        }
+        self.cx.ledger.add_to_pack(manifest.id, facts);
+        self.cx.ledger.pack(manifest.id).cloned().unwrap_or(cell)
+    }
+
+    fn mark_saved(&mut self, manifest: &Manifest) {
+        let lineages = manifest.items.iter().filter_map(|item| item.lineage());
+        let mut results: Vec<_> = lineages.map(|lineage| (lineage.run, lineage.task)).collect();
+        // A node that only carries another basin's results leaves that to the nodes there.
+        results.retain(|(_, task)| self.cx.sync.takes_plan(task.plan));
+        results.sort_unstable();
+        for span in results.chunk_by(|(run, task), (same, next)| run == same && next.follows(*task))
+        {
+            let (run, first) = span[0];
+            let tasks = first.index..first.index.saturating_add(span.len() as u32);
+            let known = |cell: &TaskCell| cell.closed || cell.marked(run, Marks::SAVED);
+            if !self.cx.ledger.all_tasks(first.plan, tasks.clone(), known) {
+                self.cx.ledger.add_to_tasks(first.plan, tasks, TaskCell::run(run, 0, Marks::SAVED));
+            }
+        }
+    }
+
+    /// Offers its duties to others, while it needs their room for results.
+    pub(super) fn shed_duties(&mut self) {
+        if self.storage.is_crowded_out(self.cx) {
+            let in_memory = self.storage.shelf.packs().map(|stored| stored.manifest.id);
+            let packs = in_memory.chain(self.storage.shelf.stowed.inventory.packs.iter());
+            let is_kept =
+                |&pack: &PackId| self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(self.cx.me));
+            let packs: Vec<_> = packs.filter(is_kept).take(SHED_PACKS).collect();
+            packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+        }
+    }
+
+    pub fn review_every_pack(&mut self) {
+        self.stir_all();
+        let packs: Vec<_> = self.storage.shelf.packs().map(|stored| stored.manifest.id).collect();
+        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
+    }
+
+    fn item_key(&self, pack: PackId, index: usize) -> Option<NameKey> {
+        Some(NameKey::of(&self.storage.shelf.get(pack)?.manifest.items.get(index)?.name))
+    }
+
+    /// Makes an item of a stored pack known by its name.
+    pub(super) fn item_arrived(&mut self, pack: PackId, index: usize) {
+        let Some(name) = self.item_key(pack, index) else { return };
+        let place = self.storage.shelf.index(pack, index, name);
+        if self.names.requests().is_wanted(name, self.cx.me) {
+            let lineage = self.storage.shelf.item(place).lineage();
+            lineage.into_iter().for_each(|lineage| self.cx.sync.take_plan(lineage.task.plan));
+        }
+        self.cx.signal(Signal::ItemArrived(name, place));
+    }
+
+    /// Copies drain to the highest roles among the nodes that still serve.
+    pub fn note_retired(&mut self, retired: &[NodeId]) {
+        self.storage.custody.final_roles = final_roles(&self.cx.fleet, retired);
+    }
+}

@@ -1,0 +1,291 @@
+//! Which copies are deleted to make room, and in what order.
+
+use super::room::Tenant;
+use super::shelf::Stored;
+use crate::fleet::Role;
+use crate::ids::{NameKey, PackId};
+use crate::io::{Effect, Notice};
+use crate::ledger::copies::Arrived;
+use crate::ledger::task::{Marks, TaskCell};
+use crate::node::access::StorageMut;
+use crate::node::inspect::Chances;
+use crate::pack::{Item, Lineage, Manifest};
+use crate::policy::Usage;
+use crate::time::{MINUTE, Millis, SECOND};
+
+/// An eviction frees one part in this many extra, so that the shelf is not searched for every item.
+const EXTRA_SHARE: u64 = 50;
+/// A rover's memory follows the items on its shelf, so it caches no more than this many.
+const ROVER_ITEMS: usize = 30_000;
+
+/// Clients have this long to read a result that they were told of.
+const TIME_TO_READ: Millis = 10 * MINUTE;
+/// Room for raw data that has yet to come leaves only this long, in which the notice gets out.
+const TIME_TO_TELL: Millis = 5 * SECOND;
+
+/// How far an eviction goes among the copies that may be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Cached,
+    /// Also those that this node has a use for.
+    Needed,
+    /// Also those that a planner has pinned here.
+    Pinned,
+    /// Also results that clients may be about to read.
+    Announced,
+    /// Also those that were announced a moment ago, as all are by a start, but not in this step.
+    Told,
+    /// Also those that a running task has opened, and results whose notice has yet to leave.
+    InUse,
+}
+
+impl Tenant {
+    fn reach(self) -> Reach {
+        match self {
+            Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
+            Self::Repair | Self::Asked => Reach::Needed,
+            Self::Output => Reach::Pinned,
+            Self::Instrument => Reach::InUse,
+        }
+    }
+}
+
+impl StorageMut<'_> {
+    /// New bytes reach the disk before the node hears of them. So where the file system runs out
+    /// before the allowance does, their room has to be made ahead of time.
+    pub(super) fn clear_file_system(&mut self, file_system_bytes: u64) {
+        let ample =
+            self.storage.reserve(self.cx).clamp(file_system_bytes / 4, file_system_bytes / 2);
+        for (reach, free) in [
+            (Reach::Cached, ample),
+            (Reach::Needed, ample / 4),
+            (Reach::Pinned, ample / 4),
+            (Reach::Announced, ample / 16),
+        ] {
+            let short = |this: &Self| this.storage.shelf.used_bytes + free > file_system_bytes;
+            if short(self) {
+                self.evict_while(reach, short);
+            }
+        }
+    }
+
+    /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
+    pub(super) fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        if bytes > self.storage.room_for(self.cx, tenant) {
+            self.free_stowed_room(bytes);
+        }
+        let most = self.storage.room_for(self.cx, tenant);
+        if bytes > most {
+            return Err(most);
+        }
+        let short =
+            |this: &Self, bytes: u64| this.taken_bytes() + bytes > this.storage.capacity(this.cx);
+        if short(self, bytes) {
+            self.drop_partials_while(Self::is_needless, |this| short(this, bytes));
+        }
+        if short(self, bytes) {
+            let ample = bytes + self.storage.capacity(self.cx) / EXTRA_SHARE;
+            self.evict_while(Reach::Cached, |this| short(this, ample));
+        }
+        if short(self, bytes) {
+            self.drop_partials_while(|_, _| true, |this| short(this, bytes));
+        }
+        if tenant == Tenant::Instrument {
+            self.clear_for_instrument(|this| short(this, bytes));
+        }
+        // What this node has a use for comes back, so it must not go unless that makes the room.
+        let would_do = |this: &Self| {
+            let spares = this.spares(tenant.reach());
+            let within = spares.filter(|stored| this.is_within(tenant.reach(), stored));
+            let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
+            this.taken_bytes() - freed + bytes <= this.storage.capacity(this.cx)
+        };
+        if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
+            for reach in [Reach::Needed, Reach::Pinned] {
+                if short(self, bytes) && reach <= tenant.reach() {
+                    self.evict_while(reach, |this| short(this, bytes));
+                }
+            }
+        }
+        if short(self, bytes) {
+            Err(self.storage.capacity(self.cx).saturating_sub(self.taken_bytes()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
+    fn clear_for_instrument(&mut self, short: impl Fn(&Self) -> bool + Copy) {
+        for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told, Reach::InUse] {
+            match reach {
+                Reach::Needed => self.abandon_fetches_while(|it| it.is_cache, short),
+                Reach::InUse => self.abandon_fetches_while(|_| true, short),
+                _ => {}
+            }
+            if short(self) {
+                self.evict_while(reach, short);
+            }
+        }
+    }
+
+    /// Shrinks the cache if the disk has shrunk, or if the node knows too many names.
+    pub(super) fn trim(&mut self) {
+        self.free_stowed_room(0);
+        let over = |this: &Self| this.taken_bytes() > this.storage.capacity(this.cx);
+        // A copy that is being read, or may be about to be, can go soon. Pins wait for that.
+        let only_pins = |this: &Self| {
+            this.storage.shelf.packs().all(|stored| !stored.spare || this.is_pinned(stored))
+        };
+        for reach in [Reach::Cached, Reach::Needed, Reach::Pinned] {
+            if over(self) && (reach < Reach::Pinned || only_pins(self)) {
+                self.evict_while(reach, over);
+            }
+        }
+        if self.cx.spec().role == Role::Rover && self.storage.shelf.item_count > ROVER_ITEMS {
+            self.evict_while(Reach::Cached, |this| {
+                this.storage.shelf.item_count > ROVER_ITEMS / 10 * 8
+            });
+        }
+    }
+
+    /// Deletes the chosen packs that are only cached, and have lain unread for `age`.
+    pub fn evict_unused(&mut self, age: Millis, chosen: Vec<PackId>) {
+        let stored = chosen.into_iter().filter_map(|pack| self.storage.shelf.in_memory(pack));
+        let unused = stored.filter(|stored| {
+            let Usage { arrived, last_read, .. } = stored.usage;
+            stored.spare
+                && self.is_secure(stored)
+                && arrived.max(last_read) + age < self.cx.now
+                && !self.work.slots().reads(stored.manifest.id)
+                && !self.needs(stored)
+        });
+        let unused: Vec<_> = unused.map(|stored| stored.manifest.id).collect();
+        unused.into_iter().for_each(|pack| self.evict(pack));
+    }
+
+    /// Whether the pack has two keepers that are in touch, so that no repair will need this copy.
+    fn is_secure(&self, stored: &Stored) -> bool {
+        let cell = self.cx.ledger.pack(stored.manifest.id);
+        cell.is_some_and(|cell| self.cx.suspects.is_secure(cell))
+    }
+
+    fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
+        let policy = self.cx.policy.borrow();
+        let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
+        let mut spare: Vec<_> =
+            self.spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
+        drop(policy);
+        spare.sort_unstable();
+        for (_, pack) in spare {
+            if !pressed(self) {
+                break;
+            } else if self
+                .storage
+                .shelf
+                .get(pack)
+                .is_some_and(|stored| self.is_within(reach, stored))
+            {
+                self.evict(pack);
+            }
+        }
+    }
+
+    /// The copies that may be deleted, but for those whose readers this reach leaves alone.
+    fn spares(&self, reach: Reach) -> impl Iterator<Item = &Stored> {
+        let grace = match reach {
+            Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
+            Reach::Announced => TIME_TO_TELL,
+            Reach::Told | Reach::InUse => 0,
+        };
+        let is_in_use =
+            |pack| self.storage.disk.untold.contains(&pack) || self.work.slots().reads(pack);
+        self.storage.shelf.packs().filter(move |stored| {
+            stored.spare
+                && stored.announced.is_none_or(|at| at + grace <= self.cx.now)
+                && (reach == Reach::InUse || !is_in_use(stored.manifest.id))
+        })
+    }
+
+    fn is_within(&self, reach: Reach, stored: &Stored) -> bool {
+        match reach {
+            Reach::Cached => !self.needs(stored),
+            Reach::Needed => !self.is_pinned(stored),
+            Reach::Pinned | Reach::Announced | Reach::Told | Reach::InUse => true,
+        }
+    }
+
+    fn is_pinned(&self, stored: &Stored) -> bool {
+        stored
+            .manifest
+            .items
+            .iter()
+            .any(|item| self.names.requests().is_pinned(NameKey::of(&item.name)))
+    }
+
+    /// Whether this node has a use for a pack that it is allowed to delete.
+    pub(super) fn needs(&self, stored: &Stored) -> bool {
+        let manifest = &stored.manifest;
+        let own = manifest.id.start.node == self.cx.me;
+        let awaited = |&node: &_| {
+            node == self.cx.me
+                || own && self.cx.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
+        };
+        self.storage.addressees(self.cx, manifest).iter().any(awaited)
+            || own && self.has_yet_to_announce(manifest)
+            || self.is_pinned(stored)
+            || manifest.items.iter().any(|item| self.work.is_input_of_duty(self.plans, &item.name))
+    }
+
+    /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
+    /// a result is final only once it is both accepted and here, so such a pack must come back.
+    fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
+        manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
+            let is_open = |cell: &TaskCell| {
+                !cell.closed
+                    && !cell.marked(run, Marks::REFUSED)
+                    && !Chances::of(self.cx).deadlocked(cell)
+            };
+            // Nothing is announced before its plan is known.
+            if !self.plans.contains_key(&task.plan) {
+                return self.is_bound_here(manifest);
+            }
+            self.cx.ledger.task(task).is_none_or(|cell| is_open(cell))
+                && self.acceptance.is_awaited_here(self.cx, self.plans, task, manifest)
+        })
+    }
+
+    /// Takes back what the step in the making says of the pack's results. Tells whether it said anything.
+    fn take_back_notices(&mut self, manifest: &Manifest) -> bool {
+        let was_untold = self.storage.disk.untold.remove(&manifest.id);
+        if was_untold {
+            self.cx.step.effects.retain(|effect| match effect {
+                Effect::Notice(Notice::Final { task, .. } | Notice::Delivered { task, .. }) => {
+                    manifest.items.iter().all(|item| item.task() != Some(*task))
+                }
+                _ => true,
+            });
+        }
+        was_untold
+    }
+
+    /// The only place where a sound copy is deleted.
+    pub(super) fn evict(&mut self, pack: PackId) {
+        let Some(cell) = self.cx.ledger.pack(pack).cloned() else { return };
+        let Some(keepers) = self.cx.suspects.releases(&cell, self.cx.me) else { return };
+        let Some(manifest) = self.storage.shelf.get(pack).map(|it| it.manifest.clone()) else {
+            return;
+        };
+        let has_arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
+        // A maker reports no arrival of what it delivers to itself, unless it has to ask for it back.
+        let may_be_awaited = has_arrived || pack.start.node == self.cx.me;
+        if self.take_back_notices(&manifest)
+            || may_be_awaited && self.has_yet_to_announce(&manifest)
+        {
+            self.cx.ledger.add_to_pack(pack, cell.report(self.cx.me, Arrived::Lost));
+        } else if has_arrived {
+            self.cx.ledger.add_to_pack(pack, cell.report(self.cx.me, Arrived::Evicted));
+        }
+        self.cx.notice(Notice::Evicted { pack, keepers });
+        self.unshelve(pack);
+    }
+}

@@ -1,0 +1,315 @@
+//! The receiving end of a transfer.
+
+use super::packing::PACK_ITEMS;
+use super::room::Tenant;
+use crate::ids::{NameKey, NodeId, PackId};
+use crate::io::{Effect, Write};
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::task::Marks;
+use crate::node::access::StorageMut;
+use crate::node::names::TooLarge;
+use crate::node::signals::Signal;
+use crate::pack::{Lineage, Manifest, SharedManifest};
+use crate::record::{Record, RecordKey};
+use crate::time::{HOUR, Millis};
+use crate::wire::{Message, Outcome};
+
+/// A result that nobody here has asked for within this long of its delivery will not be asked for.
+const RESULT_PATIENCE: Millis = 2 * HOUR;
+
+/// A pack that has room set aside, and of which a part may be stored.
+#[derive(Debug)]
+pub struct Incoming {
+    manifest: SharedManifest,
+    /// At full scale.
+    pub bytes: u64,
+    /// The peer that it is being fetched from right now.
+    pub from: Option<NodeId>,
+    custody: bool,
+    /// It can be deleted as soon as it is here.
+    pub is_cache: bool,
+    /// When the fetch began, or when the last one ended.
+    since: Millis,
+    /// The peer that takes the fetch over, once the driver has stopped it.
+    next: Option<Source>,
+    /// Its room is taken, and its bytes go as soon as the driver has stopped the fetch.
+    is_abandoned: bool,
+}
+
+impl Incoming {
+    fn idle(manifest: SharedManifest, bytes: u64) -> Self {
+        let (from, custody, is_cache, since, next, is_abandoned) = Default::default();
+        Self { manifest, bytes, from, custody, is_cache, since, next, is_abandoned }
+    }
+}
+
+/// A peer that has consigned a pack, and its terms.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    pub peer: NodeId,
+    pub custody: bool,
+    pub repair: bool,
+    pub rank: u64,
+}
+
+impl StorageMut<'_> {
+    pub fn answer_offer(&mut self, peer: NodeId, packs: &[PackId]) {
+        let lacks = packs.iter().map(|&pack| !self.storage.shelf.has(pack)).collect();
+        self.cx.send(peer, Message::Lacks(lacks));
+    }
+
+    pub fn consigned(&mut self, source: Source, manifest: SharedManifest, cell: PackCell) {
+        self.cx.ledger.add_to_pack(manifest.id, cell);
+        self.take_up(source, manifest);
+    }
+
+    fn take_up(&mut self, source: Source, manifest: SharedManifest) {
+        let (Source { peer, custody, repair, rank }, pack) = (source, manifest.id);
+        let custody = custody && !self.would_crowd_instrument(&manifest);
+        if self.storage.shelf.stowed.has(pack) && self.storage.repairs.is_crowded() {
+            // Peers that repair the same loss in another order must not wake more than its share.
+            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
+        } else if self.storage.shelf.has(pack) {
+            self.review_pack(pack, custody);
+            return self.send_receipt(peer, pack);
+        }
+        let busy = self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.from.is_some());
+        let well_formed = (1..=PACK_ITEMS).contains(&manifest.items.len());
+        let released = self.cx.ledger.pack(pack).is_some_and(|cell| cell.released);
+        if busy && self.take_over_fetch(source, pack) {
+            return;
+        } else if busy || released || !well_formed {
+            return self.send_receipt(peer, pack);
+        }
+        let partial = self.storage.incoming.remove(&pack);
+        let bytes = self.cx.full_size(manifest.size());
+        let tenant = match self.tenant(&manifest, custody) {
+            Tenant::Guest if repair => Tenant::Repair,
+            tenant => tenant,
+        };
+        if self.make_room(bytes, tenant).is_err() {
+            self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
+            for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
+                self.cx.signal(Signal::TurnedAway(name, TooLarge { bytes, offered_by: peer }));
+            }
+            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
+        }
+        if partial.is_none() {
+            self.cx.write(Write::Put(Record::Partial(manifest.clone())));
+        }
+        self.cx.effect(Effect::Fetch(peer, manifest.clone(), rank));
+        let (from, is_cache) = (Some(peer), tenant == Tenant::Cache);
+        let idle = Incoming::idle(manifest, bytes);
+        self.storage
+            .incoming
+            .insert(pack, Incoming { from, custody, is_cache, since: self.cx.now, ..idle });
+    }
+
+    /// Stops a fetch that has taken far longer than `source` would need. Tells whether it did.
+    fn take_over_fetch(&mut self, source: Source, pack: PackId) -> bool {
+        let Incoming { from, bytes, since, next, .. } = self.storage.incoming[&pack];
+        let is_slow = self.cx.now - since > self.transport.patience(source.peer, bytes);
+        let Some(from) = from.filter(|&from| is_slow && next.is_none() && from != source.peer)
+        else {
+            return false;
+        };
+        self.storage.incoming.entry(pack).and_modify(|incoming| incoming.next = Some(source));
+        self.cx.effect(Effect::StopFetch(from, pack));
+        true
+    }
+
+    /// A token makes a copy that this node has, or asked for, impossible to delete. The peer judged
+    /// by the room that it last heard of, which other peers may have filled since.
+    fn would_crowd_instrument(&self, manifest: &Manifest) -> bool {
+        let is_own_copy =
+            self.storage.shelf.has(manifest.id) || self.tenant(manifest, true).is_own();
+        manifest.label.due.is_none()
+            && is_own_copy
+            && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
+    }
+
+    /// Whether these results were here before, and wait for nothing that this node could do with them.
+    /// Until they are accepted, they would only push out others that are in the same case.
+    fn can_wait_elsewhere(&self, manifest: &Manifest) -> bool {
+        let waits_for_votes = |&Lineage { task, run, .. }: &Lineage| {
+            let Some(known) = self.plans.plan_of(task) else { return true };
+            let cell = self.cx.ledger.task(task);
+            // It is the homes that compare runs, and check what they were built on.
+            if !known.header.homes.contains(&self.cx.me) {
+                return cell.is_none_or(|cell| !cell.closed);
+            }
+            let cell = cell.filter(|cell| !known.plan.block(task.index).verify && !cell.flagged());
+            cell.is_some_and(|cell| cell.marked(run, Marks::GROUNDED))
+        };
+        self.cx
+            .ledger
+            .pack(manifest.id)
+            .is_some_and(|c| c.arrival(self.cx.me) == Some(Arrived::Lost))
+            && manifest.items.iter().all(|item| item.lineage().is_some_and(waits_for_votes))
+    }
+
+    fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
+        let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
+        names.filter(|&name| self.names.requests().is_wanted(name, self.cx.me))
+    }
+
+    fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
+        let cell = self.cx.ledger.pack(manifest.id);
+        let sound = cell.is_some_and(|cell| self.cx.suspects.is_sound(cell));
+        // Results that were here and gave up their room would only push out others in turn.
+        let has_been_here = cell.is_some_and(|it| it.arrival(self.cx.me) == Some(Arrived::Evicted));
+        if self.is_bound_here(manifest) && !has_been_here && !self.can_wait_elsewhere(manifest) {
+            Tenant::Output
+        } else if self.wanted_names(manifest).next().is_some() {
+            Tenant::Asked
+        } else if sound && !custody {
+            Tenant::Cache
+        } else if manifest.label.is_results() {
+            Tenant::GuestResult
+        } else {
+            Tenant::Guest
+        }
+    }
+
+    pub fn fetched(&mut self, pack: PackId) {
+        if self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.is_abandoned) {
+            return self.drop_partial(pack);
+        }
+        let Some(Incoming { manifest, from, custody, next, .. }) =
+            self.storage.incoming.remove(&pack)
+        else {
+            return;
+        };
+        self.cx.write(Write::Delete(RecordKey::Partial(pack)));
+        self.cx.write(Write::Put(Record::Pack(manifest.clone())));
+        from.into_iter().for_each(|peer| self.cx.signal(Signal::PackFetched(peer, pack)));
+        if !self.tenant(&manifest, custody).is_own() {
+            self.note_relayed(&manifest);
+        }
+        self.shelve(manifest.clone(), custody);
+        from.into_iter().for_each(|peer| self.send_outcome(peer, pack, true));
+        next.into_iter().for_each(|source| self.take_up(source, manifest.clone()));
+    }
+
+    pub fn fetch_failed(&mut self, peer: NodeId, pack: PackId) {
+        if let Some(incoming) =
+            self.storage.incoming.get_mut(&pack).filter(|i| i.from == Some(peer))
+        {
+            if incoming.is_abandoned {
+                return self.drop_partial(pack);
+            }
+            (incoming.from, incoming.since) = (None, self.cx.now);
+            let next = incoming.next.take().map(|source| (source, incoming.manifest.clone()));
+            if self.transport.peers().contains_key(&peer) {
+                self.send_receipt(peer, pack);
+            }
+            next.into_iter().for_each(|(source, manifest)| self.take_up(source, manifest));
+        }
+    }
+
+    fn send_receipt(&mut self, peer: NodeId, pack: PackId) {
+        self.send_outcome(peer, pack, false);
+    }
+
+    fn send_outcome(&mut self, peer: NodeId, pack: PackId, fetched: bool) {
+        let cell = self.cx.ledger.pack(pack).filter(|_| self.storage.shelf.has(pack));
+        let stored = cell.map(|cell| Outcome::Stored { cell: PackCell::clone(cell), fetched });
+        let outcome = stored.unwrap_or(Outcome::NotNow);
+        self.cx.send(peer, Message::Receipt { pack, outcome });
+    }
+
+    pub fn suspend_fetches(&mut self, peer: NodeId) {
+        let mut cut = Vec::new();
+        for (&pack, incoming) in &mut self.storage.incoming {
+            incoming.next.take_if(|next| next.peer == peer);
+            cut.extend((incoming.from == Some(peer)).then_some(pack));
+        }
+        cut.into_iter().for_each(|pack| self.fetch_failed(peer, pack));
+    }
+
+    pub fn resume_partial(&mut self, manifest: SharedManifest) {
+        let (pack, bytes) = (manifest.id, self.cx.full_size(manifest.size()));
+        self.storage.incoming.insert(pack, Incoming::idle(manifest, bytes));
+    }
+
+    pub(super) fn drop_partial(&mut self, pack: PackId) {
+        if let Some(incoming) = self.storage.incoming.remove(&pack) {
+            self.cx.write(Write::Delete(RecordKey::Partial(pack)));
+            self.cx.write(Write::DropPack(pack));
+            let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
+            let linked: Vec<_> =
+                peers.filter(|peer| self.transport.peers().contains_key(peer)).collect();
+            linked.into_iter().for_each(|peer| self.send_receipt(peer, pack));
+        }
+    }
+
+    /// Whether the pack has come to rest without this node. Its part is then worth no more than cache.
+    pub(super) fn is_needless(&self, manifest: &Manifest) -> bool {
+        self.cx.ledger.pack(manifest.id).is_some_and(|cell| {
+            cell.released
+                || self.cx.suspects.is_secure(cell)
+                    && self.storage.custody.is_drained(&self.cx.fleet, cell)
+                    && !self
+                        .storage
+                        .addressees(self.cx, manifest)
+                        .iter()
+                        .any(|&node| cell.awaited_by(node))
+                    && self.wanted_names(manifest).next().is_none()
+        })
+    }
+
+    /// Time alone never costs a part that is of use, because the next contact may be days away.
+    /// Needless raw data is given long too, since it may be coming as a shared input.
+    pub(super) fn drop_needless_partials(&mut self) {
+        let is_stale = |incoming: &&Incoming| {
+            let is_results = incoming.manifest.label.is_results();
+            let patience = if is_results { RESULT_PATIENCE } else { self.cx.fleet.silence };
+            incoming.from.is_none()
+                && self.cx.now - incoming.since >= patience
+                && self.is_needless(&incoming.manifest)
+        };
+        let stale = self.storage.incoming.values().filter(is_stale);
+        let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
+        packs.into_iter().for_each(|pack| self.drop_partial(pack));
+    }
+
+    /// Takes the room of the chosen packs that peers are sending, the latest to begin first. Each stays
+    /// on the list until the driver answers, so that its answer cannot be taken for a later fetch's.
+    pub(super) fn abandon_fetches_while(
+        &mut self,
+        chosen: impl Fn(&Incoming) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) {
+        while pressed(self)
+            && let Some((peer, incoming)) = (self.storage.incoming.values_mut())
+                .filter(|it| !it.is_abandoned && chosen(it))
+                .filter_map(|it| Some((it.from?, it)))
+                .max_by_key(|(_, it)| it.since)
+        {
+            (incoming.bytes, incoming.is_abandoned) = (0, true);
+            let pack = incoming.manifest.id;
+            self.cx.effect(Effect::StopFetch(peer, pack));
+        }
+    }
+
+    /// Gives up the chosen partial packs that no peer is sending, the longest idle first.
+    pub(super) fn drop_partials_while(
+        &mut self,
+        chosen: impl Fn(&Self, &Manifest) -> bool,
+        pressed: impl Fn(&Self) -> bool,
+    ) {
+        let idle = self
+            .storage
+            .incoming
+            .values()
+            .filter(|it| it.from.is_none() && chosen(self, &it.manifest));
+        let mut packs: Vec<_> = idle.map(|it| (it.since, it.manifest.id)).collect();
+        packs.sort_unstable();
+        for (_, pack) in packs {
+            if !pressed(self) {
+                break;
+            }
+            self.drop_partial(pack);
+        }
+    }
+}

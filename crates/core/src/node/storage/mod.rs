@@ -1,0 +1,82 @@
+//! Storage: the packs on this node's disk, their copy tokens, and the room for more.
+
+mod addressees;
+mod custody;
+mod eviction;
+mod intake;
+mod invariants;
+mod packing;
+mod reading;
+mod relayed;
+mod released;
+mod releases;
+mod repairs;
+mod room;
+mod shelf;
+mod shortage;
+mod stowed;
+mod stowing;
+
+use std::collections::BTreeMap;
+
+pub use self::addressees::Nodes;
+use self::custody::Custody;
+use self::intake::Incoming;
+pub use self::intake::Source;
+pub use self::packing::Leftover;
+use self::packing::Packing;
+use self::relayed::Relayed;
+use self::releases::Releases;
+use self::repairs::Repairs;
+use self::room::Disk;
+pub use self::room::Tenant;
+use self::shelf::Shelf;
+pub use self::shelf::{NameChange, Place, Stored};
+pub use self::shortage::Shortage;
+use self::stowing::Stowing;
+use crate::ids::PackId;
+use crate::io::Boot;
+
+pub struct Storage {
+    shelf: Shelf,
+    stowing: Stowing,
+    repairs: Repairs,
+    packing: Packing,
+    custody: Custody,
+    incoming: BTreeMap<PackId, Incoming>,
+    relayed: Relayed,
+    disk: Disk,
+    releases: Releases,
+}
+
+impl Storage {
+    pub fn new(boot: &Boot) -> Self {
+        Self {
+            shelf: Shelf::new(boot.vault.clone(), boot.data_scale),
+            stowing: Stowing::default(),
+            repairs: Repairs::default(),
+            packing: Packing::default(),
+            custody: Custody::new(&boot.fleet),
+            incoming: BTreeMap::new(),
+            relayed: Relayed::new(),
+            disk: Disk::default(),
+            releases: Releases::default(),
+        }
+    }
+
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
+    }
+
+    pub fn custody(&self) -> &Custody {
+        &self.custody
+    }
+
+    pub fn incoming(&self) -> &BTreeMap<PackId, Incoming> {
+        &self.incoming
+    }
+
+    pub fn releases(&self) -> &Releases {
+        &self.releases
+    }
+}

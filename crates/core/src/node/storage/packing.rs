@@ -1,0 +1,259 @@
+//! Putting new datasets into packs, and sealing the packs so that they can travel.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::room::Tenant;
+use crate::ids::{NameKey, NodeId, PackId};
+use crate::io::{Effect, Refusal, Staged, Write};
+use crate::node::access::StorageMut;
+use crate::node::names::EarlierBytes;
+use crate::node::plans::check_priority;
+use crate::node::signals::Signal;
+use crate::pack::{Blob, Item, Label, Manifest, Origin};
+use crate::plan::check_name;
+use crate::policy;
+use crate::policy::Usage;
+use crate::record::{Record, RecordKey};
+use crate::time::Millis;
+
+pub const PACK_ITEMS: usize = 512;
+/// A manifest travels in one message, ahead of which nothing can pass, and lists each result's inputs.
+const PACK_INPUTS: usize = 8_192;
+
+#[derive(Debug, Default)]
+pub struct Packing {
+    open: BTreeMap<Stream, PackId>,
+    /// When each open pack must be sealed if a peer is in reach, however busy this node is.
+    seal_by: BTreeMap<Stream, Millis>,
+    /// For raw data, and for results.
+    next_seqs: [u32; 2],
+}
+
+/// Datasets that go the same way, and so can share a pack.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stream {
+    Raw { priority: u8 },
+    Results { to: Vec<NodeId>, grade: u64 },
+}
+
+/// An item of a pack that an earlier start left open.
+pub struct Leftover {
+    pub pack: PackId,
+    pub index: u32,
+    pub label: Label,
+    pub item: Item,
+}
+
+impl StorageMut<'_> {
+    pub fn put(
+        &mut self,
+        name: String,
+        bytes: Staged,
+        blob: Blob,
+        priority: u8,
+        attributes: Vec<(String, String)>,
+    ) -> Result<(), Refusal> {
+        let is_new = self.admit_raw(&name, blob, priority);
+        if is_new == Ok(true) {
+            let origin = Origin::Raw { attributes: attributes.into() };
+            let label = Label { to: Vec::new(), priority, due: None };
+            self.append(Item { name: name.into(), blob, origin }, label, bytes);
+        } else {
+            self.cx.effect(Effect::Discard(bytes));
+        }
+        is_new.map(drop)
+    }
+
+    /// Makes room for a raw dataset, or finds that the same bytes are here already.
+    fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<bool, Refusal> {
+        check_name(name)?;
+        check_priority(priority)?;
+        let key = NameKey::of(name);
+        match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
+            Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
+            Some(_) if !self.has_only_released_copies(name) => return Ok(false),
+            Some(_) if self.plans.producer_of(name).is_some() => return Ok(false),
+            Some(_) => {}
+            None if self.plans.producer_of(name).is_some()
+                || self.names.rolls().contradict(key, blob.hash)
+                || self.names.seals().departed.had(name, blob.hash)
+                    == Some(EarlierBytes::Other) =>
+            {
+                return Err(Refusal::NameTaken(name.into()));
+            }
+            None => {}
+        }
+        if let Some(prefix) = self.lookup().sealed_out(name) {
+            return Err(Refusal::Sealed { name: name.into(), prefix: prefix.into() });
+        }
+        let needed = self.cx.full_size(blob.size);
+        match self.make_room(needed, Tenant::Instrument) {
+            Ok(()) => Ok(true),
+            Err(free) => Err(Refusal::Full { name: name.into(), needed, free }),
+        }
+    }
+
+    /// Adds a dataset that was made here to the open pack of its stream.
+    pub fn append(&mut self, item: Item, label: Label, bytes: Staged) {
+        let size = self.cx.full_size(item.blob.size);
+        let policy::Packing { grade, limit, patience } =
+            self.cx.policy.borrow_mut().pack(&self.summary().view(), &label, size);
+        let stream = match label.is_results() {
+            true => Stream::Results { to: label.to.clone(), grade },
+            false => Stream::Raw { priority: label.priority },
+        };
+        let inputs = |item: &Item| item.lineage().map_or(0, |lineage| lineage.inputs.len());
+        // No result has enough for the others' to matter, unless it has more than its share.
+        let is_wide = inputs(&item) > PACK_INPUTS / PACK_ITEMS;
+        if size >= limit || inputs(&item) >= PACK_INPUTS {
+            self.seal(&stream);
+        }
+        let pack = self.open_pack(&stream, &label);
+        let blob = item.blob;
+        let (index, offset) = self.storage.shelf.append(pack, item.clone(), size);
+        let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
+        Arc::make_mut(&mut stored.manifest).label.hasten(&label);
+        let full = stored.usage.bytes >= limit
+            || index + 1 == PACK_ITEMS
+            || is_wide && stored.manifest.items.iter().map(inputs).sum::<usize>() >= PACK_INPUTS;
+        let urgent = label.is_urgent_raw() && !self.transport.peers().is_empty();
+
+        self.cx.write(Write::Append { pack, offset, bytes, blob });
+        self.cx.write(Write::Put(Record::OpenItem {
+            pack,
+            index: index as u32,
+            offset,
+            label,
+            item,
+        }));
+        self.item_arrived(pack, index);
+        if full || urgent {
+            self.seal(&stream);
+        } else if let Some(patience) = patience {
+            self.storage
+                .packing
+                .seal_by
+                .entry(stream)
+                .or_insert(self.cx.now.saturating_add(patience));
+        }
+    }
+
+    /// Results have destinations and raw data has none, so their cells never come to be equal.
+    /// Numbered apart, each kind settles into long runs.
+    fn new_pack_id(&mut self, label: &Label) -> PackId {
+        let of_results = label.is_results();
+        let start = if of_results { self.cx.start.twin() } else { self.cx.start };
+        let next = &mut self.storage.packing.next_seqs[usize::from(of_results)];
+        PackId { start, seq: std::mem::replace(next, *next + 1) }
+    }
+
+    fn open_pack(&mut self, stream: &Stream, label: &Label) -> PackId {
+        if let Some(&pack) = self.storage.packing.open.get(stream) {
+            return pack;
+        }
+        let id = self.new_pack_id(label);
+        let manifest = Manifest { id, label: label.clone(), items: Vec::new() };
+        self.storage.shelf.insert(
+            Arc::new(manifest),
+            Usage { arrived: self.cx.now, ..Usage::default() },
+            true,
+        );
+        self.storage.packing.open.insert(stream.clone(), id);
+        id
+    }
+
+    fn seal(&mut self, stream: &Stream) {
+        self.storage.packing.seal_by.remove(stream);
+        let Some(pack) = self.storage.packing.open.remove(stream) else { return };
+        let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
+        stored.open = false;
+        Arc::make_mut(&mut stored.manifest).items.shrink_to_fit();
+        let manifest = stored.manifest.clone();
+        self.delete_open_items(pack, 0..manifest.items.len() as u32);
+        self.cx.signal(Signal::PackSealed(manifest.clone()));
+        self.cx.write(Write::Put(Record::Pack(manifest)));
+        self.review_pack(pack, true);
+    }
+
+    pub fn seal_all(&mut self) {
+        let streams: Vec<_> = self.storage.packing.open.keys().cloned().collect();
+        streams.iter().for_each(|stream| self.seal(stream));
+    }
+
+    /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
+    pub fn seal_in_time(&mut self) {
+        let waiting = !self.storage.packing.open.is_empty() && !self.transport.peers().is_empty();
+        // A node that has asked for a dataset may be idle until it comes.
+        let is_wanted =
+            |&pack: &PackId| self.names.requests().wanters(pack).iter().any(|&n| n != self.cx.me);
+        let wanted = self.storage.packing.open.values().any(is_wanted);
+        if waiting && (wanted || self.cx.is_due(self.cx.pace.seal.ready_at(self.work.is_busy()))) {
+            self.cx.pace.seal.spend(self.cx.now);
+            self.seal_all();
+        } else if waiting {
+            let due = self.storage.packing.seal_by.iter().filter(|&(_, &by)| by <= self.cx.now);
+            let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
+            due.iter().for_each(|stream| self.seal(stream));
+            self.cx.is_due(
+                self.storage.packing.seal_by.values().copied().min().unwrap_or(Millis::MAX),
+            );
+        }
+    }
+
+    /// Forgets a pack that was lost while open. Tells whether it was open.
+    pub(super) fn abandon_open(&mut self, manifest: &Manifest) -> bool {
+        let before = self.storage.packing.open.len();
+        self.storage.packing.open.retain(|_, pack| *pack != manifest.id);
+        let was_open = self.storage.packing.open.len() < before;
+        if was_open {
+            self.delete_open_items(manifest.id, 0..manifest.items.len() as u32);
+        }
+        was_open
+    }
+
+    fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {
+        indices.for_each(|index| self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index))));
+    }
+
+    /// Seals the packs that an earlier start left open, given their items in order. Each gets a
+    /// new id: if this disk is old, the pack may since have grown and travelled under its first.
+    pub fn seal_leftovers(&mut self, leftovers: Vec<Leftover>) {
+        for leftovers in leftovers.chunk_by(|a, b| a.pack == b.pack) {
+            let (old, mut label) = (leftovers[0].pack, leftovers[0].label.clone());
+            leftovers.iter().for_each(|left| label.hasten(&left.label));
+            self.delete_open_items(old, leftovers.iter().map(|left| left.index));
+            // Damage to the store can leave a gap, past which the offsets are unknown.
+            let whole = leftovers.iter().zip(0..).take_while(|(left, index)| left.index == *index);
+            let items: Vec<Item> = whole.map(|(left, _)| left.item.clone()).collect();
+            if self.storage.shelf.has(old) {
+                continue;
+            } else if items.is_empty() {
+                self.cx.write(Write::DropPack(old));
+                continue;
+            }
+            let manifest = Arc::new(Manifest { id: self.new_pack_id(&label), label, items });
+            self.cx.write(Write::Rename { from: old, to: manifest.id });
+            self.cx.write(Write::Put(Record::Pack(manifest.clone())));
+            self.cx.signal(Signal::PackSealed(manifest.clone()));
+            self.shelve(manifest, true);
+        }
+    }
+
+    /// Moves an intact item out of a rotten pack.
+    pub fn salvage(&mut self, pack: PackId, index: u32, bytes: Staged) {
+        self.seal_if_open(pack);
+        let manifest = self.storage.shelf.get(pack).map(|stored| stored.manifest.clone());
+        match manifest.as_ref().and_then(|m| Some((m.items.get(index as usize)?, &m.label))) {
+            Some((item, label)) => self.append(item.clone(), label.clone(), bytes),
+            None => self.cx.effect(Effect::Discard(bytes)),
+        }
+    }
+
+    fn seal_if_open(&mut self, pack: PackId) {
+        let stream = self.storage.packing.open.iter().find(|(_, open)| **open == pack);
+        if let Some(stream) = stream.map(|(stream, _)| stream.clone()) {
+            self.seal(&stream);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The releases that a node has heard of, by the names that they match.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::ids::{NameKey, PackId};
+use crate::ledger::decrees::{ExactRelease, Horizon, Release, ReleaseId};
+use crate::ledger::runs::Shared;
+use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::node::work::logged_task;
+use crate::planted::Bug;
+
+/// A release builds on an earlier one if that leaves at most one in this many of its horizon's starts.
+const ADDED_SHARE: usize = 3;
+
+#[derive(Debug, Default)]
+pub struct Released {
+    by_prefix: FxHashMap<String, SmallVec<[Entry; 1]>>,
+    prefix_lengths: BTreeSet<usize>,
+    by_name: FxHashMap<NameKey, SmallVec<[Entry; 1]>>,
+    /// The releases with a whole horizon.
+    bases: BTreeMap<ReleaseId, Shared<ExactRelease>>,
+    /// Releases that came before their base.
+    early: Vec<Shared<ExactRelease>>,
+}
+
+/// A release, and the one that it builds on.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    own: Shared<ExactRelease>,
+    base: Option<Shared<ExactRelease>>,
+}
+
+impl Entry {
+    pub fn release(&self) -> &Release {
+        &self.own.release
+    }
+
+    fn covers(&self, pack: PackId) -> bool {
+        let mut parts = [&self.own].into_iter().chain(&self.base);
+        parts.any(|part| part.release.spans(pack))
+            && (self.own.had_heard_of(pack) || Bug::ReleaseUnheard.is_planted())
+    }
+}
+
+/// A release of no names yet, that covers the packs in this ledger. It leaves out the starts whose
+/// packs are all released.
+pub fn of_known_packs(ledger: &Ledger) -> ExactRelease {
+    let (mut known, mut kept) = (Vec::new(), BTreeSet::new());
+    let unfolded = ledger.shards().map(|(key, shard)| (key, shard.clone()));
+    for (key, shard) in unfolded.chain(ledger.folded_since(0)) {
+        if let (ShardKey::Packs(series), Shard::Packs(runs)) = (key, shard) {
+            known.extend(runs.iter().map(|(seqs, _)| (series.start, seqs.start, seqs.end)));
+            kept.extend(runs.iter().any(|(_, cell)| !cell.released).then_some(series.start));
+        }
+    }
+    known.retain(|(start, ..)| kept.contains(start));
+    known.sort_unstable();
+    let mut exact = ExactRelease::default();
+    for (start, first, end) in known {
+        let reached = exact.release.horizon.entry(start).or_default();
+        if *reached < first {
+            exact.unheard.push([*reached, first - 1].map(|seq| PackId { start, seq }));
+        }
+        *reached = end.max(*reached);
+    }
+    exact
+}
+
+impl Released {
+    /// Gives the releases that this shard brings into force.
+    pub fn hear(&mut self, id: ReleaseId, shard: &Shard) -> Vec<Entry> {
+        let names_only = |old: &Release| {
+            let release = Release { horizon: Horizon::new(), ..old.clone() };
+            Shared::new(ExactRelease { release, ..ExactRelease::default() })
+        };
+        self.early.push(match shard {
+            Shard::ExactRelease(exact) => {
+                self.bases.extend(exact.base.is_none().then(|| (id, exact.clone())));
+                exact.clone()
+            }
+            Shard::Release(old) => names_only(old),
+            Shard::Sequel(old) => names_only(&old.release),
+            _ => return Vec::new(),
+        });
+        let bases = &self.bases;
+        let whole =
+            self.early.extract_if(.., |it| it.base.is_none_or(|id| bases.contains_key(&id)));
+        let entries: Vec<_> =
+            whole.map(|own| Entry { base: own.base.map(|id| bases[&id].clone()), own }).collect();
+        for entry in &entries {
+            for prefix in &entry.release().prefixes {
+                self.prefix_lengths.insert(prefix.len());
+                self.by_prefix.entry(prefix.clone()).or_default().push(entry.clone());
+            }
+            for &name in &entry.release().names {
+                self.by_name.entry(name).or_default().push(entry.clone());
+            }
+        }
+        entries
+    }
+
+    /// The shard for a new release. It builds on the nearest known one, if that is much smaller.
+    pub fn shard_for(&self, mut exact: ExactRelease) -> Shard {
+        let whole = &exact.release.horizon;
+        let advances =
+            self.bases.iter().filter_map(|(&id, it)| Some((id, it.release.advance_to(whole)?)));
+        if let Some((base, added)) = advances.min_by_key(|(_, added)| added.len())
+            && added.len() * ADDED_SHARE <= whole.len()
+        {
+            (exact.base, exact.release.horizon) = (Some(base), added);
+        }
+        Shard::ExactRelease(Shared::new(exact))
+    }
+
+    pub fn prefixes(&self) -> impl Iterator<Item = &String> {
+        self.by_prefix.keys()
+    }
+
+    /// Whether a release matches the name, whichever packs it covers.
+    pub fn matches(&self, name: &str) -> bool {
+        self.of(name).next().is_some()
+    }
+
+    /// A failed run's log goes with its task.
+    pub fn covers(&self, name: &str, pack: PackId) -> bool {
+        self.of(logged_task(name).unwrap_or(name)).any(|entry| entry.covers(pack))
+    }
+
+    fn of(&self, name: &str) -> impl Iterator<Item = &Entry> {
+        let prefixes = self.prefix_lengths.iter().filter_map(|&length| name.get(..length));
+        let by_prefix = prefixes.filter_map(|prefix| self.by_prefix.get(prefix));
+        by_prefix.chain(self.by_name.get(&NameKey::of(name))).flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{NodeId, StartId};
+    use crate::ledger::copies::PackCell;
+    use crate::ledger::decrees::Sequel;
+
+    fn pack(seq: u32) -> PackId {
+        PackId { start: StartId { node: NodeId(0), nonce: [1; 6] }, seq }
+    }
+
+    fn covered(released: &Released) -> Vec<u32> {
+        (0..400).filter(|&seq| released.covers("raw/x", pack(seq))).collect()
+    }
+
+    fn release_of(heard: &[u32]) -> ExactRelease {
+        let mut ledger = Ledger::default();
+        for &seq in heard {
+            ledger.add_to_pack(pack(seq), PackCell::default().take(NodeId(0)));
+        }
+        let mut exact = of_known_packs(&ledger);
+        exact.release.prefixes.push("raw/".into());
+        exact
+    }
+
+    #[test]
+    fn a_release_covers_exactly_the_packs_that_its_node_had_heard_of() {
+        for heard in [&[][..], &[0], &[1], &[0, 1, 3, 127, 128, 300], &[129, 131]] {
+            let mut released = Released::default();
+            released.hear([0; 8], &released.shard_for(release_of(heard)));
+            assert_eq!(covered(&released), heard);
+        }
+    }
+
+    #[test]
+    fn a_release_of_an_earlier_disk_format_covers_no_pack() {
+        let release = release_of(&[1]).release;
+        let sequel = Sequel { base: [0; 8], release: release.clone() };
+        let mut released = Released::default();
+        released.hear([0; 8], &Shard::Release(Shared::new(release)));
+        released.hear([1; 8], &Shard::Sequel(Shared::new(sequel)));
+        assert!(released.matches("raw/x"));
+        assert_eq!(covered(&released), []);
+    }
+}

@@ -1,0 +1,316 @@
+//! Letting go of data that planners no longer need.
+//!
+//! A release names datasets, but copy tokens belong to packs. So a keeper that finds all of a
+//! pack released, and nothing that still needs it, says so in the pack's tokens. That fact
+//! overrides every other about the pack, so no copy that turns up later is ever kept again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::released::{Released, of_known_packs};
+use super::shelf::Stored;
+use crate::fleet::Role;
+use crate::ids::{NameKey, PackId};
+use crate::io::Refusal;
+use crate::ledger::ShardKey;
+use crate::ledger::copies::PackCell;
+use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
+use crate::node::access::StorageMut;
+use crate::node::work::LOGS;
+use crate::pack::{Item, Manifest, Origin};
+use crate::plan::{Plan, check_name, check_prefix};
+use crate::time::{Millis, SECOND};
+use crate::vault::PackSet;
+
+/// The most names in one shard: 24 kB.
+const SHARD_NAMES: usize = 2_000;
+/// Releases come in bursts, and each search of the shelf serves all that came before it.
+const GATHERING: Millis = 5 * SECOND;
+/// Stowed packs are judged where they lie, this many items a turn. Each item that goes rewrites a
+/// page of the index, and no commit should be long.
+const TURN_ITEMS: usize = 500;
+/// A turn also reads this many names from the index.
+const TURN_NAMES: usize = 5_000;
+
+#[derive(Debug, Default)]
+pub struct Releases {
+    pub known: Released,
+    /// A release came since the shelf was last searched.
+    stale: bool,
+    /// Packs in memory of which every item is released.
+    pending: BTreeSet<PackId>,
+    /// The prefixes under which to look for stowed packs, each with the name to go on from.
+    unsearched: BTreeMap<String, Box<str>>,
+    /// Stowed packs that wait for their turn, and those that could not go when it came.
+    unjudged: PackSet,
+    held_back: PackSet,
+    /// When, on the local clock, to act on news. All else waits for the chores.
+    due: Option<Millis>,
+    has_news: bool,
+    /// A pack that has arrived since then is not yet in a step that the driver has.
+    last_poll: Millis,
+}
+
+impl Releases {
+    /// Warns of a plan that reads under a released prefix.
+    pub fn warning(&self, plan: &Plan) -> Option<String> {
+        let read = self.known.prefixes().filter(|prefix| plan.input_under(prefix).is_some());
+        read.min().map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
+    }
+
+    fn covers_all(&self, manifest: &Manifest) -> bool {
+        manifest.items.iter().all(|item| self.known.covers(&item.name, manifest.id))
+    }
+
+    /// Notes a stored pack if all of it is released.
+    pub fn consider(&mut self, manifest: &Manifest) {
+        if self.covers_all(manifest) {
+            self.pending.insert(manifest.id);
+        }
+    }
+
+    /// The same, to be acted on without waiting for the chores.
+    pub fn consider_soon(&mut self, manifest: &Manifest) {
+        self.consider(manifest);
+        self.has_news |= self.pending.contains(&manifest.id);
+    }
+
+    /// The search of the shelf that is due would no longer find the pack.
+    pub fn note_stowed(&mut self, pack: PackId) {
+        if self.pending.remove(&pack) || self.stale {
+            self.held_back.insert(pack);
+        }
+    }
+
+    pub fn judge_stowed(&mut self, pack: PackId) {
+        self.unjudged.insert(pack);
+    }
+
+    /// Gives the stowed packs that were held back another turn, once all others have had theirs.
+    pub fn retry_stowed(&mut self) {
+        if self.unjudged.is_empty() {
+            self.unjudged = std::mem::take(&mut self.held_back);
+        }
+    }
+
+    /// Notes a stored pack whose tokens say that it is released.
+    pub fn doom(&mut self, pack: PackId) {
+        self.pending.insert(pack);
+        self.has_news = true;
+    }
+}
+
+impl StorageMut<'_> {
+    /// Cuts a planner's release into shards, which are to be published in turn.
+    pub fn draft_release(
+        &mut self,
+        prefixes: Vec<String>,
+        names: &[String],
+    ) -> Result<Vec<ExactRelease>, Refusal> {
+        prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
+        names.iter().try_for_each(|name| check_name(name))?;
+        self.seal_all();
+        let known = of_known_packs(&self.cx.ledger);
+        let named = names.chunks(SHARD_NAMES).map(|names| Release {
+            names: names.iter().map(|name| NameKey::of(name)).collect(),
+            ..Release::default()
+        });
+        let prefixed = (!prefixes.is_empty()).then(|| Release { prefixes, ..Release::default() });
+        let exact = |release: Release| {
+            let release = Release { horizon: known.release.horizon.clone(), ..release };
+            ExactRelease { base: None, release, unheard: known.unheard.clone() }
+        };
+        Ok(named.chain(prefixed).map(exact).collect())
+    }
+
+    pub fn publish_release(&mut self, exact: ExactRelease) {
+        let shard = self.storage.releases.known.shard_for(exact);
+        self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
+    }
+
+    /// Whether every copy of the name that is here is due to be deleted. The same bytes must then be
+    /// stored anew if they are put again.
+    pub(super) fn has_only_released_copies(&self, name: &str) -> bool {
+        self.storage.shelf.usable(NameKey::of(name)).all(|place| {
+            let pack = self.storage.shelf.pack_at(place).manifest.id;
+            self.storage.releases.known.covers(name, pack)
+                || self.cx.ledger.pack(pack).is_some_and(|cell| cell.released)
+        })
+    }
+
+    pub fn release_heard(&mut self, id: ReleaseId) {
+        let Some(shard) = self.cx.ledger.shard(ShardKey::Release(id)) else { return };
+        let (index, stowed) = (&mut self.storage.releases, &self.storage.shelf.stowed);
+        for entry in index.known.hear(id, &shard) {
+            (index.stale, index.has_news) = (true, true);
+            if !stowed.inventory.packs.is_empty() {
+                let Release { prefixes, names, .. } = entry.release();
+                let prefixes = prefixes.iter().map(String::as_str).chain([LOGS]);
+                index.unsearched.extend(prefixes.map(|prefix| (prefix.into(), "".into())));
+                index.unjudged.extend(names.iter().flat_map(|&name| stowed.packs_with(name)));
+            }
+        }
+    }
+
+    pub fn let_go_in_time(&mut self) {
+        if self.storage.releases.due.is_some_and(|due| due <= self.cx.now) {
+            self.storage.releases.due = None;
+            self.let_go();
+            self.search_stowed();
+            self.let_go_of_stowed();
+        }
+        let Releases { has_news, unsearched, unjudged, due, .. } = &mut self.storage.releases;
+        if std::mem::take(has_news) || !unsearched.is_empty() || !unjudged.is_empty() {
+            due.get_or_insert(self.cx.now + GATHERING);
+        }
+        if let Some(due) = *due {
+            self.cx.is_due(due);
+        }
+        self.storage.releases.last_poll = self.cx.now;
+    }
+
+    /// Marks the packs in memory that may go, and deletes those that are marked.
+    pub fn let_go(&mut self) {
+        if std::mem::take(&mut self.storage.releases.stale) {
+            let sealed = self.storage.shelf.packs().filter(|stored| !stored.open);
+            sealed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
+        }
+        self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
+        if !self.storage.releases.pending.is_empty() {
+            let pinned = self.pins_if_informed();
+            for pack in self.storage.releases.pending.clone() {
+                self.let_go_of(pack, pinned.as_ref());
+            }
+        }
+    }
+
+    /// Takes a turn at finding the stowed packs under released prefixes.
+    fn search_stowed(&mut self) {
+        let (vault, index) = (&self.storage.shelf.stowed.vault, &mut self.storage.releases);
+        let mut names = TURN_NAMES;
+        while names > 0
+            && let Some((prefix, first)) = index.unsearched.pop_first()
+        {
+            let mut entries = vault.under(&prefix, &first);
+            for (name, pack) in entries.by_ref().take(names) {
+                names -= 1;
+                if !index.unjudged.contains(pack) && index.known.covers(&name, pack) {
+                    index.unjudged.insert(pack);
+                }
+            }
+            index.unsearched.extend(entries.next().map(|(name, _)| (prefix.clone(), name)));
+        }
+    }
+
+    /// Takes a turn at the stowed packs. One that this node only caches waits for a keeper's mark.
+    fn let_go_of_stowed(&mut self) {
+        if self.storage.releases.unjudged.is_empty() {
+            return;
+        }
+        let pinned = self.pins_if_informed();
+        let mut items = 0;
+        while items < TURN_ITEMS
+            && let Some(pack) = self.storage.releases.unjudged.take_from(PackId::default())
+        {
+            let ours =
+                self.cx.ledger.pack(pack).filter(|cell| cell.released || cell.kept_by(self.cx.me));
+            let Some(cell) = ours else { continue };
+            let Some(Stored { manifest, .. }) = self.storage.shelf.get(pack) else { continue };
+            items += manifest.items.len();
+            if cell.released || self.storage.releases.covers_all(manifest) {
+                self.let_go_of(pack, pinned.as_ref());
+                self.storage
+                    .releases
+                    .held_back
+                    .extend(self.storage.shelf.has(pack).then_some(pack));
+            }
+        }
+    }
+
+    /// `pinned` is what [`Self::pins_if_informed`] gave.
+    fn let_go_of(&mut self, pack: PackId, pinned: Option<&BTreeSet<NameKey>>) {
+        let (Some(stored), Some(cell)) = (self.storage.shelf.get(pack), self.cx.ledger.pack(pack))
+        else {
+            return;
+        };
+        let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
+        // This node's token will say for good that it had the pack, so its disk must have had it.
+        let was_stored = stored.usage.arrived < self.storage.releases.last_poll;
+        if !cell.released && cell.kept_by(self.cx.me) && was_stored {
+            self.take_plans_of(&manifest);
+            if pinned.is_some_and(|pinned| self.may_release(&manifest, &cell, pinned)) {
+                cell = cell.release();
+                self.cx.ledger.add_to_pack(pack, cell.clone());
+            }
+        }
+        if cell.released && self.may_delete_released(&manifest, &cell) {
+            self.unshelve(pack);
+        }
+    }
+
+    /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
+    fn take_plans_of(&mut self, pack: &Manifest) {
+        for item in &pack.items {
+            let maker = item.lineage().map(|made| made.task.plan);
+            let readers = self.plans.uses_of(&item.name, None).into_iter().map(|(plan, ..)| plan);
+            for plan in
+                maker.filter(|plan| self.plans.contains_key(plan)).into_iter().chain(readers)
+            {
+                self.cx.sync.take_plan(plan);
+            }
+        }
+    }
+
+    /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
+    /// yet, or an old disk, could hide a need for a pack.
+    fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
+        if !self.cx.caught_up() || !self.plans.is_complete() {
+            return None;
+        }
+        let nodes = self.cx.fleet.ids().filter(|&node| !self.cx.is_retired(node));
+        let pins = nodes.filter_map(|node| self.cx.ledger.pins(node));
+        Some(pins.flat_map(|pins| pins.names()).map(NameKey::of).collect())
+    }
+
+    /// Raw data must first have drained off the rovers. The two tokens then stay with the pack
+    /// for good, as the acknowledgments on which any rover deletes its copy.
+    fn may_release(&self, pack: &Manifest, cell: &PackCell, pinned: &BTreeSet<NameKey>) -> bool {
+        let on_rover = cell.keepers().any(|keeper| self.cx.fleet.role(keeper) == Role::Rover);
+        let awaited = |&node: &_| cell.awaited_by(node) && !self.cx.is_retired(node);
+        let unwanted = |item: &Item| {
+            let judged = item.lineage().is_none_or(|made| {
+                self.cx
+                    .ledger
+                    .task(made.task)
+                    .is_some_and(|cell| cell.is_over() || cell.cancelled())
+            });
+            judged && !pinned.contains(&NameKey::of(&item.name)) && !self.is_open_input(&item.name)
+        };
+        cell.saved()
+            && !(on_rover && has_raw(pack))
+            && !self.storage.addressees(self.cx, pack).iter().any(awaited)
+            && pack.items.iter().all(unwanted)
+    }
+
+    /// The marking node may not have known of a use that this one has for the pack.
+    fn may_delete_released(&self, pack: &Manifest, cell: &PackCell) -> bool {
+        let bound = self.cx.spec().role == Role::Rover && has_raw(pack);
+        let in_use = |item: &Item| {
+            self.names.requests().is_pinned(NameKey::of(&item.name))
+                || self.work.is_input_of_duty(self.plans, &item.name)
+        };
+        (!bound || cell.releases(self.cx.me, |_| false).is_some())
+            && !self.work.slots().reads(pack.id)
+            && !pack.items.iter().any(in_use)
+    }
+
+    /// Whether a task that may yet run reads this name. A cancelled one holds nothing back.
+    fn is_open_input(&self, name: &str) -> bool {
+        self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
+            !self.cx.ledger.all_tasks(plan, tasks, |cell| cell.is_over() || cell.cancelled())
+        })
+    }
+}
+
+fn has_raw(pack: &Manifest) -> bool {
+    pack.items.iter().any(|item| matches!(item.origin, Origin::Raw { .. }))
+}

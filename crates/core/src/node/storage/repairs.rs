@@ -1,0 +1,105 @@
+//! Waking stowed packs whose tokens are no longer at rest, a bounded number at a time.
+//!
+//! The loss of an archive concerns every pack that the other has. They take turns in memory, and
+//! one for which no peer has a use goes to the back of the line, so that it cannot starve the rest.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+
+use super::stowing::{TURN_GAP, TURN_ITEMS};
+use crate::fleet::Role;
+use crate::ids::PackId;
+use crate::node::access::StorageMut;
+use crate::time::{MINUTE, Millis, SECOND};
+use crate::vault::PackSet;
+
+/// No more packs are woken while those awake hold this many items: about 13 MB.
+const AWAKE_ITEMS: usize = 20_000;
+/// How often it looks for packs that can make way.
+const FULL_GAP: Millis = 10 * SECOND;
+/// Time enough to offer a pack to the peers in reach, and to hear of their tokens.
+const PATIENCE: Millis = MINUTE;
+/// Rovers come and go all the time, and seldom get a pack whose keeper is merely overdue.
+const PATIENCE_AMONG_ROVERS: Millis = 20 * MINUTE;
+
+#[derive(Debug, Default)]
+pub struct Repairs {
+    waiting: PackSet,
+    /// The line is a ring, and goes on from here.
+    next: PackId,
+    /// Each with when it was woken, and its number of items.
+    awake: BTreeMap<PackId, (Millis, usize)>,
+    next_turn: Millis,
+}
+
+impl Repairs {
+    pub fn request(&mut self, pack: PackId) {
+        self.waiting.insert(pack);
+    }
+
+    pub fn cancel(&mut self, pack: PackId) {
+        self.waiting.remove(pack);
+    }
+
+    /// Whether packs are waiting for others to leave memory.
+    pub fn is_crowded(&self) -> bool {
+        !self.waiting.is_empty() && self.room() == 0
+    }
+
+    fn room(&self) -> usize {
+        AWAKE_ITEMS.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
+    }
+}
+
+impl StorageMut<'_> {
+    pub fn repair_in_time(&mut self) {
+        if self.storage.repairs.waiting.is_empty()
+            || !self.cx.is_due(self.storage.repairs.next_turn)
+        {
+            return;
+        }
+        if self.storage.repairs.room() == 0 {
+            self.make_way();
+        }
+        let mut room = self.storage.repairs.room().min(TURN_ITEMS);
+        self.storage.repairs.next_turn = self.cx.now + if room == 0 { FULL_GAP } else { TURN_GAP };
+        while room > 0
+            && let Some(pack) = self.storage.repairs.waiting.take_from(self.storage.repairs.next)
+        {
+            self.storage.repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
+            self.review_pack(pack, false);
+            let items =
+                self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
+            self.storage.repairs.awake.insert(pack, (self.cx.now, items));
+            room = room.saturating_sub(items);
+        }
+        if !self.storage.repairs.waiting.is_empty() {
+            self.cx.is_due(self.storage.repairs.next_turn);
+        }
+    }
+
+    /// Stows the packs that are at rest again, and those that every peer in reach has passed over.
+    fn make_way(&mut self) {
+        let moving: FxHashSet<_> =
+            self.transport.peers().values().flat_map(|peer| peer.courier.workload()).collect();
+        let among_rovers =
+            self.transport.peers().keys().all(|&peer| self.cx.fleet.role(peer) == Role::Rover);
+        for (pack, entry @ (woken, _)) in std::mem::take(&mut self.storage.repairs.awake) {
+            let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
+            let at_rest = self.cx.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
+            let can_wait =
+                self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.suspects.is_sound(cell));
+            let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
+            let passed_over = !self.transport.peers().is_empty() && woken + patience <= self.cx.now;
+            if moving.contains(&pack)
+                || self.storage.shelf.stirred.contains(pack)
+                || !at_rest && !passed_over
+            {
+                self.storage.repairs.awake.insert(pack, entry);
+            } else if self.is_done_with(stored) && self.storage.shelf.stowed.vault.has(pack) {
+                self.stow(pack);
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Escrowed room: who may fill how much of the disk.
+
+use std::collections::BTreeSet;
+
+use super::Storage;
+use super::shortage::{Shortage, Shortages};
+use crate::fleet::Role;
+use crate::ids::{PackId, PlanId};
+use crate::ledger::BatchId;
+use crate::node::access::StorageMut;
+use crate::node::context::Context;
+
+/// An instrument works in bursts, so a cut of 30 hours can span two days' data.
+const DAYS_KEPT_FREE: u64 = 2;
+/// A rover that does not say what it `produces` is taken to fill one part in this many of its disk a day.
+const UNDECLARED_SHARE: u64 = 8;
+/// At most one part in this many of a disk is kept for the results that its plans have yet to make.
+const AWAITED_SHARE: u64 = 2;
+/// A node that has had to turn a pack of its own away keeps room for this many like it.
+const LIKE_PACKS: u64 = 16;
+/// One part in this many of a disk is kept for results, which are small and have deadlines.
+const RESULTS_SHARE: u64 = 20;
+/// One part in this many is left for the metadata store, which grows between measurements.
+const GROWTH_SHARE: u64 = 200;
+#[derive(Debug, Default)]
+pub struct Disk {
+    metadata_bytes: u64,
+    /// The most that the file system can hold of packs, at full scale, once it has been measured.
+    file_system_bytes: Option<u64>,
+    /// The estimated size of the results that have yet to come home to this node.
+    awaited_bytes: u64,
+    shortages: Shortages,
+    /// The packs with a result that the step in the making announces.
+    pub untold: BTreeSet<PackId>,
+}
+
+/// Who asks for room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tenant {
+    /// A pack that this node will have to keep for others.
+    Guest,
+    /// The same, of results.
+    GuestResult,
+    /// A copy that this node can delete again at any time.
+    Cache,
+    /// A guest that is raw data, and has lost one of its two copies or has long had only one.
+    Repair,
+    /// A dataset that this node has asked for.
+    Asked,
+    /// A result made here or awaited here.
+    Output,
+    Instrument,
+}
+
+impl Tenant {
+    /// Whether the data is for this node itself.
+    pub fn is_own(self) -> bool {
+        matches!(self, Self::Asked | Self::Output | Self::Instrument)
+    }
+}
+
+impl Storage {
+    /// What the fleet file leaves for packs.
+    fn allowance(&self, cx: &Context) -> u64 {
+        let storage = cx.spec().storage_bytes;
+        (storage - storage / GROWTH_SHARE).saturating_sub(self.disk.metadata_bytes)
+    }
+
+    pub(super) fn capacity(&self, cx: &Context) -> u64 {
+        self.allowance(cx).min(self.disk.file_system_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// The room that is kept for this node's own instrument and outputs.
+    pub(super) fn reserve(&self, cx: &Context) -> u64 {
+        let spec = cx.spec();
+        // A share of the fleet file's figure could be more than a smaller file system has in all.
+        let storage = spec.storage_bytes.min(self.disk.file_system_bytes.unwrap_or(u64::MAX));
+        let is_undeclared = spec.role == Role::Rover && spec.produces_bytes == 0;
+        let daily = if is_undeclared { storage / UNDECLARED_SHARE } else { spec.produces_bytes };
+        let raw = daily.saturating_mul(DAYS_KEPT_FREE);
+        // Refused raw data is lost for good, so guests get only a sliver of a disk that can just
+        // hold it all. One that cannot depends on trading copies with its neighbours.
+        let for_guests = if raw <= storage { storage / 32 } else { storage / 8 };
+        raw.saturating_add(storage / RESULTS_SHARE).min(storage - for_guests)
+    }
+
+    /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
+    /// No room would help one that is larger than the disk.
+    fn awaited_room(&self, cx: &Context) -> u64 {
+        let refused = self.disk.shortages.recent(cx.now).map(|it| it.needed_bytes);
+        let refused = refused.filter(|&bytes| bytes < self.capacity(cx)).unwrap_or(0);
+        let bytes = self.disk.awaited_bytes.max(refused.saturating_mul(LIKE_PACKS));
+        bytes.min(self.capacity(cx) / AWAITED_SHARE)
+    }
+
+    /// Whether this is a lander or archive whose duties fill the room that its own results need.
+    /// Duties drain to it, so nothing else would ever take them off it.
+    pub fn is_crowded_out(&self, cx: &Context) -> bool {
+        cx.spec().role > Role::Rover
+            && self.awaited_room(cx) > 0
+            && !self.is_roomy(cx)
+            && self.room_for(cx, Tenant::Guest) == 0
+    }
+
+    /// A quick answer for the usual lander, which is far from full.
+    fn is_roomy(&self, cx: &Context) -> bool {
+        self.shelf.used_bytes + self.reserve(cx) < self.capacity(cx) / 4
+    }
+
+    /// What a tenant can have if everything that may be deleted is.
+    pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
+        let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
+        // Whatever is arriving is still on its sender, so it makes way for raw data.
+        let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
+        for incoming in arriving.filter(|_| tenant != Tenant::Instrument) {
+            *if incoming.is_cache { &mut caching } else { &mut stuck } += incoming.bytes;
+        }
+        let free = self.capacity(cx).saturating_sub(stuck);
+        // Results may reach into the reserve, the further the less of their share they have used.
+        let (results, share) = (self.custody.stuck_result_bytes, self.capacity(cx) / RESULTS_SHARE);
+        let kept_free = match tenant {
+            Tenant::GuestResult if results < share / 2 => self.reserve(cx) / 4,
+            Tenant::GuestResult | Tenant::Repair => self.reserve(cx),
+            // The reserve has a share for results already.
+            Tenant::Guest => self.reserve(cx) + self.awaited_room(cx).saturating_sub(share),
+            Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,
+            Tenant::Asked | Tenant::Output => self.reserve(cx) / 4,
+            // Only raw data can displace cache while it arrives, and peers may send it without end.
+            Tenant::Cache if caching > 0 => return (free / 2).saturating_sub(caching),
+            Tenant::Cache | Tenant::Instrument => 0,
+        };
+        // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
+        free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2))
+    }
+
+    /// Why results or inputs that this node waits for are not coming, if its disk is the reason.
+    pub fn shortage(&self, cx: &Context) -> Option<Shortage> {
+        self.disk.shortages.current(cx.now)
+    }
+}
+
+impl StorageMut<'_> {
+    pub fn measure(&mut self, metadata_bytes: u64, free_bytes: u64) {
+        let file_system_bytes =
+            self.storage.shelf.used_bytes.saturating_add(self.cx.full_size(free_bytes));
+        self.storage.disk.metadata_bytes = metadata_bytes;
+        self.storage.disk.file_system_bytes = Some(file_system_bytes);
+        if self.taken_bytes().saturating_add(self.cx.full_size(free_bytes))
+            < self.storage.allowance(self.cx)
+        {
+            self.clear_file_system(file_system_bytes);
+        }
+    }
+
+    /// Adds up the outputs that are still to come for the plans whose home this is.
+    fn count_awaited_results(&mut self) {
+        self.storage.disk.awaited_bytes = 0;
+        self.plans.open_ids().into_iter().for_each(|plan| self.await_results_of(plan));
+    }
+
+    pub fn await_results_of(&mut self, plan: PlanId) {
+        let (known, bytes) = (&self.plans[&plan], &mut self.storage.disk.awaited_bytes);
+        if !known.header.homes.contains(&self.cx.me) {
+            return;
+        }
+        let batches = known.open_batches.iter().map(|&number| BatchId { plan, number });
+        let cells = batches.flat_map(|batch| self.cx.ledger.tasks(plan, batch.tasks()));
+        let open = cells.filter(|(_, cell)| !cell.is_over() && !cell.cancelled());
+        for (tasks, block) in open.flat_map(|(tasks, _)| known.plan.by_block(tasks)) {
+            *bytes = bytes.saturating_add(
+                self.cx.ledger.expected(block).output_bytes.saturating_mul(tasks.len() as u64),
+            );
+        }
+    }
+
+    /// Whether a pack that is here would fit among the guests, if it could no longer be deleted.
+    pub(super) fn has_room_to_keep(&self, pack: PackId) -> bool {
+        let spare = self.storage.shelf.get(pack).filter(|stored| stored.spare);
+        self.storage.is_roomy(self.cx)
+            || self.storage.room_for(self.cx, Tenant::Guest)
+                > spare.map_or(0, |stored| stored.usage.bytes)
+    }
+
+    pub(super) fn taken_bytes(&self) -> u64 {
+        self.storage.shelf.used_bytes
+            + self.storage.incoming.values().map(|incoming| incoming.bytes).sum::<u64>()
+    }
+
+    /// Frees `bytes` for the tenant, or gives the most that could be freed.
+    pub fn make_room(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        let outcome = self.evict_for(bytes, tenant);
+        // A put is refused to its client's face, and a guest can go elsewhere.
+        if matches!(tenant, Tenant::Asked | Tenant::Output) {
+            self.storage.disk.shortages.note(bytes, outcome, self.cx.now);
+        }
+        outcome
+    }
+
+    /// Whether the results still to come for this node's plans are more than it can make room for.
+    pub fn shortage_ahead(&mut self) -> Option<Shortage> {
+        // Between counts the figure only grows, so only a shortage is worth counting again.
+        if self.storage.disk.awaited_bytes > self.storage.room_for(self.cx, Tenant::Output) {
+            self.count_awaited_results();
+        }
+        let (needed_bytes, free_bytes) =
+            (self.storage.disk.awaited_bytes, self.storage.room_for(self.cx, Tenant::Output));
+        (needed_bytes > free_bytes).then_some(Shortage { needed_bytes, free_bytes })
+    }
+
+    /// The chores of storage, which give up what is no longer worth its room.
+    pub fn tidy(&mut self) {
+        if !self.plans.open().any(|(plan, _)| self.cx.sync.takes_plan(plan)) {
+            self.storage.custody.popular.clear();
+        }
+        self.drop_needless_partials();
+        self.count_awaited_results();
+        self.shed_duties();
+        self.let_go();
+        self.storage.releases.retry_stowed();
+        self.drop_relayed();
+        self.trim();
+    }
+}

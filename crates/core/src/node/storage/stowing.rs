@@ -1,0 +1,282 @@
+//! Moving packs that have come to rest out of memory, and waking those that something concerns.
+//!
+//! A stowed pack is still found by its id and by its items' names. But the parts of the node that
+//! go through the whole shelf see only what is in memory, so a pack is woken whenever one of them
+//! could have work to do for it: when its turn for a repair comes, a new plan makes one of its names,
+//! another copy of an item arrives, or an archive that lacks it has time for it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::room::Tenant;
+use super::shelf::Stored;
+use crate::fleet::Role;
+use crate::ids::{NodeId, PackId, StartId};
+use crate::io::Write;
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::node::access::StorageMut;
+use crate::pack::Lineage;
+use crate::time::{MINUTE, Millis, SECOND};
+use crate::vault::{PackSet, STOWED_AFTER};
+
+const SEARCH_GAP: Millis = 20 * MINUTE;
+/// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
+const CROWD_ITEMS: usize = 50_000;
+/// In haste, this is both the time between searches and how long a pack must have lain unused.
+const HASTE: Millis = 30 * SECOND;
+/// The work is cut into turns of this many items, so that no step or commit is long.
+pub const TURN_ITEMS: usize = 2_000;
+pub const TURN_GAP: Millis = 2 * SECOND;
+/// So many packs of the backlog are woken at a time.
+const BACKLOG_PACKS: usize = 256;
+/// Stowed packs cannot be evicted on the spot, so cached ones make way once less than one part in
+/// this many of the disk is on offer. A spare pack is stowed only if half of that is left, and
+/// needed ones are woken, to be evictable, below a quarter.
+const ROOM_SHARE: u64 = 16;
+
+#[derive(Debug, Default)]
+pub struct Stowing {
+    last_search: Millis,
+    next_turn: Millis,
+    /// Packs to ask the driver to index.
+    idle: Vec<PackId>,
+    /// Stowed packs that have yet to drain. It may hold others too.
+    backlog: PackSet,
+    /// For each archive since the last search, where in the backlog to go on, if any is left.
+    next_for: BTreeMap<NodeId, Option<PackId>>,
+}
+
+impl StorageMut<'_> {
+    /// Finds the packs to stow, and lets go of those that the driver has indexed since last time.
+    fn stow_idle_packs(&mut self) {
+        self.storage.stowing.last_search = self.cx.now;
+        let mut room =
+            self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(self.room_margin() / 2);
+        let fits = |stored: &&Stored| {
+            let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
+            left.map(|left| room = left).is_some()
+        };
+        let idle = self.storage.shelf.packs().filter(|stored| self.may_stow(stored)).filter(fits);
+        let (indexed, idle): (Vec<_>, _) = (idle.map(|stored| stored.manifest.id))
+            .partition(|&pack| self.storage.shelf.stowed.vault.has(pack));
+        self.storage.stowing.idle = idle;
+        self.storage.stowing.next_for.clear();
+        indexed.into_iter().for_each(|pack| self.stow(pack));
+    }
+
+    /// Takes a pack that the driver has indexed out of memory.
+    pub(super) fn stow(&mut self, pack: PackId) {
+        let Some(stored) = self.storage.shelf.stow(pack) else { return };
+        self.storage.custody.count_out(&stored);
+        self.storage.custody.outbound.remove(&pack);
+        self.storage.releases.note_stowed(pack);
+        self.note_awaited(pack, &self.storage.addressees(self.cx, &stored.manifest));
+        self.sort_stowed([pack]);
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.storage.shelf.item_count > CROWD_ITEMS
+    }
+
+    fn room_margin(&self) -> u64 {
+        self.storage.capacity(self.cx) / ROOM_SHARE
+    }
+
+    fn may_stow(&self, stored: &Stored) -> bool {
+        let Stored { manifest, usage, .. } = stored;
+        let unused_for = if self.is_crowded() { HASTE } else { STOWED_AFTER };
+        let delivered = |cell: &PackCell| {
+            self.storage.bound_for(self.cx, manifest).iter().all(|&node| !cell.awaited_by(node))
+        };
+        usage.arrived.max(usage.last_read) + unused_for < self.cx.now
+            && (self.cx.ledger.pack(manifest.id))
+                .is_some_and(|cell| self.is_at_rest(cell) && self.may_wait(cell) && delivered(cell))
+            && self.is_done_with(stored)
+    }
+
+    /// Whether nothing but its tokens could keep the pack in memory.
+    pub(super) fn is_done_with(&self, Stored { manifest, announced, .. }: &Stored) -> bool {
+        // Nothing is left to judge or announce, and so nothing to take up again after a restart.
+        let judged = |Lineage { task, .. }: &Lineage| {
+            self.plans.contains_key(&task.plan)
+                && self.cx.ledger.task(*task).is_some_and(|cell| !cell.accepted.is_empty())
+        };
+        announced.is_none_or(|at| at + STOWED_AFTER < self.cx.now)
+            && !self.storage.shelf.stirred.contains(manifest.id)
+            && !self.cx.habits.flood
+            && !self.storage.custody.popular.contains(&manifest.id)
+            && !self.work.slots().reads(manifest.id)
+            && manifest.items.iter().filter_map(|item| item.lineage()).all(judged)
+            && !self.storage.shelf.has_rivals(manifest)
+            && manifest.items.iter().all(|item| self.plans.producers(&item.name).nth(1).is_none())
+    }
+
+    /// Whether the pack has drained, or can wait for an archive to come. A lander that never meets one
+    /// has to pass it on.
+    fn may_wait(&self, cell: &PackCell) -> bool {
+        let is_archive = |&node: &NodeId| self.cx.fleet.role(node) == Role::Archive;
+        let meets_archives =
+            || is_archive(&self.cx.me) || self.transport.contacts().meetings.keys().any(is_archive);
+        self.storage.custody.is_drained(&self.cx.fleet, cell)
+            || !self.transport.peers().keys().any(|&peer| self.drains_to(cell, peer))
+                && (!cell.kept_by(self.cx.me) || meets_archives())
+    }
+
+    fn drains_to(&self, cell: &PackCell, peer: NodeId) -> bool {
+        self.cx.fleet.role(peer) == Role::Archive
+            && !cell.kept_by(peer)
+            && !self.storage.custody.is_drained(&self.cx.fleet, cell)
+    }
+
+    /// Whether these tokens leave a node that has the pack nothing to say, and nothing to send but
+    /// to an archive.
+    pub(super) fn is_at_rest(&self, cell: &PackCell) -> bool {
+        let suspects = &self.cx.suspects;
+        !cell.released
+            && cell.saved()
+            && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > Role::Rover)
+            && (suspects.is_secure(cell) || !cell.kept_by(self.cx.me))
+            && !cell.keepers().any(|keeper| self.cx.is_retired(keeper))
+            && !suspects.calls_on(cell, self.cx.me, &self.cx.fleet)
+            && cell.arrivals.iter().all(|arrival| match arrival.state {
+                Arrived::Here => true,
+                Arrived::Evicted => arrival.node != self.cx.me,
+                Arrived::Lost => self.cx.suspects.is_overdue(arrival.node),
+            })
+    }
+
+    /// Lines these stowed packs up for whatever their tokens call for.
+    pub(super) fn stir_among(&mut self, start: StartId, seqs: Range<u32>) {
+        let stowed =
+            self.storage.shelf.stowed.inventory.packs.from(PackId { start, seq: seqs.start });
+        let stowed = stowed.take_while(|pack| pack.start == start && pack.seq < seqs.end);
+        self.sort_stowed(Vec::from_iter(stowed));
+    }
+
+    /// The same, of all stowed packs.
+    pub fn stir_all(&mut self) {
+        self.sort_stowed(Vec::from_iter(self.storage.shelf.stowed.inventory.packs.iter()));
+    }
+
+    fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
+        for pack in packs {
+            match self.cx.ledger.pack(pack) {
+                Some(cell) if cell.released => self.storage.releases.judge_stowed(pack),
+                Some(cell) if self.is_at_rest(cell) => {
+                    self.storage.repairs.cancel(pack);
+                    match self.storage.custody.is_drained(&self.cx.fleet, cell) {
+                        true => self.storage.stowing.backlog.remove(pack),
+                        false => self.storage.stowing.backlog.insert(pack),
+                    };
+                }
+                _ => self.storage.repairs.request(pack),
+            }
+        }
+    }
+
+    /// Wakes more of the backlog for each archive that is about to run out of packs to take.
+    pub fn feed_archives(&mut self) {
+        if self.storage.stowing.backlog.is_empty() {
+            return;
+        }
+        self.storage.stowing.next_for.retain(|peer, _| self.transport.peers().contains_key(peer));
+        let hungry = self.transport.peers().iter().filter(|&(&id, peer)| {
+            // One that took nothing of the last lot, as when it is full, waits for the next search.
+            let takes = peer.courier.window.packs().next().is_some()
+                || !self.storage.stowing.next_for.contains_key(&id);
+            self.cx.fleet.role(id) == Role::Archive
+                && peer.load.is_some()
+                && peer.courier.is_running_out()
+                && takes
+        });
+        for peer in hungry.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let Some(first) =
+                *self.storage.stowing.next_for.entry(peer).or_insert(Some(PackId::default()))
+            else {
+                continue;
+            };
+            let lacked = |&pack: &PackId| {
+                self.cx.ledger.pack(pack).is_some_and(|cell| self.drains_to(cell, peer))
+            };
+            let mut packs = self.storage.stowing.backlog.from(first).filter(lacked);
+            let lot: Vec<_> = packs.by_ref().take(BACKLOG_PACKS).collect();
+            let next = packs.next();
+            drop(packs);
+            self.storage.stowing.next_for.insert(peer, next);
+            for pack in lot {
+                self.storage.stowing.backlog.remove(pack);
+                self.review_pack(pack, false);
+            }
+        }
+    }
+
+    /// Searches for idle packs when that is due, and takes a turn at indexing them and at reviewing
+    /// those that were woken.
+    pub fn stow_in_time(&mut self) {
+        self.storage.shelf.stowed.forget_reads();
+        let hurries = self.is_crowded() && self.storage.stowing.idle.is_empty();
+        let next_search =
+            self.storage.stowing.last_search + if hurries { HASTE } else { SEARCH_GAP };
+        if self.cx.spec().role != Role::Rover && self.cx.is_due(next_search) {
+            self.stow_idle_packs();
+        }
+        let has_work = |this: &Self| {
+            !this.storage.stowing.idle.is_empty() || !this.storage.shelf.stirred.is_empty()
+        };
+        if !has_work(self) || !self.cx.is_due(self.storage.stowing.next_turn) {
+            return;
+        }
+        let mut items = 0;
+        while items < TURN_ITEMS {
+            let stirred = self.storage.shelf.stirred.iter().next();
+            let Some(pack) = stirred.or_else(|| self.storage.stowing.idle.pop()) else { break };
+            if stirred.is_some() {
+                self.review_pack(pack, false);
+                self.storage.shelf.stirred.remove(pack);
+            }
+            let Some(stored) = self.storage.shelf.get(pack) else { continue };
+            items += stored.manifest.items.len();
+            if stirred.is_some() {
+                self.storage.releases.consider_soon(&stored.manifest);
+            } else if self.may_stow(stored) {
+                self.cx.write(Write::Stow(pack));
+            }
+        }
+        self.storage.stowing.next_turn = self.cx.now + TURN_GAP;
+        if has_work(self) {
+            self.cx.is_due(self.storage.stowing.next_turn);
+        }
+    }
+
+    /// Brings room on offer to guests up to the margin and `bytes` more, as far as stowed packs
+    /// that may be deleted allow. What is only cached goes. What is needed stays, evictable.
+    pub(super) fn free_stowed_room(&mut self, bytes: u64) {
+        let short = |this: &Self| {
+            this.storage.room_for(this.cx, Tenant::Guest) < this.room_margin().saturating_add(bytes)
+        };
+        if self.storage.shelf.stowed.inventory.packs.is_empty() || !short(self) {
+            return;
+        }
+        let spare = |pack| {
+            let cell = self.cx.ledger.pack(pack)?;
+            self.cx.suspects.releases(cell, self.cx.me)?;
+            // A pack's number is the best sign of its age that is at hand.
+            Some((cell.arrival(self.cx.me).is_some(), pack.seq, pack))
+        };
+        let mut packs: Vec<_> =
+            self.storage.shelf.stowed.inventory.packs.iter().filter_map(spare).collect();
+        packs.sort_unstable();
+        // Some more, so that the next search is not soon.
+        let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
+        let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
+        for (awaited, _, pack) in packs {
+            if self.storage.room_for(self.cx, Tenant::Guest) >= ample[usize::from(awaited)] {
+                break;
+            }
+            self.review_pack(pack, false);
+            if self.storage.shelf.get(pack).is_some_and(|stored| !self.needs(stored)) {
+                self.evict(pack);
+            }
+        }
+    }
+}

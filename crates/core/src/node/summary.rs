@@ -1,0 +1,52 @@
+//! What a node tells its policy and its peers about itself.
+
+use super::access::Summary;
+use super::storage::Tenant;
+use crate::policy::{Load, View};
+use crate::wire::Gauges;
+
+impl Summary<'_> {
+    pub fn load(&self) -> Load {
+        let room_bytes = self.storage.room_for(self.cx, Tenant::Guest);
+        Load {
+            slots: if self.work.is_stalled(self.cx, self.storage) {
+                0
+            } else {
+                self.work.slot_count(self.cx)
+            },
+            running: self.work.slots().running(),
+            committed: self.work.committed_work(self.cx),
+            lanes: self.work.agenda().lanes().collect(),
+            undrained_bytes: self.storage.custody().undrained_bytes,
+            room_bytes,
+            result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
+            repair_room_bytes: self
+                .storage
+                .room_for(self.cx, Tenant::Repair)
+                .saturating_sub(room_bytes),
+        }
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        Gauges {
+            slots: self.work.slot_count(self.cx),
+            queued_tasks: self.work.agenda().len() as u32,
+            used_bytes: self.storage.shelf().used_bytes,
+        }
+    }
+
+    pub fn view(&self) -> View<'_> {
+        View {
+            me: self.cx.me,
+            now: self.cx.mission_time(),
+            fleet: &self.cx.fleet,
+            forecast: &self.cx.forecast,
+            load: self.load(),
+            links: self,
+            ledger: &self.cx.ledger,
+            clocks: &self.cx.clocks,
+            absences: &self.cx.absences,
+            local_now: self.cx.now,
+        }
+    }
+}

@@ -1,0 +1,452 @@
+//! The sending end of transfers: which packs each peer gets, and in what order.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::sweeps::Sweeps;
+use super::waybills::{Holders, Waybills};
+use crate::fleet::Role;
+use crate::ids::{NodeId, PackId};
+use crate::ledger::copies::PackCell;
+use crate::node::access::{Summary, TransportMut};
+use crate::node::storage::{Nodes, Stored};
+use crate::node::transport::Transport;
+use crate::node::transport::peers::Peer;
+use crate::node::work::Promises;
+use crate::pack::{Item, Label, Lineage, Manifest};
+use crate::plan::DEFAULT_PRIORITY;
+use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
+use crate::time::{Millis, SECOND};
+use crate::wire::{Message, Outcome};
+
+/// A transfer is left to one peer for this many times as long as another would need for it, and a
+/// second more. So a frozen or slow peer delays nothing by more than a small factor.
+const PATIENCE: u64 = 4;
+
+/// What a node's couriers share.
+#[derive(Debug, Default)]
+pub struct Shipping {
+    withheld: Withheld,
+    pub(super) waybills: Waybills,
+    sweeps: Sweeps,
+    /// The packs to think again about at the next dispatch.
+    changed: Vec<PackId>,
+    renewed_at: Millis,
+}
+
+/// The packs that are kept from some peer because another is about to have them, each with when
+/// that peer's patience ends.
+#[derive(Debug, Default)]
+struct Withheld {
+    until: BTreeMap<PackId, Millis>,
+}
+
+impl Withheld {
+    fn add(&mut self, pack: PackId, until: Millis) {
+        self.until.entry(pack).and_modify(|first| *first = until.min(*first)).or_insert(until);
+    }
+
+    fn take_due(&mut self, now: Millis) -> Vec<PackId> {
+        self.until.extract_if(.., |_, until| *until <= now).map(|(pack, _)| pack).collect()
+    }
+
+    fn next_due(&self) -> Millis {
+        self.until.values().copied().min().unwrap_or(Millis::MAX)
+    }
+}
+
+/// What is to become of one pack on one link.
+#[derive(Default)]
+struct Verdict {
+    carry: Option<Carry>,
+    /// It counted on another peer, which has until then.
+    holds_until: Option<Millis>,
+}
+
+impl Links for Summary<'_> {
+    fn link(&self, peer: NodeId) -> Option<Link> {
+        let Peer { courier, since, .. } = self.transport.peers.get(&peer)?;
+        Some(Link {
+            bytes_per_s: courier.window.bytes_per_s(),
+            left: self.transport.contacts.links.likely_left(
+                peer,
+                self.cx.now - since,
+                self.cx.mission_time(),
+            ),
+            queued_bytes: courier.window.queued_bytes(),
+        })
+    }
+
+    fn usual_contact_bytes(&self) -> Option<u64> {
+        self.transport.contacts.links.usual_bytes()
+    }
+
+    fn forecast_share(&self) -> f64 {
+        self.transport.contacts.links.forecast_share()
+    }
+
+    fn awaited_bytes(&self) -> u64 {
+        let awaited_bytes = |pack: PackId| {
+            let (stored, cell) =
+                (self.storage.shelf().in_memory(pack)?, self.cx.ledger.pack(pack)?);
+            let Label { to, due, .. } = &stored.manifest.label;
+            let is_awaited = to.iter().any(|&to| cell.awaited_by(to));
+            (is_awaited && *due > Some(self.cx.mission_time())).then_some(stored.usage.bytes)
+        };
+        self.transport.shipping.sweeps.pressing().filter_map(awaited_bytes).sum()
+    }
+}
+
+impl Transport {
+    /// How long these bytes are left to another peer before `peer` is turned to.
+    pub fn patience(&self, peer: NodeId, bytes: u64) -> Millis {
+        let Some(Peer { courier, .. }) = self.peers.get(&peer) else { return Millis::MAX };
+        let window = &courier.window;
+        // A pack can overtake a long queue, but should not be sent to one on that account.
+        let bytes = bytes.saturating_add(window.queued_bytes().min(bytes.saturating_mul(2)));
+        let sending = bytes.saturating_mul(SECOND) / window.bytes_per_s();
+        let receipt =
+            window.quickest_receipt().unwrap_or(0).min(self.contacts.links.receipt_time());
+        sending.saturating_add(receipt).saturating_mul(PATIENCE).saturating_add(SECOND)
+    }
+}
+
+impl TransportMut<'_> {
+    pub fn reconsider(&mut self, pack: PackId) {
+        self.transport.shipping.changed.push(pack);
+    }
+
+    /// No peer can have a pack that has only just been sealed.
+    pub fn note_new_pack(&mut self, pack: PackId) {
+        self.transport.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
+    }
+
+    pub fn note_sender(&mut self, from: NodeId, pack: PackId) {
+        self.transport.peers.entry(from).and_modify(|peer| peer.courier.has(pack));
+    }
+
+    /// Has the inputs of the work that is promised to a peer considered for it.
+    pub fn consider_promised(&mut self, to: NodeId) {
+        if let (Some(peer), Some(promises)) =
+            (self.transport.peers.get_mut(&to), self.work.promises().get(&to))
+        {
+            promises.packs().for_each(|pack| peer.courier.consider(pack));
+        }
+    }
+
+    /// Tells each courier of the changed packs that may concern its peer.
+    fn pass_on_changes(&mut self, newly_wanted: Vec<PackId>) {
+        let mut packs = newly_wanted;
+        packs.iter().for_each(|&pack| self.transport.shipping.waybills.forget_readers(pack));
+        packs.append(&mut self.transport.shipping.changed);
+        packs.extend(self.transport.shipping.withheld.take_due(self.cx.now));
+        packs.sort_unstable();
+        packs.dedup();
+        let role = self.cx.spec().role;
+        for pack in packs {
+            let is_pressing = self.is_pressing(pack);
+            self.transport.shipping.sweeps.set_pressing(pack, is_pressing);
+            let concerns_all = is_pressing
+                || self.storage.custody().popular.contains(&pack)
+                || !self.names.requests().wanters(pack).is_empty();
+            for (&id, peer) in &mut self.transport.peers {
+                if concerns_all || self.cx.fleet.role(id) >= role {
+                    peer.courier.consider(pack);
+                }
+            }
+        }
+    }
+
+    pub fn dispatch(&mut self, newly_wanted: Vec<PackId>) {
+        self.pass_on_changes(newly_wanted);
+        // What only one peer need have goes to the first, so those that are likely to be quick lead.
+        let place = |(&id, Peer { courier, .. }): (&NodeId, &Peer)| {
+            let is_stalled = courier.quiet_for(self.cx.now) > self.transport.patience(id, 0);
+            (is_stalled, Reverse((self.cx.fleet.role(id), courier.window.bytes_per_s())), id)
+        };
+        let ready = self
+            .transport
+            .peers
+            .iter()
+            .filter(|(_, it)| it.load.is_some() && it.courier.has_work());
+        let mut ready: Vec<_> = ready.map(place).collect();
+        ready.sort_unstable();
+        for (.., peer) in ready {
+            loop {
+                self.offer(peer);
+                // Token state goes first, and tells the peer of any pack that was released.
+                if self.cx.sync.has_told(peer) {
+                    self.consign(peer);
+                }
+                if !self.transport.peers[&peer].courier.wants_backlog() {
+                    break;
+                }
+            }
+        }
+        self.cx.is_due(self.transport.shipping.withheld.next_due());
+    }
+
+    fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Verdict {
+        self.try_carry(view, to, pack).unwrap_or_default()
+    }
+
+    fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Verdict> {
+        let peer = self.transport.peers.get(&to).filter(|peer| peer.courier.is_open(pack))?;
+        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
+        let stored = self.storage.shelf().get(pack)?;
+        let (bytes, is_pressing) =
+            (stored.usage.bytes, self.transport.shipping.sweeps.is_pressing(pack));
+        let bound_for = if is_pressing {
+            self.storage.bound_for(self.cx, &stored.manifest)
+        } else {
+            Nodes::new()
+        };
+        let label = &Label { to: bound_for.into_vec(), ..stored.manifest.label };
+        let wanted_by = self.names.requests().wanters(pack);
+        if peer.courier.is_too_large(bytes) && !label.to.contains(&to) && !wanted_by.contains(&to) {
+            return None;
+        }
+        let end_of_patience = |since: Millis| {
+            Some(since.saturating_add(self.transport.patience(to, bytes)))
+                .filter(|&end| self.cx.now < end)
+        };
+        let takers = self.transport.peers.iter();
+        let takers = takers.filter_map(|(&id, peer)| Some((id, peer.courier.window.since(pack)?)));
+        let direct_until = self.goes_direct(pack, cell, &label.to).and_then(end_of_patience);
+        let taken_until = takers.clone().map(|(_, since)| since).max().and_then(end_of_patience);
+        // The destination gets the pack anyway, so a second copy on any other peer would be a third.
+        let home_until = direct_until.filter(|_| !cell.saved() && !label.to.contains(&to));
+        let leaving_until = taken_until.max(home_until);
+        let direct_until = direct_until.filter(|_| self.transport.contacts.well_connected);
+        let mut holders = Holders::new();
+        holders.extend(
+            is_pressing
+                .then(|| self.transport.shipping.waybills.holders(pack))
+                .into_iter()
+                .flatten(),
+        );
+        holders
+            .extend(takers.filter(|&(_, since)| end_of_patience(since).is_some()).map(|it| it.0));
+        let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
+        let is_live = is_awaited || !cell.saved();
+        let results = if is_live { self.results_in(&stored.manifest) } else { Default::default() };
+        let promised =
+            self.work.promises().get(&to).and_then(|it| it.waiting_for(pack)).map(|(it, tasks)| {
+                Stake { node: to, due: it.due, priority: it.priority, tasks, work: 0 }
+            });
+        let cargo = Cargo {
+            pack,
+            label,
+            items: stored.manifest.items.len(),
+            waited: self.cx.now - stored.usage.arrived,
+            bytes,
+            cell,
+            sound: self.cx.suspects.is_sound(cell),
+            repair: self.needs_repair(stored, cell),
+            leaving: leaving_until.is_some(),
+            lately_cached: peer.courier.lately_cached(pack),
+            direct: direct_until.is_some(),
+            bystander: self.is_bystander(to, &stored.manifest),
+            wanted_by,
+            popular: self.storage.custody().popular.contains(&pack),
+            promised,
+            results: &results,
+            readers: &self.readers_in(&stored.manifest),
+            holders: &holders,
+            link: self.summary().link(to)?,
+        };
+        let carry = self.cx.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
+        let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
+        let holds_until = leaving_until.into_iter().chain(direct_until).min();
+        Some(Verdict { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
+    }
+
+    /// A keeper that was lost before its receipt came left no token here, so time counts too.
+    fn needs_repair(&self, stored: &Stored, cell: &PackCell) -> bool {
+        !self.cx.suspects.is_sound(cell)
+            && (cell.was_saved() || self.cx.now - stored.usage.arrived > self.cx.fleet.silence)
+    }
+
+    fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
+        let Some(scope) = self.cx.sync.scope_of(peer) else { return false };
+        // A pack's results all go to the same nodes, so its first stands for the rest.
+        manifest.items.first().and_then(Item::lineage).is_some_and(|Lineage { task, .. }| {
+            let witnesses = self.cx.ledger.header(task.plan).into_iter().flat_map(|h| &h.witnesses);
+            let parties =
+                self.storage.addressees(self.cx, manifest).into_iter().chain(witnesses.copied());
+            scope.is_bystander(task.plan, parties.chain([manifest.id.start.node]))
+        })
+    }
+
+    /// If every node that awaits the pack is linked and about to take it, gives when the slowest of
+    /// them was last known to answer.
+    fn goes_direct(&self, pack: PackId, cell: &PackCell, to: &[NodeId]) -> Option<Millis> {
+        let answered = |node: &NodeId| {
+            let Peer { courier, .. } =
+                self.transport.peers.get(node).filter(|peer| peer.load.is_some())?;
+            let soon = courier.window.admits(u64::MAX) || courier.window.since(pack).is_some();
+            (soon && !courier.has_declined(pack))
+                .then(|| self.cx.now - courier.quiet_for(self.cx.now))
+        };
+        let awaiting = to.iter().filter(|&&to| to != self.cx.me && cell.awaited_by(to));
+        awaiting.map(answered).min().flatten()
+    }
+
+    /// Queues the packs that the peer should get, first asking about those that it may have.
+    fn offer(&mut self, to: NodeId) {
+        let Some(peer) = self.transport.peers.get_mut(&to) else { return };
+        let (mut packs, sweeps) = peer.courier.take_pending();
+        if sweeps {
+            packs.extend(
+                self.transport
+                    .shipping
+                    .sweeps
+                    .pressing()
+                    .chain(self.storage.custody().popular.clone()),
+            );
+            packs.extend(
+                self.names
+                    .requests()
+                    .wanted_packs()
+                    .chain(self.work.promises().get(&to).into_iter().flat_map(Promises::packs)),
+            );
+            // Copies drain upwards, so a peer of a lower role takes none of the backlog.
+            let takes_backlog = self.cx.fleet.role(to) >= self.cx.fleet.role(self.cx.me);
+            peer.courier.allow_backlog(if takes_backlog {
+                self.storage.custody().outbound.len()
+            } else {
+                0
+            });
+        }
+        let count = peer.courier.take_backlog(sweeps);
+        packs.extend(self.transport.shipping.sweeps.backlog(
+            to,
+            &self.storage.custody().outbound,
+            count,
+        ));
+        if packs.is_empty() {
+            return;
+        }
+        packs.sort_unstable();
+        packs.dedup();
+        let summary = self.summary();
+        let (view, mut ranked, mut withheld) = (summary.view(), Vec::new(), Vec::new());
+        for pack in packs {
+            let Verdict { carry, holds_until } = self.carry(&view, to, pack);
+            ranked.extend(carry.map(|carry| (carry.rank, pack)));
+            withheld.extend(holds_until.map(|until| (pack, until)));
+        }
+        withheld
+            .into_iter()
+            .for_each(|(pack, until)| self.transport.shipping.withheld.add(pack, until));
+        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&to) else { return };
+        // A rover takes a backlog only by exception, and the next sweep goes on from here.
+        if count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
+            courier.allow_backlog(0);
+        }
+        let unknown = courier.enqueue(ranked, self.cx.now);
+        if !unknown.is_empty() {
+            self.cx.send(to, Message::Offer(unknown));
+        }
+    }
+
+    fn consign(&mut self, to: NodeId) {
+        while let Some(pack) =
+            self.transport.peers.get_mut(&to).and_then(|peer| peer.courier.next())
+        {
+            let Verdict { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
+            holds_until
+                .into_iter()
+                .for_each(|until| self.transport.shipping.withheld.add(pack, until));
+            let (Some(Carry { custody, rank }), Some(stored), Some(cell), Some(peer)) = (
+                carry,
+                self.storage.shelf().get(pack),
+                self.cx.ledger.pack(pack),
+                self.transport.peers.get_mut(&to),
+            ) else {
+                continue;
+            };
+            let (manifest, cell) = (stored.manifest.clone(), PackCell::clone(cell));
+            peer.courier.window.send(pack, stored.usage.bytes, rank, self.cx.now);
+            let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
+            holders.retain(|&node| !cell.kept_by(node));
+            let repair = self.needs_repair(stored, &cell);
+            self.cx.send(to, Message::Consign { manifest, cell, custody, repair, rank, holders });
+        }
+    }
+
+    pub fn hear_of_holders(&mut self, pack: PackId, from: NodeId, others: &[NodeId]) {
+        for &node in others.iter().chain([&from]).filter(|&&node| self.cx.fleet.contains(node)) {
+            self.transport.shipping.waybills.add_holder(pack, node);
+        }
+    }
+
+    /// Has the couriers start over, on fresh knowledge of the packs.
+    pub fn renew_couriers(&mut self) {
+        // A contact that began since the last time has had its sweep, and most end before the next.
+        let last = std::mem::replace(&mut self.transport.shipping.renewed_at, self.cx.now);
+        let lasting = self.transport.peers.values_mut().filter(|peer| peer.since <= last);
+        lasting.for_each(|peer| peer.courier.forget(self.cx.now));
+        self.transport
+            .shipping
+            .sweeps
+            .relax(|pack| self.storage.custody().outbound.contains(&pack));
+        let (outbound, incoming) = (&self.storage.custody().outbound, self.storage.incoming());
+        self.transport
+            .shipping
+            .waybills
+            .renew(|pack| outbound.contains(&pack) || incoming.contains_key(&pack));
+    }
+
+    /// Whether any peer may be one that the pack should not miss.
+    fn is_pressing(&self, pack: PackId) -> bool {
+        let (Some(stored), Some(cell)) =
+            (self.storage.shelf().in_memory(pack), self.cx.ledger.pack(pack))
+        else {
+            return false;
+        };
+        let label = &stored.manifest.label;
+        self.cx.habits.flood
+            || !self.cx.suspects.is_secure(cell)
+            || cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx)
+            || !label.is_results() && label.priority > DEFAULT_PRIORITY
+            || self
+                .storage
+                .bound_for(self.cx, &stored.manifest)
+                .iter()
+                .any(|&node| cell.awaited_by(node))
+    }
+
+    pub fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
+        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return };
+        for (pack, &lacks) in courier.answered(lacks).into_iter().zip(lacks) {
+            match lacks {
+                true => self.transport.shipping.waybills.remove_holder(pack, from),
+                false => self.transport.shipping.waybills.add_holder(pack, from),
+            }
+        }
+    }
+
+    /// Tells whether the peer now has the pack.
+    pub fn receipted(&mut self, from: NodeId, pack: PackId, outcome: Outcome) -> bool {
+        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return false };
+        if !courier.receipted(from, pack, &outcome, self.cx.now) {
+            return false;
+        }
+        courier
+            .window
+            .quickest_receipt()
+            .into_iter()
+            .for_each(|it| self.transport.contacts.links.time_receipt(it));
+        // Other peers may have been passed over for this one.
+        if self.transport.shipping.withheld.until.remove(&pack).is_some()
+            || !courier.known_to_have(pack)
+        {
+            self.reconsider(pack);
+        }
+        let Outcome::Stored { cell, .. } = outcome else { return false };
+        self.transport.shipping.waybills.add_holder(pack, from);
+        self.cx.ledger.add_to_pack(pack, cell);
+        true
+    }
+}

@@ -1,0 +1,67 @@
+//! Publishing a forecast to the fleet. It travels in parts, as a plan's definition does.
+
+use std::sync::Arc;
+
+use crate::fleet::Forecast;
+use crate::io::{Refusal, Write};
+use crate::ledger::ShardKey;
+use crate::ledger::cards::Part;
+use crate::ledger::decrees::Edition;
+use crate::ledger::runs::digest_of;
+use crate::node::access::TransportMut;
+use crate::node::context::Context;
+use crate::packed;
+use crate::record::RecordKey;
+use crate::time::SECOND;
+
+/// Every node holds the whole forecast in memory, at 56 bytes a contact.
+const MOST_CONTACTS: usize = 1_000_000;
+const MOST_BYTES: usize = 64 * MOST_CONTACTS;
+
+impl TransportMut<'_> {
+    pub fn publish(&mut self, forecast: &Forecast) -> Result<(), Refusal> {
+        let count = forecast.contacts.len();
+        if count > MOST_CONTACTS {
+            let cause =
+                format!("the forecast has {count} contacts, over the limit of {MOST_CONTACTS}");
+            return Err(Refusal::Invalid(cause));
+        }
+        let known = self.cx.ledger.shards().filter_map(|(key, _)| match key {
+            ShardKey::Forecast(edition, _) => Some(edition.revision.saturating_add(1)),
+            _ => None,
+        });
+        let bytes = packed::pack(forecast);
+        let edition = Edition {
+            revision: known.fold((self.cx.mission_time() / SECOND) as u32, u32::max),
+            digest: digest_of(&bytes).to_le_bytes(),
+            parts: Part::count(&bytes),
+        };
+        self.cx.ledger.add_parts(&bytes, |number| ShardKey::Forecast(edition, number));
+        self.cx.push_soon();
+        Ok(())
+    }
+
+    /// Takes up a forecast once all its parts are here. Until then the last one stays in use.
+    pub fn forecast_changed(&mut self, edition: Edition) {
+        if Some(edition) <= self.cx.ledger.edition {
+            return;
+        }
+        let keys = (0..edition.parts).map(|number| ShardKey::Forecast(edition, number));
+        let Some(bytes) = self.cx.ledger.join_parts(keys) else { return };
+        let Ok(mut forecast) = packed::unpack::<Forecast>(&bytes, MOST_BYTES) else { return };
+        // The publisher may have a newer fleet file.
+        forecast.contacts.retain(|c| self.cx.fleet.contains(c.a) && self.cx.fleet.contains(c.b));
+        self.cx.forecast = Arc::new(forecast);
+        self.expect_contacts();
+        for key in self.cx.ledger.supersede_with(edition) {
+            self.cx.write(Write::Delete(RecordKey::Shard(key)));
+        }
+    }
+
+    /// Takes up the forecast that is in use.
+    pub fn expect_contacts(&mut self) {
+        let Context { me, fleet, forecast, sync, .. } = self.cx;
+        sync.expect(fleet, forecast);
+        self.transport.contacts.links.expect(*me, fleet, forecast);
+    }
+}

@@ -1,0 +1,254 @@
+//! Sessions with the nodes in reach.
+
+use std::collections::BTreeMap;
+
+use super::courier::Courier;
+use crate::fleet::Role;
+use crate::ids::{NodeId, StartId};
+use crate::io::Effect;
+use crate::ledger::cards::{Latest, Profile};
+use crate::ledger::clocks::Beacon;
+use crate::ledger::runs::{Shared, digest_of};
+use crate::ledger::{Shard, ShardKey};
+use crate::node::access::TransportMut;
+use crate::node::signals::Signal;
+use crate::policy::Load;
+use crate::sync::{SyncMessage, is_scoped};
+use crate::time::{MINUTE, Millis, SECOND};
+use crate::wire::{Gauges, Message};
+
+/// A clock is told again once its reading has moved on by this many beats.
+const CLOCK_BEATS: u64 = 15;
+
+#[derive(Debug, Default)]
+pub struct Peer {
+    /// When the link came up, on the local clock.
+    pub since: Millis,
+    pub kinds: Vec<u64>,
+    /// No pack is offered before it arrives: once the ledgers are level, or at once from afar.
+    pub load: Option<Load>,
+    pub level: bool,
+    pub courier: Courier,
+
+    /// The work that it has handed to this node in this session.
+    pub taken: Millis,
+    /// For each clock, the last reading that either side told the other.
+    readings: BTreeMap<StartId, u32>,
+}
+
+pub fn kind_digest(kind: &str, version: &str) -> u64 {
+    digest_of(&(kind, version))
+}
+
+impl TransportMut<'_> {
+    pub fn open_session(&mut self, peer: NodeId) {
+        self.transport.contacts.meet(peer, self.cx.now);
+        if self.transport.peers.is_empty() {
+            self.cx.pace.last_status = self.cx.now;
+        }
+        let rate = self.transport.contacts.links.likely_bytes_per_s(peer, self.cx.mission_time());
+        self.transport.peers.insert(
+            peer,
+            Peer { since: self.cx.now, courier: Courier::expecting(rate), ..Peer::default() },
+        );
+        let installed = self.cx.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
+        let kinds = installed.map(|(name, kind)| kind_digest(name, &kind.version)).collect();
+        let hello = Message::Hello {
+            start: self.cx.start,
+            wall: self.cx.wall.wall_time(self.cx.now),
+            kinds,
+        };
+        self.cx.send(peer, hello);
+        let open = self.cx.sync.open(peer);
+        self.cx.send(peer, Message::Sync(open));
+        self.send_clocks(peer);
+        self.review_connection();
+    }
+
+    /// Where round trips are dear, the peer makes its offers while the ledgers are being levelled.
+    /// Elsewhere that would only make it choose its first packs on less knowledge.
+    pub fn link_is_far(&mut self, far: NodeId) {
+        if let Some(peer) = self.transport.peers.get_mut(&far) {
+            peer.courier.window.set_far();
+            self.send_load(far);
+        }
+    }
+
+    pub fn close_session(&mut self, peer: NodeId) {
+        if let Some(gone) = self.transport.peers.remove(&peer) {
+            self.transport.contacts.part(peer, gone.since..self.cx.now);
+            let rate = gone.courier.window.measured_bytes_per_s();
+            self.transport.contacts.links.learn(
+                peer,
+                self.cx.mission_time(),
+                self.cx.now - gone.since,
+                rate,
+            );
+            self.cx.sync.close(peer);
+
+            gone.courier.window.packs().for_each(|pack| self.reconsider(pack));
+            if self.transport.contacts.well_connected {
+                // Packs that were to go straight to it need another way.
+                self.transport.peers.values_mut().for_each(|peer| peer.courier.forget(self.cx.now));
+            }
+            self.review_connection();
+        }
+    }
+
+    pub fn review_connection(&mut self) {
+        let steady = self
+            .transport
+            .contacts
+            .steady(self.cx.now)
+            .filter(|node| self.transport.peers.contains_key(node));
+        let well_connected = 2 * (steady.count() + 1) > self.cx.fleet.nodes.len();
+        if std::mem::replace(&mut self.transport.contacts.well_connected, well_connected)
+            != well_connected
+        {
+            self.cx.signal(Signal::ConnectionChanged);
+        }
+    }
+
+    pub fn hear_hello(&mut self, from: NodeId, wall: Millis, kinds: Vec<u64>) {
+        self.transport.peers.entry(from).and_modify(|peer| peer.kinds = kinds);
+        self.cx.wall.compare_walls(from, wall, self.cx.now);
+    }
+
+    /// Notes clock readings that the peer need not be told.
+    pub fn note_readings(&mut self, from: NodeId, beacons: &[Beacon]) {
+        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
+        for beacon in beacons {
+            let reading = peer.readings.entry(beacon.start).or_default();
+            *reading = beacon.reading_s.max(*reading);
+        }
+    }
+
+    /// Tells whether this message has made the two ledgers level for the first time.
+    pub fn hear_sync(&mut self, from: NodeId, message: SyncMessage) -> bool {
+        let Some(peer) = self.transport.peers.get_mut(&from) else { return false };
+        let effects = &mut self.cx.step.effects;
+        let level = self.cx.sync.receive(&mut self.cx.ledger, from, message, &mut sender(effects));
+        let is_newly_level = level && !std::mem::replace(&mut peer.level, true);
+        if is_newly_level {
+            peer.courier.sweep_again();
+        }
+        is_newly_level
+    }
+
+    pub fn hear_status(&mut self, from: NodeId, load: Load, gauges: Gauges) {
+        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
+        self.transport.contacts.meetings.entry(from).or_default().gauges =
+            Some((gauges, self.cx.now));
+        peer.load = Some(load.bounded());
+        peer.courier.retry_declined(self.cx.now);
+    }
+
+    pub fn hear_handed(&mut self, from: NodeId, work: Millis) {
+        self.transport
+            .peers
+            .entry(from)
+            .and_modify(|peer| peer.taken = peer.taken.saturating_add(work));
+    }
+
+    /// Sends the clocks of which the peer has no reading, or one that is many beats old. A
+    /// rover with a scope is spared those of distant rovers.
+    pub fn send_clocks(&mut self, to: NodeId) {
+        let Some(peer) = self.transport.peers.get_mut(&to) else { return };
+        let step_s = (CLOCK_BEATS * self.cx.pace.tempo() / SECOND) as u32;
+        let scoped = self.cx.fleet.role(to) == Role::Rover && is_scoped(&self.cx.fleet);
+        let scope = self.cx.sync.scope_of(to);
+        let concerns = |node| {
+            !scoped
+                || node == self.cx.me
+                || self.cx.fleet.contains(node) && self.cx.fleet.role(node) != Role::Rover
+                || scope.is_some_and(|scope| scope.follows(node))
+        };
+        let beacons = self.cx.clocks.beacons(self.cx.now);
+        let mut beacons: Vec<_> = beacons.filter(|beacon| concerns(beacon.start.node)).collect();
+        beacons.retain(|beacon| {
+            let told = peer.readings.get(&beacon.start);
+            let news = told.is_none_or(|told| beacon.reading_s > told.saturating_add(step_s));
+            if news {
+                peer.readings.insert(beacon.start, beacon.reading_s);
+            }
+            news
+        });
+        if !beacons.is_empty() {
+            self.cx.send(to, Message::Clocks(beacons));
+        }
+    }
+
+    pub fn send_load(&mut self, to: NodeId) {
+        let taken = self.transport.peers.get(&to).map_or(0, |peer| peer.taken);
+        self.cx.send(
+            to,
+            Message::Status { load: self.summary().load(), taken, gauges: self.summary().gauges() },
+        );
+    }
+
+    /// Tells peers how busy this node is: now and then, and when it runs out of work.
+    pub fn send_status(&mut self) {
+        if self.transport.peers.is_empty() {
+            return;
+        }
+        if self.cx.pace.status_wanted
+            && self.cx.is_due(self.cx.pace.status.ready_at(self.work.is_busy()))
+        {
+            self.cx.pace.status.spend(self.cx.now);
+        } else if !self.cx.is_due(self.cx.pace.next_status()) {
+            return;
+        }
+        self.cx.pace.status_wanted = false;
+        self.cx.pace.last_status = self.cx.now;
+        self.cx.is_due(self.cx.pace.next_status());
+        let level = self.transport.peers.iter().filter(|(_, peer)| peer.level);
+        for peer in level.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.send_clocks(peer);
+            self.send_load(peer);
+        }
+    }
+
+    pub fn push_in_time(&mut self) {
+        self.cx.sync.widen(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
+        if self.cx.sync.has_unsent()
+            && self.cx.is_due(self.cx.pace.push.ready_at(self.work.is_busy()))
+        {
+            self.cx.pace.push.spend(self.cx.now);
+            self.push();
+        }
+    }
+
+    /// Sends the ledger's changes, all of which must have been reacted to.
+    pub fn push(&mut self) {
+        self.cx.sync.push(&self.cx.ledger, &mut sender(&mut self.cx.step.effects));
+    }
+
+    /// Publishes this node's profile if it is `due`, or if it has met someone new.
+    pub fn publish_profile(&mut self, due: bool) {
+        let published = self.cx.ledger.profile(self.cx.me);
+        published.into_iter().for_each(|profile| self.transport.contacts.recall(profile));
+        let known = published.map_or(0, |profile| profile.value.neighbours.len());
+        if !due && self.transport.contacts.waits(self.cx.now).count() <= known + known / 4 {
+            return;
+        }
+        let minutes =
+            |(node, wait): (_, Millis)| (node, (wait / MINUTE).try_into().unwrap_or(u16::MAX));
+        let value = Profile {
+            neighbours: self.transport.contacts.waits(self.cx.now).map(minutes).collect(),
+            slots: self.work.slot_count(self.cx),
+            queued_tasks: self.work.agenda().len() as u32,
+            used_mb: (self.storage.shelf().used_bytes / 1_000_000) as u32,
+            written_min: (self.cx.mission_time() / MINUTE) as u32,
+        };
+        let revision = published.map_or(0, |profile| profile.revision.saturating_add(1));
+        self.transport.contacts.published = Some(revision);
+        self.cx.ledger.add(
+            ShardKey::Profile(self.cx.me),
+            Shard::Profile(Shared::new(Latest { revision, value })),
+        );
+    }
+}
+
+pub fn sender(effects: &mut Vec<Effect>) -> impl FnMut(NodeId, SyncMessage) {
+    |to, message| effects.push(Effect::Send(to, Message::Sync(message)))
+}

@@ -1,0 +1,256 @@
+//! Finding tasks whose leases have ended undone, and claiming those that the policy picks.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::ids::{NameKey, NodeId, PlanId, TaskId};
+use crate::io::{Lease, Notice};
+use crate::ledger::BatchId;
+use crate::ledger::runs::ranges_of;
+use crate::ledger::task::{Marks, TaskCell};
+use crate::node::access::WorkMut;
+use crate::node::plans::{Inputs, Known, LOT_TASKS};
+use crate::plan::Block;
+use crate::policy::Orphan;
+use crate::time::Millis;
+
+/// The planner's estimate of a task's runtime may be short by this many powers of two.
+const MOST_DOUBLINGS: u32 = 16;
+
+/// So many neighbouring tasks have one heir, which goes by the input of the first.
+const HEIR_TASKS: u32 = 32;
+
+type Keepers = [Option<NodeId>; 2];
+type Lot = (PlanId, Range<u32>);
+
+/// The tasks behind an [`Orphan`].
+struct Found {
+    plan: PlanId,
+    tasks: Range<u32>,
+    runtime: Millis,
+    epoch: u32,
+    has_lead: bool,
+}
+
+impl WorkMut<'_> {
+    pub fn claim_orphans(&mut self) {
+        let (orphans, found, unfit) = self.orphans();
+        // No node that could run these may ever get their lead input, unless it hears that there is one.
+        unfit.into_iter().for_each(|(plan, tasks)| _ = self.cx.announce_site(plan, tasks, true));
+        if orphans.is_empty() {
+            return;
+        }
+        // A holder that has let its lease run out may still be waiting for an input that is here.
+        if !self.work.agenda.has_ready() {
+            for Found { plan, tasks, .. } in found.iter().filter(|found| found.has_lead) {
+                self.cx.announce_site(*plan, tasks.clone(), true);
+            }
+        }
+        let claims = self.cx.policy.borrow_mut().claim(&self.summary().view(), &orphans);
+        for claim in claims {
+            let Found { plan, ref tasks, runtime, epoch, .. } = found[claim.orphan];
+            let count = claim.work.div_ceil(runtime).min(tasks.len() as u64) as u32;
+            for first in (tasks.end - count..tasks.end).step_by(LOT_TASKS as usize) {
+                let lot = first..tasks.end.min(first + LOT_TASKS);
+                // A lease covers the planner's estimate too, whatever the fleet has learned.
+                let runtime = runtime.max(self.plans[&plan].plan.block(first).runtime);
+                let work = runtime * lot.len() as u64;
+                // A task that takes far longer than its estimate would be claimed from under each
+                // holder in turn, for ever. So every epoch allows it twice as long as the last.
+                let longest = runtime.saturating_mul(1 << epoch.min(MOST_DOUBLINGS));
+                let lease = self.cx.lease_for(self.cx.me, work, longest, claim.lease);
+                self.claim(plan, lot, lease);
+            }
+        }
+    }
+
+    fn claim(&mut self, plan: PlanId, tasks: Range<u32>, lease: Lease) {
+        let (clocks, now, holder) = (&self.cx.clocks, self.cx.now, self.cx.me);
+        let mut claimed = Vec::new();
+        self.cx.ledger.apply(plan, tasks, |tasks, cell| {
+            let fact = clocks.claim(cell, lease, now)?;
+            claimed.push(Notice::Leased { plan, tasks, epoch: fact.epoch(), holder, lease, now });
+            Some(fact)
+        });
+        claimed.into_iter().for_each(|notice| self.cx.notice(notice));
+    }
+
+    /// What could be claimed, as the policy sees it and, at the same index, as the ledger does. Then
+    /// the overdue tasks whose lead input is here, but whose needs this node does not meet.
+    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>, Vec<Lot>) {
+        let (mut all, mut untimed, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
+        // An earlier start's results may have gone with its disk, and their inputs with them.
+        let restarted = self
+            .cx
+            .clocks
+            .beacons(self.cx.now)
+            .any(|b| b.start.node == self.cx.me && b.start != self.cx.start);
+        let summary = self.summary();
+        let (view, is_busy) = (summary.view(), self.work.agenda.has_ready());
+        for (plan, known) in self.plans.open() {
+            let runnable: BTreeSet<u32> = known.runnable_batches().collect();
+            let cells =
+                |&number: &u32| self.cx.ledger.tasks(plan, BatchId { plan, number }.tasks());
+            let others = known.open_batches.difference(&runnable).take_while(|_| restarted);
+            let own_runs = others.flat_map(cells).filter(|(_, cell)| cell.tried_on(self.cx.me));
+            for (tasks, cell) in runnable.iter().flat_map(cells).chain(own_runs) {
+                let Some(holder) = self.debtor(cell) else { continue };
+                let Some(overdue) = self.cx.clocks.overdue(cell, self.cx.now) else {
+                    untimed.extend(cell.leases.iter().map(|lease| lease.clock));
+                    continue;
+                };
+                for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
+                    // A busy fleet's leases mostly run out on holders that are working through them.
+                    let span = urgency.due.saturating_sub(known.header.submitted);
+                    let is_plain = holder != self.cx.me && cell.sites.highest().is_none();
+                    if is_busy && is_plain && !self.cx.policy.borrow().suspects(&view, holder, span)
+                    {
+                        continue;
+                    }
+                    let demand = block.demand(&self.cx.fleet);
+                    if demand.rules_out(self.cx.me) && !cell.sites.is_sure() {
+                        let parts = known.by_inputs(tasks.clone(), block).into_iter();
+                        let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
+                        unfit.extend(led.map(|(tasks, _)| (plan, tasks)));
+                    }
+                    // A wide task is claimed as one that takes a single slot for longer.
+                    let runtime =
+                        self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
+                    let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
+                    let claimable = self.claimable(known, tasks, block, cell).into_iter();
+                    let by_keepers = claimable.flat_map(|(tasks, inputs)| {
+                        let parts = self.by_keepers(plan, tasks).into_iter();
+                        parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
+                    });
+                    for (tasks, inputs, keepers) in by_keepers {
+                        let orphan = Orphan {
+                            plan,
+                            holder,
+                            urgency,
+                            work: runtime * tasks.len() as u64,
+                            runtime,
+                            keepers: heirs.unwrap_or(keepers),
+                            span,
+                            delivers: !known.plan.deliver(tasks.start).is_empty(),
+                            overdue,
+                            misplaced: self.is_misplaced(known, tasks.start, cell),
+                            complete: inputs == Inputs::All,
+                        };
+                        let (epoch, has_lead) = (cell.epoch(), inputs != Inputs::NoLead);
+                        all.push((orphan, Found { plan, tasks, runtime, epoch, has_lead }));
+                    }
+                }
+            }
+        }
+        // A lease on a clock that was never heard of is timed from now.
+        untimed.dedup();
+        untimed.into_iter().for_each(|clock| self.cx.clocks.notice(clock, self.cx.now));
+        let (orphans, found) = all.into_iter().unzip();
+        (orphans, found, unfit)
+    }
+
+    /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
+    fn by_keepers(&self, plan: PlanId, tasks: Range<u32>) -> Vec<(Range<u32>, Keepers)> {
+        let mut parts: Vec<(Range<u32>, Keepers)> = Vec::new();
+        let mut first = tasks.start;
+        while first < tasks.end {
+            let end = (first + 1).next_multiple_of(HEIR_TASKS).min(tasks.end);
+            let pack = self
+                .lead_pack(TaskId { plan, index: first })
+                .and_then(|it| self.cx.ledger.pack(it));
+            let mut keepers = pack.into_iter().flat_map(|cell| cell.keepers());
+            let keepers = [keepers.next(), keepers.next()];
+            match parts.last_mut() {
+                Some((last, same)) if *same == keepers => last.end = end,
+                _ => parts.push((first..end, keepers)),
+            }
+            first = end;
+        }
+        parts
+    }
+
+    /// The node that the task waits for: one that ran it and has not saved the result, or else the
+    /// token's holder.
+    fn debtor(&self, cell: &TaskCell) -> Option<NodeId> {
+        let holder = cell.holder()?;
+        let unsaved = cell.results().filter(|run| !run.marks.has(Marks::SAVED));
+        Some(
+            unsaved
+                .map(|run| run.id.start.node)
+                .max_by_key(|&node| node == self.cx.me)
+                .unwrap_or(holder),
+        )
+    }
+
+    /// The tasks of one run that this node could take over, and which inputs it has of them.
+    fn claimable(
+        &self,
+        known: &Known,
+        tasks: Range<u32>,
+        block: &Block,
+        cell: &TaskCell,
+    ) -> Vec<(Range<u32>, Inputs)> {
+        let mine = cell.holder() == Some(self.cx.me);
+        let on_agenda = mine && cell.needs_run(block.verify, self.cx.attempts());
+        if on_agenda
+            || !self.work.can_run(self.cx, block)
+            || !cell.worth_claiming(block.verify, self.cx.attempts())
+        {
+            return Vec::new();
+        }
+        // A result of this node's that is not yet saved is worth running again only if it is lost.
+        let tried = cell.tried_on(self.cx.me);
+        let lost = |index: u32| {
+            let copies = self.storage.shelf().usable(NameKey::of(&known.plan.name(index)));
+            let here =
+                copies.filter_map(|place| Some(self.storage.shelf().item(place).lineage()?.run));
+            cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.cx.me)
+        };
+        let may_claim = !tried || self.could_rescue(cell);
+        let parts = known.by_inputs(tasks, block);
+        let having = |inputs: Inputs| {
+            let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());
+            let fit = |tasks: Range<u32>| match may_claim {
+                true => vec![tasks],
+                false => ranges_of(tasks.filter(|&index| lost(index))),
+            };
+            parts.flat_map(fit).map(move |tasks| (tasks, inputs))
+        };
+        // Only this node can know that its result is lost, so it claims even without the inputs.
+        let is_own = tried && self.debtor(cell) == Some(self.cx.me);
+        // The inputs of a choosy task may never come to one of its hosts unasked.
+        let is_choosy = cell.sites.is_sure() && block.demand(&self.cx.fleet).is_choosy();
+        let bare = (is_own || is_choosy).then(|| having(Inputs::NoLead));
+        having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
+    }
+
+    /// Whether to claim from a lost holder what this node has had its turn at. It may be the only
+    /// node with slots that has the inputs, and can hand the task on with them. But with no
+    /// neighbour to take it, the claim would only keep it from a distant node that could run it.
+    fn could_rescue(&self, cell: &TaskCell) -> bool {
+        let Some(lost) = self.debtor(cell).filter(|&node| self.cx.suspects.is_silent(node)) else {
+            return false;
+        };
+        let absence = self.cx.clocks.silence(lost, self.cx.now);
+        self.transport.contacts().meetings.iter().any(|(&node, meetings)| {
+            meetings.parted.is_none_or(|at| self.cx.now - at < absence)
+                && self.cx.fleet.node(node).slots > 0
+                && !self.cx.suspects.is_silent(node)
+                && !cell.tried_on(node)
+        })
+    }
+
+    /// Whether a task's token is still where it was minted, though its lead input was made here.
+    fn is_misplaced(&self, known: &Known, task: u32, cell: &TaskCell) -> bool {
+        let made_here = || {
+            let lead = known.plan.input(task, known.plan.block(task).lead);
+            self.lookup()
+                .locate(&lead)
+                .is_some_and(|(_, extent)| extent.pack.start.node == self.cx.me)
+        };
+        cell.token.is_some_and(|token| (token.epoch, token.hop) == (0, 0))
+            && cell.sites.lead_seen_on() == Some(self.cx.me)
+            && known.plan.block(task).input_count > 0
+            && made_here()
+    }
+}

@@ -1,0 +1,153 @@
+//! Keeping the agenda in line with the tokens that this node holds and the inputs that it has.
+
+mod arrears;
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+pub use self::arrears::Arrears;
+use super::Work;
+use super::agenda::{Duty, State};
+use crate::ids::{NodeId, PlanId, TaskId};
+use crate::ledger::task::TaskCell;
+use crate::node::access::WorkMut;
+use crate::node::context::{BUSY_TASKS, Context};
+use crate::node::plans::{Inputs, Plans};
+use crate::node::signals::Signal;
+use crate::plan::Block;
+
+/// A token that has been handed on this often no longer goes to the site of its lead input, which
+/// may have sent it away for lack of room. The input is fetched instead.
+const HOPS_TO_SITE: u32 = 4;
+
+impl Work {
+    pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
+        let kind = cx.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
+        kind.is_some_and(|kind| kind.version == block.kind_version)
+            && block.demand(&cx.fleet).fits(cx.me)
+            && !self.failures.is_resting(&block.kind)
+    }
+
+    /// Whether it has enough work in hand for a pause in its chatter to go unnoticed.
+    pub fn is_busy(&self) -> bool {
+        self.agenda.len() > BUSY_TASKS
+    }
+
+    pub fn is_input_of_duty(&self, plans: &Plans, name: &str) -> bool {
+        let mut uses = plans.uses_of(name, None).into_iter();
+        uses.any(|(plan, tasks, _)| self.agenda.within(plan, tasks).next().is_some())
+    }
+}
+
+impl WorkMut<'_> {
+    pub(super) fn review_all_duties(&mut self) {
+        for plan in self.plans.open_ids() {
+            self.review_duties(plan, 0..self.plans[&plan].plan.task_count());
+        }
+        self.cx.pace.status_wanted = true;
+    }
+
+    /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
+    pub(super) fn work_off_arrears(&mut self) {
+        while let Some((plan, tasks)) = self.work.agenda.arrears.next() {
+            self.review_duties(plan, tasks);
+        }
+        if self.work.agenda.arrears.end_step() {
+            self.cx.is_due(self.cx.now + 1);
+        }
+    }
+
+    pub fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.weigh_failures(plan, tasks.clone());
+        let known = self.plans.get(&plan).filter(|_| !self.plans.standing().is_pending(plan));
+        let Some(known) = known else { return };
+        let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
+        let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
+        let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
+        let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+            let held = cell.holder() == Some(self.cx.me);
+            if !(held || self.cx.habits.flood && !cell.closed) {
+                if let Some(holder) = cell.holder() {
+                    self.cx.sync.follow(plan, holder);
+                }
+                updates.extend(ended(tasks));
+                continue;
+            }
+            let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
+            let site = cell.sites.named().map(|site| site.node);
+            let elsewhere = site.filter(|&site| site != self.cx.me && may_travel);
+            for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
+                if !cell.needs_run(block.verify, self.cx.attempts()) {
+                    updates.extend(ended(tasks));
+                    continue;
+                }
+                if arrears.defer(plan, tasks.clone()) {
+                    continue;
+                }
+                let demand = block.demand(&self.cx.fleet);
+                let width = demand.share_of(self.cx.me).width(self.cx.spec());
+                let work = self.cx.ledger.expected(block).runtime.max(1) * u64::from(width);
+                let fits = self.work.can_run(self.cx, block) && !self.has_had_turn(demand, cell);
+                // The input of a task that cannot run where it lies is fetched. So is that of a claimed
+                // one, since the site may be the very holder that it was claimed from.
+                let is_choosy = demand.is_choosy();
+                let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
+                let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
+                if held && is_choosy && !fits {
+                    strays.extend(self.next_host(demand, cell).map(|host| (tasks.clone(), host)));
+                }
+                for index in tasks {
+                    let task = TaskId { plan, index };
+                    let state = match known.inputs(index, block) {
+                        _ if self.work.slots.runs(task) => Some(State::Running),
+                        Inputs::All if fits => Some(State::Ready),
+                        _ if !held => None,
+                        Inputs::All => Some(State::Misfit),
+                        Inputs::Lead => Some(State::Short),
+                        Inputs::NoLead if let Some(site) = elsewhere => {
+                            add_stray(&mut strays, index, site);
+                            Some(State::Waiting)
+                        }
+                        Inputs::NoLead if lead_was_here(cell) => Some(State::Short),
+                        // A lead input that was here and has been evicted will not come unasked.
+                        Inputs::NoLead => Some(match self.work.agenda.get(task) {
+                            Some(duty) if duty.state != State::Waiting => State::Short,
+                            _ => State::Waiting,
+                        }),
+                    };
+                    updates.push((task, state.map(|state| Duty { urgency, work, width, state })));
+                }
+            }
+        }
+        self.work.agenda.arrears = arrears;
+        if updates.iter().any(|(_, duty)| duty.is_some_and(|duty| duty.state == State::Short)) {
+            self.cx.signal(Signal::DatasetLacking);
+        }
+        for (task, duty) in updates {
+            if duty.is_none() {
+                self.stop_job(task);
+            }
+            self.work.agenda.set(task, duty, self.cx.mission_time());
+        }
+        strays.into_iter().for_each(|(tasks, site)| self.cx.hand_off(plan, tasks, site));
+    }
+}
+
+/// Notes a task whose token should go to the site of its lead input.
+fn add_stray(strays: &mut Vec<(Range<u32>, NodeId)>, index: u32, site: NodeId) {
+    match strays.last_mut() {
+        Some((last, to)) if (last.end, *to) == (index, site) => last.end += 1,
+        _ => strays.push((index..index + 1, site)),
+    }
+}
+
+/// Whether the token came here for its inputs, with them or by a claim, rather than to wait.
+fn lead_was_here(cell: &TaskCell) -> bool {
+    match cell.sites.named() {
+        // A run shows that the input exists, even if its site was only ever guessed.
+        Some(site) => site.is_sure() || cell.epoch() > 0 || !cell.runs.is_empty(),
+        None => cell.token.is_some_and(|token| token.hop > 0 || token.epoch > 0),
+    }
+}

@@ -1,0 +1,355 @@
+//! Running tasks, and turning their outputs into results.
+
+mod hosts;
+mod measuring;
+mod occupancy;
+mod starting;
+
+use std::collections::BTreeMap;
+
+use self::measuring::Measurements;
+use self::occupancy::Occupancy;
+use self::starting::Waiting;
+use super::Work;
+use super::lost_runs::must_run_alone;
+use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
+use crate::io::{Effect, Job, Staged, Write};
+use crate::ledger::estimates::Factor;
+use crate::ledger::runs::digest_of;
+use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::node::access::WorkMut;
+use crate::node::context::Context;
+use crate::node::signals::Signal;
+use crate::node::storage::{Storage, Tenant};
+use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
+use crate::policy::{LaneId, Occupant, Urgency};
+use crate::record::{Record, RecordKey};
+use crate::time::{Millis, SECOND};
+
+/// A job needs room for its estimated output, up to one part in this many of the disk. The
+/// estimate may be far too high.
+const OUTPUT_SHARE: u64 = 100;
+/// When flooding, a node starts this many neighbouring tasks before it jumps to another place.
+const FLOOD_STRIDE: u64 = 32;
+/// While jobs end this soon after they are handed over, a slot that waited for this node's next
+/// step would be idle for much of its time. So the driver gets this many jobs for each slot.
+const BRIEF_JOB: Millis = 10;
+const BRIEF_JOBS_A_SLOT: u32 = 4;
+/// After this many jobs in a row that it could not start or store, a node is stalled for so many beats.
+const STALL_SETBACKS: u32 = 3;
+const STALL_BEATS: u64 = 90;
+
+#[derive(Debug, Default)]
+pub struct Slots {
+    jobs: BTreeMap<JobId, Running>,
+    occupancy: Occupancy,
+    waiting: Waiting,
+    measurements: Measurements,
+    started: u64,
+    /// No job starts before this, because the last could not read or write.
+    resting_until: Millis,
+    /// The rests since a run was last stored.
+    setbacks: u32,
+    /// A lower number of slots, and when it ends.
+    throttle: Option<(u32, Millis)>,
+    last_was_brief: bool,
+}
+
+#[derive(Debug)]
+struct Running {
+    name: String,
+    lineage: Lineage,
+    label: Label,
+    epoch: u32,
+    packs: Vec<PackId>,
+    handed_over: Millis,
+    ahead: bool,
+    stopping: bool,
+    /// It is on the [list](super::lost_runs) on disk, which is spared the coming and going of brief jobs.
+    listed: bool,
+    /// No other job may run beside it.
+    alone: bool,
+    /// Its slot is free, and its output is on its way to the disk.
+    exited: bool,
+    /// How long its program ran, once it has exited.
+    ran: Millis,
+}
+
+impl Slots {
+    /// Frees the slot of a job whose program has ended.
+    pub fn vacate(&mut self, id: JobId, now: Millis) {
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.exited) {
+            job.exited = true;
+            job.ran = self.occupancy.leave(id, now);
+            self.last_was_brief = now - job.handed_over <= BRIEF_JOB;
+        }
+    }
+
+    /// The slots in use.
+    pub fn running(&self) -> u32 {
+        self.occupancy.used().cores
+    }
+
+    pub fn runs(&self, task: TaskId) -> bool {
+        self.jobs.values().any(|job| job.lineage.task == task)
+    }
+
+    pub fn listed(&self) -> impl Iterator<Item = TaskId> + Clone {
+        self.jobs.values().filter(|job| job.listed && !job.stopping).map(|job| job.lineage.task)
+    }
+
+    pub fn reads(&self, pack: PackId) -> bool {
+        self.jobs.values().any(|job| job.packs.binary_search(&pack).is_ok())
+    }
+}
+
+impl Work {
+    pub fn slot_count(&self, cx: &Context) -> u32 {
+        let throttle = self.slots.throttle.filter(|&(_, until)| cx.now < until);
+        throttle.map_or(u32::MAX, |(slots, _)| slots).min(cx.spec().slots)
+    }
+
+    /// Whether this node's own disk keeps it from running tasks. It then offers peers no slots, so
+    /// that its queue goes to them, and goes on trying with whatever is left.
+    pub fn is_stalled(&self, cx: &Context, storage: &Storage) -> bool {
+        let until = self.slots.resting_until + STALL_BEATS * cx.pace.tempo();
+        self.slots.setbacks >= STALL_SETBACKS && cx.now < until
+            || storage.room_for(cx, Tenant::Output) == 0
+    }
+}
+
+impl WorkMut<'_> {
+    pub fn throttle(&mut self, slots: u32, lasting: Millis) {
+        self.work.slots.throttle = Some((slots, self.cx.now.saturating_add(lasting)));
+        let until = self.cx.mission_time().saturating_add(lasting);
+        self.cx.write(Write::Put(Record::Throttle(slots, until)));
+        self.cx.pace.status_wanted = true;
+        self.cx.signal(Signal::SlotsChanged);
+    }
+
+    pub fn resume_throttle(&mut self, slots: u32, until: Millis) {
+        self.work.slots.throttle = Some((slots, until.saturating_sub(self.cx.mission_time())));
+    }
+
+    /// Brings the slots and the agenda up to date, before jobs are started.
+    pub fn prepare_jobs(&mut self) {
+        if self.work.slots.throttle.is_some_and(|(_, until)| self.cx.is_due(until)) {
+            self.cx.write(Write::Delete(RecordKey::Throttle));
+            self.work.slots.throttle = None;
+        }
+
+        self.work_off_arrears();
+    }
+
+    fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
+        let ready = self.work.agenda.ready(lane)?;
+        let (first, last) = (*ready.first()?, *ready.last()?);
+        if !self.cx.habits.flood || first.plan != last.plan {
+            return Some(first);
+        }
+        // With no tokens to keep them apart, nodes must at least not all start at the same end.
+        let offset = digest_of(&(self.cx.start, self.work.slots.started / FLOOD_STRIDE)) as u32;
+        let index = first.index + offset % (last.index - first.index + 1);
+        ready.range(TaskId { index, ..first }..).next().copied()
+    }
+
+    fn rest(&mut self) {
+        self.work.slots.resting_until = self.cx.now + self.cx.pace.tempo().max(SECOND);
+        self.work.slots.setbacks = self.work.slots.setbacks.saturating_add(1);
+    }
+
+    /// Gives `None` if no job can start now.
+    fn start_job(&mut self, task: TaskId, urgency: Urgency) -> Option<()> {
+        let plan = self.plans[&task.plan].plan.clone();
+        let block = plan.block(task.index);
+        let share = self.cx.spec().storage_bytes / OUTPUT_SHARE;
+        let expected = self.cx.ledger.expected(block);
+        self.storage_mut().make_room(expected.output_bytes.min(share), Tenant::Output).ok()?;
+        let was_cut_short = |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM);
+        if expected.output_bytes > share
+            && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short)
+        {
+            // Lack of room may be why, so this time the estimate is believed as far as it can be.
+            _ = self.storage_mut().make_room(expected.output_bytes, Tenant::Output);
+        }
+
+        let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
+        let (mut wanted_files, mut files) = (plan.files(task.index), BTreeMap::new());
+        let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
+        for (name, position) in self.plans[&task.plan].real_inputs(task.index).collect::<Vec<_>>() {
+            let Ok(place) = self.lookup().input_copy(task.plan, &name) else {
+                self.plans.hold_back(task);
+                self.cx.signal(Signal::HeldBack(task, name));
+                self.review_duties(task.plan, task.alone());
+                return Some(());
+            };
+            let (item, extent) = self.storage.shelf().open(place);
+            if let Some(source) = item.lineage().filter(|source| !self.cx.is_accepted(source)) {
+                provisional.push(Provisional { position, task: source.task, run: source.run });
+            }
+            hashes[position as usize] = extent.blob.hash;
+            files.extend(wanted_files.remove(&position).map(|file| (inputs.len(), file)));
+            inputs.push((name, extent));
+        }
+        let mut packs: Vec<PackId> = inputs.iter().map(|(_, extent)| extent.pack).collect();
+        packs.sort_unstable();
+        packs.dedup();
+        packs.iter().for_each(|&pack| self.storage.note_read(self.cx, pack));
+
+        let cell = self.cx.ledger.task(task)?;
+        let attempt = cell.runs.iter().filter(|run| run.id.start == self.cx.start).count() as u16;
+        let run = RunId { start: self.cx.start, attempt };
+        let name = plan.name(task.index);
+        let ahead = self.work.slots.running() >= self.work.slot_count(self.cx);
+        let share = self.share_of(task);
+        let after_sync = self.work.roster.must_wait(cell);
+        let running = Running {
+            name: name.clone(),
+            lineage: Lineage {
+                task,
+                run,
+                inputs: hashes,
+                provisional: provisional.into(),
+                runtime: None,
+            },
+            label: Label {
+                to: self.destinations(task),
+                priority: urgency.priority,
+                due: Some(self.plans[&task.plan].homeward(task.index, cell).due),
+            },
+            epoch: cell.epoch(),
+            packs,
+            handed_over: self.cx.now,
+            ahead,
+            stopping: false,
+            listed: after_sync || !self.work.slots.last_was_brief,
+            alone: must_run_alone(cell),
+            exited: false,
+            ran: 0,
+        };
+        let id = JobId(self.work.slots.started);
+        self.work.slots.started += 1;
+        self.work.slots.jobs.insert(id, running);
+        let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
+        self.work.slots.occupancy.seat(
+            id,
+            share,
+            Occupant { urgency, width, ran: 0, left },
+            self.cx.now,
+        );
+        self.review_duties(task.plan, task.alone());
+        self.cx.effect(Effect::Run(Job {
+            id,
+            task,
+            run,
+            name,
+            kind: block.kind.clone(),
+            args: plan.args(task.index),
+            inputs,
+            files,
+            runtime: block.runtime,
+            output_bytes: block.output_bytes,
+            verify: block.verify,
+            share: block.demand(&self.cx.fleet).share_of(self.cx.me),
+            ahead,
+            after_sync,
+        }));
+        Some(())
+    }
+
+    /// The nodes that a result of this task must reach. Leaving out this node, unless it is a
+    /// home, lets results that it delivers to itself share a pack with the rest.
+    fn destinations(&self, task: TaskId) -> Vec<NodeId> {
+        let known = &self.plans[&task.plan];
+        let mut to = known.plan.deliver(task.index);
+        to.retain(|&node| node != self.cx.me);
+        to.extend(&known.header.homes);
+        to.sort_unstable();
+        to.dedup();
+        to
+    }
+
+    pub(super) fn stop_job(&mut self, task: TaskId) {
+        for (&id, job) in &mut self.work.slots.jobs {
+            if job.lineage.task == task && !std::mem::replace(&mut job.stopping, true) {
+                self.work.slots.occupancy.stop(id);
+                self.cx.step.effects.push(Effect::Stop(id));
+            }
+        }
+    }
+
+    pub fn job_exited(&mut self, id: JobId) {
+        self.work.slots.vacate(id, self.cx.now);
+    }
+
+    pub fn job_aborted(&mut self, id: JobId) {
+        let Some(job) = self.work.slots.jobs.remove(&id) else { return };
+        self.work.slots.occupancy.leave(id, self.cx.now);
+        self.work.slots.last_was_brief = false;
+        if !job.stopping && !job.ahead {
+            self.rest();
+        }
+        let task = job.lineage.task;
+        self.review_duties(task.plan, task.alone());
+    }
+
+    /// Ends a job that left nothing to store, or `bytes` that there is no room for.
+    pub fn job_lost(&mut self, id: JobId, bytes: Option<u64>) {
+        if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
+            let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
+            let estimate = self.plans[&task.plan].plan.block(task.index).output_bytes;
+            match bytes
+                .or((estimate > self.storage.room_for(self.cx, Tenant::Output)).then_some(estimate))
+            {
+                Some(needed) => self.run_failed(task, run, Marks::NO_ROOM, needed),
+                None => self.run_lost(task, run, alone),
+            }
+        }
+        self.job_aborted(id);
+    }
+
+    /// Stores a run's output, or its log if it failed.
+    pub fn job_ended(&mut self, id: JobId, bytes: Staged, blob: Blob, failed: bool) {
+        let wanted = self.work.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
+        let size = self.cx.full_size(blob.size);
+        if !wanted || self.storage_mut().make_room(size, Tenant::Output).is_err() {
+            self.cx.effect(Effect::Discard(bytes));
+            return self.job_lost(id, Some(size));
+        }
+        self.work.slots.vacate(id, self.cx.now);
+        let Some(Running { name, lineage, label, epoch, ran, .. }) =
+            self.work.slots.jobs.remove(&id)
+        else {
+            return;
+        };
+        self.work.slots.setbacks = 0;
+        let (task, run) = (lineage.task, lineage.run);
+        let (name, origin) = if failed {
+            self.run_failed(task, run, Marks::NONE, 0);
+            (log_name(&name, run), Origin::Log { task, run })
+        } else {
+            let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
+            self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
+            self.run_finished(task);
+            let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
+            (name, Origin::Result(Lineage { runtime, ..lineage }))
+        };
+        self.storage_mut().append(Item { name: name.into(), blob, origin }, label, bytes);
+        self.review_duties(task.plan, task.alone());
+        if !failed {
+            self.measure_run(task, ran, size);
+        }
+    }
+}
+
+pub const LOGS: &str = ".log/";
+
+/// The dataset that tells how a run failed.
+pub fn log_name(task: &str, run: RunId) -> String {
+    format!("{LOGS}{task}/{run}")
+}
+
+/// The task that a [`log_name`] is for.
+pub fn logged_task(name: &str) -> Option<&str> {
+    Some(name.strip_prefix(LOGS)?.rsplit_once('/')?.0)
+}

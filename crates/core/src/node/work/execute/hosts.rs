@@ -1,0 +1,47 @@
+//! Tasks whose needs allow only some nodes, their *hosts*.
+//!
+//! Hosts may never meet each other, or the nodes that have the inputs. So such a token goes straight
+//! to a host by any carrier, and the host asks for the inputs.
+
+use crate::ids::NodeId;
+use crate::ledger::task::TaskCell;
+use crate::needs::Demand;
+use crate::node::access::WorkMut;
+
+/// Hosts that lack a task's program would pass its token round for ever.
+const MOST_HOPS: u32 = 16;
+
+impl WorkMut<'_> {
+    /// Whether this node has had its turn at a task. One that has failed on every node that can run
+    /// it has its remaining attempts on those again.
+    pub(in crate::node::work) fn has_had_turn(&self, demand: Demand, cell: &TaskCell) -> bool {
+        cell.tried_on(self.cx.me)
+            && (cell.results().any(|run| run.id.start.node == self.cx.me)
+                || self.cx.hosts(demand).any(|host| !cell.tried_on(host)))
+    }
+
+    /// Where to send the token of a choosy task that this node cannot run.
+    pub(in crate::node::work) fn next_host(
+        &self,
+        demand: Demand,
+        cell: &TaskCell,
+    ) -> Option<NodeId> {
+        let hop = cell.token?.hop;
+        let others =
+            self.cx.hosts(demand).filter(|&host| host != self.cx.me && !cell.tried_on(host));
+        // Each takes the next after itself, so that all are tried in turn.
+        let order = |&host: &NodeId| (self.cx.absences.is_overdue(host), host < self.cx.me, host);
+        others.min_by_key(order).filter(|_| hop < MOST_HOPS)
+    }
+
+    /// The two hosts that are first in line to claim from a silent holder.
+    pub(in crate::node::work) fn heirs(
+        &self,
+        demand: Demand,
+        holder: NodeId,
+    ) -> [Option<NodeId>; 2] {
+        let is_present = |host| host == self.cx.me || !self.cx.absences.is_overdue(host);
+        let mut heirs = self.cx.hosts(demand).filter(|&host| host != holder && is_present(host));
+        [heirs.next(), heirs.next()]
+    }
+}

@@ -1,0 +1,270 @@
+//! Which jobs get the slots that are free, and which give theirs up.
+//!
+//! The policy picks a lane. If its task does not fit yet, the node reserves what comes free for it,
+//! and meanwhile starts only work that is more urgent, or should be over before then. A suspended
+//! job waits for its cores in the same way. So neither is starved by a stream of narrow tasks.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::BRIEF_JOBS_A_SLOT;
+use super::occupancy::Capacity;
+use crate::ids::{JobId, TaskId};
+use crate::needs::Share;
+use crate::node::access::WorkMut;
+use crate::node::context::Context;
+use crate::node::work::Work;
+use crate::node::work::agenda::State;
+use crate::node::work::lost_runs::must_run_alone;
+use crate::policy::{Lane, LaneId, Urgency};
+use crate::time::Millis;
+
+/// A task that has been stopped this often for the sake of others is left to finish.
+const MOST_STOPS: u8 = 2;
+/// The policy is asked about a waiting lane again after this share of the time to its deadline.
+const ASKING_SHARE: u64 = 32;
+const LEAST_ASKING_GAP: Millis = 100;
+/// A job is no obstacle to a lane if it ends within this share of the time to the lane's deadline,
+/// and within so many of the lane's own runtimes.
+const BRIEF_SHARE: u64 = 64;
+const BRIEF_RUNTIMES: u64 = 8;
+/// With more lanes than this, looking through them at every step would cost more than the step.
+const FEW_LANES: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Waiting {
+    /// The task for which slots are kept as they come free.
+    reserved: Option<TaskId>,
+    /// When to ask again whether each lane should pre-empt.
+    ask_at: BTreeMap<LaneId, Millis>,
+    look_at: Millis,
+    stops: BTreeMap<TaskId, u8>,
+}
+
+/// What is next in line for cores, but does not fit yet.
+#[derive(Clone, Copy)]
+struct Blocked {
+    urgency: Urgency,
+    /// In how long it should fit.
+    wait: Millis,
+}
+
+impl Work {
+    /// The work at speed 1 that is left of the running jobs.
+    pub fn committed_work(&self, cx: &Context) -> Millis {
+        let left =
+            self.slots.occupancy.occupants(cx.now).map(|(_, it)| it.left * u64::from(it.width));
+        (left.sum::<Millis>() as f64 * cx.spec().speed) as Millis
+    }
+}
+
+impl WorkMut<'_> {
+    /// Gives a free slot to a job, or makes one free. Tells whether there may be more to do.
+    pub fn fill_slot(&mut self) -> bool {
+        let blocked = self.serve_those_who_wait();
+        let may_start =
+            self.work.agenda.has_ready() && self.cx.is_due(self.work.slots.resting_until);
+        may_start && (self.start_another(blocked) || self.preempt())
+    }
+
+    /// Tells the driver which jobs have been suspended or resumed, and the disk which are running.
+    pub fn report_jobs(&mut self) {
+        for suspended in [true, false] {
+            self.work.slots.occupancy.announce(suspended, self.cx.now, &mut self.cx.step.effects);
+        }
+        self.cx.step.writes.extend(self.work.roster.update(self.work.slots.listed()));
+    }
+
+    fn room_for_jobs(&self) -> Capacity {
+        let memory_bytes = self.cx.spec().memory_bytes.unwrap_or(u64::MAX);
+        Capacity { cores: self.work.slot_count(self.cx), memory_bytes }
+    }
+
+    /// What a task's job keeps from others, which is every slot if it must run alone.
+    pub(super) fn share_of(&self, task: TaskId) -> Share {
+        let share = self.plans[&task.plan]
+            .plan
+            .block(task.index)
+            .demand(&self.cx.fleet)
+            .share_of(self.cx.me);
+        let alone = self.cx.ledger.task(task).is_some_and(|cell| must_run_alone(cell));
+        Share {
+            cores: if alone { self.work.slot_count(self.cx).max(share.cores) } else { share.cores },
+            ..share
+        }
+    }
+
+    /// Starts the reserved task and resumes suspended jobs, as far as they fit.
+    fn serve_those_who_wait(&mut self) -> Option<Blocked> {
+        let (room, now) = (self.room_for_jobs(), self.cx.now);
+        if let Some(task) = self.work.slots.waiting.reserved.take()
+            && let Some(duty) = self.work.agenda.get(task).filter(|duty| duty.state == State::Ready)
+            && let share = self.share_of(task)
+            && let Some(wait) = self.work.slots.occupancy.wait_for(share, room, now)
+        {
+            if !(self.work.slots.occupancy.fits(share, room)
+                && self.cx.is_due(self.work.slots.resting_until))
+            {
+                self.work.slots.waiting.reserved = Some(task);
+                return Some(Blocked { urgency: duty.urgency, wait });
+            }
+            self.seat(task, duty.urgency);
+        }
+        loop {
+            let (job, urgency, cores) =
+                self.work.slots.occupancy.next_to_resume(self.cx.mission_time())?;
+            if !self.work.slots.occupancy.fits(cores, room) {
+                let wait = self.work.slots.occupancy.wait_for(cores, room, now)?;
+                return Some(Blocked { urgency, wait });
+            }
+            self.work.slots.occupancy.resume(job);
+        }
+    }
+
+    /// Starts a task, or reserves room for one. Tells whether it did either.
+    fn start_another(&mut self, blocked: Option<Blocked>) -> bool {
+        let (room, used) = (self.room_for_jobs(), self.work.slots.occupancy.used());
+        // The driver knows nothing of a throttle, so it would run the jobs that are ahead at once.
+        let brief = self.work.slots.last_was_brief
+            && self.work.slots.throttle.is_none()
+            && blocked.is_none();
+        if used.cores >= room.cores.saturating_mul(if brief { BRIEF_JOBS_A_SLOT } else { 1 }) {
+            return false;
+        }
+        let Some(lane) = self.cx.policy.borrow_mut().pick(&self.summary().view()) else {
+            return false;
+        };
+        let Some(task) = self.next_in_lane(lane) else { return false };
+        let (share, occupancy, now) =
+            (self.share_of(task), &self.work.slots.occupancy, self.cx.mission_time());
+        if let Some(Blocked { urgency, wait }) = blocked
+            && lane.urgency.rank(now) <= urgency.rank(now)
+        {
+            return self.fill_in(wait, urgency);
+        }
+        if occupancy.fits(share, room) || brief && occupancy.are_interchangeable(share, room) {
+            self.seat(task, lane.urgency);
+        } else if occupancy.wait_for(share, room, self.cx.now).is_some() {
+            self.work.slots.waiting.reserved = Some(task);
+        } else {
+            let Blocked { urgency, wait } =
+                blocked.unwrap_or(Blocked { urgency: lane.urgency, wait: Millis::MAX });
+            return self.fill_in(wait, urgency);
+        }
+        true
+    }
+
+    /// Starts the most urgent task that fits now, and should end `within` this time or outranks the
+    /// work that is kept waiting.
+    fn fill_in(&mut self, within: Millis, waiting: Urgency) -> bool {
+        let (room, now) = (self.room_for_jobs(), self.cx.mission_time());
+        let suits = |lane: Lane| {
+            let task = self.next_in_lane(lane.id)?;
+            let may = self.local_runtime(lane.runtime) <= within
+                || lane.id.urgency.rank(now) > waiting.rank(now);
+            (may && self.work.slots.occupancy.fits(self.share_of(task), room))
+                .then_some((task, lane.id.urgency))
+        };
+        let best =
+            self.work.agenda.lanes().filter_map(suits).max_by_key(|(_, urgency)| urgency.rank(now));
+        best.map(|(task, urgency)| self.seat(task, urgency)).is_some()
+    }
+
+    fn seat(&mut self, task: TaskId, urgency: Urgency) {
+        self.work.slots.occupancy.announce(true, self.cx.now, &mut self.cx.step.effects);
+        if self.start_job(task, urgency).is_none() {
+            self.rest();
+        }
+        self.cx.pace.status_wanted |= !self.work.agenda.has_ready();
+    }
+
+    pub(super) fn local_runtime(&self, runtime: Millis) -> Millis {
+        (runtime as f64 / self.cx.spec().speed) as Millis
+    }
+
+    /// Makes room for the most urgent lane that the policy finds endangered. Tells whether it did.
+    fn preempt(&mut self) -> bool {
+        let lanes = self.lanes_in_the_queue_too_long();
+        if lanes.is_empty() {
+            return false;
+        }
+        let (jobs, occupants): (Vec<_>, Vec<_>) =
+            self.work.slots.occupancy.occupants(self.cx.now).unzip();
+        for lane in lanes {
+            let victims =
+                self.cx.policy.borrow_mut().preempt(&self.summary().view(), &lane, &occupants);
+            let victims: Vec<_> =
+                victims.into_iter().filter_map(|k| jobs.get(k).copied()).collect();
+            if self.clear_the_way(lane.id, &victims) {
+                return true;
+            }
+            let gap = (lane.id.urgency.due - self.cx.mission_time()) / ASKING_SHARE;
+            let at = self.cx.now + gap.max(LEAST_ASKING_GAP);
+            self.work.slots.waiting.ask_at.insert(lane.id, at);
+            self.cx.is_due(at);
+        }
+        false
+    }
+
+    /// The ready lanes, most urgent first, that a long job of less urgency may be holding up.
+    fn lanes_in_the_queue_too_long(&mut self) -> Vec<Lane> {
+        let (now, mission) = (self.cx.now, self.cx.mission_time());
+        // Jobs that were handed over ahead are brief, and some have no slot to give up.
+        if self.work.slots.occupancy.used().cores > self.cx.spec().slots
+            || !self.cx.is_due(self.work.slots.waiting.look_at)
+        {
+            return Vec::new();
+        }
+        let Waiting { ask_at, reserved, .. } = &mut self.work.slots.waiting;
+        ask_at.retain(|_, &mut at| at > now);
+        let first = reserved.and_then(|task| self.work.agenda.get(task)).map(|duty| duty.lane());
+        let (mut lanes, mut count, mut wake_at) = (Vec::new(), 0, Millis::MAX);
+        for lane in self.work.agenda.lanes().inspect(|_| count += 1).filter(|lane| lane.ready > 0) {
+            let (rank, left) =
+                (lane.id.urgency.rank(mission), lane.id.urgency.due.saturating_sub(mission));
+            let lesser =
+                self.work.slots.occupancy.occupants(now).filter(|(_, it)| it.rank(mission) < rank);
+            let longest = lesser.map(|(_, it)| it.left).max();
+            let is_next =
+                first.is_none_or(|first| first == lane.id || first.urgency.rank(mission) < rank);
+            let Some(longest) = longest.filter(|_| left > 0 && is_next) else { continue };
+            let brief = (left / BRIEF_SHARE).min(self.local_runtime(lane.runtime) * BRIEF_RUNTIMES);
+            match self.work.slots.waiting.ask_at.get(&lane.id) {
+                None if longest > brief => lanes.push(lane),
+                // The job may turn out longer than expected.
+                None => wake_at = wake_at.min(now + (left / ASKING_SHARE).max(LEAST_ASKING_GAP)),
+                Some(&at) => wake_at = wake_at.min(at),
+            }
+        }
+        self.cx.is_due(wake_at);
+        if count > FEW_LANES && lanes.is_empty() {
+            self.work.slots.waiting.look_at = now + LEAST_ASKING_GAP;
+        }
+        lanes.sort_by_key(|lane| Reverse(lane.id.urgency.rank(mission)));
+        lanes
+    }
+
+    /// Reserves room for the lane's next task, if these jobs can give up enough.
+    fn clear_the_way(&mut self, lane: LaneId, victims: &[JobId]) -> bool {
+        let Some(task) = self.next_in_lane(lane).filter(|_| !victims.is_empty()) else {
+            return false;
+        };
+        let task_of = |job| self.work.slots.jobs[&job].lineage.task;
+        let stops = &self.work.slots.waiting.stops;
+        let may_stop = |job| stops.get(&task_of(job)).is_none_or(|&stops| stops < MOST_STOPS);
+        let (share, room) = (self.share_of(task), self.room_for_jobs());
+        let Some(clearance) = self.work.slots.occupancy.clear(share, room, victims, may_stop)
+        else {
+            return false;
+        };
+        let stopped: Vec<_> = clearance.stop.iter().map(|&job| task_of(job)).collect();
+        let is_new = self.work.slots.waiting.reserved.replace(task) != Some(task);
+        clearance.suspend.iter().for_each(|&job| self.work.slots.occupancy.suspend(job));
+        self.work.slots.waiting.stops.retain(|&task, _| self.work.agenda.get(task).is_some());
+        for &task in &stopped {
+            *self.work.slots.waiting.stops.entry(task).or_default() += 1;
+            self.stop_job(task);
+        }
+        is_new || !clearance.suspend.is_empty() || !stopped.is_empty()
+    }
+}

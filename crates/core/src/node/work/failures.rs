@@ -1,0 +1,357 @@
+//! Whose fault it is that a run gave no result.
+//!
+//! Every such run that this node did not stop itself is written down as failed, and counts against
+//! its task until this node *excuses* it. It does so when the evidence points away from the task:
+//!
+//! - It has failed several tasks of one kind in a row, and another node finishes one of them.
+//! - It had no room for the output, and now has.
+//! - The run was [lost](super::lost_runs), and the task has no record of that.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::agenda::State;
+use crate::ids::{NodeId, PlanId, RunId, TaskId};
+use crate::io::Notice;
+use crate::ledger::cards::{Appetite, Trouble, Troubles};
+use crate::ledger::runs::Shared;
+use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::{Shard, ShardKey};
+use crate::node::access::WorkMut;
+use crate::node::storage::Tenant;
+use crate::node::transport::kind_digest;
+use crate::plan::Block;
+use crate::time::{HOUR, Millis, SECOND};
+
+/// A node with a long streak waits for a task's runtime before it tries the kind again, but at least
+/// this long, and twice as long each time.
+const SHORTEST_REST: Millis = 10 * SECOND;
+const LONGEST_REST: Millis = 2 * HOUR;
+
+/// This node's failed runs that it may yet excuse.
+#[derive(Debug, Default)]
+pub struct Failures {
+    /// By kind.
+    streaks: BTreeMap<String, Streak>,
+    /// The runs that it had no room for, with the bytes that each needed.
+    cramped: BTreeMap<TaskId, (RunId, u64)>,
+}
+
+/// The failures of one kind since this node last finished a task of it.
+#[derive(Debug, Default)]
+struct Streak {
+    length: u8,
+    runs: BTreeMap<TaskId, RunId>,
+    /// Another node has finished one of them.
+    to_blame: bool,
+    appetite: Appetite,
+    /// When it takes probes again, and how often it has done so.
+    resting_until: Option<Millis>,
+    rests: u32,
+}
+
+impl Streak {
+    fn rest(&mut self, appetite: Appetite, block: &Block, now: Millis) {
+        if appetite > self.appetite {
+            let rest = block.runtime.clamp(SHORTEST_REST, LONGEST_REST) << self.rests.min(16);
+            (self.appetite, self.resting_until) = (appetite, Some(now + rest.min(LONGEST_REST)));
+        }
+    }
+}
+
+type Excused = Vec<(TaskId, RunId)>;
+
+impl Failures {
+    pub fn is_resting(&self, kind: &str) -> bool {
+        self.appetite(kind) == Appetite::Nothing
+    }
+
+    fn appetite(&self, kind: &str) -> Appetite {
+        self.streaks.get(kind).map_or(Appetite::Probes, |streak| streak.appetite)
+    }
+
+    /// Gives the streak's tasks if this failure has made it long.
+    fn add(
+        &mut self,
+        block: &Block,
+        (task, run): (TaskId, RunId),
+        appetite: Appetite,
+        now: Millis,
+    ) -> Vec<TaskId> {
+        let streak = self.streaks.entry(block.kind.clone()).or_default();
+        let is_news = streak.length + 1 == Trouble::STREAK;
+        streak.length = (streak.length + 1).min(Trouble::STREAK);
+        streak.runs.insert(task, run);
+        if streak.length == Trouble::STREAK {
+            streak.rest(appetite, block, now);
+        }
+        streak.runs.keys().copied().take_while(|_| is_news).collect()
+    }
+
+    /// Ends a streak. A node that was to blame for its start was to blame for the rest too.
+    fn recover(&mut self, kind: &str) -> Option<Excused> {
+        let streak = self.streaks.remove(kind)?;
+        Some(streak.runs.into_iter().filter(|_| streak.to_blame).collect())
+    }
+
+    /// One of these tasks that is part of a long streak, and that another node has finished.
+    fn evidence(&self, tasks: Range<TaskId>, finished: impl Fn(TaskId) -> bool) -> Option<TaskId> {
+        let long = self.streaks.values().filter(|streak| streak.length >= Trouble::STREAK);
+        long.flat_map(|streak| streak.runs.range(tasks.clone()))
+            .map(|(&t, _)| t)
+            .find(|&t| finished(t))
+    }
+
+    fn take_blame(&mut self, block: &Block, now: Millis) -> Excused {
+        let streak = self.streaks.entry(block.kind.clone()).or_default();
+        streak.to_blame = true;
+        streak.rest(Appetite::Nothing, block, now);
+        std::mem::take(&mut streak.runs).into_iter().collect()
+    }
+
+    fn troubles(&self) -> Vec<Trouble> {
+        let trouble = |(kind, streak): (&String, &Streak)| Trouble {
+            kind: kind.clone(),
+            streak: streak.length,
+            to_blame: streak.to_blame,
+            appetite: streak.appetite,
+        };
+        self.streaks.iter().map(trouble).collect()
+    }
+}
+
+/// How welcome a task would be on a peer, worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    None,
+    /// It has failed several tasks of the kind in a row, or has too little room for the output.
+    Doubtful,
+    Good,
+}
+
+impl WorkMut<'_> {
+    /// Writes down a run that ended without a result. `needed` is the room that it lacked, if any.
+    pub(super) fn run_failed(&mut self, task: TaskId, run: RunId, marks: Marks, needed: u64) {
+        let epoch = self.cx.ledger.task(task).map_or(0, |cell| cell.epoch());
+        self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks | Marks::FAILED));
+        if marks.has(Marks::NO_ROOM) {
+            self.work.failures.cramped.insert(task, (run, needed));
+        }
+        let Some(known) = self.plans.get(&task.plan).filter(|_| !marks.has(Marks::EXCUSED)) else {
+            return;
+        };
+        let block = known.plan.block(task.index);
+        let (kind, before) = (block.kind.clone(), self.work.failures.appetite(&block.kind));
+        let is_to_blame = |node| self.trouble(node, block).is_some_and(|trouble| trouble.to_blame);
+        let mut failures = self.cx.ledger.task(task).into_iter().flat_map(|cell| cell.failures());
+        // That says nothing new of this node, if the task has failed on one that is not to blame too.
+        let is_still_broken = failures.all(|run| is_to_blame(run.id.start.node));
+        drop(failures);
+        let appetite = if is_still_broken { Appetite::Nothing } else { Appetite::Leftovers };
+        let newly_long = self.work.failures.add(block, (task, run), appetite, self.cx.now);
+        if is_still_broken && before != Appetite::Nothing {
+            self.review_all_duties();
+        }
+        // Others may have finished the first of a streak before it was long.
+        newly_long.iter().for_each(|task| self.weigh_failures(task.plan, task.alone()));
+        self.publish_troubles();
+        // Failing takes no time, so this node looks idle, and peers must hear why before they see that.
+        if self.work.failures.appetite(&kind) > before {
+            self.cx.push_soon();
+        }
+    }
+
+    pub(super) fn run_finished(&mut self, task: TaskId) {
+        if self.work.failures.streaks.is_empty() {
+            return;
+        }
+        let plan = self.plans[&task.plan].plan.clone();
+        let kind = &plan.block(task.index).kind;
+        let was_resting = self.work.failures.is_resting(kind);
+        if let Some(excused) = self.work.failures.recover(kind) {
+            self.excuse(excused);
+            self.publish_troubles();
+            if was_resting {
+                self.review_all_duties();
+            }
+        }
+    }
+
+    /// Takes the blame for a streak, if another node has finished one of these tasks of it.
+    pub(super) fn weigh_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let finished = |task| {
+            self.cx
+                .ledger
+                .task(task)
+                .is_some_and(|cell| cell.closed || cell.results().next().is_some())
+        };
+        let Some(task) = self.work.failures.evidence(TaskId::range(plan, tasks), finished) else {
+            return;
+        };
+        let block = self.plans[&plan].plan.block(task.index).clone();
+        let was_resting = self.work.failures.is_resting(&block.kind);
+        let excused = self.work.failures.take_blame(&block, self.cx.now);
+        self.excuse(excused);
+        self.publish_troubles();
+        if !was_resting {
+            self.cx.notice(Notice::Unfit(block.kind));
+            self.review_all_duties();
+        }
+    }
+
+    fn excuse(&mut self, runs: Excused) {
+        for (task, run) in runs {
+            self.work.failures.cramped.remove(&task);
+            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::FAILED | Marks::EXCUSED));
+        }
+    }
+
+    /// Tries a kind again once its rest is over.
+    fn end_rests(&mut self) {
+        let rests = self.work.failures.streaks.values().filter_map(|streak| streak.resting_until);
+        if rests.min().is_some_and(|end| self.cx.is_due(end)) {
+            let now = self.cx.now;
+            for streak in self.work.failures.streaks.values_mut() {
+                if streak.resting_until.take_if(|end| *end <= now).is_some() {
+                    (streak.appetite, streak.rests) = (Appetite::Probes, streak.rests + 1);
+                }
+            }
+            self.publish_troubles();
+            self.review_all_duties();
+            self.end_rests();
+        }
+    }
+
+    /// Ends the rests that are over, and with each round of chores excuses the runs that would now fit.
+    pub fn review_failures(&mut self) {
+        self.end_rests();
+        self.retry_lost_tasks();
+        if self.work.failures.cramped.is_empty() || self.cx.pace.last_chores != Some(self.cx.now) {
+            return;
+        }
+        let (room, ledger) = (self.storage.room_for(self.cx, Tenant::Output), &self.cx.ledger);
+        self.work.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
+        let fitting = self.work.failures.cramped.iter().filter(|(_, (_, needed))| *needed <= room);
+        self.excuse(fitting.map(|(&task, &(run, _))| (task, run)).collect());
+    }
+
+    /// Takes up the streaks of the last start. It may have been mended, so it does not rest.
+    pub fn recall_failures(&mut self) {
+        let Some(troubles) = self.cx.ledger.troubles(self.cx.me) else { return };
+        for Trouble { kind, streak, to_blame, .. } in &troubles.value {
+            let streak = Streak { length: *streak, to_blame: *to_blame, ..Streak::default() };
+            self.work.failures.streaks.insert(kind.clone(), streak);
+        }
+        for (plan, known) in self.plans.open() {
+            for (tasks, cell) in self.cx.ledger.tasks(plan, 0..known.plan.task_count()) {
+                let Some(run) = cell.failures().find(|run| run.id.start.node == self.cx.me) else {
+                    continue;
+                };
+                for index in tasks {
+                    let (task, block) = (TaskId { plan, index }, known.plan.block(index));
+                    if run.marks.has(Marks::NO_ROOM) {
+                        self.work.failures.cramped.insert(task, (run.id, block.output_bytes));
+                    }
+                    if let Some(streak) = self.work.failures.streaks.get_mut(&block.kind) {
+                        streak.runs.insert(task, run.id);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Also replaces a card from before a rollback that has come back.
+    pub fn publish_troubles(&mut self) {
+        let (value, published) =
+            (self.work.failures.troubles(), self.cx.ledger.troubles(self.cx.me));
+        if published.map_or(&[][..], |troubles| &troubles.value) != value {
+            let revision = published.map_or(0, |troubles| troubles.revision.saturating_add(1));
+            let troubles = Shard::Troubles(Shared::new(Troubles { revision, value }));
+            self.cx.ledger.add(ShardKey::Troubles(self.cx.me), troubles);
+        }
+    }
+
+    /// Whether to hand a task to that peer. `probes` counts the tasks that it has been promised in
+    /// this round only so that it can show that it works again.
+    pub(super) fn may_hand(
+        &self,
+        task: TaskId,
+        state: State,
+        to: NodeId,
+        probes: &mut u32,
+    ) -> bool {
+        let Some(cell) = self.cx.ledger.task(task) else { return false };
+        let block = self.plans[&task.plan].plan.block(task.index);
+        match self.prospect(task, block, cell, to) {
+            Prospect::Good => true,
+            Prospect::None => false,
+            // Where nothing can run it, the task has to use up its attempts, so that it is seen to fail.
+            Prospect::Doubtful if state != State::Ready => {
+                let is_better =
+                    |&peer: &NodeId| self.prospect(task, block, cell, peer) == Prospect::Good;
+                !self.transport.peers().keys().any(is_better)
+                    && !self.has_larger_runner(task, block, cell, to)
+            }
+            Prospect::Doubtful => {
+                let is_hungry = |trouble: &Trouble| trouble.appetite == Appetite::Probes;
+                // One that is running something may be running the last probe.
+                let is_idle =
+                    self.transport.peers()[&to].load.as_ref().is_some_and(|load| load.running == 0);
+                let is_probe = is_idle
+                    && cell.failures().next().is_none()
+                    && self.trouble(to, block).is_some_and(is_hungry);
+                *probes += u32::from(is_probe);
+                is_probe && *probes == 1
+            }
+        }
+    }
+
+    fn prospect(&self, task: TaskId, block: &Block, cell: &TaskCell, node: NodeId) -> Prospect {
+        let Some((peer, load)) =
+            self.transport.peers().get(&node).and_then(|p| Some((p, p.load.as_ref()?)))
+        else {
+            return Prospect::None;
+        };
+        let trouble = self.trouble(node, block);
+        if load.slots == 0
+            || cell.tried_on(node)
+            || block.demand(&self.cx.fleet).rules_out(node)
+            || trouble.is_some_and(|trouble| trouble.appetite == Appetite::Nothing)
+            || !peer.kinds.contains(&kind_digest(&block.kind, &block.kind_version))
+        {
+            Prospect::None
+        } else if trouble.is_some_and(|trouble| trouble.streak >= Trouble::STREAK)
+            || self.room_needed(task, block, cell) > load.result_room_bytes
+        {
+            Prospect::Doubtful
+        } else {
+            Prospect::Good
+        }
+    }
+
+    fn trouble(&self, node: NodeId, block: &Block) -> Option<&Trouble> {
+        self.cx.ledger.troubles(node)?.value.iter().find(|trouble| trouble.kind == block.kind)
+    }
+
+    /// Nothing, until a run has shown that the output can be too large.
+    fn room_needed(&self, task: TaskId, block: &Block, cell: &TaskCell) -> u64 {
+        let seen = self.work.failures.cramped.get(&task).map(|&(_, needed)| needed);
+        let was_cramped = cell.failures().any(|run| run.marks.has(Marks::NO_ROOM));
+        seen.unwrap_or(if was_cramped { block.output_bytes } else { 0 })
+    }
+
+    /// Whether an output that is too large for that peer is worth keeping for a larger disk.
+    fn has_larger_runner(&self, task: TaskId, block: &Block, cell: &TaskCell, to: NodeId) -> bool {
+        let needed = self.room_needed(task, block, cell);
+        let room =
+            self.transport.peers()[&to].load.as_ref().map_or(0, |load| load.result_room_bytes);
+        needed > room
+            && self.cx.fleet.ids().any(|node| {
+                let spec = self.cx.fleet.node(node);
+                block.demand(&self.cx.fleet).fits(node)
+                    && spec.storage_bytes > needed.max(self.cx.fleet.node(to).storage_bytes)
+                    && !cell.tried_on(node)
+                    && !self.cx.suspects.is_silent(node)
+            })
+    }
+}

@@ -1,0 +1,134 @@
+//! Runs that end with no verdict: the node went down, or could not carry them out.
+//!
+//! That happens to sound tasks too, so a lost run is excused until its task has a record of them. The
+//! task then runs alone, so that no neighbour can share the blame. Even that is no proof while nodes
+//! go down often, so some hours later any node gives the task one more round of attempts.
+//!
+//! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
+//! list to be durable, so one that takes the node down at once is missed. But the node then knows
+//! that it did not stop cleanly, and for a while its jobs do wait. The list begins with the first
+//! job, so a node that goes down before that suspects none.
+
+use std::collections::BTreeSet;
+
+use crate::ids::{NodeId, RunId, TaskId};
+use crate::io::Write;
+use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::node::access::WorkMut;
+use crate::record::{Record, RecordKey};
+use crate::time::{HOUR, Millis};
+
+/// A task that has lost this many runs is under suspicion.
+const INNOCENT_LOSSES: usize = 2;
+/// So many jobs wait for the disk after a crash. Their results are durable by the next crash, so
+/// the task that causes it is among them sooner or later.
+const CAREFUL_JOBS: u32 = 1024;
+
+/// A task is retried once its losses have stood from one look to the next.
+const LOOKING_GAP: Millis = 3 * HOUR;
+
+/// The tasks with lost runs that count, as of the last look.
+#[derive(Debug, Default)]
+struct Suspects {
+    tasks: BTreeSet<TaskId>,
+    looked: Millis,
+}
+
+/// The list on disk.
+#[derive(Debug, Default)]
+pub struct Roster {
+    /// `None` if there is no record, because no job has started since the last clean stop.
+    written: Option<Vec<TaskId>>,
+    careful_jobs: u32,
+    closed: bool,
+    suspects: Suspects,
+}
+
+impl Roster {
+    /// Whether the next job must wait until the list names it. The first always does, or a crash
+    /// could leave no sign that the node had started.
+    pub fn must_wait(&mut self, cell: &TaskCell) -> bool {
+        let careful = self.careful_jobs > 0;
+        self.careful_jobs -= u32::from(careful);
+        careful || losses(cell).next().is_some()
+    }
+
+    pub fn update(&mut self, tasks: impl Iterator<Item = TaskId> + Clone) -> Option<Write> {
+        if self.closed || self.written.iter().flatten().copied().eq(tasks.clone()) {
+            return None;
+        }
+        Some(Write::Put(Record::Running(self.written.insert(tasks.collect()).clone())))
+    }
+}
+
+fn losses(cell: &TaskCell) -> impl Iterator<Item = NodeId> {
+    cell.runs.iter().filter(|run| run.marks.has(Marks::LOST)).map(|run| run.id.start.node)
+}
+
+pub fn must_run_alone(cell: &TaskCell) -> bool {
+    losses(cell).count() >= INNOCENT_LOSSES
+}
+
+/// The fact that gives a task its attempts back, unless it has been retried before.
+fn retrial(cell: &TaskCell) -> Option<TaskCell> {
+    let is_lost = |run: &&Run| run.marks.has(Marks::LOST);
+    if cell.runs.iter().filter(is_lost).any(|run| run.marks.has(Marks::REFUSED)) {
+        return None;
+    }
+    let runs = cell.failures().filter(is_lost).map(|run| Run { marks: Marks::REFUSED, ..*run });
+    Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
+}
+
+impl WorkMut<'_> {
+    pub(super) fn retry_lost_tasks(&mut self) {
+        if self.cx.now < self.work.roster.suspects.looked + LOOKING_GAP {
+            return;
+        }
+        let mut found = Vec::new();
+        for (plan, known) in self.plans.open() {
+            for (tasks, cell) in self.cx.ledger.tasks(plan, 0..known.plan.task_count()) {
+                let Some(fact) = retrial(cell) else { continue };
+                found.extend(tasks.map(|index| (TaskId { plan, index }, fact.clone())));
+            }
+        }
+        let tasks = found.iter().map(|&(task, _)| task).collect();
+        let earlier = std::mem::replace(
+            &mut self.work.roster.suspects,
+            Suspects { tasks, looked: self.cx.now },
+        );
+        found.retain(|(task, _)| earlier.tasks.contains(task));
+        found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));
+    }
+
+    pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
+        let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.closed) else { return };
+        // Any node can go down once, whatever it runs.
+        let counts = alone && must_run_alone(cell) && losses(cell).any(|node| node == self.cx.me);
+        self.run_failed(
+            task,
+            run,
+            if counts { Marks::LOST } else { Marks::LOST | Marks::EXCUSED },
+            0,
+        );
+    }
+
+    /// Writes down the runs that the last start took with it.
+    pub fn count_lost_runs(&mut self) {
+        self.work.roster.careful_jobs = self.work.roster.careful_jobs.max(self.cx.spec().slots);
+        let tasks = self.work.roster.written.clone().unwrap_or_default();
+        for &task in &tasks {
+            // Under this start's name: if the disk is old, the run itself may have given a result.
+            self.run_lost(task, RunId { start: self.cx.start, attempt: 0 }, tasks.len() == 1);
+        }
+    }
+
+    /// Takes the list that a start left which did not stop cleanly.
+    pub fn load_roster(&mut self, tasks: Vec<TaskId>) {
+        (self.work.roster.written, self.work.roster.careful_jobs) = (Some(tasks), CAREFUL_JOBS);
+    }
+
+    pub fn close_roster(&mut self) {
+        self.work.roster.closed = true;
+        self.cx.write(Write::Delete(RecordKey::Running));
+    }
+}

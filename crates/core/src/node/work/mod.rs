@@ -1,0 +1,47 @@
+//! Work: the tasks whose tokens this node holds, which it runs, hands on or takes from others.
+
+mod agenda;
+mod claims;
+mod duties;
+mod execute;
+mod failures;
+mod invariants;
+mod lost_runs;
+mod sharing;
+mod throttles;
+
+use std::collections::BTreeMap;
+
+use self::agenda::Agenda;
+pub use self::agenda::State;
+use self::execute::Slots;
+pub use self::execute::{LOGS, log_name, logged_task};
+use self::failures::Failures;
+use self::lost_runs::Roster;
+pub use self::sharing::Promises;
+use self::throttles::Throttling;
+use crate::ids::NodeId;
+
+#[derive(Default)]
+pub struct Work {
+    agenda: Agenda,
+    slots: Slots,
+    throttling: Throttling,
+    failures: Failures,
+    roster: Roster,
+    promises: BTreeMap<NodeId, Promises>,
+}
+
+impl Work {
+    pub fn agenda(&self) -> &Agenda {
+        &self.agenda
+    }
+
+    pub fn slots(&self) -> &Slots {
+        &self.slots
+    }
+
+    pub fn promises(&self) -> &BTreeMap<NodeId, Promises> {
+        &self.promises
+    }
+}

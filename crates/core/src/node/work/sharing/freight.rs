@@ -1,0 +1,82 @@
+//! What it would cost to hand each part of the ready work to a peer.
+
+use std::cmp::Reverse;
+
+use crate::ids::{NodeId, PackId, TaskId};
+use crate::node::access::WorkMut;
+use crate::node::work::agenda::Parcel;
+use crate::policy::{Freight, LaneId};
+
+/// The most tasks whose inputs are looked up in one step.
+const SORTED_TASKS: usize = 16_384;
+
+/// Ready work in the order in which a peer should get it: in each lane, the most work for the bytes
+/// that must cross first, and then from the back.
+pub struct Lading<'a>(Vec<(Freight, &'a Parcel)>);
+
+impl Lading<'_> {
+    /// Parcels that cost about the same count as one.
+    pub fn freight(&self) -> Vec<Freight> {
+        let alike = self.0.chunk_by(|(a, _), (b, _)| (a.lane, a.class()) == (b.lane, b.class()));
+        let sum = |parcels: &[(Freight, _)]| Freight {
+            lane: parcels[0].0.lane,
+            work: parcels.iter().map(|(freight, _)| freight.work).sum(),
+            bytes: parcels.iter().map(|(freight, _)| freight.bytes).sum(),
+        };
+        alike.map(sum).collect()
+    }
+
+    pub fn tasks(&self, lane: LaneId) -> impl Iterator<Item = TaskId> {
+        let first = self.0.partition_point(|(freight, _)| freight.lane < lane);
+        let parcels = self.0[first..].iter().take_while(move |(freight, _)| freight.lane == lane);
+        parcels.flat_map(|(_, parcel)| parcel.tasks.iter().rev().copied())
+    }
+}
+
+impl WorkMut<'_> {
+    pub(super) fn sort_parcels(&mut self) {
+        let mut parcels = std::mem::take(&mut self.work.agenda.parcels);
+        let with_size = |pack| Some((pack, self.storage.shelf().get(pack)?.usage.bytes));
+        parcels.sort(SORTED_TASKS, |task| self.lead_pack(task).and_then(with_size));
+        self.work.agenda.parcels = parcels;
+    }
+
+    /// The pack here that holds the task's lead input.
+    pub(in crate::node::work) fn lead_pack(&self, task: TaskId) -> Option<PackId> {
+        let plan = &self.plans.get(&task.plan)?.plan;
+        let block = plan.block(task.index);
+        let lead = (block.input_count > 0).then(|| plan.input(task.index, block.lead))?;
+        Some(self.lookup().locate(&lead)?.1.pack)
+    }
+
+    /// Leaves out what is on its way to another peer.
+    pub(super) fn lading(&self, to: NodeId) -> Lading<'_> {
+        let bytes = |pack: PackId, noted: u64| {
+            // Its maker keeps a pack for as long as it has room.
+            let has = pack.start.node == to
+                || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
+                || self
+                    .transport
+                    .peers()
+                    .get(&to)
+                    .is_some_and(|peer| peer.courier.known_to_have(pack));
+            let is_promised =
+                || self.work.promises.values().any(|it| it.waiting_for(pack).is_some());
+            match has {
+                true => Some(0),
+                false if is_promised() => None,
+                false => Some(
+                    self.storage.shelf().in_memory(pack).map_or(noted, |stored| stored.usage.bytes),
+                ),
+            }
+        };
+        let parcels = self.work.agenda.parcels.iter().filter_map(|(lane, pack, parcel)| {
+            let bytes = pack.map_or(Some(0), |pack| bytes(pack, parcel.pack_bytes))?;
+            Some((Freight { lane, work: parcel.work, bytes }, parcel))
+        });
+        let mut parcels: Vec<_> = parcels.collect();
+        parcels
+            .sort_by_cached_key(|(it, parcel)| (it.lane, it.class(), Reverse(parcel.tasks.last())));
+        Lading(parcels)
+    }
+}
