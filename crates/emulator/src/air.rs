@@ -12,8 +12,8 @@ use corvid_link::radio::{self, Offer, Request};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{SetOnce, mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, SetOnce, mpsc, watch};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::Config;
 use crate::carrier::{self, Conditions, Join};
@@ -21,6 +21,8 @@ use crate::meter::{ContactLog, Tally};
 use crate::pipe::Pipe;
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
+/// How far another machine's clock may be ahead without costing its calls a second try.
+const MOST_SKEW: Duration = Duration::from_secs(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 pub type Offers = mpsc::UnboundedSender<Offer>;
@@ -30,6 +32,8 @@ pub struct Air {
     pub stations: Vec<Station>,
     pub origin: SetOnce<Instant>,
     runtime: Handle,
+    /// Tells of each new carrier.
+    raised: Notify,
     state: Mutex<State>,
 }
 
@@ -67,7 +71,8 @@ impl Air {
             receiver: bps.map(|bps| Pipe::new(bps as f64 * config.time_scale)),
         };
         let stations = config.radio_bps.iter().map(station).collect();
-        Self { config, stations, origin: SetOnce::new(), runtime, state: Mutex::default() }
+        let (origin, raised, state) = Default::default();
+        Self { config, stations, origin, runtime, raised, state }
     }
 
     pub fn begin(&self, origin: Instant) {
@@ -133,6 +138,7 @@ impl Air {
                 let (handle, run) = carrier::raise(self.clone(), pair, conditions, tally);
                 self.runtime.spawn(run);
                 link.carrier = Some((handle, place));
+                self.raised.notify_waiters();
             }
             (None, Some((_, place))) => {
                 state.log[*place].0.end = Some(self.now());
@@ -160,13 +166,26 @@ impl Air {
         match (tuned, timeout(REQUEST_LIMIT, radio::read(&mut socket)).await) {
             (Ok(()), Ok(Ok(Request::Attach(node)))) => self.attend(node, socket).await,
             (Ok(()), Ok(Ok(Request::Join { node, peer, ticket, lane }))) => {
-                let state = self.state();
-                let link = state.links.get(&[node.min(peer), node.max(peer)]);
-                if let Some((carrier, _)) = link.and_then(|link| link.carrier.as_ref()) {
-                    carrier.join(Join { node, ticket, lane, socket });
-                }
+                self.join(peer, Join { node, ticket, lane, socket }).await;
             }
             _ => {}
+        }
+    }
+
+    /// Another emulator's clock may be ahead, so its call waits for the contact to begin here too.
+    /// If one lane were refused and the other taken, the call would hang until it timed out.
+    async fn join(&self, peer: NodeId, join: Join) {
+        let pair = [join.node.min(peer), join.node.max(peer)];
+        let patience = if self.is_here(join.node) { Duration::ZERO } else { MOST_SKEW };
+        let give_up = (Instant::now() + patience).into();
+        loop {
+            let raised = self.raised.notified();
+            if let Some(Link { carrier: Some((carrier, _)), .. }) = self.state().links.get(&pair) {
+                return carrier.join(join);
+            }
+            if timeout_at(give_up, raised).await.is_err() {
+                return;
+            }
         }
     }
 
