@@ -48,6 +48,7 @@ impl Node {
         let have_changed = self.cx.update_suspects();
         if have_changed {
             self.storage_mut().review_every_pack();
+            self.work_mut().review_all_duties();
         }
         self.plans_mut().review_homes(have_changed);
         self.deliver();

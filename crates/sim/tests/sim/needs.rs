@@ -148,6 +148,29 @@ fn a_host_claims_a_task_whose_input_lies_only_on_nodes_that_cannot_run_it() -> O
 }
 
 #[test]
+fn a_task_fetches_its_input_once_the_node_that_announced_it_is_retired() -> Outcome {
+    let keys = "inputs = ['raw/lead']\nnodes = ['rover-{1..2}']\nnear = 'rover-1'";
+    let script = Script::new().rovers(2, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &tasks("t", 1, "1m", "2h", keys)).start();
+    let all @ [_, site, home, ..] =
+        world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.run_for(10 * MINUTE)?;
+    // The holder hears of the site and of its retirement together.
+    world.cut_all(&all);
+    world.connect_all(&all[1..], FAST);
+    world.put_now(site, "raw/lead", MB)?;
+    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw/lead"))?);
+    world.run_for(MINUTE)?;
+    world.inject(site, FaultKind::Destroy);
+    world.command(home, Command::Retire(site))?;
+    world.connect_all(&all, FAST);
+    assert!(world.wait_for(24 * HOUR, are_final("t", 1))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn a_large_side_input_does_not_hide_a_lead_that_comes_after_a_restart() -> Outcome {
     let keys = "inputs = ['raw/lead', 'raw/side']\nnodes = ['rover-{1..2}']\nnear = 'rover-1'";
     let script = Script::new().rovers(2, "64 GB").landers(3);

@@ -41,7 +41,7 @@ impl Work {
 }
 
 impl WorkMut<'_> {
-    pub(super) fn review_all_duties(&mut self) {
+    pub fn review_all_duties(&mut self) {
         for plan in self.plans.open_ids() {
             self.review_duties(plan, 0..self.plans[&plan].plan.task_count());
         }
@@ -77,6 +77,8 @@ impl WorkMut<'_> {
             }
             let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
             let site = cell.sites.named().map(|site| site.node);
+            // A site that has gone would keep the token for good, so the input is fetched instead.
+            let site = site.filter(|&site| !self.cx.suspects.is_suspect(site));
             let elsewhere = site.filter(|&site| site != self.cx.me && may_travel);
             for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
                 if !cell.needs_run(block.verify, self.cx.attempts()) {
