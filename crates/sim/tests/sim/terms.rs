@@ -254,3 +254,18 @@ fn a_rover_that_chooses_its_own_witnesses_leaves_out_one_that_is_overdue() -> Ou
     assert!(header.witnesses.contains(&home) && !header.witnesses.contains(&lost), "{header:?}");
     Ok(())
 }
+
+#[test]
+fn a_proposer_asks_again_at_once_when_a_distant_member_turns_out_to_have_restarted() -> Outcome {
+    let (mut world, home) = fleet(3, 1, "");
+    let chain @ [_, near, far, lost] = world.ids(["lander-1", "rover-1", "rover-2", "rover-3"]);
+    world.cut_all(&chain);
+    chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    world.run_for(3 * HOUR)?;
+    world.inject(lost, FaultKind::Destroy);
+    [near, far].into_iter().for_each(|node| world.inject(node, RESTART));
+    world.run_for(MINUTE)?;
+    assert!(accepts(&mut world, home, 2, 10 * MINUTE));
+    audited(world);
+    Ok(())
+}

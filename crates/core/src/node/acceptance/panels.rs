@@ -242,7 +242,10 @@ impl AcceptanceMut<'_> {
         };
         let seats = || outlook.choose_seats(terms, &choosing);
         let is_called_for = match (&panel.bid, terms.highest()) {
-            (Some((bid, _)), _) => !outlook.can_open(terms, bid) && outlook.can_settle(terms),
+            (Some((bid, _)), _) => {
+                !outlook.can_open(terms, bid) && outlook.can_settle(terms)
+                    || outlook.has_asked_wrong_starts(terms, bid)
+            }
             _ if turn_at.is_some_and(|at| at <= self.cx.now) => true,
             _ if !may_convene => false,
             (None, Some(term)) if terms.proposed.is_empty() => {
@@ -301,6 +304,7 @@ impl AcceptanceMut<'_> {
             let answered = answer.filter(|it| it.to == highest.map(|term| term.id)).map(|it| it.by);
             let asked = panel.bid.as_ref().and_then(|(bid, _)| bid.asked.get(&node).copied());
             let mut seen = self.selection().sighting(node);
+            seen.has_answered = answered.is_some();
             // A neighbour's start is certain. Of any other, the clocks tell least reliably.
             if !seen.is_linked {
                 let seated = highest.and_then(|term| term.start_of(node));

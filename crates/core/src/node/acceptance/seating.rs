@@ -27,6 +27,8 @@ pub struct Sighting {
     pub unlinked_for: Millis,
     pub silence: Millis,
     pub is_retired: bool,
+    /// Some start of it has answered the highest term.
+    pub has_answered: bool,
 }
 
 impl Sighting {
@@ -117,6 +119,16 @@ impl Outlook {
     pub fn can_open(&self, terms: &Terms, bid: &Bid) -> bool {
         let asked = |node| self.present(node).filter(|start| bid.asked.get(&node) == Some(start));
         terms.are_settled_by(asked, |node| bid.retired.contains(&node))
+    }
+
+    /// Whether the nodes that have answered would be enough, had the bid asked their present starts.
+    /// Asking again is then quicker than waiting for one that may be gone.
+    pub fn has_asked_wrong_starts(&self, terms: &Terms, bid: &Bid) -> bool {
+        let answered =
+            |node| self.nodes.get(&node).filter(|it| it.has_answered || node == self.me)?.start;
+        let asked = |node| answered(node).filter(|start| bid.asked.get(&node) == Some(start));
+        let is_retired = |node| self.is_retired(node);
+        terms.are_settled_by(answered, is_retired) && !terms.are_settled_by(asked, is_retired)
     }
 
     pub fn has_restarted_member(&self, term: &Term) -> bool {

@@ -293,6 +293,7 @@ impl Selection<'_> {
             unlinked_for: self.cx.now - parted.unwrap_or(self.cx.now),
             silence: if linked.is_some() { 0 } else { self.cx.clocks.silence(node, self.cx.now) },
             is_retired: self.cx.is_retired(node),
+            has_answered: false,
         }
     }
 }
