@@ -23,6 +23,8 @@ pub enum Bug {
     ReleaseUnheard,
     /// A task that a seal has had skipped is never revived.
     StaySkipped,
+    /// A result that was built on one that was not yet accepted is never found to be sound.
+    NeverGround,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -32,7 +34,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
@@ -40,6 +42,7 @@ impl Bug {
         Self::SkipBatch,
         Self::ReleaseUnheard,
         Self::StaySkipped,
+        Self::NeverGround,
     ];
 
     /// Gives the bug to every node that runs on this thread.

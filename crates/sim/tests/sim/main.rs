@@ -21,6 +21,7 @@ mod relays;
 mod releasing;
 mod salvage;
 mod scheduling;
+mod skipping;
 mod stalls;
 mod standing;
 mod stowing;

@@ -100,3 +100,47 @@ fn the_audit_catches_a_release_that_covers_such_a_pack() -> Outcome {
     assert!(violations.saved > 0 && violations.raw > 0, "{violations:?}");
     Ok(())
 }
+
+/// A cut-off rover runs `first` again, and builds `second` on it. Gives whether that is accepted
+/// once all are linked, and whether the swarm's check is content.
+fn build_on_a_duplicate(release: bool) -> Result<[bool; 2], Box<dyn std::error::Error>> {
+    let task = |name: &str, input: &str| {
+        format!(
+            "[[tasks]]\nname = '{name}/0'\ninputs = ['{input}/0']\nkind = 'work'\nruntime = '10s'\n\
+             output_size = '1 kB'\ndeadline = '10h'"
+        )
+    };
+    let prefix = if release { "first/" } else { "other/" };
+    let later = "[[submit]]\nat = '2h'\nnode = 'rover-1'\nplan = 'later.toml'";
+    let mut world = (Script::new().rovers(1, "64 GB").landers(3))
+        .submit("lander-1", &task("first", "raw"))
+        .file("later.toml", &format!("name = 'later'\n{}", task("second", "first")))
+        .with(&format!("[[release]]\nat = '3h'\nnode = 'lander-1'\nprefix = '{prefix}'\n{later}"))
+        .start_with(corvid_sim::Options { policy: "flood".into(), ..Default::default() });
+    let all @ [rover, home, ..] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.run_until(HOUR)?;
+    all[1..].iter().for_each(|&lander| world.cut(rover, lander));
+    world.run_for(HOUR / 2)?;
+    [rover, home].into_iter().try_for_each(|node| world.put_now(node, "raw/0", MB))?;
+    world.run_until(5 * HOUR)?;
+    world.connect_all(&all, FAST);
+    world.run_for(5 * HOUR)?;
+    let is_content = corvid_sim::swarm::check_progress(&world, &all, true).is_ok();
+    Ok([world.audit().is_final("second/0"), is_content])
+}
+
+#[test]
+fn work_on_a_duplicate_is_accepted_unless_a_release_has_deleted_the_accepted_run() -> Outcome {
+    assert_eq!(build_on_a_duplicate(false)?, [true, true]);
+    assert_eq!(build_on_a_duplicate(true)?, [false, true]);
+    Ok(())
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_swarm_excuses_such_work_only_after_the_release() -> Outcome {
+    corvid_core::planted::Bug::NeverGround.plant();
+    assert_eq!(build_on_a_duplicate(false)?, [false, false]);
+    Ok(())
+}
