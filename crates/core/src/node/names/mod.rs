@@ -1,6 +1,7 @@
 //! Names: which bytes each stands for, which will never exist, and which are asked for.
 
 mod departed;
+mod invariants;
 mod lookup;
 mod revival;
 mod rolls;

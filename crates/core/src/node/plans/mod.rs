@@ -5,6 +5,7 @@ mod adoption;
 mod directory;
 mod homes;
 mod inputs;
+mod invariants;
 mod known;
 mod lateness;
 mod minting;

@@ -1,12 +1,33 @@
 //! Recounting what storage keeps counted.
 
+use std::collections::BTreeSet;
+
 use super::Storage;
 use super::shelf::Stored;
+use crate::ids::NodeId;
 use crate::node::context::Context;
+use crate::node::transport::Transport;
 use crate::recount::{Outcome, agrees};
 
 impl Storage {
-    pub fn check_custody(&self, cx: &Context) -> Outcome {
+    pub fn check_invariants(&self, cx: &Context, transport: &Transport) -> Outcome {
+        self.shelf.check_invariants()?;
+        agrees("changes of names uncounted", self.shelf.has_name_changes(), false)?;
+        let open = self.shelf.packs().filter(|stored| stored.open).map(|it| it.manifest.id);
+        agrees::<BTreeSet<_>>(
+            "its open packs",
+            self.packing.open_packs().collect(),
+            open.collect(),
+        )?;
+        // Such a fetch would keep its room for ever, and no other peer could take it over.
+        let is_unlinked = |peer: &NodeId| !transport.peers().contains_key(peer);
+        if let Some(peer) = self.incoming.values().filter_map(|it| it.from).find(is_unlinked) {
+            return Err(format!("is fetching from {peer:?}, to which it has no link"));
+        }
+        self.check_custody(cx)
+    }
+
+    fn check_custody(&self, cx: &Context) -> Outcome {
         let bytes = |counts: fn(&Stored) -> bool| -> u64 {
             self.shelf.packs().filter(|it| counts(it)).map(|it| it.usage.bytes).sum()
         };

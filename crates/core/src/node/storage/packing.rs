@@ -30,6 +30,12 @@ pub struct Packing {
     next_seqs: [u32; 2],
 }
 
+impl Packing {
+    pub fn open_packs(&self) -> impl Iterator<Item = PackId> {
+        self.open.values().copied()
+    }
+}
+
 /// Datasets that go the same way, and so can share a pack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stream {

@@ -3,6 +3,7 @@
 mod contacts;
 mod courier;
 mod forecasts;
+mod invariants;
 mod peers;
 
 use std::collections::BTreeMap;

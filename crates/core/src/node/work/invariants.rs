@@ -5,12 +5,38 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Work;
 use super::agenda::{Duty, State};
 use crate::ids::{NameKey, TaskId};
-use crate::node::plans::{Inputs, Plans};
+use crate::node::context::Context;
+use crate::node::plans::{Inputs, Known, Plans};
 use crate::node::storage::Storage;
+use crate::node::transport::Transport;
 use crate::recount::{Outcome, agrees};
 
 impl Work {
-    pub fn check_lanes(&self, duties: &[(TaskId, Duty)]) -> Outcome {
+    pub fn check_invariants(
+        &self,
+        cx: &Context,
+        storage: &Storage,
+        plans: &Plans,
+        transport: &Transport,
+    ) -> Outcome {
+        if let Some(peer) = self.promises.keys().find(|it| !transport.peers().contains_key(it)) {
+            return Err(format!("keeps work for {peer:?}, to which it has no link"));
+        }
+        let tasks = |(&plan, known): (_, &Known)| self.agenda.within(plan, 0..known.header.tasks);
+        let duties: Vec<_> = plans.iter().flat_map(tasks).collect();
+        self.check_lanes(&duties)?;
+        for (task, duty) in duties {
+            if !cx.habits.flood && cx.ledger.task(task).and_then(|it| it.holder()) != Some(cx.me) {
+                return Err(format!("means to run {task:?} without its token"));
+            } else if (duty.state == State::Running) != self.slots.runs(task) {
+                return Err(format!("takes {task:?} for {:?}, against its jobs", duty.state));
+            }
+            check_inputs(storage, &plans[&task.plan], task, duty)?;
+        }
+        Ok(())
+    }
+
+    fn check_lanes(&self, duties: &[(TaskId, Duty)]) -> Outcome {
         let agenda = &self.agenda;
         agrees("its number of duties", agenda.len(), duties.len())?;
         let those = |state| -> BTreeSet<_> {
@@ -20,6 +46,11 @@ impl Work {
         agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
         let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flatten();
         agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
+        agrees(
+            "the tasks that it could hand on",
+            agenda.parcels.tasks().collect(),
+            those(State::Ready),
+        )?;
         let mut work = BTreeMap::<_, [_; 2]>::new();
         for (_, duty) in duties {
             match duty.state {
@@ -33,27 +64,22 @@ impl Work {
         let lanes = agenda.lanes().map(|lane| (lane.id, [lane.ready, lane.waiting]));
         agrees("the work of its lanes", lanes.collect(), work)
     }
+}
 
-    pub fn check_duty(
-        &self,
-        storage: &Storage,
-        plans: &Plans,
-        task: TaskId,
-        duty: Duty,
-    ) -> Outcome {
-        let known = &plans[&task.plan];
-        // Waking the plan would change what the node does next.
-        let Some(plan) = known.plan.awake().filter(|_| duty.state != State::Running) else {
-            return Ok(());
-        };
-        let is_counted = known.inputs(task.index, plan.block(task.index)) == Inputs::All;
-        let mut names = known.real_inputs(task.index);
-        let is_here = names.all(|(name, _)| storage.shelf().holds(NameKey::of(&name)))
-            && !known.held_back.contains(&task.index);
-        agrees(&format!("the presence of all inputs of {task:?}"), is_counted, is_here)?;
-        if duty.state == State::Ready && !is_here {
-            return Err(format!("takes {task:?} for ready without its inputs"));
-        }
-        Ok(())
+fn check_inputs(storage: &Storage, known: &Known, task: TaskId, duty: Duty) -> Outcome {
+    // Waking the plan would change what the node does next.
+    let Some(plan) = known.plan.awake().filter(|_| duty.state != State::Running) else {
+        return Ok(());
+    };
+    let is_counted = known.inputs(task.index, plan.block(task.index)) == Inputs::All;
+    let mut names = known.real_inputs(task.index);
+    let is_here = names.all(|(name, _)| storage.shelf().holds(NameKey::of(&name)));
+    let is_held_back = known.held_back.contains(&task.index);
+    // The arrival of the input would not let the task go on.
+    if is_held_back && !is_here {
+        return Err(format!("holds {task:?} back, though it lacks an input"));
+    } else if duty.state == State::Ready && !is_counted {
+        return Err(format!("takes {task:?} for ready without its inputs"));
     }
+    agrees(&format!("the presence of all inputs of {task:?}"), is_counted, is_here && !is_held_back)
 }

@@ -56,6 +56,11 @@ impl Parcels {
     }
 
     /// In the order of their lanes.
+    /// Sorted or not.
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.unsorted.keys().chain(self.parcels.values().flat_map(|parcel| &parcel.tasks)).copied()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (LaneId, Option<PackId>, &Parcel)> {
         self.parcels.iter().map(|(&(lane, pack), parcel)| (lane, pack, parcel))
     }
