@@ -24,8 +24,11 @@ pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 1024;
 /// A peer that falls this far behind loses its session, rather than this node its memory.
 const MAX_QUEUED_BYTES: usize = 8 * MAX_FRAME_BYTES;
 const INBOX_MESSAGES: usize = 16;
-/// Stands where a frame's length would.
-const HEARTBEAT: u32 = u32::MAX;
+/// A frame begins with a number: this, or one more than the length of its message.
+const HEARTBEAT: usize = 0;
+/// The number takes seven bits a byte, the lowest first, since most messages are short.
+const NUMBER_BYTES: u32 = 4;
+const GOES_ON: u8 = 0x80;
 
 /// A link to one peer. It takes the place of any earlier session with that peer.
 pub struct Session {
@@ -151,12 +154,12 @@ async fn receive(
     state: &State,
 ) -> io::Result<()> {
     loop {
-        let length = reader.read_u32().await?;
+        let number = read_number(&mut reader).await?;
         state.heard.store(true, Relaxed);
-        if length == HEARTBEAT {
+        if number == HEARTBEAT {
             continue;
         }
-        let length = length as usize;
+        let length = number - 1;
         if length > MAX_FRAME_BYTES {
             return Err(invalid(format!("a message of {length} bytes is too long")));
         }
@@ -174,6 +177,22 @@ async fn receive(
     }
 }
 
+async fn read_number(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+    let mut number = 0;
+    for place in 0..NUMBER_BYTES {
+        let byte = reader.read_u8().await?;
+        number |= usize::from(byte & !GOES_ON) << (7 * place);
+        if byte & GOES_ON == 0 {
+            return Ok(number);
+        }
+    }
+    Err(invalid("a message is too long".into()))
+}
+
+async fn write_number(writer: &mut (impl AsyncWrite + Unpin), number: usize) -> io::Result<()> {
+    writer.write_all(postcard::to_slice(&number, &mut [0; 10]).map_err(io::Error::other)?).await
+}
+
 async fn transmit(
     writer: impl AsyncWrite + Unpin,
     mut queued: mpsc::UnboundedReceiver<Vec<u8>>,
@@ -184,12 +203,12 @@ async fn transmit(
     loop {
         match timeout(beat, queued.recv()).await {
             Ok(Some(message)) => {
-                writer.write_u32(message.len() as u32).await?;
+                write_number(&mut writer, message.len() + 1).await?;
                 writer.write_all(&message).await?;
                 state.queued_bytes.fetch_sub(message.len(), Relaxed);
             }
             Ok(None) => return Err(io::Error::other("closed by this node")),
-            Err(_idle) => writer.write_u32(HEARTBEAT).await?,
+            Err(_idle) => write_number(&mut writer, HEARTBEAT).await?,
         }
         if queued.is_empty() {
             writer.flush().await?;

@@ -70,7 +70,7 @@ async fn messages_arrive_whole_and_in_order_while_payload_is_stuck() {
     let (mut a, mut b) = pair(&Authority::generate().unwrap()).await;
     let (mut at_a, mut at_b) = meet(&mut a, &mut b).await;
     assert_eq!((at_a.peer, at_b.peer), (B, A));
-    let lengths = [0, 1, 70_000, MAX_FRAME_BYTES, 3];
+    let lengths = [0, 1, 126, 127, 70_000, MAX_FRAME_BYTES, 3];
     let talk = async {
         for (k, length) in lengths.into_iter().enumerate() {
             at_a.outbox.send(vec![k as u8; length]);

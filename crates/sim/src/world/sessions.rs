@@ -20,8 +20,9 @@ use crate::network::{Lane, LinkId, Traffic};
 /// These follow the real links.
 const BEAT: Micros = micros(6 * SECOND);
 pub const PATIENCE: Micros = 4 * BEAT;
-/// A length and a TLS record's overhead.
-pub const FRAME_BYTES: u64 = 27;
+/// A TLS record's overhead. Each frame is charged one, though a real link may share it.
+const RECORD_BYTES: u64 = 22;
+const HEARTBEAT_BYTES: u64 = RECORD_BYTES + 1;
 /// Certificates and greetings, each way.
 const HANDSHAKE_BYTES: u64 = 1_500;
 /// TLS and the greetings. TCP only reaches as far as the radio.
@@ -31,6 +32,11 @@ const DISCOVERY: Micros = micros(SECOND);
 const PACKET_BYTES: u64 = 1_400;
 /// The least that repairing a lost packet adds to a round trip.
 const RETRANSMISSION: Micros = micros(200);
+
+/// The size of a message on the link: with its kind, its length at seven bits a byte, and its record.
+pub const fn framed(bytes: u64) -> u64 {
+    bytes + 1 + ((bytes + 2).ilog2() / 7 + 1) as u64 + RECORD_BYTES
+}
 
 /// Names one session, from the start of its handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +119,7 @@ impl World {
         let Some(connection) = self.link(link).connection.take() else { return };
         self.link(link).pipes = Default::default();
         let Some(since) = connection.since else { return };
-        let heartbeats = 2 * FRAME_BYTES * ((self.time - since) / BEAT);
+        let heartbeats = 2 * HEARTBEAT_BYTES * ((self.time - since) / BEAT);
         self.tally_metadata(link, "heartbeat", heartbeats);
         let [a, b] = link.0;
         for (id, peer) in [(a, b), (b, a)] {
@@ -162,7 +168,7 @@ impl World {
                 Err(error) => return self.breach(id, format!("sent a {error}")),
             }
         }
-        let bytes = encoded.len() as u64 + FRAME_BYTES;
+        let bytes = framed(encoded.len() as u64);
         let arrival = self.transmit(lane, bytes);
         let connection = self.connection(session).expect("checked above");
         let arrival = arrival.max(connection.last_arrival[lane.side]);

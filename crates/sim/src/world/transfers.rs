@@ -7,13 +7,13 @@ use corvid_core::pack::SharedManifest;
 use corvid_core::time::SECOND;
 
 use super::process::Stimulus;
-use super::sessions::{FRAME_BYTES, Session};
+use super::sessions::{Session, framed};
 use super::{Happening, World};
 use crate::agenda::{Micros, micros};
 use crate::network::{Lane, Traffic};
 
 /// A pack's id, an offset and a rank, and the header of the answer.
-const REQUEST_BYTES: u64 = 2 * (FRAME_BYTES + 24);
+const REQUEST_BYTES: u64 = 2 * framed(24);
 /// A transfer that waits for a frozen node looks again after this long.
 const FROZEN_RETRY: Micros = micros(SECOND);
 
