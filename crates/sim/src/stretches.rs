@@ -140,14 +140,19 @@ impl Stage {
         *stretch.log.lock().unwrap() = world.log;
     }
 
+    /// Plays a stretch, and gives those that waited only for it.
+    fn play_and_release(&self, stretch: &Stretch) -> impl Iterator<Item = &Stretch> {
+        self.play(stretch);
+        let followers = stretch.followers.iter().map(|&number| &self.stretches[number]);
+        followers.filter(|follower| follower.awaited.fetch_sub(1, Ordering::AcqRel) == 1)
+    }
+
     /// Plays a stretch, and then those that waited only for it. The first of them stays on this
     /// thread, whose cache has its hosts.
     fn play_from<'a>(&'a self, first: &'a Stretch, scope: &ScopeFifo<'a>) {
         let mut next = Some(first);
         while let Some(stretch) = next {
-            self.play(stretch);
-            let followers = stretch.followers.iter().map(|&number| &self.stretches[number]);
-            let mut ready = followers.filter(|f| f.awaited.fetch_sub(1, Ordering::AcqRel) == 1);
+            let mut ready = self.play_and_release(stretch);
             next = ready.next();
             ready.for_each(|other| scope.spawn_fifo(|scope| self.play_from(other, scope)));
         }
@@ -162,9 +167,9 @@ pub fn play(world: &mut World, end: Micros, meanwhile: impl FnOnce()) -> Vec<Log
     let hosts = fleet.ids().map(|_| Mutex::default()).collect();
     let stage = &Stage { setting: setting.clone(), hosts, stretches };
     stage.put_back(world);
+    let is_first = |stretch: &&Stretch| stretch.awaited.load(Ordering::Relaxed) == 0;
+    let firsts: Vec<_> = stage.stretches.iter().filter(is_first).collect();
     if setting.options.parallel {
-        let is_first = |stretch: &&Stretch| stretch.awaited.load(Ordering::Relaxed) == 0;
-        let firsts: Vec<_> = stage.stretches.iter().filter(is_first).collect();
         rayon::in_place_scope_fifo(|scope| {
             for first in firsts {
                 scope.spawn_fifo(|scope| stage.play_from(first, scope));
@@ -173,7 +178,11 @@ pub fn play(world: &mut World, end: Micros, meanwhile: impl FnOnce()) -> Vec<Log
         });
     } else {
         meanwhile();
-        stage.stretches.iter().for_each(|stretch| stage.play(stretch));
+        // Depth first, so that the hosts of a stretch are still in the cache for their next.
+        let mut ready = firsts;
+        while let Some(stretch) = ready.pop() {
+            ready.extend(stage.play_and_release(stretch));
+        }
     }
     *world = World::of(setting.clone(), end - 1, fleet.ids().map(|node| stage.take(node)));
     let logs = stage.stretches.iter().map(|stretch| stretch.log.lock().unwrap());
