@@ -164,7 +164,8 @@ impl<C> Run<C> {
 /// Sorted, disjoint runs. Touching runs differ, so equal maps have equal digests.
 #[derive(Clone, Debug, Default)]
 pub struct Runs<C> {
-    runs: Vec<Run<C>>,
+    /// Most facts are of one or two runs, and take no allocation of their own.
+    runs: SmallVec<[Run<C>; 2]>,
     /// The sum of the runs' digests, once asked for. A change then need not read the other runs.
     digest: OnceLock<u64>,
 }
@@ -304,10 +305,14 @@ impl<C: Lattice> Runs<C> {
         if let Some(digest) = self.digest.get_mut() {
             *digest = digest.wrapping_sub(sum(old)).wrapping_add(sum(&merged));
         }
-        self.runs.splice(touched, merged);
+        let mut merged = merged.into_iter();
+        let replaced = self.runs[touched.clone()].iter_mut().zip(&mut merged);
+        let end = first + replaced.map(|(old, new)| *old = new).count();
+        self.runs.drain(end..touched.end);
+        self.runs.insert_many(end, merged);
         // A shard that has settled into a few runs stays for good.
         if self.runs.len() * 4 < self.runs.capacity() {
-            self.runs.shrink_to(self.runs.len() * 2);
+            self.runs.grow(self.runs.len() * 2);
         }
     }
 
@@ -327,7 +332,7 @@ impl<C: Lattice> Runs<C> {
     }
 
     pub fn with_capacity(runs: usize) -> Self {
-        Self { runs: Vec::with_capacity(runs), digest: OnceLock::new() }
+        Self { runs: SmallVec::with_capacity(runs), digest: OnceLock::new() }
     }
 }
 

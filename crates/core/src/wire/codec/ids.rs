@@ -26,15 +26,22 @@ pub fn recurs(type_name: &str) -> bool {
     matches!(type_name, "StartId" | "PlanId" | "TermId")
 }
 
+/// All that a message reads of one id lies together.
+struct Id {
+    spelling: Spelling,
+    /// The small number that the spelling starts with, while no later one starts with it.
+    newest_of: Option<u16>,
+    /// For each field, the number that last came right after this id there, as a lease's end does
+    /// after its clock.
+    followers: SmallVec<[(Field, u64); 2]>,
+}
+
 /// An id is known by its place in the order of spelling.
 #[derive(Default)]
 pub struct Ids {
-    spellings: Vec<Spelling>,
+    ids: Vec<Id>,
     places: FxHashMap<Spelling, u64>,
-    /// For an id and a field, the number that last came right after it there, as a lease's end
-    /// does after its clock.
-    followers: FxHashMap<(u64, Field), u64>,
-    /// By the small number that a spelling starts with.
+    follower_count: usize,
     newest_of_node: FxHashMap<u16, u64>,
     pub last_node: u16,
     last: u64,
@@ -43,17 +50,18 @@ pub struct Ids {
 
 impl Ids {
     pub fn add(&mut self, spelling: &[u8]) -> u64 {
-        let place = self.spellings.len() as u64;
-        self.spellings.push(spelling.into());
-        self.places.insert(spelling.into(), place);
-        if let Ok((node, _)) = postcard::take_from_bytes(spelling) {
-            self.newest_of_node.insert(node, place);
+        let place = self.ids.len() as u64;
+        let newest_of = postcard::take_from_bytes(spelling).ok().map(|(node, _)| node);
+        if let Some(earlier) = newest_of.and_then(|node| self.newest_of_node.insert(node, place)) {
+            self.ids[earlier as usize].newest_of = None;
         }
+        self.ids.push(Id { spelling: spelling.into(), newest_of, followers: SmallVec::new() });
+        self.places.insert(spelling.into(), place);
         place
     }
 
     pub fn spelling(&self, place: u64) -> Option<&Spelling> {
-        self.spellings.get(usize::try_from(place).ok()?)
+        Some(&self.ids.get(usize::try_from(place).ok()?)?.spelling)
     }
 
     /// Most ids are the last one in their field again, which spares a search.
@@ -65,15 +73,16 @@ impl Ids {
     }
 
     pub fn is_full(&self) -> bool {
-        self.spellings.len().max(self.followers.len()) > MOST_REMEMBERED
+        self.ids.len().max(self.follower_count) > MOST_REMEMBERED
     }
 
     pub fn code(&self, place: u64, fields: &mut Fields) -> u64 {
-        let predicts = |&code: &u64| self.place(code, fields) == Some(place);
-        [OF_LAST_NODE, SAME_IN_FIELD, SAME_AS_LAST]
-            .into_iter()
-            .find(predicts)
-            .unwrap_or(FIRST + place)
+        match place {
+            _ if self.ids[place as usize].newest_of == Some(self.last_node) => OF_LAST_NODE,
+            _ if place == *fields.last_number() => SAME_IN_FIELD,
+            _ if place == self.last => SAME_AS_LAST,
+            _ => FIRST + place,
+        }
     }
 
     /// For any code but [`NEW`].
@@ -97,8 +106,14 @@ impl Ids {
     pub fn predict(&mut self, fields: &mut Fields, settle: impl FnOnce(u64) -> u64) -> u64 {
         let after_id = self.last_field.is_some_and(|field| fields.follows(field));
         let (field, in_field) = (fields.current, fields.last_number());
-        if after_id {
-            let follower = self.followers.entry((self.last, field)).or_insert(*in_field);
+        if after_id && let Some(Id { followers, .. }) = self.ids.get_mut(self.last as usize) {
+            let known = followers.iter().position(|&(it, _)| it == field);
+            let at = known.unwrap_or_else(|| {
+                self.follower_count += 1;
+                followers.push((field, *in_field));
+                followers.len() - 1
+            });
+            let follower = &mut followers[at].1;
             *follower = settle(*follower);
             *in_field = *follower;
         } else {
