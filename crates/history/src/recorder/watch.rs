@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use corvid_api::{
-    Client, Dataset, DatasetsQuery, Error, FeedKind, FeedQuery, FlagsQuery, Page, TaskState,
+    Client, Dataset, DatasetsQuery, Error, FeedKind, FeedQuery, FlagsQuery, Page, Task, TaskState,
     TasksQuery, View, ViewQuery, limits,
 };
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -14,6 +15,9 @@ use super::session::Session;
 use crate::record::*;
 
 const POLL_S: f64 = 10.0;
+/// Each answer waits for a commit. On a slow disk, a poll that asked for one plan after another would
+/// outlast a call's patience, and the record would show nothing of the node.
+const PLANS_AT_ONCE: usize = 16;
 /// A lease's end is worked out from a call's time, so it wavers. Less than this is no change.
 pub const LEASE_WAVER_MS: Ms = 500;
 
@@ -113,14 +117,11 @@ async fn list(
         new.used = own.and_then(|row| Some(row.used_bytes? as f64 / row.storage_bytes as f64));
     }
     let plans = client.plans(&ViewQuery { stale: true }).await?.answer;
-    for status in plans.into_iter().filter(|status| status.counts.unknown < status.tasks) {
-        let asked = session.now();
-        let query = TasksQuery { plan: status.plan, stale: true, ..TasksQuery::default() };
-        let page = |after| {
-            let (client, query) = (&client, TasksQuery { after, ..query.clone() });
-            async move { client.tasks(&query).await }
-        };
-        for task in pages(page).await?.into_iter().filter(|task| task.state != TaskState::Unknown) {
+    let known = plans.into_iter().filter(|status| status.counts.unknown < status.tasks);
+    let asking: Vec<_> = known.map(|status| tasks(session, &client, status.plan)).collect();
+    let mut answers = stream::iter(asking).buffered(PLANS_AT_ONCE);
+    while let Some((asked, tasks)) = answers.try_next().await? {
+        for task in tasks.into_iter().filter(|task| task.state != TaskState::Unknown) {
             let before = old.tokens.get(&task.name).and_then(|token| token.lease_ends);
             let ends = |left_s: f64| {
                 let ends = asked + session.header.real(left_s);
@@ -166,6 +167,16 @@ async fn usage(session: &Session, node: usize, client: Client) -> Result<Option<
         |row: &&Dataset| row.keepers.iter().filter(|keeper| keeper.node != name).count() < 2;
     let duty = datasets?.iter().filter(is_duty).map(|row| row.size).sum();
     Ok(storage.zip(records).map(|(storage, records)| Usage { storage, records, duty }))
+}
+
+/// Also gives when they were asked for.
+async fn tasks(session: &Session, client: &Client, plan: String) -> Result<(Ms, Vec<Task>), Error> {
+    let (asked, query) = (session.now(), TasksQuery { plan, stale: true, ..TasksQuery::default() });
+    let page = |after| {
+        let query = TasksQuery { after, ..query.clone() };
+        async move { client.tasks(&query).await }
+    };
+    Ok((asked, pages(page).await?))
 }
 
 /// Leaves out the logs of failed runs.
