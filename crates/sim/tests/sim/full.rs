@@ -351,3 +351,8 @@ fn is_delivered_again_when_accepted(maker: &str) -> Outcome {
 fn a_delivered_result_that_was_evicted_before_its_acceptance_comes_back() -> Outcome {
     is_delivered_again_when_accepted("lander-2")
 }
+
+#[test]
+fn so_does_one_that_its_maker_delivered_to_itself() -> Outcome {
+    is_delivered_again_when_accepted("rover-1")
+}

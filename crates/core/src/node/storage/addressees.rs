@@ -26,6 +26,12 @@ impl Storage {
                 nodes.extend((!nodes.contains(&home)).then_some(home));
             }
         }
+        // A label leaves out a maker that delivers to itself, which speaks only to get its pack back.
+        let maker = manifest.id.start.node;
+        let has_spoken = || cx.ledger.pack(manifest.id).and_then(|it| it.arrival(maker)).is_some();
+        if manifest.label.is_results() && !nodes.contains(&maker) && has_spoken() {
+            nodes.push(maker);
+        }
         nodes
     }
 
