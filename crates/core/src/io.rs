@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Fleet, Forecast};
-use crate::ids::{Hash, JobId, NodeId, PackId, PlanId, RunId, StartId, TaskId};
+use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
 use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
@@ -89,6 +89,9 @@ pub enum Event {
         index: u32,
         bytes: Staged,
     },
+    /// A client has opened this dataset. The node needs to know only if its pack is
+    /// [on loan](crate::node::inspect::Inspector::is_on_loan).
+    Read(NameKey),
     /// A pack's bytes are missing, or do not match its manifest.
     Rotten(PackId),
     /// The next step is this start's last.

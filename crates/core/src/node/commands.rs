@@ -24,9 +24,12 @@ impl Node {
             Command::Flush => self.storage_mut().seal_all(),
             Command::Submit(def) => reply = self.submit(def)?,
             Command::Pin { node, names, keep } => self.names_mut().pin(node, names, keep)?,
-            Command::Fetch(names) => names
-                .iter()
-                .for_each(|name| self.names_mut().request(NameKey::of(name), REQUEST_LIFE)),
+            Command::Fetch(names) => {
+                names
+                    .iter()
+                    .for_each(|name| self.names_mut().request(NameKey::of(name), REQUEST_LIFE));
+                self.storage_mut().review_loans();
+            }
             Command::Order { plan, tasks, order } => {
                 self.plans_mut().order(plan, &tasks, &order)?
             }

@@ -106,6 +106,7 @@ impl Node {
                 self.save_clocks();
                 self.work_mut().close_roster();
             }
+            Event::Read(name) => self.storage_mut().note_read_by_client(name),
             Event::Rotten(pack) => self.storage_mut().lose_pack(pack),
             Event::Disk { metadata_bytes, free_bytes } => {
                 self.storage_mut().measure(metadata_bytes, free_bytes)

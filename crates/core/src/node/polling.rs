@@ -12,6 +12,8 @@ impl Node {
         self.do_chores();
         self.plans_mut().repeat_in_time();
         self.deliver();
+        self.storage_mut().lend_in_time();
+        self.deliver();
         self.storage_mut().repair_in_time();
         self.storage_mut().stow_in_time();
         self.settle();

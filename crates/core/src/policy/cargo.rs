@@ -18,7 +18,7 @@ pub struct Cargo<'a> {
     pub cell: &'a PackCell,
     /// Two nodes keep it, and neither is silent.
     pub sound: bool,
-    /// It has lost a copy, or has long had only one.
+    /// It is short of a copy, or drains from a full node, so it may take room that is kept for results.
     pub repair: bool,
     /// It is on its way to another peer, or is unsaved and about to go to its destination.
     pub leaving: bool,

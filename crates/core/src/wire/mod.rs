@@ -61,7 +61,7 @@ pub enum Message {
         manifest: SharedManifest,
         cell: PackCell,
         custody: bool,
-        /// The pack has lost a copy, or has long had only one.
+        /// The pack may take the room that the receiver keeps for results.
         repair: bool,
         /// It overtakes the consignments of a higher rank.
         rank: u64,

@@ -213,7 +213,11 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     let mut patience = Patience::new(Some(args.timeout));
     while !elsewhere.is_empty() && patience.pause().await {
         for names in &mut elsewhere {
+            let lacked = names.len();
             *names = writer.write(std::mem::take(names)).await?;
+            if names.len() < lacked {
+                patience.quicken();
+            }
         }
         elsewhere.retain(|names| !names.is_empty());
         bar.set_message(format!("fetching {}", elsewhere.iter().map(Vec::len).sum::<usize>()));

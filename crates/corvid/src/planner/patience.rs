@@ -20,6 +20,11 @@ impl Patience {
         Self { deadline, pause: FIRST_PAUSE }
     }
 
+    /// Makes the pauses short again, because more is likely to follow what has just come.
+    pub fn quicken(&mut self) {
+        self.pause = FIRST_PAUSE;
+    }
+
     /// Pauses, a little longer each time. Returns `false` once the time is up.
     pub async fn pause(&mut self) -> bool {
         let left = self.deadline.map_or(Duration::MAX, |end| end.duration_since(Instant::now()));

@@ -26,3 +26,24 @@ fn a_home_that_has_no_room_for_a_result_names_its_full_disk() {
     assert!(basin.fleet.node("home").log_tail().contains("the disk is full"));
     assert!(!basin.run("l1", "status p").mentions("full"));
 }
+
+#[test]
+fn results_that_outgrow_their_home_are_read_at_once_and_the_announced_ones_stay() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'home'\nrole = 'rover'\nstorage = '40 MB'\nslots = 0\n\
+         [[node]]\nname = 'l{1..3}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 1",
+    );
+    let frame = "x".repeat(1_000_000);
+    basin.put("l1", "raw", &frame);
+    basin.submit("home", "p", &[("t/{1..100}", "copy", "inputs = ['raw']\nnear = 'l1'")]).exits(0);
+    basin.run("home", "wait p --timeout 60s").exits(0);
+    let client = basin.runtime.block_on(basin.fleet.node("home").client()).unwrap();
+    let feed = basin.runtime.block_on(client.feed(&corvid_api::FeedQuery::default())).unwrap();
+
+    // Their turns would take three times ten minutes, each of which is 60 s here.
+    basin.run("home", "get --plan p -o out --timeout 40s").exits(0);
+    assert!((1..=100).all(|i| basin.read(&format!("out/t/{i}")) == frame));
+    let here = basin.run("home", "ls t/ --json").exits(0).names();
+    assert!(here.len() < 40, "{here:?}");
+    assert!(feed.events.iter().all(|event| here.contains(&event.name)), "{here:?}");
+}

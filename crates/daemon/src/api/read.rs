@@ -5,6 +5,8 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use corvid_api::{Code, Content, GetQuery, ReadOutcome, ReadRequest, frames, headers, limits};
+use corvid_core::ids::NameKey;
+use corvid_core::io::Event;
 use corvid_core::node::inspect::{Dataset, Inspector, Unreadable};
 use corvid_core::pack::Extent;
 use futures_util::{StreamExt, stream};
@@ -13,7 +15,7 @@ use super::ask::ROWS_A_TURN;
 use super::extract::{self, Binary, Posted, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::{Api, view};
-use crate::handle::on_disk;
+use crate::handle::{Handle, on_disk};
 
 /// Read a dataset that is on this node
 ///
@@ -32,7 +34,9 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
     let handle = api.handle.clone();
     let opened = api.inspect(move |node| {
         let (content, extent) = admit(node, &query)?;
-        Ok::<_, Refused>((content, Box::pin(handle.read(extent)?)))
+        let chunks = Box::pin(handle.read(extent)?);
+        note_opened(&handle, node, &query.name, extent);
+        Ok::<_, Refused>((content, chunks))
     });
     let (content, mut chunks) = opened.await??;
     // Most datasets are one chunk, so their damage can still be told in words.
@@ -69,7 +73,7 @@ pub async fn read_batch(
     let ReadRequest { names, withdrawn, stale } = request;
     let (mut opened, mut room) = (Vec::new(), limits::BATCH_BYTES as u64);
     for names in names.chunks(ROWS_A_TURN).map(<[_]>::to_vec) {
-        let store = api.handle.store().clone();
+        let handle = api.handle.clone();
         let turn = api.inspect(move |node| {
             let open = |name| {
                 let query = GetQuery { name, hash: None, withdrawn, stale };
@@ -77,7 +81,9 @@ pub async fn read_batch(
                 let too_large =
                     || refuse(Code::TooLarge, format!("{} does not fit in this batch", query.name));
                 room = room.checked_sub(content.size).ok_or_else(too_large)?;
-                Ok((content, store.read(extent)?))
+                let reader = handle.store().read(extent)?;
+                note_opened(&handle, node, &query.name, extent);
+                Ok((content, reader))
             };
             (names.into_iter().map(open).collect::<Vec<Result<_>>>(), room)
         });
@@ -100,6 +106,13 @@ pub async fn read_batch(
         body
     });
     Ok(([(header::CONTENT_TYPE, frames::MEDIA_TYPE)], body.await).into_response())
+}
+
+/// An open reader keeps its bytes, so a pack on loan can make way for the next at once.
+fn note_opened(handle: &Handle, node: &Inspector, name: &str, extent: Extent) {
+    if node.is_on_loan(extent.pack) {
+        handle.tell(Event::Read(NameKey::of(name)));
+    }
 }
 
 /// Decides whether this reader may have the dataset.

@@ -356,3 +356,64 @@ fn a_delivered_result_that_was_evicted_before_its_acceptance_comes_back() -> Out
 fn so_does_one_that_its_maker_delivered_to_itself() -> Outcome {
     is_delivered_again_when_accepted("rover-1")
 }
+
+#[test]
+fn a_result_that_is_asked_for_comes_out_of_turn_and_is_announced_in_its_own() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{1..30}'\nkind = 'work'\nruntime = '1s'\n\
+                output_size = '20 MB'\ndeadline = '1d'\n";
+    let script = Script::new().nodes("rover", 1, "storage = '200 MB'\nslots = 0").landers(3);
+    let mut world = script.submit("rover-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let (home, names) = (nodes[0], Vec::from_iter((1..=30).map(|i| format!("t/{i}"))));
+    world.connect_all(&nodes, 10 * FAST);
+    world.run_for(5 * MINUTE)?;
+    let (here, away): (Vec<_>, Vec<_>) = names.iter().partition(|name| has(&world, home, name));
+    assert!(here.len() >= 8 && here.iter().all(|name| world.audit().is_final(name)));
+    world.command(home, Command::Fetch(vec![away[0].clone()]))?;
+    assert!(world.wait_for(10 * SECOND, |world| has(world, home, away[0]))?);
+    world.run_for(MINUTE)?;
+    assert!(here.iter().all(|name| has(&world, home, name)) && !world.audit().is_final(away[0]));
+    // Nobody reads it here, so the loan runs out.
+    assert!(world.wait_for(3 * HOUR, |world| names.iter().all(|it| world.audit().is_final(it)))?);
+    comes_to_rest(&mut world)?;
+    audited(world);
+    Ok(())
+}
+
+/// A lander that keeps half of its 1 GB for results that never come.
+fn home_that_waits(rovers: u32, storage: &str) -> (Simulation, Vec<NodeId>) {
+    let plan = "[[tasks]]\nname = 't/{1..50}'\nkind = 'work'\ninputs = ['never']\n\
+                runtime = '1s'\noutput_size = '20 MB'\ndeadline = '9d'\n";
+    let script = Script::new().rovers(rovers, storage);
+    let script = script.nodes("lander", 1, "storage = '1 GB'\nslots = 1");
+    let mut world = script.submit("lander-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect_all(&nodes, 10 * FAST);
+    (world, nodes)
+}
+
+#[test]
+fn the_room_that_a_home_keeps_for_results_does_not_leave_raw_data_unsaved() -> Outcome {
+    let (mut world, nodes) = home_that_waits(1, "64 GB");
+    world.run_for(HOUR)?;
+    (0..20).try_for_each(|i| world.put_now(nodes[0], &format!("raw/{i}"), 40 * MB))?;
+    let all_saved = |it: &Simulation| (0..20).all(|i| it.audit().was_saved(&format!("raw/{i}")));
+    assert!(world.wait_for(3 * HOUR, all_saved)?);
+    comes_to_rest(&mut world)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_make_rovers_refuse_new_data() -> Outcome {
+    let (mut world, nodes) = home_that_waits(2, "600 MB");
+    // Two copies of each fit in the fleet only if the lander takes over three quarters of them.
+    for i in 0..42 {
+        world.run_for(20 * MINUTE)?;
+        world.put_now(nodes[i % 2], &format!("raw/{i}"), 20 * MB)?;
+    }
+    comes_to_rest(&mut world)?;
+    assert!((0..42).all(|i| world.audit().was_saved(&format!("raw/{i}"))));
+    audited(world);
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 
 use super::Inspector;
-use crate::ids::{NameKey, NodeId, TaskId};
+use crate::ids::{NameKey, NodeId, PackId, TaskId};
 use crate::ledger::copies::CopyToken;
 use crate::ledger::task::{Marks, Withdrawal};
 use crate::node::names::Unreadable;
@@ -163,6 +163,11 @@ impl<'a> Inspector<'a> {
         let free =
             self.node.storage.room_for(&self.node.cx, Tenant::Instrument) / self.node.cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
+    }
+
+    /// Whether the pack is here only until clients have read what they asked for.
+    pub fn is_on_loan(&self, pack: PackId) -> bool {
+        self.node.storage.loans().is_lent(pack)
     }
 
     /// The withdrawal of this result, or of one that it was built on.

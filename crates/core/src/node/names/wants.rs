@@ -74,6 +74,11 @@ impl Requests {
         self.by_name.get(&name).is_some_and(|nodes| nodes.contains(&by))
     }
 
+    /// Whether this node is asked to fetch the name, as opposed to needing it for a task or a pin.
+    pub fn is_asked_for(&self, name: NameKey) -> bool {
+        self.fetches.contains_key(&name)
+    }
+
     pub fn wanters(&self, pack: PackId) -> &[NodeId] {
         self.by_pack.get(&pack).map_or(&[], |nodes| nodes)
     }

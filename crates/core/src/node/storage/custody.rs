@@ -94,6 +94,7 @@ impl StorageMut<'_> {
         let (pack, items) = (manifest.id, manifest.items.len());
         let bytes = self.cx.full_size(manifest.size());
         self.storage.releases.consider(&manifest);
+        self.storage.loans.forget(pack);
         self.cx.signal(Signal::PackShelved(pack));
         if self.is_bound_here(&manifest) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());
@@ -230,7 +231,8 @@ impl StorageMut<'_> {
                 cell.take_tidily(me, rests_here, |cell| !calls(cell))
             });
         }
-        if cell.arrival(me) != Some(Arrived::Here) && self.is_bound_here(manifest) {
+        let stays = !self.storage.loans.is_lent(manifest.id);
+        if cell.arrival(me) != Some(Arrived::Here) && stays && self.is_bound_here(manifest) {
             facts.join(&cell.report(me, Arrived::Here));
         }
         if facts == PackCell::default() {

@@ -19,7 +19,7 @@ const EXTRA_SHARE: u64 = 50;
 const ROVER_ITEMS: usize = 30_000;
 
 /// Clients have this long to read a result that they were told of.
-const TIME_TO_READ: Millis = 10 * MINUTE;
+pub const TIME_TO_READ: Millis = 10 * MINUTE;
 /// Room for raw data that has yet to come leaves only this long, in which the notice gets out.
 const TIME_TO_TELL: Millis = 5 * SECOND;
 
@@ -35,7 +35,7 @@ enum Reach {
     Announced,
     /// Also those that were announced a moment ago, as all are by a start, but not in this step.
     Told,
-    /// Also those that a running task has opened, and results whose notice has yet to leave.
+    /// Also those that a running task has opened, one on loan, and results whose notice has yet to leave.
     InUse,
 }
 
@@ -94,13 +94,10 @@ impl StorageMut<'_> {
             self.clear_for_instrument(|this| short(this, bytes));
         }
         // What this node has a use for comes back, so it must not go unless that makes the room.
-        let would_do = |this: &Self| {
-            let spares = this.spares(tenant.reach());
-            let within = spares.filter(|stored| this.is_within(tenant.reach(), stored));
-            let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
-            this.taken_bytes() - freed + bytes <= this.storage.capacity(this.cx)
-        };
-        if short(self, bytes) && tenant.reach() > Reach::Cached && would_do(self) {
+        if short(self, bytes)
+            && tenant.reach() > Reach::Cached
+            && bytes <= self.freeable_bytes(tenant)
+        {
             for reach in [Reach::Needed, Reach::Pinned] {
                 if short(self, bytes) && reach <= tenant.reach() {
                     self.evict_while(reach, |this| short(this, bytes));
@@ -112,6 +109,24 @@ impl StorageMut<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// What would be free if the copies that the tenant may displace right now were deleted.
+    pub(super) fn freeable_bytes(&self, tenant: Tenant) -> u64 {
+        let within = self.spares(tenant.reach()).filter(|it| self.is_within(tenant.reach(), it));
+        let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
+        self.storage.capacity(self.cx).saturating_sub(self.taken_bytes() - freed)
+    }
+
+    /// The size of the results that clients still have time to read, or have yet to be told of.
+    pub(super) fn held_bytes(&self) -> u64 {
+        let comes_here = |manifest: &Manifest| manifest.label.to.contains(&self.cx.me);
+        let held = self.storage.shelf.packs().filter(|stored| match stored.announced {
+            Some(at) => self.cx.now < at + TIME_TO_READ,
+            None => comes_here(&stored.manifest),
+        });
+        let arriving = self.storage.incoming.values().filter(|it| comes_here(&it.manifest));
+        held.map(|stored| stored.usage.bytes).chain(arriving.map(|it| it.bytes)).sum()
     }
 
     /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
@@ -197,8 +212,11 @@ impl StorageMut<'_> {
             Reach::Announced => TIME_TO_TELL,
             Reach::Told | Reach::InUse => 0,
         };
-        let is_in_use =
-            |pack| self.storage.disk.untold.contains(&pack) || self.work.slots().reads(pack);
+        let is_in_use = |pack| {
+            self.storage.disk.untold.contains(&pack)
+                || self.work.slots().reads(pack)
+                || self.storage.loans.is_lent(pack)
+        };
         self.storage.shelf.packs().filter(move |stored| {
             stored.spare
                 && stored.announced.is_none_or(|at| at + grace <= self.cx.now)
@@ -214,7 +232,7 @@ impl StorageMut<'_> {
         }
     }
 
-    fn is_pinned(&self, stored: &Stored) -> bool {
+    pub(super) fn is_pinned(&self, stored: &Stored) -> bool {
         stored
             .manifest
             .items

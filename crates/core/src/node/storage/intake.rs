@@ -20,7 +20,7 @@ const RESULT_PATIENCE: Millis = 2 * HOUR;
 /// A pack that has room set aside, and of which a part may be stored.
 #[derive(Debug)]
 pub struct Incoming {
-    manifest: SharedManifest,
+    pub(super) manifest: SharedManifest,
     /// At full scale.
     pub bytes: u64,
     /// The peer that it is being fetched from right now.
@@ -63,7 +63,7 @@ impl StorageMut<'_> {
         self.take_up(source, manifest);
     }
 
-    fn take_up(&mut self, source: Source, manifest: SharedManifest) {
+    pub(super) fn take_up(&mut self, source: Source, manifest: SharedManifest) {
         let (Source { peer, custody, repair, rank }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
         if self.storage.shelf.stowed.has(pack) && self.storage.repairs.is_crowded() {
@@ -76,6 +76,9 @@ impl StorageMut<'_> {
         let busy = self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.from.is_some());
         let well_formed = (1..=PACK_ITEMS).contains(&manifest.items.len());
         let released = self.cx.ledger.pack(pack).is_some_and(|cell| cell.released);
+        if released {
+            self.storage.loans.forget(pack);
+        }
         if busy && self.take_over_fetch(source, pack) {
             return;
         } else if busy || released || !well_formed {
@@ -87,7 +90,15 @@ impl StorageMut<'_> {
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };
-        if self.make_room(bytes, tenant).is_err() {
+        let has_a_turn = tenant.is_own() && self.is_bound_here(&manifest);
+        let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
+            true => self.make_room_to_announce(bytes, tenant),
+            false => self.make_room(bytes, tenant),
+        };
+        if room.is_err() {
+            if has_a_turn {
+                self.keep_waiting(source, manifest.clone());
+            }
             self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
                 self.cx.signal(Signal::TurnedAway(name, TooLarge { bytes, offered_by: peer }));
@@ -160,7 +171,9 @@ impl StorageMut<'_> {
         let has_been_here = cell.is_some_and(|it| it.arrival(self.cx.me) == Some(Arrived::Evicted));
         if self.is_bound_here(manifest) && !has_been_here && !self.can_wait_elsewhere(manifest) {
             Tenant::Output
-        } else if self.wanted_names(manifest).next().is_some() {
+        } else if self.storage.loans.is_lent(manifest.id)
+            || self.wanted_names(manifest).next().is_some()
+        {
             Tenant::Asked
         } else if sound && !custody {
             Tenant::Cache

@@ -5,6 +5,7 @@ mod custody;
 mod eviction;
 mod intake;
 mod invariants;
+mod loans;
 mod packing;
 mod reading;
 mod relayed;
@@ -23,6 +24,7 @@ pub use self::addressees::Nodes;
 use self::custody::Custody;
 use self::intake::Incoming;
 pub use self::intake::Source;
+use self::loans::Loans;
 pub use self::packing::Leftover;
 use self::packing::Packing;
 use self::relayed::Relayed;
@@ -44,6 +46,7 @@ pub struct Storage {
     packing: Packing,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
+    loans: Loans,
     relayed: Relayed,
     disk: Disk,
     releases: Releases,
@@ -58,6 +61,7 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
+            loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),
             releases: Releases::default(),
@@ -74,6 +78,10 @@ impl Storage {
 
     pub fn incoming(&self) -> &BTreeMap<PackId, Incoming> {
         &self.incoming
+    }
+
+    pub fn loans(&self) -> &Loans {
+        &self.loans
     }
 
     pub fn releases(&self) -> &Releases {

@@ -47,9 +47,12 @@ impl Storage {
     }
 
     /// Tells clients that a result is readable. The notice waits for the disk, and the result must
-    /// not be evicted before it is out.
+    /// not be evicted before it is out. One that is on loan goes too soon for that.
     pub fn announce(&mut self, cx: &mut Context, place: Place, notice: Notice) {
         let pack = self.shelf.pack_at(place).manifest.id;
+        if self.loans.is_lent(pack) {
+            return;
+        }
         if let Some(stored) = self.shelf.get_mut(pack) {
             stored.announced = Some(cx.now);
             self.disk.untold.insert(pack);

@@ -43,7 +43,7 @@ pub enum Tenant {
     GuestResult,
     /// A copy that this node can delete again at any time.
     Cache,
-    /// A guest that is raw data, and has lost one of its two copies or has long had only one.
+    /// A guest that is raw data, and is short of a copy or drains from a node that is full.
     Repair,
     /// A dataset that this node has asked for.
     Asked,
@@ -189,6 +189,15 @@ impl StorageMut<'_> {
     /// Frees `bytes` for the tenant, or gives the most that could be freed.
     pub fn make_room(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
         let outcome = self.evict_for(bytes, tenant);
+        self.note_shortage(bytes, tenant, outcome)
+    }
+
+    pub(super) fn note_shortage(
+        &mut self,
+        bytes: u64,
+        tenant: Tenant,
+        outcome: Result<(), u64>,
+    ) -> Result<(), u64> {
         // A put is refused to its client's face, and a guest can go elsewhere.
         if matches!(tenant, Tenant::Asked | Tenant::Output) {
             self.storage.disk.shortages.note(bytes, outcome, self.cx.now);

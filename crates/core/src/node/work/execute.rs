@@ -164,7 +164,9 @@ impl WorkMut<'_> {
         let block = plan.block(task.index);
         let share = self.cx.spec().storage_bytes / OUTPUT_SHARE;
         let expected = self.cx.ledger.expected(block);
-        self.storage_mut().make_room(expected.output_bytes.min(share), Tenant::Output).ok()?;
+        self.storage_mut()
+            .make_room_to_announce(expected.output_bytes.min(share), Tenant::Output)
+            .ok()?;
         let was_cut_short = |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM);
         if expected.output_bytes > share
             && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short)

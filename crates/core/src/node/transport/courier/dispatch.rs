@@ -9,7 +9,7 @@ use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::access::{Summary, TransportMut};
-use crate::node::storage::{Nodes, Stored};
+use crate::node::storage::{Nodes, Stored, Tenant};
 use crate::node::transport::Transport;
 use crate::node::transport::peers::Peer;
 use crate::node::work::Promises;
@@ -22,6 +22,8 @@ use crate::wire::{Message, Outcome};
 /// A transfer is left to one peer for this many times as long as another would need for it, and a
 /// second more. So a frozen or slow peer delays nothing by more than a small factor.
 const PATIENCE: u64 = 4;
+/// No other peer has room for a second copy that has not been made in this share of the `silence`.
+const ONE_COPY_SHARE: u64 = 24;
 
 /// What a node's couriers share.
 #[derive(Debug, Default)]
@@ -242,7 +244,7 @@ impl TransportMut<'_> {
             bytes,
             cell,
             sound: self.cx.suspects.is_sound(cell),
-            repair: self.needs_repair(stored, cell),
+            repair: self.goes_before_results(to, stored, cell),
             leaving: leaving_until.is_some(),
             lately_cached: peer.courier.lately_cached(pack),
             direct: direct_until.is_some(),
@@ -261,10 +263,19 @@ impl TransportMut<'_> {
         Some(Verdict { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
     }
 
-    /// A keeper that was lost before its receipt came left no token here, so time counts too.
-    fn needs_repair(&self, stored: &Stored, cell: &PackCell) -> bool {
-        !self.cx.suspects.is_sound(cell)
-            && (cell.was_saved() || self.cx.now - stored.usage.arrived > self.cx.fleet.silence)
+    /// Whether raw data may take the room that the peer keeps for results, which may never come and
+    /// can be made again. It may if it is in danger, or if new data would be refused for its sake.
+    fn goes_before_results(&self, to: NodeId, stored: &Stored, cell: &PackCell) -> bool {
+        let fleet = &self.cx.fleet;
+        let drains = fleet.role(to) > fleet.role(self.cx.me);
+        // A keeper that was lost before its receipt came left no token here, so time counts too.
+        let patience = if drains { fleet.silence / ONE_COPY_SHARE } else { fleet.silence };
+        let is_in_danger = !self.cx.suspects.is_sound(cell)
+            && (cell.was_saved() || self.cx.now - stored.usage.arrived > patience);
+        is_in_danger
+            || drains
+                && cell.kept_by(self.cx.me)
+                && self.storage.room_for(self.cx, Tenant::Guest) == 0
     }
 
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {
@@ -370,7 +381,7 @@ impl TransportMut<'_> {
             peer.courier.window.send(pack, stored.usage.bytes, rank, self.cx.now);
             let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
-            let repair = self.needs_repair(stored, &cell);
+            let repair = self.goes_before_results(to, stored, &cell);
             self.cx.send(to, Message::Consign { manifest, cell, custody, repair, rank, holders });
         }
     }
