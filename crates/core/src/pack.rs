@@ -172,8 +172,8 @@ impl Manifest {
     }
 
     /// The plans of those tasks, each once.
-    pub fn plans(&self) -> Plans {
-        let mut plans = Plans::new();
+    pub fn plans(&self) -> PlanIds {
+        let mut plans = PlanIds::new();
         for TaskId { plan, .. } in self.tasks() {
             plans.extend((!plans.contains(&plan)).then_some(plan));
         }
@@ -202,5 +202,5 @@ pub struct Extent {
     pub blob: Blob,
 }
 
-pub type Plans = SmallVec<[PlanId; 2]>;
+pub type PlanIds = SmallVec<[PlanId; 2]>;
 pub type SharedManifest = Arc<Manifest>;

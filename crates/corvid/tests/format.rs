@@ -84,7 +84,7 @@ async fn write(program: &str, role: &str, kept: &Path) {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
-    // A start copies the log into the database, and has no link to seal a pack for.
+    // A start copies the log into the database, and has no link to close a pack for.
     fleet.kill_all();
     let client = node.start().await.unwrap();
     client.put(&NewDataset::named("raw/open"), false, "raw/open").await.unwrap();

@@ -227,7 +227,7 @@ async fn puts_into_an_open_pack_outlive_the_database() {
     let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
     let rover = fleet.node("rover");
     fleet.isolate("rover");
-    // A session outlives its link by some seconds, and packs are sealed while it does.
+    // A session outlives its link by some seconds, and packs are closed while it does.
     rover.kill();
     let client = rover.start().await.unwrap();
     let all = names("open", 40);

@@ -120,7 +120,7 @@ impl Committer {
     }
 
     /// The next sync of the shared file takes these spares along. No record claims them:
-    /// the next start seals the pack, which then gets one of its own.
+    /// the next start closes the pack, which then gets one of its own.
     fn add_open_spares(&self, changes: &Changes) {
         let layout_of = |pack| changes.layouts.get(&pack)?.as_ref();
         let records = changes.records.values().flatten();

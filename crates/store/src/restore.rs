@@ -129,9 +129,9 @@ fn restore_open(
             items.insert(spare.index, spare);
         }
     }
-    // Spares outlive the sealing of their pack, which may have given its bytes another id.
-    let sealed = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
-    let taken: RangeSet<_> = sealed.flat_map(|(_, l)| l.spans()).map(|s| s.places()).collect();
+    // Spares outlive the closing of their pack, which may have given its bytes another id.
+    let closed = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
+    let taken: RangeSet<_> = closed.flat_map(|(_, l)| l.spans()).map(|s| s.places()).collect();
     let is_taken = |item: &OpenItem| item.layout.spans().any(|s| taken.overlaps(&s.places()));
     packs.retain(|pack, items| {
         damaged.contains(pack) && !whole.contains(pack) && !items.values().any(is_taken)

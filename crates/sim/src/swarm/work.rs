@@ -95,7 +95,7 @@ impl Work {
         }
         let by_wait = format!("r = \"1..{producers}\", i = \"1..40\"");
         if dice.chance(0.2) {
-            // A rover with many tasks in hand is slow to seal its packs and to tell its news.
+            // A rover with many tasks in hand is slow to close its packs and to tell its news.
             let inputs = vec!["raw/never/{r}/{i}".into()];
             stages.push((format!("later/{round}/{{r}}/{{i}}"), &by_wait, inputs));
         }

@@ -14,7 +14,7 @@ fn put(world: &mut Simulation, node: NodeId, name: &str, size: u64, priority: u8
     Ok(world.put(RawItem { at: world.now(), node, name: name.into(), size, priority })?)
 }
 
-/// In sealed packs, and counted up to two.
+/// In closed packs, and counted up to two.
 fn copies(world: &Simulation, name: &str) -> usize {
     let holders = world.audit().packs_of(name).into_iter().map(|pack| world.audit().holders(pack));
     holders.map(<[_]>::len).sum::<usize>().min(2)
@@ -25,7 +25,7 @@ fn copies(world: &Simulation, name: &str) -> usize {
 fn later_put_in_an_earlier_pack(
     fault: Option<FaultKind>,
 ) -> Result<Simulation, Box<dyn std::error::Error>> {
-    // A rover with many tasks in hand is slow to seal its packs.
+    // A rover with many tasks in hand is slow to close its packs.
     let waiting = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..99' }\nkind = 'work'\n\
         inputs = ['never/{i}']\nnear = 'rover-1'\nruntime = '60s'\noutput_size = '1 kB'\ndeadline = '9d'";
     let script = Script::new().rovers(1, "64 GB").landers(2).submit("lander-1", waiting);

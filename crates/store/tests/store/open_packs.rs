@@ -102,10 +102,10 @@ fn items_that_were_sealed_come_back_once() {
 fn a_deleted_pack_leaves_no_spares_behind() {
     let dir = tempdir().unwrap();
     let mut disk = Disk::open(dir.path());
-    let [sealed, dropped] = [0, 1].map(|seq| Sample::new(seq, &[100; 200]));
-    add_items(&mut disk, &sealed);
+    let [closed, dropped] = [0, 1].map(|seq| Sample::new(seq, &[100; 200]));
+    add_items(&mut disk, &closed);
     add_items(&mut disk, &dropped);
-    disk.commit(vec![Write::Put(Record::Pack(sealed.manifest))]);
+    disk.commit(vec![Write::Put(Record::Pack(closed.manifest))]);
     disk.commit([deleting(id(0)), deleting(id(1))].concat());
     assert!(heap_bytes(dir.path()) <= 8 * KB);
 }

@@ -23,7 +23,7 @@ const BUNDLE_NAMES: usize = 1_000;
 const SEPARATOR: char = '\0';
 
 /// Each is an [`entry`], or up to disk format 1.2 a bare name.
-type Names = Vec<Box<str>>;
+type Entries = Vec<Box<str>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EarlierBytes {
@@ -46,12 +46,12 @@ fn name_in(entry: &str) -> &str {
 pub struct Departed {
     /// Each with how many names it holds.
     bundles: BTreeMap<u32, (u32, Vec<u8>)>,
-    loose: BTreeMap<u32, Names>,
+    loose: BTreeMap<u32, Entries>,
     /// For each bundle, short hashes of its names, sorted.
     hints: BTreeMap<u32, Box<[u32]>>,
 }
 
-fn unpack(bundle: &[u8]) -> Names {
+fn unpack(bundle: &[u8]) -> Entries {
     packed::unpack(bundle, u32::MAX as usize).expect("this node packed them")
 }
 
@@ -60,7 +60,7 @@ fn hint(name: &str) -> u32 {
 }
 
 impl Departed {
-    pub fn load(&mut self, number: u32, names: Names) {
+    pub fn load(&mut self, number: u32, names: Entries) {
         self.loose.insert(number, names);
     }
 
@@ -75,7 +75,7 @@ impl Departed {
     pub fn had(&self, name: &str, hash: Hash) -> Option<EarlierBytes> {
         let hint = hint(name);
         let hinted = self.hints.iter().filter(|(_, hints)| hints.binary_search(&hint).is_ok());
-        let bundled: Names =
+        let bundled: Entries =
             hinted.flat_map(|(number, _)| unpack(&self.bundles[number].1)).collect();
         let mut entries = bundled.iter().chain(self.loose.values().flatten());
         let found = entries.find(|entry| entry.starts_with(name) && name_in(entry) == name)?;
@@ -101,7 +101,7 @@ impl Departed {
             && self.names().take(FADING_NAMES).any(|name| name.starts_with(prefix))
     }
 
-    pub fn add(&mut self, names: Names, writes: &mut Vec<Write>) {
+    pub fn add(&mut self, names: Entries, writes: &mut Vec<Write>) {
         let number = self.numbers().next_back().map_or(0, |last| last + 1);
         writes.push(Write::Put(Record::Departed(number, names.clone())));
         self.loose.insert(number, names);

@@ -14,7 +14,7 @@ pub use self::lookup::{Unreadable, maker};
 use self::rolls::Rolls;
 pub use self::seals::Lists;
 use self::seals::Seals;
-use self::stems::Makers;
+use self::stems::StemIndex;
 use self::wants::Requests;
 pub use self::wants::{REQUEST_LIFE, TooLarge};
 use crate::io::Boot;
@@ -23,7 +23,7 @@ pub struct Names {
     requests: Requests,
     seals: Seals,
     rolls: Rolls,
-    stems: Makers,
+    stems: StemIndex,
 }
 
 impl Names {
@@ -32,7 +32,7 @@ impl Names {
             requests: Requests::default(),
             seals: Seals::default(),
             rolls: Rolls::default(),
-            stems: Makers::new(&boot.fleet, boot.start.node),
+            stems: StemIndex::new(&boot.fleet, boot.start.node),
         }
     }
 

@@ -29,13 +29,13 @@ const FEW_KEEPERS: usize = 3;
 
 /// Who has each stem.
 #[derive(Debug)]
-pub struct Makers {
+pub struct StemIndex {
     /// Whether this node compares its raw data with other nodes'.
     compares: bool,
     makers: BTreeMap<Box<str>, SmallVec<[NodeId; 1]>>,
 }
 
-impl Makers {
+impl StemIndex {
     pub fn new(fleet: &Fleet, me: NodeId) -> Self {
         let carriers = fleet.ids().filter(|&node| fleet.role(node) != Role::Rover).count();
         let compares = match carriers {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::stowed::Stowed;
 use crate::ids::{NameKey, PackId, StartId};
-use crate::pack::{Extent, Item, Manifest, Plans, SharedManifest};
+use crate::pack::{Extent, Item, Manifest, PlanIds, SharedManifest};
 use crate::policy::Usage;
 use crate::recount::{Outcome, agrees};
 use crate::time::Millis;
@@ -45,7 +45,7 @@ pub struct Stored {
     pub manifest: SharedManifest,
     offsets: Vec<u64>,
     /// As [`Manifest::plans`], which is asked for far more often than the items are read.
-    pub plans: Plans,
+    pub plans: PlanIds,
     pub usage: Usage,
     /// It is still being filled, and no peer knows of it.
     pub open: bool,

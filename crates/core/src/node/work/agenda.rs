@@ -1,14 +1,14 @@
 //! The tasks that this node should run, queued by urgency.
 
-mod parcels;
+mod groups;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
 
-pub use self::parcels::Parcel;
-use self::parcels::Parcels;
+pub use self::groups::Group;
+use self::groups::Groups;
 use crate::ids::{PlanId, TaskId};
 use crate::policy::{Lane, LaneId, Urgency};
 use crate::time::Millis;
@@ -19,7 +19,7 @@ pub struct Agenda {
     duties: RangeMap<TaskId, Duty>,
     count: usize,
     lanes: BTreeMap<LaneId, Queue>,
-    pub parcels: Parcels,
+    pub groups: Groups,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
     pub arrears: super::duties::Arrears,
@@ -147,8 +147,8 @@ impl Agenda {
             State::Ready => {
                 count(&mut queue.ready_work, duty.work);
                 list(&mut queue.ready);
-                let file = if present { Parcels::add } else { Parcels::remove };
-                file(&mut self.parcels, task, duty.lane(), duty.work);
+                let file = if present { Groups::add } else { Groups::remove };
+                file(&mut self.groups, task, duty.lane(), duty.work);
             }
             State::Misfit => list(&mut self.misfits),
             State::Running => {}

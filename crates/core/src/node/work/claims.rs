@@ -21,7 +21,7 @@ const MOST_DOUBLINGS: u32 = 16;
 const HEIR_TASKS: u32 = 32;
 
 type Keepers = [Option<NodeId>; 2];
-type Lot = (PlanId, Range<u32>);
+type PlanTasks = (PlanId, Range<u32>);
 
 /// The tasks behind an [`Orphan`].
 struct Found {
@@ -77,7 +77,7 @@ impl WorkMut<'_> {
 
     /// What could be claimed, as the policy sees it and, at the same index, as the ledger does. Then
     /// the overdue tasks whose lead input is here, but whose needs this node does not meet.
-    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>, Vec<Lot>) {
+    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>, Vec<PlanTasks>) {
         let (mut all, mut untimed, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
         // An earlier start's results may have gone with its disk, and their inputs with them.
         let restarted = self

@@ -48,7 +48,7 @@ impl Work {
         agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
         agrees(
             "the tasks that it could hand on",
-            agenda.parcels.tasks().collect(),
+            agenda.groups.tasks().collect(),
             those(State::Ready),
         )?;
         let mut work = BTreeMap::<_, [_; 2]>::new();

@@ -29,7 +29,7 @@ const LOOKING_GAP: Millis = 3 * HOUR;
 
 /// The tasks with lost runs that count, as of the last look.
 #[derive(Debug, Default)]
-struct Suspects {
+struct LastLook {
     tasks: BTreeSet<TaskId>,
     looked: Millis,
 }
@@ -41,7 +41,7 @@ pub struct Roster {
     written: Option<Vec<TaskId>>,
     careful_jobs: u32,
     closed: bool,
-    suspects: Suspects,
+    last_look: LastLook,
 }
 
 impl Roster {
@@ -81,7 +81,7 @@ fn retrial(cell: &TaskCell) -> Option<TaskCell> {
 
 impl WorkMut<'_> {
     pub(super) fn retry_lost_tasks(&mut self) {
-        if self.cx.now < self.work.roster.suspects.looked + LOOKING_GAP {
+        if self.cx.now < self.work.roster.last_look.looked + LOOKING_GAP {
             return;
         }
         let mut found = Vec::new();
@@ -93,8 +93,8 @@ impl WorkMut<'_> {
         }
         let tasks = found.iter().map(|&(task, _)| task).collect();
         let earlier = std::mem::replace(
-            &mut self.work.roster.suspects,
-            Suspects { tasks, looked: self.cx.now },
+            &mut self.work.roster.last_look,
+            LastLook { tasks, looked: self.cx.now },
         );
         found.retain(|(task, _)| earlier.tasks.contains(task));
         found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));

@@ -111,7 +111,7 @@ impl WorkMut<'_> {
             self.promise(&mut promises, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         if load.slots > 0 && self.work.agenda.has_ready() {
-            self.sort_parcels();
+            self.sort_groups();
             let lading = self.lading(to);
             let grants = self.cx.policy.borrow_mut().share(
                 &self.summary().view(),

@@ -14,7 +14,7 @@ const MOST_CROSSINGS: u32 = 4;
 const MOST_INPUTS: u32 = 16;
 
 #[derive(Clone, Copy, Default)]
-struct Step {
+struct Chained {
     /// Where its raw data will appear, or else that of the step before.
     data: Option<NodeId>,
     site: Option<NodeId>,
@@ -29,7 +29,7 @@ pub fn anchors(plan: &Plan, home_of: impl Fn(&str) -> Option<NodeId>) -> FxHashM
     if !plan.may_have_chain_of(MOST_CROSSINGS + 1) {
         return anchors;
     }
-    let mut steps: Vec<Option<Step>> = vec![None; plan.task_count() as usize];
+    let mut steps: Vec<Option<Chained>> = vec![None; plan.task_count() as usize];
     for root in 0..plan.task_count() {
         let mut path = vec![root];
         while let Some(task) = path.pop() {
@@ -55,7 +55,7 @@ pub fn anchors(plan: &Plan, home_of: impl Fn(&str) -> Option<NodeId>) -> FxHashM
             let anchor =
                 last.site.filter(|_| crossings.count_ones() >= MOST_CROSSINGS && hint.is_none());
             anchors.extend(anchor.map(|node| (task, node)));
-            steps[task as usize] = Some(Step { data, site: anchor.or(data), crossings });
+            steps[task as usize] = Some(Chained { data, site: anchor.or(data), crossings });
         }
     }
     anchors

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use crate::ids::{NodeId, PackId, TaskId};
 use crate::node::access::WorkMut;
-use crate::node::work::agenda::Parcel;
+use crate::node::work::agenda::Group;
 use crate::policy::{Freight, LaneId};
 
 /// The most tasks whose inputs are looked up in one step.
@@ -12,33 +12,33 @@ const SORTED_TASKS: usize = 16_384;
 
 /// Ready work in the order in which a peer should get it: in each lane, the most work for the bytes
 /// that must cross first, and then from the back.
-pub struct Lading<'a>(Vec<(Freight, &'a Parcel)>);
+pub struct Lading<'a>(Vec<(Freight, &'a Group)>);
 
 impl Lading<'_> {
-    /// Parcels that cost about the same count as one.
+    /// Groups that cost about the same count as one.
     pub fn freight(&self) -> Vec<Freight> {
         let alike = self.0.chunk_by(|(a, _), (b, _)| (a.lane, a.class()) == (b.lane, b.class()));
-        let sum = |parcels: &[(Freight, _)]| Freight {
-            lane: parcels[0].0.lane,
-            work: parcels.iter().map(|(freight, _)| freight.work).sum(),
-            bytes: parcels.iter().map(|(freight, _)| freight.bytes).sum(),
+        let sum = |groups: &[(Freight, _)]| Freight {
+            lane: groups[0].0.lane,
+            work: groups.iter().map(|(freight, _)| freight.work).sum(),
+            bytes: groups.iter().map(|(freight, _)| freight.bytes).sum(),
         };
         alike.map(sum).collect()
     }
 
     pub fn tasks(&self, lane: LaneId) -> impl Iterator<Item = TaskId> {
         let first = self.0.partition_point(|(freight, _)| freight.lane < lane);
-        let parcels = self.0[first..].iter().take_while(move |(freight, _)| freight.lane == lane);
-        parcels.flat_map(|(_, parcel)| parcel.tasks.iter().rev().copied())
+        let groups = self.0[first..].iter().take_while(move |(freight, _)| freight.lane == lane);
+        groups.flat_map(|(_, group)| group.tasks.iter().rev().copied())
     }
 }
 
 impl WorkMut<'_> {
-    pub(super) fn sort_parcels(&mut self) {
-        let mut parcels = std::mem::take(&mut self.work.agenda.parcels);
+    pub(super) fn sort_groups(&mut self) {
+        let mut groups = std::mem::take(&mut self.work.agenda.groups);
         let with_size = |pack| Some((pack, self.storage.shelf().get(pack)?.usage.bytes));
-        parcels.sort(SORTED_TASKS, |task| self.lead_pack(task).and_then(with_size));
-        self.work.agenda.parcels = parcels;
+        groups.sort(SORTED_TASKS, |task| self.lead_pack(task).and_then(with_size));
+        self.work.agenda.groups = groups;
     }
 
     /// The pack here that holds the task's lead input.
@@ -70,13 +70,12 @@ impl WorkMut<'_> {
                 ),
             }
         };
-        let parcels = self.work.agenda.parcels.iter().filter_map(|(lane, pack, parcel)| {
-            let bytes = pack.map_or(Some(0), |pack| bytes(pack, parcel.pack_bytes))?;
-            Some((Freight { lane, work: parcel.work, bytes }, parcel))
+        let groups = self.work.agenda.groups.iter().filter_map(|(lane, pack, group)| {
+            let bytes = pack.map_or(Some(0), |pack| bytes(pack, group.pack_bytes))?;
+            Some((Freight { lane, work: group.work, bytes }, group))
         });
-        let mut parcels: Vec<_> = parcels.collect();
-        parcels
-            .sort_by_cached_key(|(it, parcel)| (it.lane, it.class(), Reverse(parcel.tasks.last())));
-        Lading(parcels)
+        let mut groups: Vec<_> = groups.collect();
+        groups.sort_by_cached_key(|(it, group)| (it.lane, it.class(), Reverse(group.tasks.last())));
+        Lading(groups)
     }
 }

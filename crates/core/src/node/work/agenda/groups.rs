@@ -10,7 +10,7 @@ use crate::time::Millis;
 
 /// The tasks of one lane whose lead inputs lie in one pack, or that have none.
 #[derive(Debug, Default)]
-pub struct Parcel {
+pub struct Group {
     pub tasks: BTreeSet<TaskId>,
     pub work: Millis,
     /// The size of the pack when a task was last sorted. Asking the vault would read its manifest.
@@ -18,14 +18,14 @@ pub struct Parcel {
 }
 
 #[derive(Debug, Default)]
-pub struct Parcels {
+pub struct Groups {
     /// Most tasks run before any peer asks, so their inputs are looked up only when one does.
     unsorted: BTreeMap<TaskId, (LaneId, Millis)>,
     packs: FxHashMap<TaskId, Option<PackId>>,
-    parcels: BTreeMap<(LaneId, Option<PackId>), Parcel>,
+    groups: BTreeMap<(LaneId, Option<PackId>), Group>,
 }
 
-impl Parcels {
+impl Groups {
     pub fn add(&mut self, task: TaskId, lane: LaneId, work: Millis) {
         self.unsorted.insert(task, (lane, work));
     }
@@ -35,11 +35,11 @@ impl Parcels {
             return;
         }
         let key = (lane, self.packs.remove(&task).expect("a ready task is sorted or not"));
-        let parcel = self.parcels.get_mut(&key).expect("a sorted task is in its parcel");
-        parcel.tasks.remove(&task);
-        parcel.work -= work;
-        if parcel.tasks.is_empty() {
-            self.parcels.remove(&key);
+        let group = self.groups.get_mut(&key).expect("a sorted task is in its group");
+        group.tasks.remove(&task);
+        group.work -= work;
+        if group.tasks.is_empty() {
+            self.groups.remove(&key);
         }
     }
 
@@ -48,20 +48,20 @@ impl Parcels {
         for (task, (lane, work)) in std::iter::from_fn(|| self.unsorted.pop_last()).take(most) {
             let (pack, bytes) = lead_pack(task).unzip();
             self.packs.insert(task, pack);
-            let parcel = self.parcels.entry((lane, pack)).or_default();
-            parcel.tasks.insert(task);
-            parcel.work += work;
-            parcel.pack_bytes = bytes.unwrap_or(0);
+            let group = self.groups.entry((lane, pack)).or_default();
+            group.tasks.insert(task);
+            group.work += work;
+            group.pack_bytes = bytes.unwrap_or(0);
         }
     }
 
     /// In the order of their lanes.
     /// Sorted or not.
     pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
-        self.unsorted.keys().chain(self.parcels.values().flat_map(|parcel| &parcel.tasks)).copied()
+        self.unsorted.keys().chain(self.groups.values().flat_map(|group| &group.tasks)).copied()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (LaneId, Option<PackId>, &Parcel)> {
-        self.parcels.iter().map(|(&(lane, pack), parcel)| (lane, pack, parcel))
+    pub fn iter(&self) -> impl Iterator<Item = (LaneId, Option<PackId>, &Group)> {
+        self.groups.iter().map(|(&(lane, pack), group)| (lane, pack, group))
     }
 }
