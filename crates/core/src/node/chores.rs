@@ -33,6 +33,8 @@ impl Node {
         }
         self.work_mut().claim_orphans();
         self.storage_mut().tidy();
+        self.work_mut().excuse_cramped();
+        self.plans_mut().expire_loans();
         self.collapse();
         self.deliver();
         let is_old = last.is_none_or(|last| last / PROFILE_LIFE != self.cx.now / PROFILE_LIFE);

@@ -122,7 +122,7 @@ impl Failures {
 
 /// How welcome a task would be on a peer, worst first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Prospect {
+enum Welcome {
     None,
     /// It has failed several tasks of the kind in a row, or has too little room for the output.
     Doubtful,
@@ -222,11 +222,15 @@ impl WorkMut<'_> {
         }
     }
 
-    /// Ends the rests that are over, and with each round of chores excuses the runs that would now fit.
+    /// Tries kinds and tasks again whose time has come.
     pub fn review_failures(&mut self) {
         self.end_rests();
         self.retry_lost_tasks();
-        if self.work.failures.cramped.is_empty() || self.cx.pace.last_chores != Some(self.cx.now) {
+    }
+
+    /// Excuses the runs that lacked room, and would now fit.
+    pub fn excuse_cramped(&mut self) {
+        if self.work.failures.cramped.is_empty() {
             return;
         }
         let (room, ledger) = (self.storage.room_for(self.cx, Tenant::Output), &self.cx.ledger);
@@ -282,17 +286,17 @@ impl WorkMut<'_> {
     ) -> bool {
         let Some(cell) = self.cx.ledger.task(task) else { return false };
         let block = self.plans[&task.plan].plan.block(task.index);
-        match self.prospect(task, block, cell, to) {
-            Prospect::Good => true,
-            Prospect::None => false,
+        match self.welcome(task, block, cell, to) {
+            Welcome::Good => true,
+            Welcome::None => false,
             // Where nothing can run it, the task has to use up its attempts, so that it is seen to fail.
-            Prospect::Doubtful if state != State::Ready => {
+            Welcome::Doubtful if state != State::Ready => {
                 let is_better =
-                    |&peer: &NodeId| self.prospect(task, block, cell, peer) == Prospect::Good;
+                    |&peer: &NodeId| self.welcome(task, block, cell, peer) == Welcome::Good;
                 !self.transport.peers().keys().any(is_better)
                     && !self.has_larger_runner(task, block, cell, to)
             }
-            Prospect::Doubtful => {
+            Welcome::Doubtful => {
                 let is_hungry = |trouble: &Trouble| trouble.appetite == Appetite::Probes;
                 // One that is running something may be running the last probe.
                 let is_idle =
@@ -306,11 +310,11 @@ impl WorkMut<'_> {
         }
     }
 
-    fn prospect(&self, task: TaskId, block: &Block, cell: &TaskCell, node: NodeId) -> Prospect {
+    fn welcome(&self, task: TaskId, block: &Block, cell: &TaskCell, node: NodeId) -> Welcome {
         let Some((peer, load)) =
             self.transport.peers().get(&node).and_then(|p| Some((p, p.load.as_ref()?)))
         else {
-            return Prospect::None;
+            return Welcome::None;
         };
         let trouble = self.trouble(node, block);
         if load.slots == 0
@@ -319,13 +323,13 @@ impl WorkMut<'_> {
             || trouble.is_some_and(|trouble| trouble.appetite == Appetite::Nothing)
             || !peer.kinds.contains(&kind_digest(&block.kind, &block.kind_version))
         {
-            Prospect::None
+            Welcome::None
         } else if trouble.is_some_and(|trouble| trouble.streak >= Trouble::STREAK)
             || self.room_needed(task, block, cell) > load.result_room_bytes
         {
-            Prospect::Doubtful
+            Welcome::Doubtful
         } else {
-            Prospect::Good
+            Welcome::Good
         }
     }
 

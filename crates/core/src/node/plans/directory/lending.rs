@@ -280,13 +280,14 @@ impl Plans {
 }
 
 impl PlansMut<'_> {
+    /// Takes back the deadlines that late tasks have lent. It is a chore, so that many cost one pass.
+    pub fn expire_loans(&mut self) {
+        let lending = &mut self.plans.directory.lending;
+        lending.stale |= lending.expires.is_some_and(|due| due < self.cx.mission_time());
+    }
+
     /// Brings the loans, and the agenda, in line with the plans and orders that have come.
     pub fn lend_urgency(&mut self) {
-        // A late task's deadline is taken back with the chores, so that many cost one pass.
-        let has_expired =
-            self.plans.directory.lending.expires.is_some_and(|due| due < self.cx.mission_time());
-        self.plans.directory.lending.stale |=
-            has_expired && self.cx.pace.last_chores == Some(self.cx.now);
         if !self.plans.directory.lending.stale && self.plans.directory.lending.new_plans.is_empty()
         {
             return;
