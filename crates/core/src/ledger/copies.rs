@@ -28,7 +28,7 @@ pub struct PackCell {
     pub released: bool,
 }
 
-/// The duty to keep a pack, and the acknowledgment that its bytes are fsynced.
+/// The obligation to keep a pack, and the acknowledgment that its bytes are fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CopyToken {
     pub number: u32,
@@ -115,7 +115,7 @@ impl PackCell {
         Some(Self::token(CopyToken { retracted: true, ..*token }))
     }
 
-    /// The fact that ends the duty to keep the pack.
+    /// The fact that ends the obligation to keep the pack.
     pub fn release(&self) -> Self {
         let mut top = self.top.clone();
         // Neighbouring packs then mostly have equal cells.
@@ -159,14 +159,18 @@ impl PackCell {
     }
 
     /// The two other nodes whose acknowledgments allow `node` to delete its copy.
-    pub fn releases(&self, node: NodeId, silent: impl Fn(NodeId) -> bool) -> Option<[NodeId; 2]> {
+    pub fn acknowledgments(
+        &self,
+        node: NodeId,
+        silent: impl Fn(NodeId) -> bool,
+    ) -> Option<[NodeId; 2]> {
         let is_other = |keeper| keeper != node || Bug::EvictOnStaleCount.is_planted();
         let mut others = self.keepers().filter(|&keeper| is_other(keeper) && !silent(keeper));
         Some([others.next()?, others.next()?])
     }
 
     /// Whether `node`, which has the verified bytes, should take a new token: to repair a lost
-    /// copy, or to lift the duty off a node of a lesser role.
+    /// copy, or to lift a token off a node of a lesser role.
     pub fn calls_on<R: Ord>(
         &self,
         node: NodeId,

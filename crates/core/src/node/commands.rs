@@ -21,7 +21,7 @@ impl Node {
             Command::Put { name, bytes, blob, priority, attributes } => {
                 self.storage_mut().put(name, bytes, blob, priority, attributes)?;
             }
-            Command::Flush => self.storage_mut().seal_all(),
+            Command::Flush => self.storage_mut().close_packs(),
             Command::Submit(def) => reply = self.submit(def)?,
             Command::Pin { node, names, keep } => self.names_mut().pin(node, names, keep)?,
             Command::Fetch(names) => {

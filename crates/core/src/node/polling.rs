@@ -24,7 +24,7 @@ impl Node {
         self.work_mut().review_failures();
         self.work_mut().throttle_in_time();
         self.start_jobs();
-        self.storage_mut().seal_in_time();
+        self.storage_mut().close_packs_in_time();
         self.deliver();
         self.review_names();
         self.names_mut().publish_wants();

@@ -47,7 +47,7 @@ impl Node {
             self.storage_mut().shelve(manifest, false);
             self.deliver();
         }
-        self.storage_mut().seal_leftovers(open_items);
+        self.storage_mut().close_leftovers(open_items);
         if had_loss {
             self.ask_for_own_names();
         }

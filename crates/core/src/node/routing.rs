@@ -49,7 +49,7 @@ impl Node {
         match signal {
             Signal::PackShelved(pack) => self.names_mut().review_roll(pack),
             Signal::PackFetched(from, pack) => self.transport_mut().note_sender(from, pack),
-            Signal::PackSealed(manifest) => {
+            Signal::PackClosed(manifest) => {
                 self.names_mut().review_own(&manifest);
                 self.transport_mut().note_new_pack(manifest.id);
             }
@@ -83,7 +83,7 @@ impl Node {
                 self.acceptance_mut().watch_name(&input);
                 self.names_mut().forget_missing(task.plan, task.alone());
             }
-            Signal::Promised(peer) => self.transport_mut().consider_promised(peer),
+            Signal::Earmarked(peer) => self.transport_mut().consider_earmarked(peer),
             Signal::SlotsChanged => self.transport_mut().publish_profile(true),
             Signal::ConnectionChanged => self.set_tempo(),
         }

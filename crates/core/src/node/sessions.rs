@@ -15,14 +15,14 @@ impl Node {
         self.transport_mut().open_session(peer);
         self.deliver();
         // A short contact may be the only chance for what has gathered since the last.
-        self.cx.pace.seal.spend(self.cx.now);
-        self.storage_mut().seal_all();
+        self.cx.pace.packing.spend(self.cx.now);
+        self.storage_mut().close_packs();
     }
 
     pub(super) fn link_down(&mut self, peer: NodeId) {
         if self.transport.peers().contains_key(&peer) {
             self.transport_mut().close_session(peer);
-            self.work_mut().forget_promises(peer);
+            self.work_mut().forget_earmarks(peer);
             self.acceptance_mut().review_all_panels();
             self.storage_mut().suspend_fetches(peer);
             self.deliver();
@@ -91,7 +91,7 @@ impl Node {
 
     /// The tokens go first, so that the peer's next status counts all the work that it is told of.
     fn hand_over(&mut self, to: NodeId) {
-        if let Some(work) = self.work_mut().keep_promises(to) {
+        if let Some(work) = self.work_mut().hand_over_earmarked(to) {
             self.cx.push_soon();
             self.settle();
             self.cx.send(to, Message::Handed(work));

@@ -19,7 +19,7 @@ pub enum Signal {
     /// The pack came from that peer.
     PackFetched(NodeId, PackId),
     /// A pack that this node made takes no more items.
-    PackSealed(SharedManifest),
+    PackClosed(SharedManifest),
     /// Some peer may now need the pack.
     PackChanged(PackId),
     PackLeft(SharedManifest),
@@ -56,8 +56,8 @@ pub enum Signal {
     DatasetLacking,
     /// The task may not read any copy of this input that is here.
     HeldBack(TaskId, String),
-    /// Work has been promised to that peer.
-    Promised(NodeId),
+    /// Work has been earmarked for that peer.
+    Earmarked(NodeId),
     SlotsChanged,
 
     // From transport.

@@ -33,8 +33,8 @@ pub struct Cargo<'a> {
     pub wanted_by: &'a [NodeId],
     /// Many open tasks share something in it.
     pub popular: bool,
-    /// Work that is promised to this peer needs it.
-    pub promised: Option<Stake>,
+    /// Work that is earmarked for this peer needs it.
+    pub earmarked: Option<Stake>,
     /// The results in it.
     pub results: &'a [Stake],
     /// If it is popular or asked for, the tasks that have yet to read it.
@@ -62,7 +62,7 @@ pub struct Stake {
 pub struct Packing {
     /// Results share a pack if this and their destinations are equal. Raw data goes by priority.
     pub grade: u64,
-    /// The pack is sealed at this size. A larger item has a pack to itself.
+    /// The pack is closed at this size. A larger item has a pack to itself.
     pub limit: u64,
     /// While a peer is in reach, the pack waits for more items for no longer than this.
     pub patience: Option<Millis>,

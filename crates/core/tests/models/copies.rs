@@ -150,7 +150,7 @@ impl Copies {
                 cell.top.retain(|token| token.node != node(index));
             }
             [a, b].into_iter().for_each(|&token| cell.join(&fact(token)));
-            if cell.releases(node(index), |_| false).is_some() && !cells.contains(&cell) {
+            if cell.acknowledgments(node(index), |_| false).is_some() && !cells.contains(&cell) {
                 cells.push(cell);
             }
         }

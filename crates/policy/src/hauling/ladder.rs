@@ -30,7 +30,7 @@ enum Reason {
     Awaited,
     Wanted,
     UrgentRaw,
-    Promised,
+    Earmarked,
     SecondCopy,
     FurtherCopy,
     Popular,
@@ -81,8 +81,8 @@ pub fn carry(
         (Reason::Wanted, cargo.bytes)
     } else if keeping.is_some() && cargo.label.is_urgent_raw() {
         (Reason::UrgentRaw, lowness.into())
-    } else if let Some(urgency) = cargo.promised {
-        (Reason::Promised, late_last(urgency.due))
+    } else if let Some(urgency) = cargo.earmarked {
+        (Reason::Earmarked, late_last(urgency.due))
     } else if cargo.popular
         && cargo.bytes < load.room_bytes / POPULAR_ROOM
         && !matches!(keeping, Some(Reason::SecondCopy))

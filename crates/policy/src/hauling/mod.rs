@@ -44,7 +44,7 @@ impl Hauler {
         cargo: &Cargo<'_>,
     ) -> Option<Carry> {
         // Its destination has it in a moment, and is its second copy. Any other would be waste.
-        let asked = cargo.wanted_by.contains(&peer) || cargo.promised.is_some() || cargo.popular;
+        let asked = cargo.wanted_by.contains(&peer) || cargo.earmarked.is_some() || cargo.popular;
         if cargo.direct && !asked && !cargo.label.to.contains(&peer) && !tuning.floods() {
             return None;
         }

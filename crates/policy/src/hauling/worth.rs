@@ -23,7 +23,7 @@ use crate::tuning::Tuning;
 const AT_STAKE: f64 = 1.0 / FUTURES as f64;
 /// Where priority is not strict, one step of it is worth this many times the gain.
 const PRIORITY_STEP: f64 = 1.25;
-/// Promised work could also be done here, so it gains only this share of the time saved.
+/// Earmarked work could also be done here, so it gains only this share of the time saved.
 const PROMISED_SHARE: f64 = 0.25;
 /// A destination is taken to be there while it is missed for under this share of the `silence`.
 const MISSED_SHARE: u64 = 48;
@@ -107,7 +107,7 @@ impl Question<'_> {
             let futures = futures(self.routes);
             awaiting(view, cargo).filter_map(|to| self.as_result(futures, to)).min()
         });
-        let ranks = [as_result, self.as_input(), self.as_promised(), self.as_copy(duty)];
+        let ranks = [as_result, self.as_input(), self.as_earmarked(), self.as_copy(duty)];
         let Rank { tier, order } = ranks.into_iter().flatten().min().or_else(|| self.as_spare())?;
         let custody = duty.is_some() || self.lands();
         Some(Carry { rank: (tier as u64) << ORDER_BITS | order, custody })
@@ -213,9 +213,9 @@ impl Question<'_> {
         })
     }
 
-    /// Work that is promised to the peer loses the time until the two meet again, if it stays.
-    fn as_promised(&mut self) -> Option<Rank> {
-        let stake = self.cargo.promised?;
+    /// Work that is earmarked for the peer loses the time until the two meet again, if it stays.
+    fn as_earmarked(&mut self) -> Option<Rank> {
+        let stake = self.cargo.earmarked?;
         let Some(left) = stake.due.checked_sub(self.view.now).filter(|&left| left > 0) else {
             return Some(self.late(stake.priority));
         };

@@ -25,7 +25,7 @@ pub struct Pace {
     /// The length of a beat.
     tempo: Millis,
     pub push: Pacer,
-    pub seal: Pacer,
+    pub packing: Pacer,
     pub status: Pacer,
     pub wants: Pacer,
     pub last_chores: Option<Millis>,
@@ -43,7 +43,7 @@ impl Default for Pace {
         Self {
             tempo: SLOWEST_TEMPO,
             push: Pacer::every(1),
-            seal: Pacer::every(10),
+            packing: Pacer::every(10),
             status: Pacer::every(STATUS_BEATS),
             wants: Pacer::every(12),
             last_chores: None,
@@ -65,7 +65,7 @@ impl Pace {
     pub fn set_tempo(&mut self, tempo: Millis, peers: Option<usize>) {
         let tempo = tempo.clamp(FASTEST_TEMPO, SLOWEST_TEMPO);
         let beat = peers.map_or(tempo, |n| (n as Millis * BEAT_A_PEER).clamp(FASTEST_TEMPO, tempo));
-        for pacer in [&mut self.push, &mut self.seal, &mut self.status, &mut self.wants] {
+        for pacer in [&mut self.push, &mut self.packing, &mut self.status, &mut self.wants] {
             if pacer.beats * beat < pacer.refill {
                 pacer.paid_until = 0;
             }

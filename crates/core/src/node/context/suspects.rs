@@ -59,8 +59,8 @@ impl Suspects {
     }
 
     /// The two acknowledgments on which `me` may delete its copy.
-    pub fn releases(&self, cell: &PackCell, me: NodeId) -> Option<[NodeId; 2]> {
-        cell.releases(me, |keeper| self.gone.contains(&keeper))
+    pub fn acknowledgments(&self, cell: &PackCell, me: NodeId) -> Option<[NodeId; 2]> {
+        cell.acknowledgments(me, |keeper| self.gone.contains(&keeper))
     }
 
     /// Whether `me`, which has the bytes, should take a new token. That would make a cached copy

@@ -27,6 +27,11 @@ impl Context {
         self.ledger.task(task).is_some_and(|cell| cell.closed)
     }
 
+    /// Whether any run of the task is known to have given a result.
+    pub fn has_result(&self, task: TaskId) -> bool {
+        self.ledger.task(task).is_some_and(|cell| cell.closed || cell.results().next().is_some())
+    }
+
     pub fn is_accepted(&self, lineage: &Lineage) -> bool {
         self.ledger.task(lineage.task).is_some_and(|cell| cell.accepts(lineage.run))
     }

@@ -113,7 +113,7 @@ impl<'a> Lookup<'a> {
 }
 
 impl NamesMut<'_> {
-    /// Takes a pack that this node has just sealed.
+    /// Takes a pack that this node has just closed.
     pub fn review_own(&mut self, pack: &Manifest) {
         self.names.rolls.review(pack.id);
         // Of a name that left under disk format 1.2, only the keepers still know the hash.

@@ -14,7 +14,7 @@ use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Refusal;
 use crate::ledger::cards::{Pins, Wants};
 use crate::ledger::runs::Shared;
-use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
 use crate::node::plans::Plans;
 use crate::node::storage::Place;
@@ -264,7 +264,7 @@ impl NamesMut<'_> {
             for (name, position) in known.real_inputs(task.index) {
                 if self.lookup().input_copy(task.plan, &name).is_err() {
                     let maker = self.plans.supplier(task.plan, &name);
-                    let maker = maker.filter(|&maker| !has_result(&self.cx.ledger, maker));
+                    let maker = maker.filter(|&maker| !self.cx.has_result(maker));
                     self.names.requests.missing.add(
                         NameKey::of(&name),
                         Reader { task, position },
@@ -278,7 +278,7 @@ impl NamesMut<'_> {
 
     /// Asks for those of these tasks' results that short tasks have been waiting to exist.
     pub fn ask_for_new_results(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let is_made = |task| has_result(&self.cx.ledger, task);
+        let is_made = |task| self.cx.has_result(task);
         if self.names.requests.missing.made(TaskId::range(plan, tasks), is_made) {
             (self.names.requests.stale, self.names.requests.newly_made) = (true, true);
         }
@@ -306,8 +306,4 @@ impl NamesMut<'_> {
     pub fn take_newly_wanted(&mut self) -> Vec<PackId> {
         std::mem::take(&mut self.names.requests.newly_wanted)
     }
-}
-
-fn has_result(ledger: &Ledger, task: TaskId) -> bool {
-    ledger.task(task).is_some_and(|cell| cell.closed || cell.results().next().is_some())
 }

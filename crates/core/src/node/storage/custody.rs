@@ -21,7 +21,7 @@ use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::record::RecordKey;
 
-/// A full lander offers the duty for this many packs at a time: a few gigabytes.
+/// A full lander offers its tokens for this many packs at a time: a few gigabytes.
 const SHED_PACKS: usize = 256;
 
 #[derive(Debug)]
@@ -35,7 +35,7 @@ pub struct Custody {
     pub popular: BTreeSet<PackId>,
     pub spare_bytes: u64,
     pub undrained_bytes: u64,
-    /// Sealed results that may not be deleted yet.
+    /// Closed results that may not be deleted yet.
     pub stuck_result_bytes: u64,
 }
 
@@ -168,7 +168,7 @@ impl StorageMut<'_> {
         let role = self.cx.fleet.role(me);
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
         custody.count_out(stored);
-        stored.spare = self.cx.suspects.releases(&cell, me).is_some();
+        stored.spare = self.cx.suspects.acknowledgments(&cell, me).is_some();
         stored.stuck_result = !stored.spare && manifest.label.is_results();
         stored.undrained = !cell.released && cell.kept_by(me) && (role == Role::Rover || !drained);
         custody.count(stored, u64::saturating_add);
@@ -216,7 +216,7 @@ impl StorageMut<'_> {
             self.cx.fleet.role(keeper) > Role::Rover && load.is_some_and(|it| it.room_bytes == 0)
         };
         let relieves = take_token && cell.keepers().any(is_full);
-        // A sender may ask for a token unaware that the duty has already drained past this role.
+        // A sender may ask for a token unaware that the tokens have already drained past this role.
         let drained_past = is_secure
             && !relieves
             && cell.keepers().all(|keeper| self.cx.fleet.role(keeper) > self.cx.spec().role);
@@ -259,8 +259,8 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Offers its duties to others, while it needs their room for results.
-    pub(super) fn shed_duties(&mut self) {
+    /// Offers its copy tokens to others, while it needs their room for results.
+    pub(super) fn shed_tokens(&mut self) {
         if self.storage.is_crowded_out(self.cx) {
             let in_memory = self.storage.shelf.packs().map(|stored| stored.manifest.id);
             let packs = in_memory.chain(self.storage.shelf.stowed.inventory.packs.iter());

@@ -289,7 +289,7 @@ impl StorageMut<'_> {
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.cx.ledger.pack(pack).cloned() else { return };
-        let Some(keepers) = self.cx.suspects.releases(&cell, self.cx.me) else { return };
+        let Some(keepers) = self.cx.suspects.acknowledgments(&cell, self.cx.me) else { return };
         let Some(manifest) = self.storage.shelf.get(pack).map(|it| it.manifest.clone()) else {
             return;
         };

@@ -42,7 +42,7 @@ impl Storage {
         // Deleting on a stale flag is how the last copies would go.
         let is_wrongly_spare = |stored: &&Stored| {
             let cell = cx.ledger.pack(stored.manifest.id);
-            stored.spare && cell.is_none_or(|cell| cell.releases(cx.me, |_| false).is_none())
+            stored.spare && cell.is_none_or(|cell| cell.acknowledgments(cx.me, |_| false).is_none())
         };
         match self.shelf.packs().find(is_wrongly_spare) {
             Some(it) => Err(format!("takes pack {} for spare, against its tokens", it.manifest.id)),

@@ -1,4 +1,4 @@
-//! Putting new datasets into packs, and sealing the packs so that they can travel.
+//! Putting new datasets into packs, and closing the packs so that they can travel.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,8 +24,8 @@ const PACK_INPUTS: usize = 8_192;
 #[derive(Debug, Default)]
 pub struct Packing {
     open: BTreeMap<Stream, PackId>,
-    /// When each open pack must be sealed if a peer is in reach, however busy this node is.
-    seal_by: BTreeMap<Stream, Millis>,
+    /// When each open pack must be closed if a peer is in reach, however busy this node is.
+    close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
 }
@@ -113,7 +113,7 @@ impl StorageMut<'_> {
         // No result has enough for the others' to matter, unless it has more than its share.
         let is_wide = inputs(&item) > PACK_INPUTS / PACK_ITEMS;
         if size >= limit || inputs(&item) >= PACK_INPUTS {
-            self.seal(&stream);
+            self.close_pack(&stream);
         }
         let pack = self.open_pack(&stream, &label);
         let blob = item.blob;
@@ -135,11 +135,11 @@ impl StorageMut<'_> {
         }));
         self.item_arrived(pack, index);
         if full || urgent {
-            self.seal(&stream);
+            self.close_pack(&stream);
         } else if let Some(patience) = patience {
             self.storage
                 .packing
-                .seal_by
+                .close_by
                 .entry(stream)
                 .or_insert(self.cx.now.saturating_add(patience));
         }
@@ -169,40 +169,41 @@ impl StorageMut<'_> {
         id
     }
 
-    fn seal(&mut self, stream: &Stream) {
-        self.storage.packing.seal_by.remove(stream);
+    fn close_pack(&mut self, stream: &Stream) {
+        self.storage.packing.close_by.remove(stream);
         let Some(pack) = self.storage.packing.open.remove(stream) else { return };
         let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
         stored.open = false;
         Arc::make_mut(&mut stored.manifest).items.shrink_to_fit();
         let manifest = stored.manifest.clone();
         self.delete_open_items(pack, 0..manifest.items.len() as u32);
-        self.cx.signal(Signal::PackSealed(manifest.clone()));
+        self.cx.signal(Signal::PackClosed(manifest.clone()));
         self.cx.write(Write::Put(Record::Pack(manifest)));
         self.review_pack(pack, true);
     }
 
-    pub fn seal_all(&mut self) {
+    pub fn close_packs(&mut self) {
         let streams: Vec<_> = self.storage.packing.open.keys().cloned().collect();
-        streams.iter().for_each(|stream| self.seal(stream));
+        streams.iter().for_each(|stream| self.close_pack(stream));
     }
 
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
-    pub fn seal_in_time(&mut self) {
+    pub fn close_packs_in_time(&mut self) {
         let waiting = !self.storage.packing.open.is_empty() && !self.transport.peers().is_empty();
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
             |&pack: &PackId| self.names.requests().wanters(pack).iter().any(|&n| n != self.cx.me);
         let wanted = self.storage.packing.open.values().any(is_wanted);
-        if waiting && (wanted || self.cx.is_due(self.cx.pace.seal.ready_at(self.work.is_busy()))) {
-            self.cx.pace.seal.spend(self.cx.now);
-            self.seal_all();
+        if waiting && (wanted || self.cx.is_due(self.cx.pace.packing.ready_at(self.work.is_busy())))
+        {
+            self.cx.pace.packing.spend(self.cx.now);
+            self.close_packs();
         } else if waiting {
-            let due = self.storage.packing.seal_by.iter().filter(|&(_, &by)| by <= self.cx.now);
+            let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
-            due.iter().for_each(|stream| self.seal(stream));
+            due.iter().for_each(|stream| self.close_pack(stream));
             self.cx.is_due(
-                self.storage.packing.seal_by.values().copied().min().unwrap_or(Millis::MAX),
+                self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
         }
     }
@@ -222,9 +223,9 @@ impl StorageMut<'_> {
         indices.for_each(|index| self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index))));
     }
 
-    /// Seals the packs that an earlier start left open, given their items in order. Each gets a
+    /// Closes the packs that an earlier start left open, given their items in order. Each gets a
     /// new id: if this disk is old, the pack may since have grown and travelled under its first.
-    pub fn seal_leftovers(&mut self, leftovers: Vec<Leftover>) {
+    pub fn close_leftovers(&mut self, leftovers: Vec<Leftover>) {
         for leftovers in leftovers.chunk_by(|a, b| a.pack == b.pack) {
             let (old, mut label) = (leftovers[0].pack, leftovers[0].label.clone());
             leftovers.iter().for_each(|left| label.hasten(&left.label));
@@ -241,14 +242,14 @@ impl StorageMut<'_> {
             let manifest = Arc::new(Manifest { id: self.new_pack_id(&label), label, items });
             self.cx.write(Write::Rename { from: old, to: manifest.id });
             self.cx.write(Write::Put(Record::Pack(manifest.clone())));
-            self.cx.signal(Signal::PackSealed(manifest.clone()));
+            self.cx.signal(Signal::PackClosed(manifest.clone()));
             self.shelve(manifest, true);
         }
     }
 
     /// Moves an intact item out of a rotten pack.
     pub fn salvage(&mut self, pack: PackId, index: u32, bytes: Staged) {
-        self.seal_if_open(pack);
+        self.close_if_open(pack);
         let manifest = self.storage.shelf.get(pack).map(|stored| stored.manifest.clone());
         match manifest.as_ref().and_then(|m| Some((m.items.get(index as usize)?, &m.label))) {
             Some((item, label)) => self.append(item.clone(), label.clone(), bytes),
@@ -256,10 +257,10 @@ impl StorageMut<'_> {
         }
     }
 
-    fn seal_if_open(&mut self, pack: PackId) {
+    fn close_if_open(&mut self, pack: PackId) {
         let stream = self.storage.packing.open.iter().find(|(_, open)| **open == pack);
         if let Some(stream) = stream.map(|(stream, _)| stream.clone()) {
-            self.seal(&stream);
+            self.close_pack(&stream);
         }
     }
 }

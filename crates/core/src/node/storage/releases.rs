@@ -108,7 +108,7 @@ impl StorageMut<'_> {
     ) -> Result<Vec<ExactRelease>, Refusal> {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
-        self.seal_all();
+        self.close_packs();
         let known = of_known_packs(&self.cx.ledger);
         let named = names.chunks(SHARD_NAMES).map(|names| Release {
             names: names.iter().map(|name| NameKey::of(name)).collect(),
@@ -171,8 +171,8 @@ impl StorageMut<'_> {
     /// Marks the packs in memory that may go, and deletes those that are marked.
     pub fn let_go(&mut self) {
         if std::mem::take(&mut self.storage.releases.stale) {
-            let sealed = self.storage.shelf.packs().filter(|stored| !stored.open);
-            sealed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
+            let closed = self.storage.shelf.packs().filter(|stored| !stored.open);
+            closed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
         }
         self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
         if !self.storage.releases.pending.is_empty() {
@@ -298,7 +298,7 @@ impl StorageMut<'_> {
             self.names.requests().is_pinned(NameKey::of(&item.name))
                 || self.work.is_input_of_duty(self.plans, &item.name)
         };
-        (!bound || cell.releases(self.cx.me, |_| false).is_some())
+        (!bound || cell.acknowledgments(self.cx.me, |_| false).is_some())
             && !self.work.slots().reads(pack.id)
             && !pack.items.iter().any(in_use)
     }

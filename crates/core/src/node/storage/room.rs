@@ -93,8 +93,8 @@ impl Storage {
         bytes.min(self.capacity(cx) / AWAITED_SHARE)
     }
 
-    /// Whether this is a lander or archive whose duties fill the room that its own results need.
-    /// Duties drain to it, so nothing else would ever take them off it.
+    /// Whether this is a lander or archive whose kept packs fill the room that its own results need.
+    /// Copy tokens drain to it, so nothing else would ever take them off it.
     pub fn is_crowded_out(&self, cx: &Context) -> bool {
         cx.spec().role > Role::Rover
             && self.awaited_room(cx) > 0
@@ -223,7 +223,7 @@ impl StorageMut<'_> {
         }
         self.drop_needless_partials();
         self.count_awaited_results();
-        self.shed_duties();
+        self.shed_tokens();
         self.let_go();
         self.storage.releases.retry_stowed();
         self.drop_relayed();

@@ -259,7 +259,7 @@ impl StorageMut<'_> {
         }
         let spare = |pack| {
             let cell = self.cx.ledger.pack(pack)?;
-            self.cx.suspects.releases(cell, self.cx.me)?;
+            self.cx.suspects.acknowledgments(cell, self.cx.me)?;
             // A pack's number is the best sign of its age that is at hand.
             Some((cell.arrival(self.cx.me).is_some(), pack.seq, pack))
         };

@@ -233,7 +233,7 @@ impl WorkMut<'_> {
         self.work.slots.started += 1;
         self.work.slots.jobs.insert(id, running);
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
-        self.work.slots.occupancy.seat(
+        self.work.slots.occupancy.occupy(
             id,
             share,
             Occupant { urgency, width, ran: 0, left },

@@ -179,12 +179,7 @@ impl WorkMut<'_> {
 
     /// Takes the blame for a streak, if another node has finished one of these tasks of it.
     pub(super) fn weigh_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let finished = |task| {
-            self.cx
-                .ledger
-                .task(task)
-                .is_some_and(|cell| cell.closed || cell.results().next().is_some())
-        };
+        let finished = |task| self.cx.has_result(task);
         let Some(task) = self.work.failures.evidence(TaskId::range(plan, tasks), finished) else {
             return;
         };
@@ -275,7 +270,7 @@ impl WorkMut<'_> {
         }
     }
 
-    /// Whether to hand a task to that peer. `probes` counts the tasks that it has been promised in
+    /// Whether to hand a task to that peer. `probes` counts the tasks earmarked for it in
     /// this round only so that it can show that it works again.
     pub(super) fn may_hand(
         &self,

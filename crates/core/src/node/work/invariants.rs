@@ -19,7 +19,7 @@ impl Work {
         plans: &Plans,
         transport: &Transport,
     ) -> Outcome {
-        if let Some(peer) = self.promises.keys().find(|it| !transport.peers().contains_key(it)) {
+        if let Some(peer) = self.earmarks.keys().find(|it| !transport.peers().contains_key(it)) {
             return Err(format!("keeps work for {peer:?}, to which it has no link"));
         }
         let tasks = |(&plan, known): (_, &Known)| self.agenda.within(plan, 0..known.header.tasks);

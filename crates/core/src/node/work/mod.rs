@@ -18,7 +18,7 @@ use self::execute::Slots;
 pub use self::execute::{LOGS, log_name, logged_task};
 use self::failures::Failures;
 use self::lost_runs::Roster;
-pub use self::sharing::Promises;
+pub use self::sharing::Earmarks;
 use self::throttles::Throttling;
 use crate::ids::NodeId;
 
@@ -29,7 +29,7 @@ pub struct Work {
     throttling: Throttling,
     failures: Failures,
     roster: Roster,
-    promises: BTreeMap<NodeId, Promises>,
+    earmarks: BTreeMap<NodeId, Earmarks>,
 }
 
 impl Work {
@@ -41,7 +41,7 @@ impl Work {
         &self.slots
     }
 
-    pub fn promises(&self) -> &BTreeMap<NodeId, Promises> {
-        &self.promises
+    pub fn earmarks(&self) -> &BTreeMap<NodeId, Earmarks> {
+        &self.earmarks
     }
 }

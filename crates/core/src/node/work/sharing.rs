@@ -15,7 +15,7 @@ use crate::node::signals::Signal;
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
 
-/// The most tasks that one round promises to one peer.
+/// The most tasks that one round earmarks for one peer.
 const ROUND_TASKS: usize = 4096;
 
 /// About the most inputs that it looks up for them.
@@ -25,7 +25,7 @@ type Packs = SmallVec<[PackId; 4]>;
 
 /// Work that a peer will get as soon as it has the inputs.
 #[derive(Debug, Default)]
-pub struct Promises {
+pub struct Earmarks {
     /// Each group of tasks with the packs that it waits for.
     groups: Vec<(Packs, Vec<TaskId>)>,
     /// With the urgency of the first task that waits for each, and how many do.
@@ -43,7 +43,7 @@ struct Handoff {
     total: Millis,
 }
 
-impl Promises {
+impl Earmarks {
     pub fn packs(&self) -> impl Iterator<Item = PackId> {
         self.packs.keys().copied()
     }
@@ -94,9 +94,9 @@ impl WorkMut<'_> {
     /// Decides afresh what to give a peer that has just said how busy it is.
     pub fn share(&mut self, to: NodeId, taken: Millis) {
         let Some(peer) = self.transport.peers().get(&to) else { return };
-        let mut promises = self.work.promises.remove(&to).unwrap_or_default();
-        let load = promises.corrected(peer.load.clone().unwrap_or_default(), taken);
-        (promises.groups, promises.packs) = Default::default();
+        let mut earmarks = self.work.earmarks.remove(&to).unwrap_or_default();
+        let load = earmarks.corrected(peer.load.clone().unwrap_or_default(), taken);
+        (earmarks.groups, earmarks.packs) = Default::default();
 
         if load.slots > 0 {
             let fits =
@@ -108,7 +108,7 @@ impl WorkMut<'_> {
                 .iter()
                 .copied()
                 .chain(self.names.blocked_tasks(self.plans, self.work, fits));
-            self.promise(&mut promises, to, stuck.take(ROUND_TASKS), Millis::MAX);
+            self.earmark(&mut earmarks, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
         if load.slots > 0 && self.work.agenda.has_ready() {
             self.sort_groups();
@@ -120,22 +120,22 @@ impl WorkMut<'_> {
                 &lading.freight(),
             );
             for (lane, work) in grants {
-                self.promise(&mut promises, to, lading.tasks(lane).take(ROUND_TASKS), work);
+                self.earmark(&mut earmarks, to, lading.tasks(lane).take(ROUND_TASKS), work);
             }
         }
-        self.work.promises.insert(to, promises);
-        self.cx.signal(Signal::Promised(to));
+        self.work.earmarks.insert(to, earmarks);
+        self.cx.signal(Signal::Earmarked(to));
     }
 
-    /// Promises last for one session.
-    pub fn forget_promises(&mut self, to: NodeId) {
-        self.work.promises.remove(&to);
+    /// Earmarks last for one session.
+    pub fn forget_earmarks(&mut self, to: NodeId) {
+        self.work.earmarks.remove(&to);
     }
 
-    /// Promises as many of the tasks as the peer can run, up to `work`.
-    fn promise(
+    /// Earmarks as many of the tasks as the peer can run, up to `work`.
+    fn earmark(
         &self,
-        promises: &mut Promises,
+        earmarks: &mut Earmarks,
         to: NodeId,
         tasks: impl Iterator<Item = TaskId>,
         mut work: Millis,
@@ -150,13 +150,13 @@ impl WorkMut<'_> {
             if self.may_hand(task, duty.state, to, &mut probes)
                 && let Some(packs) = self.input_packs(task, &mut inputs)
             {
-                promises.add(task, packs, duty.urgency);
+                earmarks.add(task, packs, duty.urgency);
                 work = left;
             }
         }
     }
 
-    /// The packs with those of the task's inputs that are here, if all of them are sealed.
+    /// The packs with those of the task's inputs that are here, if all of them are closed.
     fn input_packs(&self, task: TaskId, looked_up: &mut u32) -> Option<Packs> {
         let mut packs = Packs::new();
         *looked_up += self.plans[&task.plan].plan.block(task.index).input_count;
@@ -170,15 +170,15 @@ impl WorkMut<'_> {
         Some(packs)
     }
 
-    /// Hands over the promised tasks whose inputs the peer now has. Gives their work, if there are any.
-    pub fn keep_promises(&mut self, to: NodeId) -> Option<Millis> {
-        let promises = self.work.promises.get_mut(&to).filter(|it| !it.groups.is_empty())?;
+    /// Hands over the earmarked tasks whose inputs the peer now has. Gives their work, if there are any.
+    pub fn hand_over_earmarked(&mut self, to: NodeId) -> Option<Millis> {
+        let earmarks = self.work.earmarks.get_mut(&to).filter(|it| !it.groups.is_empty())?;
         let peer = self.transport.peers().get(&to)?;
         let has = |&pack: &PackId| {
             peer.courier.known_to_have(pack)
                 || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
         };
-        let due = promises.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
+        let due = earmarks.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
         let mut duties: Vec<(TaskId, Duty)> = (due.flat_map(|(_, tasks)| tasks))
             .filter_map(|task| Some((task, self.work.agenda.get(task)?)))
             .filter(|(_, duty)| matches!(duty.state, State::Ready | State::Misfit | State::Short))
@@ -186,7 +186,7 @@ impl WorkMut<'_> {
         if duties.is_empty() {
             return None;
         }
-        let work = promises.record(duties.iter().map(|&(_, duty)| duty));
+        let work = earmarks.record(duties.iter().map(|&(_, duty)| duty));
         duties.sort_unstable_by_key(|&(task, _)| task);
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
             let (first, _) = span[0];

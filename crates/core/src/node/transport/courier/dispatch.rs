@@ -12,7 +12,7 @@ use crate::node::access::{Summary, TransportMut};
 use crate::node::storage::{Nodes, Stored, Tenant};
 use crate::node::transport::Transport;
 use crate::node::transport::peers::Peer;
-use crate::node::work::Promises;
+use crate::node::work::Earmarks;
 use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
@@ -59,7 +59,7 @@ impl Withheld {
 
 /// What is to become of one pack on one link.
 #[derive(Default)]
-struct Verdict {
+struct Decision {
     carry: Option<Carry>,
     /// It counted on another peer, which has until then.
     holds_until: Option<Millis>,
@@ -118,7 +118,7 @@ impl TransportMut<'_> {
         self.transport.shipping.changed.push(pack);
     }
 
-    /// No peer can have a pack that has only just been sealed.
+    /// No peer can have a pack that has only just been closed.
     pub fn note_new_pack(&mut self, pack: PackId) {
         self.transport.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
     }
@@ -127,12 +127,12 @@ impl TransportMut<'_> {
         self.transport.peers.entry(from).and_modify(|peer| peer.courier.has(pack));
     }
 
-    /// Has the inputs of the work that is promised to a peer considered for it.
-    pub fn consider_promised(&mut self, to: NodeId) {
-        if let (Some(peer), Some(promises)) =
-            (self.transport.peers.get_mut(&to), self.work.promises().get(&to))
+    /// Has the inputs of the work that is earmarked for a peer considered for it.
+    pub fn consider_earmarked(&mut self, to: NodeId) {
+        if let (Some(peer), Some(earmarks)) =
+            (self.transport.peers.get_mut(&to), self.work.earmarks().get(&to))
         {
-            promises.packs().for_each(|pack| peer.courier.consider(pack));
+            earmarks.packs().for_each(|pack| peer.courier.consider(pack));
         }
     }
 
@@ -188,11 +188,11 @@ impl TransportMut<'_> {
         self.cx.is_due(self.transport.shipping.withheld.next_due());
     }
 
-    fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Verdict {
+    fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Decision {
         self.try_carry(view, to, pack).unwrap_or_default()
     }
 
-    fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Verdict> {
+    fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Decision> {
         let peer = self.transport.peers.get(&to).filter(|peer| peer.courier.is_open(pack))?;
         let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
         let stored = self.storage.shelf().get(pack)?;
@@ -232,8 +232,8 @@ impl TransportMut<'_> {
         let is_awaited = label.to.iter().any(|&node| cell.awaited_by(node));
         let is_live = is_awaited || !cell.saved();
         let results = if is_live { self.results_in(&stored.manifest) } else { Default::default() };
-        let promised =
-            self.work.promises().get(&to).and_then(|it| it.waiting_for(pack)).map(|(it, tasks)| {
+        let earmarked =
+            self.work.earmarks().get(&to).and_then(|it| it.waiting_for(pack)).map(|(it, tasks)| {
                 Stake { node: to, due: it.due, priority: it.priority, tasks, work: 0 }
             });
         let cargo = Cargo {
@@ -251,7 +251,7 @@ impl TransportMut<'_> {
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
             popular: self.storage.custody().popular.contains(&pack),
-            promised,
+            earmarked,
             results: &results,
             readers: &self.readers_in(&stored.manifest),
             holders: &holders,
@@ -260,7 +260,7 @@ impl TransportMut<'_> {
         let carry = self.cx.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
         let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
         let holds_until = leaving_until.into_iter().chain(direct_until).min();
-        Some(Verdict { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
+        Some(Decision { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
     }
 
     /// Whether raw data may take the room that the peer keeps for results, which may never come and
@@ -319,7 +319,7 @@ impl TransportMut<'_> {
                 self.names
                     .requests()
                     .wanted_packs()
-                    .chain(self.work.promises().get(&to).into_iter().flat_map(Promises::packs)),
+                    .chain(self.work.earmarks().get(&to).into_iter().flat_map(Earmarks::packs)),
             );
             // Copies drain upwards, so a peer of a lower role takes none of the backlog.
             let takes_backlog = self.cx.fleet.role(to) >= self.cx.fleet.role(self.cx.me);
@@ -343,7 +343,7 @@ impl TransportMut<'_> {
         let summary = self.summary();
         let (view, mut ranked, mut withheld) = (summary.view(), Vec::new(), Vec::new());
         for pack in packs {
-            let Verdict { carry, holds_until } = self.carry(&view, to, pack);
+            let Decision { carry, holds_until } = self.carry(&view, to, pack);
             ranked.extend(carry.map(|carry| (carry.rank, pack)));
             withheld.extend(holds_until.map(|until| (pack, until)));
         }
@@ -365,7 +365,7 @@ impl TransportMut<'_> {
         while let Some(pack) =
             self.transport.peers.get_mut(&to).and_then(|peer| peer.courier.next())
         {
-            let Verdict { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
+            let Decision { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
             holds_until
                 .into_iter()
                 .for_each(|until| self.transport.shipping.withheld.add(pack, until));

@@ -42,7 +42,7 @@ enum State {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Seat {
+struct Grant {
     share: Share,
     /// As it was at its start.
     job: Occupant,
@@ -54,7 +54,7 @@ struct Seat {
     since: Millis,
 }
 
-impl Seat {
+impl Grant {
     fn ran(&self, now: Millis) -> Millis {
         self.ran + if self.is_still { 0 } else { now - self.since }
     }
@@ -81,35 +81,35 @@ pub struct Clearance {
 
 #[derive(Debug, Default)]
 pub struct Occupancy {
-    seats: BTreeMap<JobId, Seat>,
+    grants: BTreeMap<JobId, Grant>,
 }
 
 impl Occupancy {
-    pub fn seat(&mut self, id: JobId, share: Share, job: Occupant, now: Millis) {
+    pub fn occupy(&mut self, id: JobId, share: Share, job: Occupant, now: Millis) {
         let (state, is_still) = (State::Active, false);
-        self.seats.insert(id, Seat { share, job, state, is_still, ran: 0, since: now });
+        self.grants.insert(id, Grant { share, job, state, is_still, ran: 0, since: now });
     }
 
     /// Returns for how long the job ran, leaving out the time that it was suspended.
     pub fn leave(&mut self, job: JobId, now: Millis) -> Millis {
-        self.seats.remove(&job).map_or(0, |seat| seat.ran(now))
+        self.grants.remove(&job).map_or(0, |grant| grant.ran(now))
     }
 
     pub fn stop(&mut self, job: JobId) {
-        self.seats.entry(job).and_modify(|seat| seat.state = State::Stopping);
+        self.grants.entry(job).and_modify(|grant| grant.state = State::Stopping);
     }
 
     pub fn suspend(&mut self, job: JobId) {
-        self.seats.entry(job).and_modify(|seat| seat.state = State::Suspended);
+        self.grants.entry(job).and_modify(|grant| grant.state = State::Suspended);
     }
 
     pub fn used(&self) -> Capacity {
         self.used_by(|_| true)
     }
 
-    fn used_by(&self, counts: impl Fn(&Seat) -> bool) -> Capacity {
-        let seats = self.seats.values().filter(|seat| counts(seat));
-        seats.map(Seat::taken).fold(Capacity::default(), Capacity::plus)
+    fn used_by(&self, counts: impl Fn(&Grant) -> bool) -> Capacity {
+        let holds = self.grants.values().filter(|grant| counts(grant));
+        holds.map(Grant::taken).fold(Capacity::default(), Capacity::plus)
     }
 
     pub fn fits(&self, share: Share, room: Capacity) -> bool {
@@ -121,34 +121,36 @@ impl Occupancy {
         let a_slot = room.memory_bytes / u64::from(room.cores.max(1));
         let a_slot = Capacity { cores: 1, memory_bytes: a_slot };
         a_slot.holds(share)
-            && self.seats.values().all(|s| s.state == State::Active && a_slot.holds(s.share))
+            && self.grants.values().all(|s| s.state == State::Active && a_slot.holds(s.share))
     }
 
     /// In how long a share is expected to fit if no more jobs start. `None` if that takes the memory
     /// of a suspended job, or more than there is.
     pub fn wait_for(&self, share: Share, room: Capacity, now: Millis) -> Option<Millis> {
-        let lasts = |seat: &Seat, wait| seat.state == State::Suspended || seat.left(now) > wait;
-        let waits = self.seats.values().map(|seat| seat.left(now)).chain([0]);
-        waits.filter(|&wait| room.covers(self.used_by(|seat| lasts(seat, wait)).plus(share))).min()
+        let lasts = |grant: &Grant, wait| grant.state == State::Suspended || grant.left(now) > wait;
+        let waits = self.grants.values().map(|grant| grant.left(now)).chain([0]);
+        waits
+            .filter(|&wait| room.covers(self.used_by(|grant| lasts(grant, wait)).plus(share)))
+            .min()
     }
 
     /// The most urgent of the suspended jobs, with the cores that it waits for.
     pub fn next_to_resume(&self, now: Millis) -> Option<(JobId, Urgency, Share)> {
-        let suspended = self.seats.iter().filter(|(_, seat)| seat.state == State::Suspended);
-        let (&job, seat) = suspended.rev().max_by_key(|(_, seat)| seat.job.rank(now))?;
-        Some((job, seat.job.urgency, Share { memory_bytes: None, ..seat.share }))
+        let suspended = self.grants.iter().filter(|(_, grant)| grant.state == State::Suspended);
+        let (&job, grant) = suspended.rev().max_by_key(|(_, grant)| grant.job.rank(now))?;
+        Some((job, grant.job.urgency, Share { memory_bytes: None, ..grant.share }))
     }
 
     pub fn resume(&mut self, job: JobId) {
-        self.seats.entry(job).and_modify(|seat| seat.state = State::Active);
+        self.grants.entry(job).and_modify(|grant| grant.state = State::Active);
     }
 
     /// The jobs that are running.
     pub fn occupants(&self, now: Millis) -> impl Iterator<Item = (JobId, Occupant)> {
-        let active = self.seats.iter().filter(|(_, seat)| seat.state == State::Active);
-        active.map(move |(&job, seat)| {
-            let (ran, left) = (seat.ran(now), seat.left(now));
-            (job, Occupant { ran, left, ..seat.job })
+        let active = self.grants.iter().filter(|(_, grant)| grant.state == State::Active);
+        active.map(move |(&job, grant)| {
+            let (ran, left) = (grant.ran(now), grant.left(now));
+            (job, Occupant { ran, left, ..grant.job })
         })
     }
 
@@ -161,11 +163,11 @@ impl Occupancy {
         victims: &[JobId],
         may_stop: impl Fn(JobId) -> bool,
     ) -> Option<Clearance> {
-        let mut used = self.used_by(|seat| seat.state != State::Stopping).plus(share);
+        let mut used = self.used_by(|grant| grant.state != State::Stopping).plus(share);
         let mut clearance = Clearance::default();
-        let mut suspended = self.seats.values().filter(|s| s.state == State::Suspended).count();
+        let mut suspended = self.grants.values().filter(|s| s.state == State::Suspended).count();
         for &job in victims {
-            let Share { cores, memory_bytes } = self.seats[&job].share;
+            let Share { cores, memory_bytes } = self.grants[&job].share;
             if used.memory_bytes > room.memory_bytes && may_stop(job) {
                 used.memory_bytes -= memory_bytes.unwrap_or(0);
                 used.cores -= cores;
@@ -174,7 +176,7 @@ impl Occupancy {
         }
         for &job in victims.iter().filter(|job| !clearance.stop.contains(job)) {
             if used.cores > room.cores && suspended < SUSPENDED_A_SLOT * room.cores as usize {
-                used.cores -= self.seats[&job].share.cores;
+                used.cores -= self.grants[&job].share.cores;
                 suspended += 1;
                 clearance.suspend.push(job);
             }
@@ -186,9 +188,9 @@ impl Occupancy {
     /// A job that gets its cores back and loses them again within one step is never woken.
     pub fn announce(&mut self, suspended: bool, now: Millis, effects: &mut Vec<Effect>) {
         let wanted = if suspended { State::Suspended } else { State::Active };
-        for (&job, seat) in &mut self.seats {
-            if seat.state == wanted && seat.is_still != suspended {
-                (seat.ran, seat.since, seat.is_still) = (seat.ran(now), now, suspended);
+        for (&job, grant) in &mut self.grants {
+            if grant.state == wanted && grant.is_still != suspended {
+                (grant.ran, grant.since, grant.is_still) = (grant.ran(now), now, suspended);
                 effects.push(if suspended { Effect::Suspend(job) } else { Effect::Resume(job) });
             }
         }

@@ -108,7 +108,7 @@ impl WorkMut<'_> {
                 self.work.slots.waiting.reserved = Some(task);
                 return Some(Blocked { urgency: duty.urgency, wait });
             }
-            self.seat(task, duty.urgency);
+            self.give_slot(task, duty.urgency);
         }
         loop {
             let (job, urgency, cores) =
@@ -143,7 +143,7 @@ impl WorkMut<'_> {
             return self.fill_in(wait, urgency);
         }
         if occupancy.fits(share, room) || brief && occupancy.are_interchangeable(share, room) {
-            self.seat(task, lane.urgency);
+            self.give_slot(task, lane.urgency);
         } else if occupancy.wait_for(share, room, self.cx.now).is_some() {
             self.work.slots.waiting.reserved = Some(task);
         } else {
@@ -167,10 +167,10 @@ impl WorkMut<'_> {
         };
         let best =
             self.work.agenda.lanes().filter_map(suits).max_by_key(|(_, urgency)| urgency.rank(now));
-        best.map(|(task, urgency)| self.seat(task, urgency)).is_some()
+        best.map(|(task, urgency)| self.give_slot(task, urgency)).is_some()
     }
 
-    fn seat(&mut self, task: TaskId, urgency: Urgency) {
+    fn give_slot(&mut self, task: TaskId, urgency: Urgency) {
         self.work.slots.occupancy.announce(true, self.cx.now, &mut self.cx.step.effects);
         if self.start_job(task, urgency).is_none() {
             self.rest();

@@ -60,11 +60,11 @@ impl WorkMut<'_> {
                     .peers()
                     .get(&to)
                     .is_some_and(|peer| peer.courier.known_to_have(pack));
-            let is_promised =
-                || self.work.promises.values().any(|it| it.waiting_for(pack).is_some());
+            let is_earmarked =
+                || self.work.earmarks.values().any(|it| it.waiting_for(pack).is_some());
             match has {
                 true => Some(0),
-                false if is_promised() => None,
+                false if is_earmarked() => None,
                 false => Some(
                     self.storage.shelf().in_memory(pack).map_or(noted, |stored| stored.usage.bytes),
                 ),
