@@ -30,7 +30,7 @@ mod syncing;
 mod transfer;
 mod writer;
 
-pub use api::describe_outlook;
+pub use api::PlanPreview;
 pub use counters::{Counter, Counters};
 pub use error::Error;
 pub use handle::{Handle, Put, StageError, Stopped};

@@ -22,7 +22,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::pack::Label;
 use corvid_core::policy::{
     Cargo, Carry, Claim, Freight, Habits, Lane, LaneId, Load, Lot, Occupant, Orphan, Packing,
-    Pending, Policy, Prospect, Usage, View,
+    Pending, Policy, Reckoning, Usage, View,
 };
 use corvid_core::time::Millis;
 
@@ -132,7 +132,7 @@ impl Policy for Scheduler {
         claiming::leased(&self.tuning, view, orphans, picks)
     }
 
-    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect> {
+    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Reckoning {
         prices::outlook(&self.tuning, view, pending)
     }
 

@@ -48,7 +48,7 @@ pub struct BlockOutlook {
 pub struct Loss {
     pub limit: Limit,
     pub tasks: u32,
-    /// For a silent holder or no way home, up to five nodes that lose the most.
+    /// For a silent or unaware holder, no way home or the links, up to five nodes that lose the most.
     pub nodes: Vec<Peer>,
     /// The same in a sentence, with what would help.
     pub text: String,
@@ -59,7 +59,9 @@ pub struct Loss {
 pub enum Limit {
     Slots,
     SilentHolder,
+    Unaware,
     NoWayHome,
+    Links,
     MissingInputs,
     UnforeseenCuts,
     FullDisk,

@@ -86,7 +86,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       card("Progress", outlook(plan), progressChart(plan, history, now, source.live)),
       source.live && waitsFor(plan),
     ),
-    measured?.length > 0 && measuredCard(measured),
+    !filtered && measured?.length > 0 && measuredCard(measured),
     taskList(source, tasks, nodes, stuck.names),
   ];
 }

@@ -69,7 +69,7 @@ pub trait Policy: Send {
 
     /// For a planner, the prospect of each kind of unfinished task, given how many there are in all
     /// plans. It takes `&self`, so that asking changes no later choice.
-    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect>;
+    fn outlook(&self, view: &View<'_>, pending: &[(Pending, u32)]) -> Reckoning;
 
     /// Packs that may be deleted go in the order of this value, lowest first.
     fn cache_value(&self, usage: &Usage) -> u64;

@@ -16,6 +16,13 @@ pub struct Pending {
     /// The token's holder, or the node that made the result.
     pub node: NodeId,
     pub step: NextStep,
+    /// The node has not been heard of since the plan was made, so it may not know of it.
+    pub unaware: bool,
+    /// For one task, at full scale: what must move for it to run elsewhere, and what it gives.
+    pub lead_bytes: u64,
+    pub output_bytes: u64,
+    /// If only some nodes can run them, the slots of those at speed 1.
+    pub fitting_slots: Option<u32>,
 }
 
 /// What tasks wait for.
@@ -36,7 +43,11 @@ pub enum NextStep {
 pub enum Limit {
     Slots,
     SilentHolder,
+    /// Their holder is out of touch, and has not heard of the plan.
+    Unaware,
     NoWayHome,
+    /// The links from their holder, or to their home, cannot carry the inputs or the results.
+    Links,
     MissingInputs,
     /// Their holders may yet be cut off by surprise.
     UnforeseenCuts,
@@ -47,31 +58,37 @@ pub enum Limit {
     Overdue,
 }
 
-/// The share of some tasks that will be on time.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// How many equally likely futures an outlook is worked out for.
+pub const FUTURES: usize = 64;
+
+/// A figure for each future.
+pub type Shares = [f32; FUTURES];
+
+/// The share of some tasks that will be on time. All prospects of one answer have the same futures,
+/// so tasks that would be lost together are.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Prospect {
-    pub low: f64,
-    pub expected: f64,
-    pub high: f64,
-    /// The shares that make up the rest of `expected`.
-    pub losses: Vec<(Limit, f64)>,
+    pub on_time: Shares,
+    /// The shares that make up the rest.
+    pub losses: Vec<(Limit, Shares)>,
 }
 
 impl Prospect {
     pub fn certain() -> Self {
-        Self { low: 1.0, expected: 1.0, high: 1.0, losses: Vec::new() }
+        Self { on_time: [1.0; FUTURES], losses: Vec::new() }
     }
 
-    pub fn lost_to(limit: Limit) -> Self {
-        Self { losses: vec![(limit, 1.0)], ..Self::default() }
-    }
-
-    /// Keeps only these shares of the low, the expected and the high figure.
-    pub fn narrow(&mut self, limit: Limit, kept: [f64; 3]) {
-        let [low, expected, high] = kept.map(|share| share.clamp(0.0, 1.0));
-        self.losses.push((limit, self.expected * (1.0 - expected)));
-        self.low *= low.min(expected);
-        self.expected *= expected;
-        self.high *= high.max(expected);
+    /// Keeps only this share in each future, and puts the rest down to the limit.
+    pub fn narrow(&mut self, limit: Limit, kept: impl Fn(usize) -> f64) {
+        let mut lost = [0.0; FUTURES];
+        for (future, (on_time, lost)) in self.on_time.iter_mut().zip(&mut lost).enumerate() {
+            *lost = *on_time * (1.0 - kept(future).clamp(0.0, 1.0) as f32);
+            *on_time -= *lost;
+        }
+        self.losses.extend((lost != [0.0; FUTURES]).then_some((limit, lost)));
     }
 }
+
+/// Works out a prospect for each kind of task that was asked about. That can take a tenth of a second,
+/// which a driver can spend on another thread.
+pub type Reckoning = Box<dyn FnOnce() -> Vec<Prospect> + Send>;

@@ -15,7 +15,7 @@ use corvid_core::node::Node;
 use corvid_core::plan::Plan;
 use corvid_core::time::{Millis, SECOND};
 use corvid_core::vault::NoVault;
-use corvid_daemon::{Settings, describe_outlook};
+use corvid_daemon::{PlanPreview, Settings};
 use corvid_formats::values::{parse_duration, parse_rate, show_duration, show_size};
 use corvid_formats::{TraceOptions, read_fleet, read_plan, read_trace};
 use serde::Serialize;
@@ -216,8 +216,7 @@ fn when_idle(
         vault: Arc::new(NoVault),
     };
     let node = Node::start(boot, corvid_policy::by_name(corvid_policy::DEFAULT)?, Vec::new());
-    let node = node.inspect(0);
-    Some(describe_outlook(&node, plan, &node.preview_plan(plan.clone())?.outlook))
+    Some(PlanPreview::of(&node.inspect(0), plan.clone())?.answer().0)
 }
 
 impl Late {

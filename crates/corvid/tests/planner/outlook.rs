@@ -124,3 +124,22 @@ fn a_silent_holder_is_listed_first() {
     let first = |ran: &Ran| ran.out.lines().find(|it| it.starts_with("held by")).map(String::from);
     basin.until("r1", "status sol", |ran| first(ran).is_some_and(|line| line.contains("r7")));
 }
+
+#[test]
+fn a_link_that_cannot_carry_the_results_is_named() {
+    let basin = Basin::of(3);
+    let block = "name = 'm/{1..100}'\nkind = 'copy'\ninputs = ['raw/r2/a']\nruntime = '1s'";
+    basin.write(
+        "p.toml",
+        format!("name = 'p'\n[[tasks]]\n{block}\noutput_size = '1 MB'\ndeadline = '1h'"),
+    );
+    // An hour of this carries 45 MB.
+    basin
+        .write("forecast.csv", "start,end,a,b,rate\n0,99999,r1,r2,100000\n0,99999,r1,r3,9000000\n");
+    let checked =
+        basin.run("r1", "check p.toml --forecast forecast.csv --from r1 --json").exits(0).json();
+    assert!((30..=45).contains(&on_time(&checked["outlook"])), "{checked}");
+    basin.run("r1", "check p.toml").says("100 of 100 tasks on time");
+    basin.run("r1", "forecast --publish forecast.csv").exits(0);
+    basin.run("r1", "check p.toml").says("the links cannot carry the inputs or results of r2");
+}

@@ -48,7 +48,7 @@ use utoipa_axum::routes;
 use self::auth::Credential;
 use self::feed::Feed;
 use self::history::Histories;
-pub use self::outlook::describe as describe_outlook;
+pub use self::outlook::PlanPreview;
 use self::refusal::{Result, refuse};
 use crate::Handle;
 

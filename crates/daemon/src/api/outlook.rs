@@ -1,8 +1,10 @@
 //! Whether a plan will come in, and what to do if not.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
 use corvid_api::{
     self as model, BlockOutlook, Code, Expected, Loss, OrderPreview, OtherPlan, PlanQuery,
@@ -10,18 +12,20 @@ use corvid_api::{
 };
 use corvid_core::ids::PlanId;
 use corvid_core::ledger::runs::ranges_of;
-use corvid_core::node::inspect::{Expectation, Inspector, Outlook, Preview, Stage};
+use corvid_core::node::inspect::{Expectation, Inquiry, Inspector, Outlook, PlanState, Stage};
 use corvid_core::plan::Plan;
 use corvid_core::policy::Limit;
 
 use super::extract::{Posted, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
-use super::view::{self, Answer};
+use super::view::{self, Answer, Peers};
 use super::{Api, orders};
 
 const BLOCKS_LISTED: usize = 100;
 const NODES_LISTED: usize = 5;
 const OTHERS_LISTED: usize = 10;
+/// A change of less than this share of another plan's tasks is not listed.
+const NOISE: f64 = 0.005;
 const MOST_ACTIONS: usize = 8;
 
 /// Tell how many of a plan's tasks are expected on time, and what limits that
@@ -60,76 +64,103 @@ pub async fn preview_orders(
     let supposed = api.study(stale, take, move |(mut state, plan), _| {
         let tasks = orders::select(&plan, &tasks)?;
         let open = state.count(&tasks).into_iter().filter(|&(stage, _)| stage != Stage::Accepted);
-        let (count, stuck) = (open.map(|(_, count)| count).sum(), ranges_of(state.stuck_tasks()));
+        let (count, before) = (open.map(|(_, count)| count).sum(), with_stuck(state.clone()));
         orders.iter().for_each(|order| state.suppose(&tasks, order));
-        Result::Ok((count, [stuck, ranges_of(state.stuck_tasks())], state, plan))
+        Result::Ok((count, [before, with_stuck(state)], plan))
     });
-    let (tasks, [before, after], state, plan) = supposed.await?.answer?;
-    api.view(stale, move |node| {
-        let (before, after) = node.preview_orders(&state, [&before, &after]).ok_or_else(absent)?;
-        Ok(OrderPreview {
-            plan: state.id.to_string(),
-            name: state.header.name.clone(),
+    let (tasks, states, plan) = supposed.await?.answer?;
+    let (id, name) = (states[0].0.id.to_string(), plan.def().name.clone());
+    let take = move |node: &Inspector| {
+        Ok((node.preview_orders(&states).ok_or_else(absent)?, Peers::of(node)))
+    };
+    let preview = api.study(stale, take, move |(inquiries, peers), _| {
+        let [before, after] = inquiries.map(Inquiry::answer);
+        OrderPreview {
+            plan: id,
+            name,
             tasks,
-            before: describe(node, &plan, &before),
-            outlook: describe(node, &plan, &after.outlook),
-            others: others(node, &after),
-        })
-    })
-    .await
+            before: describe(&peers, &plan, &before),
+            outlook: describe(&peers, &plan, &after),
+            others: others(&before, &after),
+        }
+    });
+    Ok(Json(preview.await?))
 }
 
 impl Api {
     pub async fn outlook(&self, plan: String, stale: bool) -> Answer<model::Outlook> {
         let take = move |node: &Inspector| view::defined_plan(node, &plan);
-        let found = self.study(stale, take, |(state, plan), _| {
-            (state.id, plan, ranges_of(state.stuck_tasks()))
-        });
-        let (id, plan, stuck) = found.await?.answer;
-        self.view(stale, move |node| {
-            Ok(describe(node, &plan, &node.outlook(id, &stuck).ok_or_else(absent)?))
-        })
-        .await
+        let found = self.study(stale, take, |(state, plan), _| (with_stuck(state), plan));
+        let ((state, stuck), plan) = found.await?.answer;
+        let take = move |node: &Inspector| {
+            Ok((node.inquire(&state, &stuck).ok_or_else(absent)?, Peers::of(node)))
+        };
+        let outlook =
+            self.study(stale, take, move |(it, peers), _| describe(&peers, &plan, &it.answer()));
+        Ok(Json(outlook.await?))
     }
 
-    pub async fn preview_plan(
-        &self,
-        plan: Plan,
-    ) -> Result<(Option<model::Outlook>, Vec<OtherPlan>)> {
-        let plan = Arc::new(plan);
-        self.inspect(move |node| match node.preview_plan(plan.clone()) {
-            Some(it) => (Some(describe(node, &plan, &it.outlook)), others(node, &it)),
-            None => (None, Vec::new()),
-        })
-        .await
+    pub async fn preview_plan(&self, plan: Plan) -> Result<(model::Outlook, Vec<OtherPlan>)> {
+        let take = move |node: &Inspector| PlanPreview::of(node, Arc::new(plan)).ok_or_else(absent);
+        Ok(self.study(true, take, |preview, _| preview.answer()).await?.answer)
     }
+}
+
+/// What a node knows that bears on a plan which it has not been given.
+pub struct PlanPreview {
+    plan: Arc<Plan>,
+    inquiries: [Inquiry; 2],
+    peers: Peers,
+}
+
+impl PlanPreview {
+    pub fn of(node: &Inspector, plan: Arc<Plan>) -> Option<Self> {
+        Some(Self { inquiries: node.preview_plan(plan.clone())?, peers: Peers::of(node), plan })
+    }
+
+    pub fn answer(self) -> (model::Outlook, Vec<OtherPlan>) {
+        let [before, after] = self.inquiries.map(Inquiry::answer);
+        // Nobody has looked for its inputs yet.
+        let outlook =
+            model::Outlook { awaiting_inputs: 0, ..describe(&self.peers, &self.plan, &after) };
+        (outlook, others(&before, &after))
+    }
+}
+
+fn with_stuck(state: PlanState) -> (PlanState, Vec<Range<u32>>) {
+    let stuck = ranges_of(state.stuck_tasks());
+    (state, stuck)
 }
 
 fn absent() -> Refused {
     refuse(Code::NotHere, "this node does not have all of the plan's tasks")
 }
 
-fn others(node: &Inspector, preview: &Preview) -> Vec<OtherPlan> {
-    let changes = preview.others.iter().map(|&(id, change)| (id, change.round() as i32));
-    let mut changes = Vec::from_iter(changes.filter(|&(_, change)| change != 0));
-    changes.sort_by_key(|&(_, change)| Reverse(change.abs()));
-    let other = |(id, change): (PlanId, i32)| {
-        let name = node.plan_state(id)?.header.name.clone();
+fn others(before: &Outlook, after: &Outlook) -> Vec<OtherPlan> {
+    let other = |(id, (name, expected)): (&PlanId, &(String, f64))| {
+        let before = before.rivals.get(id)?.1;
+        // The shifts of two answers differ a little, and so do their figures.
+        let change = Some(expected - before)
+            .filter(|it| it.abs() > (before * NOISE).max(0.5))?
+            .round() as i32;
         let noun = if change < 0 { "fewer task" } else { "more task" };
         let text = format!("{name} would have {} on time", words::count(change.abs(), noun));
-        Some(OtherPlan { plan: id.to_string(), name, change, text })
+        Some(OtherPlan { plan: id.to_string(), name: name.clone(), change, text })
     };
-    changes.into_iter().take(OTHERS_LISTED).filter_map(other).collect()
+    let mut others = Vec::from_iter(after.rivals.iter().filter_map(other));
+    others.sort_by_key(|it| Reverse(it.change.abs()));
+    others.truncate(OTHERS_LISTED);
+    others
 }
 
-pub fn describe(node: &Inspector, plan: &Plan, outlook: &Outlook) -> model::Outlook {
+fn describe(peers: &Peers, plan: &Plan, outlook: &Outlook) -> model::Outlook {
     let priority = |(&priority, it)| PriorityOutlook { priority, expected: expected(it) };
     let by_priority: Vec<_> = outlook.by_priority.iter().rev().map(priority).collect();
     let mut blocks = Vec::from_iter(outlook.by_block.iter().map(|(&at, it)| (at, expected(it))));
     blocks.sort_by_key(|(_, it)| Reverse(it.tasks - it.on_time));
     let block = |(at, expected)| BlockOutlook { first_task: plan.name(at), expected };
     let losses = outlook.all.losses.iter().filter(|(_, tasks)| whole(**tasks) > 0);
-    let loss = |(&limit, &tasks)| loss(node, outlook, &by_priority, limit, whole(tasks));
+    let loss = |(&limit, &tasks)| loss(peers, plan, outlook, &by_priority, limit, whole(tasks));
     let mut limits: Vec<_> = losses.map(loss).collect();
     limits.sort_by_key(|loss| Reverse(loss.tasks));
     model::Outlook {
@@ -152,20 +183,24 @@ fn expected(it: &Expectation) -> Expected {
 }
 
 fn loss(
-    node: &Inspector,
+    peers: &Peers,
+    plan: &Plan,
     outlook: &Outlook,
     priorities: &[PriorityOutlook],
     limit: Limit,
     tasks: u32,
 ) -> Loss {
-    let is_local = matches!(limit, Limit::SilentHolder | Limit::NoWayHome);
+    let is_local =
+        matches!(limit, Limit::SilentHolder | Limit::Unaware | Limit::NoWayHome | Limit::Links);
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
     let mut places = Vec::from_iter(places.map(|(&(_, id), &tasks)| (tasks, id)));
     places.sort_by(|a, b| b.0.total_cmp(&a.0));
     // Every node has some chance of a loss, so those with a tenth of the worst are left out.
     let worst = places.iter().take(NODES_LISTED).filter(|it| it.0 > places[0].0 / 10.0);
-    let nodes: Vec<_> = worst.map(|&(_, id)| view::peer(node, id)).collect();
-    let named = words::list(&nodes);
+    let nodes: Vec<_> = worst.map(|&(_, id)| peers.peer(id)).collect();
+    let more = places.iter().skip(NODES_LISTED).filter(|it| it.0 > places[0].0 / 10.0).count();
+    let more = (more > 0).then(|| words::count(more, "more node"));
+    let named = words::list(nodes.iter().map(ToString::to_string).chain(more));
     let (limit, why) = match limit {
         Limit::Slots => {
             let short = priorities.iter().rev().filter(|it| it.expected.without_slot > 0);
@@ -174,9 +209,25 @@ fn loss(
             };
             let parts = Some(words::list(short.map(part))).filter(|parts| !parts.is_empty());
             let parts = parts.unwrap_or_else(|| tasks.to_string());
-            (model::Limit::Slots, format!("too few slots; drop or postpone {parts}"))
+            let short = |it: &Expectation| it.losses.get(&Limit::Slots).copied().map_or(0, whole);
+            let worst = outlook.by_block.iter().max_by_key(|(_, it)| short(it));
+            let worst = worst.filter(|_| outlook.by_block.len() > 1);
+            let block = worst.map(|(&task, it)| {
+                format!(", among them {} of the block from {}", short(it), plan.name(task))
+            });
+            (
+                model::Limit::Slots,
+                format!("too few slots; drop or postpone {parts}{}", block.unwrap_or_default()),
+            )
         }
         Limit::SilentHolder => (model::Limit::SilentHolder, format!("silent holders: {named}")),
+        Limit::Unaware => {
+            (model::Limit::Unaware, format!("holders that have not heard of the plan: {named}"))
+        }
+        Limit::Links => (
+            model::Limit::Links,
+            format!("the links cannot carry the inputs or results of {named}"),
+        ),
         Limit::NoWayHome => (model::Limit::NoWayHome, format!("no way home in time from {named}")),
         Limit::MissingInputs => (model::Limit::MissingInputs, "missing inputs".into()),
         Limit::UnforeseenCuts => {

@@ -64,7 +64,7 @@ pub async fn check(
         Some(id) => {
             (api.outlook(id.to_string(), true).await.ok().map(|it| it.0.answer), Vec::new())
         }
-        None => api.preview_plan(plan).await?,
+        None => api.preview_plan(plan).await.map(|(outlook, others)| (Some(outlook), others))?,
     };
     Ok(Json(Checked { name, tasks, known_before: known.is_some(), warnings, outlook, others }))
 }

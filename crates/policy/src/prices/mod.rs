@@ -17,7 +17,7 @@ mod trading;
 mod ways;
 
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Freight, LaneId, Load, Orphan, Pending, Prospect, View};
+use corvid_core::policy::{Freight, LaneId, Load, Orphan, Pending, Reckoning, View};
 use corvid_core::time::Millis;
 
 use self::desk::Desk;
@@ -41,7 +41,7 @@ pub struct Prices {
 }
 
 /// It works out routes and ways of its own, since those that choices use remember being asked.
-pub fn outlook(tuning: &Tuning, view: &View<'_>, pending: &[(Pending, u32)]) -> Vec<Prospect> {
+pub fn outlook(tuning: &Tuning, view: &View<'_>, pending: &[(Pending, u32)]) -> Reckoning {
     let (mut routes, mut ways) = (Routes::new(tuning.forecast), Ways::new(tuning.forecast));
     let step = tuning.priority_step;
     Desk::new(view, &mut routes, &mut ways, step).outlook(pending, step)

@@ -4,7 +4,6 @@ use corvid_audit::evidence::Evidence;
 use corvid_audit::report::Foreseen;
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
-use corvid_core::ledger::runs::ranges_of;
 use corvid_formats::scenario::Scenario;
 
 use super::{Happening, World};
@@ -37,8 +36,8 @@ impl World {
         let process = self.hosts[id].process.as_ref().filter(|_| self.is_awake(id))?;
         let plan = process.node.find_plan(&self.setting.scenario.submissions[submission].plan)?;
         let node = process.node.inspect(process.clock.read(self.now()));
-        let state = node.plan_state(plan).filter(|state| state.homes.first() == Some(&id))?;
-        let all = node.outlook(plan, &ranges_of(state.stuck_tasks()))?.all;
+        node.plan_state(plan).filter(|state| state.homes.first() == Some(&id))?;
+        let all = node.outlook(plan)?.all;
         let [low, on_time, high] = [all.low, all.on_time, all.high].map(|it| it.round() as u64);
         let losses = all.losses.iter().map(|(limit, it)| (format!("{limit:?}"), it.round() as u64));
         Some(Foreseen { low, on_time, high, losses: losses.collect() })

@@ -25,7 +25,7 @@ fn fleet(plan: &str) -> Simulation {
 
 fn outlook(world: &Simulation) -> Outlook {
     let home = world.node(NodeId(0)).unwrap().inspect(0);
-    home.outlook(world.plan_id(0).unwrap(), &[]).unwrap()
+    home.outlook(world.plan_id(0).unwrap()).unwrap()
 }
 
 #[test]
@@ -77,4 +77,21 @@ fn inputs_that_do_not_come_are_named_before_the_deadline() -> Outcome {
 fn results_that_home_has_no_room_for_are_not_expected() {
     let all = outlook(&fleet(&block("t", 100, "").replace("1 kB", "2 GB"))).all;
     assert!(all.losses[&Limit::FullDisk] > 60.0, "{all:?}");
+}
+
+#[test]
+fn a_holder_that_never_heard_of_the_plan_is_named_as_that() -> Outcome {
+    let plan = block("t", 100, "near = 'rover-4'\ninputs = ['raw/rover-4/a']");
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &plan).start();
+    world.connect_all(&[0, 1, 2].map(NodeId), FAST);
+    world.run_for(HOUR)?;
+    let outlook = outlook(&world);
+    assert!(outlook.by_node[&(Limit::Unaware, NodeId(3))] > 80.0, "{outlook:?}");
+    Ok(())
+}
+
+#[test]
+fn tasks_that_only_one_node_can_run_have_only_its_slots() {
+    let all = outlook(&fleet(&block("t", 400, "nodes = ['rover-2']"))).all;
+    assert!((95.0..120.0).contains(&all.on_time) && all.losses[&Limit::Slots] > 270.0, "{all:?}");
 }

@@ -1,63 +1,27 @@
-//! How many of a plan's tasks are expected on time, and what keeps the others from it.
-//!
-//! This gathers the ledger's runs of tasks into a few kinds, and the policy gives each its chance.
+//! Asking the policy about a plan. The ledger's runs of tasks are gathered into a few kinds, on the
+//! node's thread, and the [`Inquiry`] that this gives is answered elsewhere.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::expectations::{Fate, Fates, Inquiry, Outlook};
 use super::stage::standing_runs;
-use super::{Inspector, Stage};
+use super::{Inspector, PlanState, Stage};
 use crate::ids::{NodeId, PlanId};
+use crate::ledger::estimates::Class;
+use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
 use crate::node::plans::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
-use crate::plan::Block;
-use crate::policy::{LaneId, Limit, Load, NextStep, Pending, Prospect, Urgency, View};
-use crate::time::Millis;
+use crate::plan::{Block, Plan};
+use crate::policy::{LaneId, Limit, Load, NextStep, Pending, Urgency, View};
+use crate::time::{Millis, SECOND};
 
-/// Numbers of tasks. They are expectations, and so not whole.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Expectation {
-    pub tasks: f64,
-    pub low: f64,
-    pub on_time: f64,
-    pub high: f64,
-    pub losses: BTreeMap<Limit, f64>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Outlook {
-    pub all: Expectation,
-    pub by_priority: BTreeMap<u8, Expectation>,
-    /// By the block's first task.
-    pub by_block: BTreeMap<u32, Expectation>,
-    /// The tasks that are lost by each limit at each node.
-    pub by_node: BTreeMap<(Limit, NodeId), f64>,
-    /// Tasks whose holder is idle for want of their inputs. Most are still expected on time.
-    pub awaiting_inputs: u32,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Fate {
-    /// Accepted, and the deadline is yet to come.
-    OnTime,
-    /// Accepted, before or after a deadline that has passed.
-    Accepted,
-    Lost(Limit),
-    Pending(Pending),
-}
-
-impl Expectation {
-    fn add(&mut self, tasks: f64, prospect: &Prospect) {
-        self.tasks += tasks;
-        self.low += tasks * prospect.low;
-        self.on_time += tasks * prospect.expected;
-        self.high += tasks * prospect.high;
-        for &(limit, share) in &prospect.losses {
-            *self.losses.entry(limit).or_default() += tasks * share;
-        }
-    }
-}
+/// The names that are looked up to learn the sizes of lead inputs: of one block, and in all.
+const LOOKS_A_BLOCK: usize = 16;
+const MOST_LOOKS: usize = 256;
+/// No more tasks than this are taken to share one lead input.
+const MOST_SHARERS: usize = 64;
 
 /// A plan as it is, or as a planner thinks of making it.
 pub(super) struct Subject<'a> {
@@ -66,43 +30,51 @@ pub(super) struct Subject<'a> {
     pub known: &'a Known,
     pub runs: Vec<(Range<u32>, &'a TaskCell)>,
     pub loans: &'a Loans,
-    /// Sorted ranges of [`stuck_tasks`](super::PlanState::stuck_tasks).
+    /// Sorted ranges of [`stuck_tasks`](PlanState::stuck_tasks).
     pub stuck: &'a [Range<u32>],
 }
 
-/// How many tasks there are of each block, priority and fate.
-type Fates = BTreeMap<(u32, u8, Fate), u32>;
-
-/// The policy's answer for all plans together, since they bid for the same slots.
-pub(super) struct Survey {
-    /// In the order of the subjects.
-    fates: Vec<Fates>,
-    pending: Vec<(Pending, u32)>,
-    prospects: Vec<Prospect>,
+/// The sizes of the lead inputs that are here, by the class of the tasks that read them.
+#[derive(Default)]
+struct LeadSizes {
+    known: BTreeMap<Class, u64>,
+    looks: usize,
 }
 
-impl Survey {
-    fn prospect(&self, kind: &Pending) -> &Prospect {
-        &self.prospects[self.pending.partition_point(|(it, _)| it < kind)]
-    }
-
-    /// How many of a subject's unfinished tasks are expected on time.
-    pub fn still_to_come(&self, subject: usize) -> f64 {
-        let expected = |((.., fate), &tasks): (&(u32, u8, Fate), &u32)| match fate {
-            Fate::Pending(kind) => f64::from(tasks) * self.prospect(kind).expected,
-            _ => 0.0,
-        };
-        self.fates[subject].iter().map(expected).sum()
+impl LeadSizes {
+    /// The bytes of lead input for each task of the block, or 0 if none like it is here.
+    fn of(&mut self, node: &Inspector<'_>, plan: &Plan, block: &Block) -> u64 {
+        if block.input_count == 0 {
+            return 0;
+        }
+        let (class, lead) = (Class::of(block), |task| plan.input(task, block.lead));
+        let stride = block.tasks.len().div_ceil(LOOKS_A_BLOCK);
+        for task in block.tasks.clone().step_by(stride) {
+            if self.known.contains_key(&class) || self.looks == MOST_LOOKS {
+                break;
+            }
+            self.looks += 1;
+            let size = node.copies(&lead(task)).first().map(|copy| copy.item.blob.size);
+            self.known.extend(size.map(|size| (class, node.node.cx.full_size(size))));
+        }
+        let Some(size) = self.known.get(&class) else { return 0 };
+        let (first, tasks) = (lead(block.tasks.start), block.tasks.clone().take(MOST_SHARERS));
+        size / tasks.take_while(|&task| lead(task) == first).count().max(1) as u64
     }
 }
 
 impl<'a> Inspector<'a> {
-    /// `None` if this node does not follow the plan's tasks. `stuck` are the sorted ranges of
-    /// [`stuck_tasks`](super::PlanState::stuck_tasks), which take too long to find here.
-    pub fn outlook(&self, id: PlanId, stuck: &[Range<u32>]) -> Option<Outlook> {
-        let mut subjects = vec![Subject { stuck, ..self.subject(id)? }];
-        subjects.extend(self.rivals(Some(id)));
-        self.outlook_of(&subjects[0], &self.survey(&subjects))
+    /// `None` if this node does not follow the plan's tasks. `stuck` are the sorted ranges of that
+    /// state's [`stuck_tasks`](PlanState::stuck_tasks), which take too long to find here.
+    pub fn inquire(&self, state: &PlanState, stuck: &[Range<u32>]) -> Option<Inquiry> {
+        let own = Subject { runs: state.cells(), stuck, ..self.subject(state.id)? };
+        self.inquire_about(Some(&own), &self.rivals(Some(state.id)))
+    }
+
+    /// All of that in one step, for a driver that has no other thread.
+    pub fn outlook(&self, id: PlanId) -> Option<Outlook> {
+        let state = self.plan_state(id)?;
+        self.inquire(&state, &ranges_of(state.stuck_tasks())).map(Inquiry::answer)
     }
 
     pub(super) fn subject(&self, id: PlanId) -> Option<Subject<'a>> {
@@ -119,87 +91,87 @@ impl<'a> Inspector<'a> {
         open.filter_map(|(id, _)| self.subject(id)).collect()
     }
 
-    pub(super) fn survey(&self, subjects: &[Subject<'_>]) -> Survey {
-        let summary = self.node.summary();
+    /// With no plan of its `own`, the inquiry is only into how the others would fare.
+    pub(super) fn inquire_about(
+        &self,
+        own: Option<&Subject<'_>>,
+        rivals: &[Subject<'_>],
+    ) -> Option<Inquiry> {
+        let (cx, summary) = (&self.node.cx, self.node.summary());
         let view = View { now: self.mission_time(), local_now: self.now, ..summary.view() };
-        let fates = Vec::from_iter(subjects.iter().map(|subject| self.fates(&view, subject)));
+        let mut sizes = LeadSizes::default();
+        let fates = own.map(|own| self.fates(&view, own, &mut sizes)).unwrap_or_default();
+        if own.is_some_and(|own| fates.values().sum::<u32>() < own.known.header.tasks) {
+            return None;
+        }
+        let rival = |it: &Subject<'_>| {
+            Some((it.id?, it.known.header.name.clone(), self.fates(&view, it, &mut sizes)))
+        };
+        let rivals = Vec::from_iter(rivals.iter().filter_map(rival));
         let mut pending = BTreeMap::<Pending, u32>::new();
-        for ((.., fate), tasks) in fates.iter().flatten() {
+        for ((.., fate), tasks) in rivals.iter().flat_map(|(.., fates)| fates).chain(&fates) {
             if let Fate::Pending(kind) = fate {
-                *pending.entry(*kind).or_default() += tasks;
+                let all = pending.entry(*kind).or_default();
+                *all = all.saturating_add(*tasks);
             }
         }
         let pending = Vec::from_iter(pending);
-        let prospects = self.node.cx.policy.borrow().outlook(&view, &pending);
-        Survey { fates, pending, prospects }
+        let is_home = own.is_some_and(|own| own.known.home == cx.me);
+        Some(Inquiry {
+            reckoning: cx.policy.borrow().outlook(&view, &pending),
+            late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.late_tasks(id)),
+            room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
+            fates,
+            rivals,
+            pending,
+        })
     }
 
-    /// That of the survey's first subject.
-    pub(super) fn outlook_of(&self, subject: &Subject<'_>, survey: &Survey) -> Option<Outlook> {
-        let (known, own) = (subject.known, &survey.fates[0]);
-        if own.values().sum::<u32>() < known.header.tasks {
-            return None;
-        }
-        let awaited = own.iter().filter(|((.., fate), _)| matches!(fate, Fate::Pending(_)));
-        let bytes =
-            |block| self.node.cx.ledger.expected(known.plan.block(block)).output_bytes as f64;
-        let needed: f64 =
-            awaited.map(|(&(block, ..), &tasks)| bytes(block) * f64::from(tasks)).sum();
-        let fits =
-            self.node.storage.room_for(&self.node.cx, Tenant::Output) as f64 / needed.max(1.0);
-        let fits = if known.home == self.node.cx.me { fits } else { 1.0 };
-        // Home counts its late tasks for the whole plan, so they are spread over those now due.
-        let judged: u32 = own.iter().filter(|(it, _)| it.2 == Fate::Accepted).map(|it| it.1).sum();
-        let late = f64::from(subject.id.map_or(0, |id| self.node.cx.ledger.late_tasks(id)))
-            / f64::from(judged.max(1));
-        let (certain, mut accepted) = (Prospect::certain(), Prospect::certain());
-        accepted.narrow(Limit::Overdue, [1.0 - late; 3]);
-
-        let mut outlook = Outlook::default();
-        for (&(block, priority, fate), &count) in own {
-            let tasks = f64::from(count);
-            let prospect = match fate {
-                Fate::OnTime => certain.clone(),
-                Fate::Accepted => accepted.clone(),
-                Fate::Lost(limit) => Prospect::lost_to(limit),
-                Fate::Pending(kind) => {
-                    let mut prospect = survey.prospect(&kind).clone();
-                    // A planner can still make room, which the high figure counts on.
-                    prospect.narrow(Limit::FullDisk, [fits, fits, 1.0]);
-                    for &(limit, share) in &prospect.losses {
-                        *outlook.by_node.entry((limit, kind.node)).or_default() += tasks * share;
-                    }
-                    outlook.awaiting_inputs +=
-                        if kind.step == NextStep::Inputs { count } else { 0 };
-                    prospect
-                }
-            };
-            outlook.all.add(tasks, &prospect);
-            outlook.by_priority.entry(priority).or_default().add(tasks, &prospect);
-            outlook.by_block.entry(block).or_default().add(tasks, &prospect);
-        }
-        Some(outlook)
-    }
-
-    fn fates(&self, view: &View<'_>, subject: &Subject<'_>) -> Fates {
+    fn fates(&self, view: &View<'_>, subject: &Subject<'_>, sizes: &mut LeadSizes) -> Fates {
         let Subject { known, runs, loans, stuck, .. } = subject;
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
         for block in known.plan.blocks() {
-            let runtime = self.node.cx.ledger.expected(block).runtime.max(1);
-            let width = block.demand(view.fleet).cores().try_into().unwrap_or(u16::MAX);
             let Range { start, end } = block.tasks;
             runs = &runs[runs.partition_point(|(tasks, _)| tasks.end <= start)..];
             let within =
                 runs.iter().take_while(|(tasks, _)| tasks.start < end).flat_map(|(tasks, cell)| {
-                    let tasks = tasks.start.max(start)..tasks.end.min(end);
-                    pieces(loans, tasks).map(move |(tasks, lent)| (tasks, *cell, lent))
+                    let loans = pieces(loans, tasks.start.max(start)..tasks.end.min(end));
+                    loans.flat_map(move |(tasks, lent)| {
+                        let parts = if cell.closed {
+                            vec![(tasks, Inputs::All)]
+                        } else {
+                            known.by_inputs(tasks, block)
+                        };
+                        parts.into_iter().map(move |(tasks, inputs)| (tasks, *cell, lent, inputs))
+                    })
                 });
-            for (tasks, cell, lent) in within {
+            let mut model = None;
+            for (tasks, cell, lent, inputs) in within {
                 let amended = cell.orders.as_ref().and_then(|orders| orders.priority);
                 let priority = amended.map_or(block.priority, |(_, priority)| priority);
-                let urgency = lent.map_or(priority, |lent| lent.priority.max(priority));
-                let fate =
-                    self.fate(view, known, (tasks.start, block, cell), (runtime, width, urgency));
+                let due = due(&known.header, block, Some(cell));
+                let fate = self.next_step(view, cell, inputs, due).map_or_else(
+                    |fate| fate,
+                    |(node, step)| {
+                        let model =
+                            *model.get_or_insert_with(|| self.model(view, known, block, sizes));
+                        let priority = lent.map_or(priority, |lent| lent.priority.max(priority));
+                        let lane = LaneId {
+                            urgency: Urgency { due, priority, home: known.home },
+                            ..model.lane
+                        };
+                        let unaware =
+                            step != NextStep::Trip && self.may_be_unaware(view, node, known);
+                        Fate::Pending(Pending {
+                            lane,
+                            span: due - known.header.submitted,
+                            node,
+                            step,
+                            unaware,
+                            ..model
+                        })
+                    },
+                );
                 let later = &stuck[stuck.partition_point(|it| it.end <= tasks.start)..];
                 let overlaps = later.iter().take_while(|it| it.start < tasks.end);
                 let stuck = overlaps.map(|it| it.end.min(tasks.end) - it.start.max(tasks.start));
@@ -214,39 +186,77 @@ impl<'a> Inspector<'a> {
         fates
     }
 
-    /// The first of a run of tasks stands for all, since they share a cell.
-    fn fate(
+    /// What all unfinished tasks of a block share, as for one that this node holds.
+    fn model(
         &self,
         view: &View<'_>,
         known: &Known,
-        (task, block, cell): (u32, &Block, &TaskCell),
-        (runtime, width, priority): (Millis, u16, u8),
-    ) -> Fate {
-        let due = due(&known.header, block, Some(cell));
-        let (node, step) = match self.stage(Some(cell)) {
-            Stage::Accepted if view.now <= due => return Fate::OnTime,
-            Stage::Accepted => return Fate::Accepted,
-            Stage::Failed | Stage::Cancelled => return Fate::Lost(Limit::Stopped),
-            Stage::Skipped => return Fate::Lost(Limit::MissingInputs),
-            _ if due <= view.now => return Fate::Lost(Limit::Overdue),
-            Stage::Local | Stage::Saved => (
-                standing_runs(cell).next().map_or(view.me, |run| run.id.start.node),
-                NextStep::Trip,
-            ),
+        block: &Block,
+        sizes: &mut LeadSizes,
+    ) -> Pending {
+        let (expected, demand) = (self.node.cx.ledger.expected(block), block.demand(view.fleet));
+        let runtime = expected.runtime.max(1);
+        let width = demand.cores().saturating_mul(if block.verify { 2 } else { 1 });
+        let rate = |node| f64::from(view.fleet.node(node).slots) * view.fleet.node(node).speed;
+        Pending {
+            lane: LaneId {
+                width: width.try_into().unwrap_or(u16::MAX),
+                ..LaneId::new(known.block_urgency(block), runtime)
+            },
+            runtime,
+            span: block.deadline,
+            node: view.me,
+            step: NextStep::RunThere,
+            unaware: false,
+            lead_bytes: sizes.of(self, &known.plan, block),
+            output_bytes: expected.output_bytes,
+            fitting_slots: demand
+                .is_choosy()
+                .then(|| demand.hosts().map(rate).sum::<f64>().ceil() as u32),
+        }
+    }
+
+    /// Where the tasks of a cell wait, and for what. If they wait for nothing, their fate.
+    fn next_step(
+        &self,
+        view: &View<'_>,
+        cell: &TaskCell,
+        inputs: Inputs,
+        due: Millis,
+    ) -> Result<(NodeId, NextStep), Fate> {
+        match self.stage(Some(cell)) {
+            Stage::Accepted if view.now <= due => Err(Fate::OnTime),
+            Stage::Accepted => Err(Fate::Accepted),
+            Stage::Failed | Stage::Cancelled => Err(Fate::Lost(Limit::Stopped)),
+            Stage::Skipped => Err(Fate::Lost(Limit::MissingInputs)),
+            _ if due <= view.now => Err(Fate::Lost(Limit::Overdue)),
+            Stage::Local | Stage::Saved => {
+                let maker = standing_runs(cell).next().map_or(view.me, |run| run.id.start.node);
+                Ok((self.in_fleet(maker), NextStep::Trip))
+            }
             Stage::Waiting | Stage::Unknown => {
-                let holder = cell.holder().unwrap_or(view.me);
-                let step = match known.inputs(task, block) {
+                let holder = self.in_fleet(cell.holder().unwrap_or(view.me));
+                let step = match inputs {
                     Inputs::All => NextStep::RunAnywhere,
                     _ if self.is_idle(view, holder) => NextStep::Inputs,
                     Inputs::Lead => NextStep::RunAnywhere,
                     Inputs::NoLead => NextStep::RunThere,
                 };
-                (holder, step)
+                Ok((holder, step))
             }
-        };
-        let lane =
-            LaneId { width, ..LaneId::new(Urgency { due, priority, home: known.home }, runtime) };
-        Fate::Pending(Pending { lane, runtime, span: due - known.header.submitted, node, step })
+        }
+    }
+
+    /// This node stands in for one that its fleet file lacks.
+    fn in_fleet(&self, node: NodeId) -> NodeId {
+        if self.fleet().contains(node) { node } else { self.node.cx.me }
+    }
+
+    /// The later repeats of a standing plan are handed out long before they begin.
+    fn may_be_unaware(&self, view: &View<'_>, node: NodeId, known: &Known) -> bool {
+        let is_later = known.plan.def().repeat().is_some_and(|it| it.number > it.first);
+        let age = view.now.saturating_sub(known.header.submitted);
+        !is_later && self.is_away(node) && view.silence(node) + SECOND >= age
     }
 
     /// Only this node and those in contact with it can be known to have nothing to run.

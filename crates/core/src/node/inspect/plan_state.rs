@@ -146,10 +146,12 @@ impl PlanState {
         }
     }
 
-    pub(super) fn runs(
-        &self,
-        tasks: Range<u32>,
-    ) -> impl Iterator<Item = (Range<u32>, Option<&TaskCell>)> {
+    /// The runs of tasks that this node follows.
+    pub(super) fn cells(&self) -> Vec<(Range<u32>, &TaskCell)> {
+        self.runs(self.all()).filter_map(|(tasks, cell)| Some((tasks, cell?))).collect()
+    }
+
+    fn runs(&self, tasks: Range<u32>) -> impl Iterator<Item = (Range<u32>, Option<&TaskCell>)> {
         let mut known = BatchId::covering(self.id, tasks.clone())
             .filter_map(|(batch, tasks)| Some(self.batches.get(&batch.number)?.within(tasks)))
             .flatten()

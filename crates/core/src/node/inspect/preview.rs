@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::outlook::{Subject, Survey};
-use super::{Inspector, Outlook, PlanState};
+use super::outlook::Subject;
+use super::{Inquiry, Inspector, PlanState};
 use crate::ids::PlanId;
 use crate::ledger::Header;
 use crate::ledger::runs::Shared;
@@ -12,15 +12,10 @@ use crate::ledger::task::{TaskCell, Token};
 use crate::node::plans::{Amendment, Known, Loans, Need};
 use crate::plan::Plan;
 
-pub struct Preview {
-    pub outlook: Outlook,
-    /// How many more tasks each other plan would have on time, or fewer.
-    pub others: Vec<(PlanId, f64)>,
-}
-
 impl Inspector<'_> {
-    /// As if the plan were submitted here now. Of a standing plan, that is its first repeat.
-    pub fn preview_plan(&self, plan: Arc<Plan>) -> Option<Preview> {
+    /// Inquiries as things are, and as if the plan were submitted here now. Of a standing plan, that is
+    /// its first repeat.
+    pub fn preview_plan(&self, plan: Arc<Plan>) -> Option<[Inquiry; 2]> {
         let (node, now) = (self.node, self.mission_time());
         let header = Header {
             tasks: plan.task_count(),
@@ -40,49 +35,29 @@ impl Inspector<'_> {
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {
             (block.tasks.clone(), Need { priority: block.urgent_priority, ..Need::NONE })
         }));
-        let mut subjects =
-            vec![Subject { id: None, known: &known, runs, loans: &loans, stuck: &[] }];
-        subjects.extend(self.rivals(None));
-        let preview = self.compare(&subjects, (&self.survey(&subjects[1..]), 0))?;
-        // Nobody has looked for its inputs yet.
-        Some(Preview { outlook: Outlook { awaiting_inputs: 0, ..preview.outlook }, ..preview })
+        let own = Subject { id: None, known: &known, runs, loans: &loans, stuck: &[] };
+        let rivals = self.rivals(None);
+        Some([self.inquire_about(None, &rivals)?, self.inquire_about(Some(&own), &rivals)?])
     }
 
-    /// As if a plan were in this state, which [`PlanState::suppose`] gave. `stuck` are the ranges of
-    /// its stuck tasks before that and after. It also gives the outlook as it is.
+    /// The same for orders, given the plan's state as it is and as [`PlanState::suppose`] leaves it.
+    /// Each comes with the ranges of its stuck tasks.
     pub fn preview_orders(
         &self,
-        state: &PlanState,
-        stuck: [&[Range<u32>]; 2],
-    ) -> Option<(Outlook, Preview)> {
-        let mut subjects = vec![Subject { stuck: stuck[0], ..self.subject(state.id)? }];
-        subjects.extend(self.rivals(Some(state.id)));
-        let before = self.survey(&subjects);
-        let as_it_is = self.outlook_of(&subjects[0], &before)?;
-
-        let runs = state.runs(state.all()).filter_map(|(tasks, cell)| Some((tasks, cell?)));
-        (subjects[0].runs, subjects[0].stuck) = (runs.collect(), stuck[1]);
-        let ordered = subjects[0].runs.iter().filter(|(_, it)| it.orders.is_some() && !it.closed);
+        [before, (state, stuck)]: &[(PlanState, Vec<Range<u32>>); 2],
+    ) -> Option<[Inquiry; 2]> {
+        let runs = state.cells();
+        let ordered = runs.iter().filter(|(_, it)| it.orders.is_some() && !it.closed);
         let amended = ordered.map(|(tasks, cell)| (tasks.clone(), Amendment::of(cell))).collect();
         let (loans, none) =
             (self.node.plans.loans_if(&self.node.cx, state.id, amended), Loans::new());
-        for subject in &mut subjects {
-            subject.loans = subject.id.and_then(|id| loans.get(&id)).unwrap_or(&none);
-        }
-        Some((as_it_is, self.compare(&subjects, (&before, 1))?))
-    }
-
-    /// The subjects after the first were surveyed `before` too, from that place on.
-    fn compare(
-        &self,
-        subjects: &[Subject<'_>],
-        (before, first): (&Survey, usize),
-    ) -> Option<Preview> {
-        let after = self.survey(subjects);
-        let change = |(k, rival): (usize, &Subject<'_>)| {
-            Some((rival.id?, after.still_to_come(1 + k) - before.still_to_come(first + k)))
-        };
-        let others = subjects[1..].iter().enumerate().filter_map(change).collect();
-        Some(Preview { outlook: self.outlook_of(&subjects[0], &after)?, others })
+        let lent = |id: Option<PlanId>| id.and_then(|id| loans.get(&id)).unwrap_or(&none);
+        let own = Subject { runs, loans: lent(Some(state.id)), stuck, ..self.subject(state.id)? };
+        let rivals =
+            self.rivals(Some(state.id)).into_iter().map(|it| Subject { loans: lent(it.id), ..it });
+        Some([
+            self.inquire(&before.0, &before.1)?,
+            self.inquire_about(Some(&own), &Vec::from_iter(rivals))?,
+        ])
     }
 }

@@ -1,0 +1,400 @@
+//! One future, shift by shift: who runs what, and whether it gets home.
+
+use std::collections::BTreeMap;
+
+use corvid_core::ids::NodeId;
+use corvid_core::policy::{Limit, NextStep, View};
+
+use super::cuts::Cuts;
+use super::luck;
+use super::meetings::Meetings;
+use super::weather::Weather;
+use crate::prices::demand::{Group, Weights};
+use crate::prices::market::{BARRED, Market, Rule};
+use crate::prices::ways::Way;
+
+/// The share of slot time that goes to first runs whose results count, and how far from that the
+/// best and the worst future are.
+const USED: f64 = 0.96;
+const USED_SPREAD: f64 = 0.05;
+/// The same share, of the time for which a node has been unheard of.
+const USED_UNHEARD: f64 = 0.75;
+/// Of the tasks whose lead input is not here, this share has it outside its holder's team even so.
+const CLAIMABLE: f64 = 0.04;
+/// The share of a team's contacts that carries inputs out of it, and how much that varies.
+const CARRIED: f64 = 0.33;
+const CARRIED_SPREAD: f64 = 0.5;
+/// Over the best of links, inputs take this share of the time to their deadline to appear and spread.
+const SPREADING: f64 = 0.9;
+/// A way home that has this chance is as good as sure. The rest is for cuts, which are drawn apart.
+const SURE: f64 = 0.85;
+/// Work is run only while its result has this chance of getting home.
+const HOPE: f64 = 0.2;
+
+/// The tasks of one group that one node holds, as far as they fare alike.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holding {
+    pub group: usize,
+    pub node: NodeId,
+    pub unaware: bool,
+    pub step: NextStep,
+}
+
+/// A holding's work, and the bytes that must move for all of it to run elsewhere.
+#[derive(Clone, Copy, Default)]
+pub struct Stock {
+    pub work: f64,
+    pub bytes: f64,
+}
+
+/// What becomes of a holding in one future.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    /// The share that is late for want of slots.
+    pub no_slot: f64,
+    /// The share of the rest that is on time, and why not all is.
+    pub kept: f64,
+    pub cause: Limit,
+}
+
+impl Verdict {
+    pub const LIMITS: [Limit; 5] = [
+        Limit::Unaware,
+        Limit::SilentHolder,
+        Limit::NoWayHome,
+        Limit::Links,
+        Limit::UnforeseenCuts,
+    ];
+}
+
+/// What all futures share.
+pub struct Shop {
+    me: usize,
+    /// For each group: its home, and its worth with the time to its deadline.
+    homes: Vec<NodeId>,
+    bids: Vec<(f64, f64)>,
+    edges: Vec<f64>,
+    /// For each node: its work in a unit of time, and for how long it has been unheard of.
+    rates: Vec<f64>,
+    silences: Vec<f64>,
+    holdings: Vec<(Holding, Stock)>,
+    /// Their places, the soonest due first, and of those the worthiest.
+    by_deadline: Vec<usize>,
+    /// By group, node and shift, the chance of a result that can leave then, if there are no cuts.
+    chances: Vec<Vec<Vec<f64>>>,
+}
+
+/// How far a holding has come in one future. All are amounts of work.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    left: f64,
+    /// The part of that whose inputs are also outside its holder's team.
+    free: f64,
+    on_time: f64,
+    /// In its latest shift there were slots for more of it than could get to them.
+    is_starved: bool,
+}
+
+/// A holding in one company's shift.
+struct Offer {
+    holding: usize,
+    company: usize,
+    /// What will come there in the end, what can run there now, and the part of that which runs in its
+    /// holder's team.
+    coming: f64,
+    work: f64,
+    local: f64,
+}
+
+/// Orders bids by their deadline, and then by their worth.
+fn sooner(a: (f64, f64), b: (f64, f64)) -> std::cmp::Ordering {
+    a.1.total_cmp(&b.1).then(b.0.total_cmp(&a.0))
+}
+
+impl Shop {
+    pub fn new(
+        view: &View<'_>,
+        (groups, weights): (&[Group], &Weights),
+        ways: &[Vec<Way>],
+        edges: Vec<f64>,
+        stocks: BTreeMap<Holding, Stock>,
+    ) -> Self {
+        let rate = |node: NodeId| {
+            let spec = view.fleet.node(node);
+            let slots = match node == view.me {
+                true => view.load.slots,
+                false => view.profile(node).map_or(spec.slots, |profile| profile.slots),
+            };
+            f64::from(slots) * spec.speed
+        };
+        let by_shift = |way: &Way| {
+            edges.windows(2).map(|at| (way.chance(at[0], at[1]) / SURE).min(1.0)).collect()
+        };
+        let bids = Vec::from_iter(groups.iter().map(|it| (weights.on_time(it), it.left(view.now))));
+        // A holding of no work would have no share that is on time.
+        let holdings = Vec::from_iter(
+            stocks
+                .into_iter()
+                .map(|(it, stock)| (it, Stock { work: stock.work.max(1.0), ..stock })),
+        );
+        let mut by_deadline = Vec::from_iter(0..holdings.len());
+        by_deadline.sort_by(|&a, &b| sooner(bids[holdings[a].0.group], bids[holdings[b].0.group]));
+        Self {
+            me: view.me.index(),
+            homes: groups.iter().map(|group| group.urgency.home).collect(),
+            bids,
+            rates: view.fleet.ids().map(rate).collect(),
+            silences: view.fleet.ids().map(|node| view.silence(node) as f64).collect(),
+            holdings,
+            by_deadline,
+            chances: ways.iter().map(|ways| ways.iter().map(by_shift).collect()).collect(),
+            edges,
+        }
+    }
+
+    pub fn place_of(&self, holding: Holding) -> usize {
+        self.holdings.partition_point(|(it, _)| *it < holding)
+    }
+
+    /// A verdict for each holding.
+    pub fn play(&self, meetings: &Meetings, cuts: &Cuts, future: usize) -> Vec<Verdict> {
+        let (weather, nodes) =
+            (Weather::of(meetings, cuts, future, &self.edges, &self.homes), self.rates.len());
+        let used = (USED * (1.0 + USED_SPREAD * (2.0 * luck(future) - 1.0))).min(1.0);
+        let open = |&(Holding { group, node, step, .. }, Stock { work, .. }): &(Holding, Stock)| {
+            match step {
+                NextStep::Trip => Account {
+                    on_time: work * self.arrives(&weather, group, node.index(), 0),
+                    ..Account::default()
+                },
+                NextStep::RunAnywhere => Account { left: work, free: work, ..Account::default() },
+                NextStep::RunThere | NextStep::Inputs => {
+                    Account { left: work, free: work * CLAIMABLE, ..Account::default() }
+                }
+            }
+        };
+        let mut books = Vec::from_iter(self.holdings.iter().map(open));
+        if weather.companies.is_empty() {
+            return self.verdicts(&weather, &books);
+        }
+        let unheard = self.rates.iter().zip(&self.silences);
+        let unheard = Vec::from_iter(unheard.map(|(rate, time)| rate * time * used * USED_UNHEARD));
+        let aware = self.open_in(&books, 0).filter(|&(_, it)| !it.unaware);
+        let offers = Vec::from_iter(aware.map(|(holding, it)| {
+            let work = books[holding].left;
+            Offer {
+                holding,
+                company: cuts.company[it.node.index()],
+                coming: work,
+                work,
+                local: work,
+            }
+        }));
+        self.sell(&weather, &mut books, (0, true), (&cuts.company, &unheard), offers);
+
+        let mut has_heard = vec![false; nodes];
+        for (shift, companies) in weather.companies.iter().enumerate() {
+            let here = companies[self.me];
+            (0..nodes).for_each(|node| has_heard[node] |= companies[node] == here);
+            let length = (self.edges[shift + 1] - self.edges[shift]) * used;
+            let capacities = Vec::from_iter(self.rates.iter().map(|rate| rate * length));
+            self.export(meetings, &mut books, shift, companies, future);
+            let mut of_team = vec![0.0; nodes];
+            meetings.teams.iter().zip(&capacities).for_each(|(&team, it)| of_team[team] += it);
+            let mut held = vec![0.0; nodes * self.bids.len()];
+            let key = |it: &Holding| it.group * nodes + meetings.teams[it.node.index()];
+            self.open_in(&books, shift)
+                .for_each(|(holding, it)| held[key(it)] += books[holding].left);
+            let offers = Vec::from_iter(self.open_in(&books, shift).map(|(holding, it)| {
+                let (node, Account { left, free, .. }) = (it.node.index(), books[holding]);
+                let is_idle = it.unaware && !has_heard[node];
+                let is_lost = is_idle || self.arrives(&weather, it.group, node, shift) < HOPE;
+                let local = left * (of_team[meetings.teams[node]] / held[key(it)]).min(1.0);
+                match is_lost {
+                    true => Offer { holding, company: here, coming: free, work: free, local: 0.0 },
+                    false => Offer {
+                        holding,
+                        company: companies[node],
+                        coming: left,
+                        work: left.min(free + local),
+                        local,
+                    },
+                }
+            }));
+            self.sell(&weather, &mut books, (shift, false), (companies, &capacities), offers);
+        }
+        self.verdicts(&weather, &books)
+    }
+
+    /// The holdings that have work left, and can still be on time.
+    fn open_in(&self, books: &[Account], shift: usize) -> impl Iterator<Item = (usize, &Holding)> {
+        let all = self.holdings.iter().map(|(holding, _)| holding).enumerate();
+        all.filter(move |&(index, it)| {
+            books[index].left > 0.0 && self.bids[it.group].1 > self.edges[shift]
+        })
+    }
+
+    /// Moves inputs out of the teams that are in touch with this node, the soonest due first.
+    fn export(
+        &self,
+        meetings: &Meetings,
+        books: &mut [Account],
+        shift: usize,
+        companies: &[usize],
+        future: usize,
+    ) {
+        let carried = CARRIED * (1.0 + CARRIED_SPREAD * (2.0 * luck(future) - 1.0));
+        let mut volumes = Vec::from_iter(meetings.volumes[shift].iter().map(|it| it * carried));
+        let length = self.edges[shift + 1] - self.edges[shift];
+        for &index in &self.by_deadline {
+            let (Holding { group, node, .. }, Stock { work, bytes }) = self.holdings[index];
+            let (due, account) = (self.bids[group].1, &mut books[index]);
+            if companies[node.index()] == companies[self.me] && due > self.edges[shift] {
+                let volume = &mut volumes[meetings.teams[node.index()]];
+                let wanted = (account.left - account.free).min(work * length / (due * SPREADING));
+                let moved = if bytes > 0.0 { wanted.min(*volume * work / bytes) } else { wanted };
+                *volume = (*volume - moved * bytes / work).max(0.0);
+                account.free += moved;
+            }
+        }
+    }
+
+    /// The chance that a result which is on the node in this shift is on time.
+    fn arrives(&self, weather: &Weather, group: usize, node: usize, shift: usize) -> f64 {
+        let leaves = weather.next_touch(node, self.homes[group], shift);
+        self.chances[group][node].get(leaves).copied().unwrap_or(0.0)
+    }
+
+    /// Sells each company's slot time of one shift, or of the `past`, to what is offered in it.
+    fn sell(
+        &self,
+        weather: &Weather,
+        books: &mut [Account],
+        (shift, past): (usize, bool),
+        (companies, capacities): (&[usize], &[f64]),
+        offers: Vec<Offer>,
+    ) {
+        let mut parties = BTreeMap::<usize, (Vec<usize>, Vec<Offer>)>::new();
+        offers
+            .into_iter()
+            .for_each(|offer| parties.entry(offer.company).or_default().1.push(offer));
+        for (node, company) in companies.iter().enumerate().filter(|&(it, _)| capacities[it] > 0.0)
+        {
+            parties.entry(*company).and_modify(|(nodes, _)| nodes.push(node));
+        }
+        for (nodes, offers) in parties.values() {
+            let [mut coming, mut wanted] = [(); 2].map(|()| vec![0.0; self.bids.len()]);
+            for offer in offers {
+                let group = self.holdings[offer.holding].0.group;
+                coming[group] += offer.coming;
+                wanted[group] += offer.work;
+            }
+            // Nodes go by the forecast, since they cannot tell how long a cut will last.
+            let mut usable = vec![0.0; self.bids.len()];
+            let mut arriving = vec![0.0; self.bids.len()];
+            for group in (0..wanted.len()).filter(|&group| wanted[group] > 0.0) {
+                for &node in nodes {
+                    let hope = self.chances[group][node][shift];
+                    let time = capacities[node] * if hope > HOPE { hope } else { 0.0 };
+                    usable[group] += time;
+                    arriving[group] +=
+                        time * self.arrives(weather, group, node, shift) / hope.max(HOPE);
+                }
+            }
+            let capacity = nodes.iter().map(|&node| capacities[node]).sum::<f64>();
+            let rate = USED * nodes.iter().map(|&node| self.rates[node]).sum::<f64>();
+            let from = if past { -capacity / rate } else { self.edges[shift] };
+            let done = self.share_out((&coming, &wanted), &usable, capacity, (rate, from));
+            for offer in offers {
+                let (group, account) =
+                    (self.holdings[offer.holding].0.group, &mut books[offer.holding]);
+                if done[group] > 0.0 {
+                    let share = (done[group] / wanted[group]).min(1.0);
+                    let work = offer.work * share;
+                    account.is_starved = share == 1.0 && work < account.left;
+                    account.left -= work;
+                    account.free = (account.free - (work - offer.local).max(0.0))
+                        .clamp(0.0, account.left.max(0.0));
+                    account.on_time += work * arriving[group] / usable[group];
+                }
+            }
+        }
+    }
+
+    /// The work of each group that a company does now. What its market has time for comes first, by
+    /// deadline, and then the rest by worth.
+    fn share_out(
+        &self,
+        (coming, wanted): (&[f64], &[f64]),
+        usable: &[f64],
+        mut capacity: f64,
+        (rate, from): (f64, f64),
+    ) -> Vec<f64> {
+        let mut order = Vec::from_iter((0..wanted.len()).filter(|&group| usable[group] > 0.0));
+        order.sort_by(|&a, &b| sooner(self.bids[a], self.bids[b]));
+        let admitted = self.admitted(&order, coming, rate, from);
+        let mut done = vec![0.0; wanted.len()];
+        let mut serve = |group: usize, most: f64| {
+            let work =
+                (most.min(wanted[group]).min(usable[group]) - done[group]).min(capacity).max(0.0);
+            (done[group], capacity) = (done[group] + work, capacity - work);
+        };
+        order.iter().zip(admitted).for_each(|(&group, work)| serve(group, work));
+        order.sort_by(|&a, &b| self.bids[b].0.total_cmp(&self.bids[a].0));
+        order.iter().for_each(|&group| serve(group, wanted[group]));
+        done
+    }
+
+    /// How much of these groups, which are in the order of their deadlines, there is time for.
+    fn admitted(&self, groups: &[usize], wanted: &[f64], rate: f64, from: f64) -> Vec<f64> {
+        let (due, mut sum) = (|group: &usize| self.bids[*group].1, 0.0);
+        let fits = |group: &usize| {
+            sum += wanted[*group];
+            sum <= rate * (due(group) - from)
+        };
+        let mut ends = Vec::from_iter([from].into_iter().chain(groups.iter().map(due)));
+        ends.dedup();
+        if ends.len() <= 2 || groups.iter().all(fits) {
+            return groups.iter().map(|&group| wanted[group]).collect();
+        }
+        let mut market = Market::new(ends.windows(2).map(|at| rate * (at[1] - at[0])));
+        for group in groups {
+            let value = |&end: &f64| if end <= due(group) { self.bids[*group].0 } else { BARRED };
+            market.bid(wanted[*group], ends[1..].iter().map(value));
+        }
+        market.clear(Rule::Best);
+        (0..groups.len())
+            .map(|bid| (1..ends.len()).map(|end| market.sold_to(bid, end - 1)).sum())
+            .collect()
+    }
+
+    fn verdicts(&self, weather: &Weather, books: &[Account]) -> Vec<Verdict> {
+        let all = || self.holdings.iter().zip(books);
+        let trouble = |((holding, _), account): (&(Holding, Stock), &Account)| {
+            let Holding { group, node, unaware, .. } = *holding;
+            let shifts = self.edges[1..].partition_point(|&end| end <= self.bids[group].1);
+            weather
+                .trouble(node.index(), self.homes[group], shifts, unaware)
+                .or(account.is_starved.then_some(Limit::Links))
+        };
+        let troubles = Vec::from_iter(all().map(trouble));
+        // What the holders that have no trouble lose, the others would have lost too.
+        let mut of_the_rest = vec![(0.0, 0.0); self.bids.len()];
+        for (((holding, stock), account), trouble) in all().zip(&troubles) {
+            if trouble.is_none() && holding.step != NextStep::Trip {
+                let (left, work) = &mut of_the_rest[holding.group];
+                (*left, *work) = (*left + account.left, *work + stock.work);
+            }
+        }
+        let verdict = |(((holding, stock), account), trouble): (
+            (&(Holding, Stock), &Account),
+            Option<Limit>,
+        )| {
+            let (left, work): (f64, f64) = of_the_rest[holding.group];
+            let no_slot = (account.left / stock.work).min(left / work.max(1.0));
+            let kept = account.on_time / (stock.work * (1.0 - no_slot)).max(f64::MIN_POSITIVE);
+            Verdict { no_slot, kept, cause: trouble.unwrap_or(Limit::NoWayHome) }
+        };
+        all().zip(troubles).map(verdict).collect()
+    }
+}
