@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
-use smallvec::{SmallVec, smallvec};
 
 use super::Plans;
 use crate::fleet::Role;
@@ -17,22 +16,7 @@ use crate::vault::PackSet;
 /// An input that this many tasks share, beside their own, is spread ahead of need.
 const POPULAR_TASKS: usize = 64;
 
-/// Where a name is an input: the plan, the tasks and the position.
-type Uses = SmallVec<[(PlanId, Range<u32>, u32); 4]>;
-
 impl Plans {
-    pub fn uses_of(&self, name: &str, only: Option<PlanId>) -> Uses {
-        let mut uses = Uses::new();
-        for id in only.map_or_else(|| self.directory.readers(name), |only| smallvec![only]) {
-            if let Some(known) =
-                self.directory.get(&id).filter(|known| !known.open_batches.is_empty())
-            {
-                known.plan.consumers(name, |tasks, position| uses.push((id, tasks, position)));
-            }
-        }
-        uses
-    }
-
     /// Holds back a task whose input is here by name, but not as a copy that it may read.
     pub fn hold_back(&mut self, task: TaskId) {
         if let Some(known) = self.directory.get_mut(&task.plan) {

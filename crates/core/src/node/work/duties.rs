@@ -7,38 +7,16 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 pub use self::arrears::Arrears;
-use super::Work;
 use super::agenda::{Duty, State};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
 use crate::node::access::WorkMut;
-use crate::node::context::{BUSY_TASKS, Context};
-use crate::node::plans::{Inputs, Plans};
+use crate::node::plans::Inputs;
 use crate::node::signals::Signal;
-use crate::plan::Block;
 
 /// A token that has been handed on this often no longer goes to the site of its lead input, which
 /// may have sent it away for lack of room. The input is fetched instead.
 const HOPS_TO_SITE: u32 = 4;
-
-impl Work {
-    pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
-        let kind = cx.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
-        kind.is_some_and(|kind| kind.version == block.kind_version)
-            && block.demand(&cx.fleet).fits(cx.me)
-            && !self.failures.is_resting(&block.kind)
-    }
-
-    /// Whether it has enough work in hand for a pause in its chatter to go unnoticed.
-    pub fn is_busy(&self) -> bool {
-        self.agenda.len() > BUSY_TASKS
-    }
-
-    pub fn is_input_of_duty(&self, plans: &Plans, name: &str) -> bool {
-        let mut uses = plans.uses_of(name, None).into_iter();
-        uses.any(|(plan, tasks, _)| self.agenda.within(plan, tasks).next().is_some())
-    }
-}
 
 impl WorkMut<'_> {
     pub fn review_all_duties(&mut self) {

@@ -1,6 +1,7 @@
 //! Running tasks, and turning their outputs into results.
 
 mod hosts;
+mod load;
 mod measuring;
 mod occupancy;
 mod starting;
@@ -10,7 +11,6 @@ use std::collections::BTreeMap;
 use self::measuring::Measurements;
 use self::occupancy::Occupancy;
 use self::starting::Waiting;
-use super::Work;
 use super::lost_runs::must_run_alone;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
@@ -18,9 +18,8 @@ use crate::ledger::estimates::Factor;
 use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
-use crate::node::context::Context;
 use crate::node::signals::Signal;
-use crate::node::storage::{Storage, Tenant};
+use crate::node::storage::Tenant;
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
 use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
@@ -100,21 +99,6 @@ impl Slots {
 
     pub fn reads(&self, pack: PackId) -> bool {
         self.jobs.values().any(|job| job.packs.binary_search(&pack).is_ok())
-    }
-}
-
-impl Work {
-    pub fn slot_count(&self, cx: &Context) -> u32 {
-        let throttle = self.slots.throttle.filter(|&(_, until)| cx.now < until);
-        throttle.map_or(u32::MAX, |(slots, _)| slots).min(cx.spec().slots)
-    }
-
-    /// Whether this node's own disk keeps it from running tasks. It then offers peers no slots, so
-    /// that its queue goes to them, and goes on trying with whatever is left.
-    pub fn is_stalled(&self, cx: &Context, storage: &Storage) -> bool {
-        let until = self.slots.resting_until + STALL_BEATS * cx.pace.tempo();
-        self.slots.setbacks >= STALL_SETBACKS && cx.now < until
-            || storage.room_for(cx, Tenant::Output) == 0
     }
 }
 

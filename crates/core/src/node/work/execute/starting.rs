@@ -12,8 +12,6 @@ use super::occupancy::Capacity;
 use crate::ids::{JobId, TaskId};
 use crate::needs::Share;
 use crate::node::access::WorkMut;
-use crate::node::context::Context;
-use crate::node::work::Work;
 use crate::node::work::agenda::State;
 use crate::node::work::lost_runs::must_run_alone;
 use crate::policy::{Lane, LaneId, Urgency};
@@ -47,15 +45,6 @@ struct Blocked {
     urgency: Urgency,
     /// In how long it should fit.
     wait: Millis,
-}
-
-impl Work {
-    /// The work at speed 1 that is left of the running jobs.
-    pub fn committed_work(&self, cx: &Context) -> Millis {
-        let left =
-            self.slots.occupancy.occupants(cx.now).map(|(_, it)| it.left * u64::from(it.width));
-        (left.sum::<Millis>() as f64 * cx.spec().speed) as Millis
-    }
 }
 
 impl WorkMut<'_> {

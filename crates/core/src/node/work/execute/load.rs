@@ -1,0 +1,48 @@
+//! What the other components may ask about the work in hand.
+
+use super::{STALL_BEATS, STALL_SETBACKS};
+use crate::node::context::{BUSY_TASKS, Context};
+use crate::node::plans::Plans;
+use crate::node::storage::{Storage, Tenant};
+use crate::node::work::Work;
+use crate::plan::Block;
+use crate::time::Millis;
+
+impl Work {
+    pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
+        let kind = cx.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
+        kind.is_some_and(|kind| kind.version == block.kind_version)
+            && block.demand(&cx.fleet).fits(cx.me)
+            && !self.failures.is_resting(&block.kind)
+    }
+
+    /// Whether it has enough work in hand for a pause in its chatter to go unnoticed.
+    pub fn is_busy(&self) -> bool {
+        self.agenda.len() > BUSY_TASKS
+    }
+
+    pub fn is_input_of_duty(&self, plans: &Plans, name: &str) -> bool {
+        let mut uses = plans.uses_of(name, None).into_iter();
+        uses.any(|(plan, tasks, _)| self.agenda.within(plan, tasks).next().is_some())
+    }
+
+    pub fn slot_count(&self, cx: &Context) -> u32 {
+        let throttle = self.slots.throttle.filter(|&(_, until)| cx.now < until);
+        throttle.map_or(u32::MAX, |(slots, _)| slots).min(cx.spec().slots)
+    }
+
+    /// Whether this node's own disk keeps it from running tasks. It then offers peers no slots, so
+    /// that its queue goes to them, and goes on trying with whatever is left.
+    pub fn is_stalled(&self, cx: &Context, storage: &Storage) -> bool {
+        let until = self.slots.resting_until + STALL_BEATS * cx.pace.tempo();
+        self.slots.setbacks >= STALL_SETBACKS && cx.now < until
+            || storage.room_for(cx, Tenant::Output) == 0
+    }
+
+    /// The work at speed 1 that is left of the running jobs.
+    pub fn committed_work(&self, cx: &Context) -> Millis {
+        let left =
+            self.slots.occupancy.occupants(cx.now).map(|(_, it)| it.left * u64::from(it.width));
+        (left.sum::<Millis>() as f64 * cx.spec().speed) as Millis
+    }
+}
