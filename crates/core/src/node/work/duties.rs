@@ -37,7 +37,6 @@ impl WorkMut<'_> {
     }
 
     pub fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
-        self.weigh_failures(plan, tasks.clone());
         let known = self.plans.get(&plan).filter(|_| !self.plans.standing().is_pending(plan));
         let Some(known) = known else { return };
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();

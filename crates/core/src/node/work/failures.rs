@@ -178,7 +178,7 @@ impl WorkMut<'_> {
     }
 
     /// Takes the blame for a streak, if another node has finished one of these tasks of it.
-    pub(super) fn weigh_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
+    pub fn weigh_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
         let finished = |task| self.cx.has_result(task);
         let Some(task) = self.work.failures.evidence(TaskId::range(plan, tasks), finished) else {
             return;
