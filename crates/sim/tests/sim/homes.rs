@@ -84,6 +84,25 @@ fn one_lander_takes_over_from_a_destroyed_one_and_gathers_what_that_had_announce
 }
 
 #[test]
+fn a_lander_that_meets_the_rovers_takes_over_before_a_witness_that_does_not() -> Outcome {
+    let plan = "[[tasks]]\nname = 'mesh'\nkind = 'work'\ninputs = ['raw/1']\nruntime = '10s'\n\
+                output_size = '1 MB'\ndeadline = '1 sol'";
+    let mut world = Script::new().rovers(4, "64 GB").landers(3).submit("lander-1", plan).start();
+    let [lost, outsider, heir] = world.ids(LANDERS);
+    let basin = Vec::from_iter(nodes(&world).into_iter().filter(|&node| node != outsider));
+    world.connect_all(&basin, FAST);
+    world.connect_all(&[lost, outsider], FAST);
+    world.connect_all(&[heir, outsider], FAST);
+    world.run_for(5 * HOUR)?;
+    world.inject(lost, FaultKind::Destroy);
+    take_frames(&mut world, 1..=1)?;
+    world.run_for(12 * HOUR)?;
+    assert_eq!(homes(&world, outsider), [heir, lost]);
+    assert_eq!(audited(world).on_time, 1);
+    Ok(())
+}
+
+#[test]
 fn a_home_that_returns_leads_again_and_both_have_everything() -> Outcome {
     let mut world = half_done(Script::new(), "lander-1")?;
     let [home, heir, _] = world.ids(LANDERS);

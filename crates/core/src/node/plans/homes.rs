@@ -240,16 +240,23 @@ fn ahead_in_line(
     fleet: &Fleet,
     suspects: &Suspects,
 ) -> impl Iterator<Item = NodeId> {
-    let profiles = header.homes.iter().filter_map(|&home| ledger.profile(home));
-    let met = profiles.flat_map(|profile| &profile.value.neighbours).map(|&(node, _)| node);
-    let close: BTreeSet<_> = met.chain(header.witnesses.iter().copied()).collect();
+    let met = |node| {
+        let neighbours = ledger.profile(node).into_iter().flat_map(|it| &it.value.neighbours);
+        neighbours.map(|&(node, _)| node)
+    };
+    let circle: BTreeSet<_> = header.homes.iter().flat_map(|&home| met(home)).collect();
     let rank = move |node: NodeId| {
         let role = match fleet.role(node) {
             Role::Lander => 0,
             Role::Archive => 1,
             Role::Rover => 2,
         };
-        (!close.contains(&node), role, !header.witnesses.contains(&node), node)
+        let (is_witness, is_met) = (header.witnesses.contains(&node), circle.contains(&node));
+        // A lander of the next basin may be close too, but the results would have no way to it.
+        let is_rover_of_theirs = |it| fleet.role(it) == Role::Rover && circle.contains(&it);
+        let is_outside = !met(node).any(is_rover_of_theirs);
+        (!is_met && !is_witness, role, is_outside, !is_witness, node)
     };
-    fleet.ids().filter(move |&node| !suspects.is_overdue(node) && rank(node) < rank(me))
+    let mine = rank(me);
+    fleet.ids().filter(move |&node| !suspects.is_overdue(node) && rank(node) < mine)
 }
