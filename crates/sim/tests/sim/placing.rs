@@ -101,25 +101,16 @@ fn a_chain_that_does_cross_pays_seconds_for_it() -> Outcome {
 fn a_bid_that_nobody_answers_does_not_hide_where_the_lead_input_is() -> Outcome {
     let inputs = ["raw/lead".to_owned(), "raw/side".into()];
     let plan = block("t", &inputs, "near = 'rover-1'\nnodes = ['rover-{1..2}']");
-    let mut world = Script::new().rovers(4, "64 GB").submit("rover-3", &plan).start();
-    let all @ [holder, bidder, keeper, _] = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
+    let mut world = Script::new().rovers(2, "64 GB").landers(3).submit("lander-1", &plan).start();
+    let all @ [holder, bidder, ..] =
+        world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3"]);
     world.connect_all(&all, FAST);
     world.run_for(10 * MINUTE)?;
-    world.put_now(bidder, "raw/side", 30 * MB)?;
-    world.run_for(10 * MINUTE)?;
-    // The holder makes the lead input, so the answer is left to it. But it loses its disk first.
-    world.cut_all(&all);
+    // The holder makes the lead input, so the answer is left to it. But it has lost that by then.
     world.put_now(holder, "raw/lead", MB)?;
-    world.run_for(SECOND)?;
-    world.inject(holder, FaultKind::Crash { lasting: SECOND });
-    world.run_for(MINUTE)?;
-    world.connect(holder, keeper, FAST);
-    assert!(world.wait_for(HOUR, |world| world.audit().was_saved("raw/lead"))?);
-    world.inject(holder, FaultKind::Wipe { lasting: SECOND });
-    world.cut_all(&all);
-    world.connect_all(&all[1..], FAST);
     world.run_for(HOUR)?;
-    world.connect(holder, bidder, FAST);
+    world.inject(holder, FaultKind::Wipe { lasting: 10 * MINUTE });
+    world.put_now(bidder, "raw/side", 30 * MB)?;
     assert!(world.wait_for(48 * HOUR, |world| world.audit().is_final("t"))?);
     audited(world);
     Ok(())

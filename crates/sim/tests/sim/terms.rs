@@ -257,14 +257,15 @@ fn a_rover_that_chooses_its_own_witnesses_leaves_out_one_that_is_overdue() -> Ou
 
 #[test]
 fn a_proposer_asks_again_at_once_when_a_distant_member_turns_out_to_have_restarted() -> Outcome {
-    let (mut world, home) = fleet(3, 1, "");
-    let chain @ [_, near, far, lost] = world.ids(["lander-1", "rover-1", "rover-2", "rover-3"]);
-    world.cut_all(&chain);
+    let mut world = Script::new().rovers(3, "1 GB").landers(1).submit("lander-1", &plan(2)).start();
+    let chain @ [home, near, far, lost] = world.ids(["lander-1", "rover-1", "rover-2", "rover-3"]);
     chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
-    world.run_for(3 * HOUR)?;
+    assert!(accepts(&mut world, home, 1, HOUR));
     world.inject(lost, FaultKind::Destroy);
-    [near, far].into_iter().for_each(|node| world.inject(node, RESTART));
-    world.run_for(MINUTE)?;
+    world.run_for(10 * SECOND)?;
+    world.inject(near, RESTART);
+    world.inject(far, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * MINUTE)?;
     assert!(accepts(&mut world, home, 2, 10 * MINUTE));
     audited(world);
     Ok(())
