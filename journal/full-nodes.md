@@ -116,3 +116,54 @@ ended with 390 MB that it could not delete, against 170 MB, and refused its own 
 Where the way out was poor, the last rover evicted one waiting pack for the next, and was sent each again at every chore.
 Three 1 GB rovers moved 1.4 GB an hour that way. A sender now waits two hours, and the cache sent across that jam fell from
 16.0 to 3.5 GB. Refusing to evict such cache was set aside: two rovers that are full of packs bound opposite ways would jam again.
+
+## Raw data displaces all that can be had again
+
+One history check in six had a rover refuse a put beside a spare copy, and its record was not kept. Thirty-six more runs of that
+node, four with the same seed, did not show it again. So the cause is inferred from the code, which had three ways to it. A put could not take
+the room of a pack that was arriving, of a copy that a running task had opened, or of a result whose notice had yet to leave. The check counts all
+three as free, and a small spare copy beside them stays, since deleting it would not make the room. Each now has a test.
+
+| what held the room | what happens now | what was set aside |
+| --- | --- | --- |
+| An arriving pack | The fetch is stopped, which drivers can now do. Its entry stays until the driver answers | Dropping it at once: a late answer could be taken for that of the next fetch, and shelve a pack with no bytes |
+| A task's input | It is deleted, and the task goes on, since the driver opened it at the start | Stopping the task, which frees nothing more |
+| A result about to be announced | The notice is taken back, and the pack is asked for again | Having the daemon take a step first: the simulator would not test it |
+
+The check can still blame a right node. It measures the disk after the refusal, and leaves logs and second runs out of the duty.
+
+## Results that nobody announced
+
+A home asked again for a result that it had evicted before acceptance, and a `deliver` node did not. One of those 36 runs met that. Now every node that
+awaits the result asks. One that is not a home compares no runs, so its copy comes back only into free room until the task is accepted.
+
+A maker that delivers to itself is left off the pack's label, so that such results share packs with the rest. Putting it on the label would add an arrival to
+the cell of most packs. So it reports only if it evicts the pack too early, and is an addressee from then on. A maker that is wiped in that time still does not get it back.
+
+**A first version of the test passed without the fix.** It crashed the rover in the instant of the put, which undid the eviction.
+
+## Reading a plan that is larger than its home
+
+An announced result stays for ten minutes. On a home with 40 MB, `get --plan` therefore got 36 of 100 results of 1 MB in its 40 s. Options, of which only the last was built:
+
+- **End the ten minutes when the result has been read.** It is the simplest, but a second client that follows the feed was promised them.
+- **Stream the bytes through from a peer.** It needs no room, but it is a second transfer path, and works only while a link is up.
+- **Lend one pack at a time, without announcing it.** No promise changes. The pack crosses the link twice, and a turn holds 12 MB less.
+
+The home fetches a lent pack on its own, from the peer that it had turned away, since that peer would offer it again only at its next chores.
+On real processes, one run each:
+
+| | results in 40 s | time for all |
+| --- | --: | --: |
+| before | 36 | |
+| loans | 35 | |
+| and the home's own tasks leave the gap too | 100 | 33 s |
+| and arriving results count against the gap, and `get` asks again at once after progress | 100 | 5.9 s |
+
+**Wrong guess:** that only arrivals fill a home. Its own tasks did too. One loan at a time costs a round trip a pack, which will be slow on a far link.
+
+## The room for results held up raw data
+
+A home keeps up to half of its disk for results that may never come. With one small lander, raw data then stayed unsaved for the whole `silence`,
+and rovers filled until they refused more. Raw data may now take that room on a node of a higher role once it has had one copy for two hours, or its keeper
+has no room for guests. The home hands such copies back when a peer has room. Rovers are left out, because that tenant also displaces their inputs.

@@ -482,3 +482,12 @@ the same node, and [neither had a violation](past-runs-at-scale.md#the-history-c
 
 The manual's runs of 12 nodes are of the node at 3eb7881, and its run of 1,000 nodes is of 4f01277. The check itself is of
 c0276b6 in `run`, of 157fbee with seed 2, and of 083347e on the 12 machines.
+
+## Polls that took too long
+
+The node at 70231b3 was run 36 times on machines of 8 cores that also ran simulations. The 12 runs that had a machine each were clean. Of the 24
+that ran in pairs, six failed: four on `group`, two on `saved`, and one of them also on `finishes`, which was [the node's fault](full-nodes.md#results-that-nobody-announced).
+
+In five of the six, one violation was traced in the nodes' event logs. Each item was on a second node within two seconds. The fault was the recorder's. A poll asked for
+some 150 plans in turn, each answer waited for a commit, and a poll of over ten seconds was dropped. So no lander was listed for up to 100 s, while rovers
+evicted what they had saved. A poll now asks for 16 plans at once. No checker changed. A dropped poll still leaves no trace in the record.

@@ -40,6 +40,10 @@ review is spread over steps. A ready task still takes memory on its holder, abou
 With 70,000 inputs the cost grows faster than the inputs again, though not in this code. The rover that gathers is over
 its limit of cached items, and searches its whole shelf for one that it does not need.
 
+That could not be shown again at 70231b3. On four linked rovers, a gather of 17,500, 70,000 and 200,000 results took 2.9, 11 and 20 s of
+CPU (simulated, one run each, on a busy machine). With the gather on a rover that is not the home, 17,500 and 70,000 took 2.8 and 6.9 s.
+The search was in none of the profiles' first ten entries, so it was left as it is. A gather of raw data was not tried.
+
 ## The order of inputs
 
 A token followed the first input. With 1 kB first and 16 MB second, on different rovers, 60 of 500 tasks were on time
