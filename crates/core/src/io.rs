@@ -89,7 +89,7 @@ pub enum Event {
         index: u32,
         bytes: Staged,
     },
-    /// A client has opened this dataset. The node needs to know only if its pack is
+    /// A client has opened this dataset, or was refused it. The node needs to know only if it is
     /// [on loan](crate::node::inspect::Inspector::is_on_loan).
     Read(NameKey),
     /// A pack's bytes are missing, or do not match its manifest.

@@ -46,4 +46,9 @@ fn results_that_outgrow_their_home_are_read_at_once_and_the_announced_ones_stay(
     let here = basin.run("home", "ls t/ --json").exits(0).names();
     assert!(here.len() < 40, "{here:?}");
     assert!(feed.events.iter().all(|event| here.contains(&event.name)), "{here:?}");
+
+    // They can be had again, and one that is refused holds up no other.
+    basin.run("home", "withdraw p --prefix t/9 --reason dust").exits(0);
+    let again = basin.run("home", "get --plan p -o again --timeout 40s --json").exits(1).json();
+    assert_eq!([&again["accepted"], &again["withdrawn"], &again["elsewhere"]], [89, 11, 0]);
 }

@@ -33,10 +33,9 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
     extract::check_names(std::slice::from_ref(&query.name))?;
     let handle = api.handle.clone();
     let opened = api.inspect(move |node| {
+        note_read(&handle, node, &query.name);
         let (content, extent) = admit(node, &query)?;
-        let chunks = Box::pin(handle.read(extent)?);
-        note_opened(&handle, node, &query.name, extent);
-        Ok::<_, Refused>((content, chunks))
+        Ok::<_, Refused>((content, Box::pin(handle.read(extent)?)))
     });
     let (content, mut chunks) = opened.await??;
     // Most datasets are one chunk, so their damage can still be told in words.
@@ -77,13 +76,13 @@ pub async fn read_batch(
         let turn = api.inspect(move |node| {
             let open = |name| {
                 let query = GetQuery { name, hash: None, withdrawn, stale };
-                let (content, extent) = admit(node, &query)?;
+                let note_read = || note_read(&handle, node, &query.name);
+                let (content, extent) = admit(node, &query).inspect_err(|_| note_read())?;
                 let too_large =
                     || refuse(Code::TooLarge, format!("{} does not fit in this batch", query.name));
                 room = room.checked_sub(content.size).ok_or_else(too_large)?;
-                let reader = handle.store().read(extent)?;
-                note_opened(&handle, node, &query.name, extent);
-                Ok((content, reader))
+                note_read();
+                Ok((content, handle.store().read(extent)?))
             };
             (names.into_iter().map(open).collect::<Vec<Result<_>>>(), room)
         });
@@ -108,10 +107,12 @@ pub async fn read_batch(
     Ok(([(header::CONTENT_TYPE, frames::MEDIA_TYPE)], body.await).into_response())
 }
 
-/// An open reader keeps its bytes, so a pack on loan can make way for the next at once.
-fn note_opened(handle: &Handle, node: &Inspector, name: &str, extent: Extent) {
-    if node.is_on_loan(extent.pack) {
-        handle.tell(Event::Read(NameKey::of(name)));
+/// Lets a pack on loan make way for the next. The node hears of it after this query, by when the
+/// reader is open, and that keeps its bytes.
+fn note_read(handle: &Handle, node: &Inspector, name: &str) {
+    let name = NameKey::of(name);
+    if node.is_on_loan(name) {
+        handle.tell(Event::Read(name));
     }
 }
 

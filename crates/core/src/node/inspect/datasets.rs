@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 
 use super::Inspector;
-use crate::ids::{NameKey, NodeId, PackId, TaskId};
+use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::copies::CopyToken;
 use crate::ledger::task::{Marks, Withdrawal};
 use crate::node::names::Unreadable;
@@ -165,9 +165,10 @@ impl<'a> Inspector<'a> {
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 
-    /// Whether the pack is here only until clients have read what they asked for.
-    pub fn is_on_loan(&self, pack: PackId) -> bool {
-        self.node.storage.loans().is_lent(pack)
+    /// Whether the dataset is here only until a client has read it.
+    pub fn is_on_loan(&self, name: NameKey) -> bool {
+        let storage = &self.node.storage;
+        storage.loans().kept_for(name).is_some_and(|pack| storage.shelf().has(pack))
     }
 
     /// The withdrawal of this result, or of one that it was built on.

@@ -74,9 +74,9 @@ impl Requests {
         self.by_name.get(&name).is_some_and(|nodes| nodes.contains(&by))
     }
 
-    /// Whether this node is asked to fetch the name, as opposed to needing it for a task or a pin.
-    pub fn is_asked_for(&self, name: NameKey) -> bool {
-        self.fetches.contains_key(&name)
+    /// Until when this node is asked to fetch the name, as opposed to needing it for a task or a pin.
+    pub fn asked_until(&self, name: NameKey) -> Option<Millis> {
+        self.fetches.get(&name).copied()
     }
 
     pub fn wanters(&self, pack: PackId) -> &[NodeId] {

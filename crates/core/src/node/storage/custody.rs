@@ -94,7 +94,7 @@ impl StorageMut<'_> {
         let (pack, items) = (manifest.id, manifest.items.len());
         let bytes = self.cx.full_size(manifest.size());
         self.storage.releases.consider(&manifest);
-        self.storage.loans.forget(pack);
+        self.storage.loans.note_shelved(pack);
         self.cx.signal(Signal::PackShelved(pack));
         if self.is_bound_here(&manifest) {
             let results = manifest.items.iter().filter_map(|item| item.lineage());

@@ -76,9 +76,6 @@ impl StorageMut<'_> {
         let busy = self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.from.is_some());
         let well_formed = (1..=PACK_ITEMS).contains(&manifest.items.len());
         let released = self.cx.ledger.pack(pack).is_some_and(|cell| cell.released);
-        if released {
-            self.storage.loans.forget(pack);
-        }
         if busy && self.take_over_fetch(source, pack) {
             return;
         } else if busy || released || !well_formed {

@@ -5,6 +5,7 @@
 //! *gap* on the disk, where one pack at a time is on *loan*: it is not announced, and goes once it has
 //! been read. Its keepers then still owe it to this node, and its turn comes later.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::eviction::TIME_TO_READ;
@@ -21,6 +22,8 @@ const GAP_BYTES: u64 = 12_000_000;
 const GAP_SHARE: u64 = 4;
 /// The manifests of this many items are remembered. Peers offer the other packs again.
 const WAITING_ITEMS: usize = 50_000;
+/// A loan that lies unread holds up a later request for only this long. Its client may have gone.
+const TIME_TO_BEGIN: Millis = MINUTE;
 /// The pause after a loan that could not be had. It doubles, since the gap may never be large enough.
 const FIRST_PAUSE: Millis = SECOND / 4;
 const LONGEST_PAUSE: Millis = 10 * MINUTE;
@@ -41,6 +44,8 @@ struct Loan {
     pack: PackId,
     /// The names in it that were asked for, and have yet to be read.
     unread: BTreeSet<NameKey>,
+    /// How long after its arrival it ends all the same.
+    life: Millis,
 }
 
 impl Loans {
@@ -48,8 +53,19 @@ impl Loans {
         self.loan.as_ref().is_some_and(|loan| loan.pack == pack)
     }
 
-    /// Takes a pack off the waiting list.
-    pub fn forget(&mut self, pack: PackId) {
+    /// The pack on loan, if it was asked for by this name and has yet to be read by it.
+    pub fn kept_for(&self, name: NameKey) -> Option<PackId> {
+        self.loan.as_ref().filter(|loan| loan.unread.contains(&name)).map(|loan| loan.pack)
+    }
+
+    /// One that is only lent goes on waiting for its turn, and may be asked for again.
+    pub fn note_shelved(&mut self, pack: PackId) {
+        if !self.is_lent(pack) {
+            self.forget(pack);
+        }
+    }
+
+    fn forget(&mut self, pack: PackId) {
         self.waiting_items -= self.waiting.remove(&pack).map_or(0, |(_, it)| it.items.len());
     }
 
@@ -93,7 +109,18 @@ impl StorageMut<'_> {
 
     /// Call when a client has asked for datasets.
     pub fn review_loans(&mut self) {
+        self.storage.loans.loan.iter_mut().for_each(|loan| loan.life = TIME_TO_BEGIN);
         self.storage.loans.look_now(self.cx.now);
+    }
+
+    /// A peer that comes back offers its packs again.
+    pub(super) fn forget_stale_offers(&mut self) {
+        let stale = self.storage.loans.waiting.iter().filter(|&(&pack, (source, _))| {
+            !self.transport.peers().contains_key(&source.peer)
+                || self.cx.ledger.pack(pack).is_none_or(|cell| cell.released)
+        });
+        let stale: Vec<_> = stale.map(|(&pack, _)| pack).collect();
+        stale.into_iter().for_each(|pack| self.storage.loans.forget(pack));
     }
 
     pub fn note_read_by_client(&mut self, name: NameKey) {
@@ -113,7 +140,7 @@ impl StorageMut<'_> {
 
     fn asked_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
         let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
-        names.filter(|&name| self.names.requests().is_asked_for(name))
+        names.filter(|&name| self.names.requests().asked_until(name).is_some())
     }
 
     fn is_arriving(&self, pack: PackId) -> bool {
@@ -122,31 +149,35 @@ impl StorageMut<'_> {
 
     fn lend(&mut self) {
         self.storage.loans.look_at = None;
-        let asked = self.storage.loans.waiting.values().filter(|(source, manifest)| {
+        let at_hand = self.storage.loans.waiting.values().filter(|(source, manifest)| {
             self.transport.peers().contains_key(&source.peer)
                 && !self.is_arriving(manifest.id)
-                && self.asked_names(manifest).next().is_some()
+                && !self.storage.shelf.has(manifest.id)
         });
-        // The smallest is the likeliest to fit.
-        let Some((source, manifest)) = asked.min_by_key(|(_, it)| it.size()).cloned() else {
-            return;
-        };
+        // The latest request is the likeliest to have a client waiting, and the smallest pack to fit.
+        let ranked = at_hand.filter_map(|offer @ (_, manifest)| {
+            let asked = self.asked_names(manifest);
+            let latest = asked.filter_map(|name| self.names.requests().asked_until(name)).max()?;
+            Some(((latest, Reverse(manifest.size())), offer))
+        });
+        let Some((_, offer)) = ranked.max_by_key(|&(rank, _)| rank) else { return };
+        let (source, manifest) = offer.clone();
         let (pack, unread) = (manifest.id, self.asked_names(&manifest).collect());
-        self.storage.loans.loan = Some(Loan { pack, unread });
+        self.storage.loans.loan = Some(Loan { pack, unread, life: TIME_TO_READ });
         self.take_up(source, manifest);
         self.end_loan_in_time();
     }
 
     fn end_loan_in_time(&mut self) {
-        let Some(Loan { pack, unread }) = &self.storage.loans.loan else { return };
-        let (pack, is_read) = (*pack, unread.is_empty());
+        let Some(Loan { pack, ref unread, life }) = self.storage.loans.loan else { return };
+        let is_read = unread.is_empty();
         let Some(stored) = self.storage.shelf.get(pack) else {
             if !self.is_arriving(pack) {
                 self.storage.loans.put_off(self.cx.now);
             }
             return;
         };
-        if !is_read && !self.cx.is_due(stored.usage.arrived + TIME_TO_READ) {
+        if !is_read && !self.cx.is_due(stored.usage.arrived + life) {
             return;
         }
         let (manifest, may_go) = (stored.manifest.clone(), stored.spare && !self.is_pinned(stored));
@@ -156,6 +187,7 @@ impl StorageMut<'_> {
             self.evict(pack);
         } else {
             // It has to stay, so it has its turn now.
+            self.storage.loans.forget(pack);
             let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
             names.for_each(|name| self.cx.signal(Signal::OutputFound(name)));
             self.review_pack(pack, false);

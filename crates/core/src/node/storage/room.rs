@@ -222,6 +222,7 @@ impl StorageMut<'_> {
             self.storage.custody.popular.clear();
         }
         self.drop_needless_partials();
+        self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();
         self.let_go();
