@@ -194,6 +194,9 @@ pub struct Plan {
     table: Option<Table>,
     /// Of its outputs and its inputs, made on first use.
     outlines: OnceLock<[Outline; 2]>,
+    /// Where each block ends, made on first use. A search of the blocks themselves reads a line of
+    /// the processor's cache at every step.
+    ends: OnceLock<Box<[u32]>>,
 }
 
 impl Plan {
@@ -214,9 +217,9 @@ impl Plan {
             block.inputs.iter().zip(0..).map(move |((_, input), slot)| (input, (k, slot)))
         }));
         let nodes = fleet.ids().map(|id| (fleet.node(id).name.clone(), id)).collect();
-        let (needs, table, outlines) = Default::default();
+        let (needs, table, outlines, ends) = Default::default();
         let mut plan =
-            Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines };
+            Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines, ends };
         plan.needs = Needs::find(&plan)?;
         plan.spread_urgency();
         Ok(plan)
@@ -288,7 +291,8 @@ impl Plan {
 
     /// The position in [`blocks`](Self::blocks) of the task's block.
     pub fn block_index(&self, task: u32) -> usize {
-        self.blocks.partition_point(|block| block.tasks.end <= task)
+        let ends = || self.blocks.iter().map(|block| block.tasks.end).collect();
+        self.ends.get_or_init(ends).partition_point(|&end| end <= task)
     }
 
     pub fn block(&self, task: u32) -> &Block {

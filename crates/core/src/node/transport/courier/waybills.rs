@@ -20,6 +20,8 @@ type Stakes = SmallVec<[Stake; 1]>;
 pub struct Waybills {
     /// The latest heard of is last. They may have deleted their copies since.
     holders: FxHashMap<PackId, Holders>,
+    /// How many packs had holders when those that no longer travel were last forgotten.
+    travelling: usize,
     /// Worked out when first asked for, and again after each round of chores.
     results: RefCell<FxHashMap<PackId, Stakes>>,
     readers: RefCell<FxHashMap<PackId, Stakes>>,
@@ -49,7 +51,11 @@ impl Waybills {
 
     /// Forgets the packs that no longer travel, and what may have changed about the others.
     pub fn renew(&mut self, travels: impl Fn(PackId) -> bool) {
-        self.holders.retain(|&pack, _| travels(pack));
+        // A backlog is gone through only once enough has been added to pay for that.
+        if self.holders.len() > self.travelling + self.travelling / 4 {
+            self.holders.retain(|&pack, _| travels(pack));
+            self.travelling = self.holders.len();
+        }
         self.results.get_mut().clear();
         self.readers.get_mut().clear();
     }
