@@ -191,7 +191,9 @@ impl<T> Gate<T> {
                 parcel.shards().iter().map(|&(key, _)| self.step_of_shard(key)).max().unwrap_or(0)
             }
             Message::Consign { manifest, .. } => self.step_of_pack(manifest.id),
-            Message::Receipt { pack, .. } => self.step_of_pack(*pack),
+            Message::Entrust { pack, .. } | Message::Receipt { pack, .. } => {
+                self.step_of_pack(*pack)
+            }
             _ => self.written(),
         }
     }

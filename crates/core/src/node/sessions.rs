@@ -4,7 +4,7 @@ use super::Node;
 use super::storage::Source;
 use crate::ids::NodeId;
 use crate::sync::SyncMessage;
-use crate::wire::Message;
+use crate::wire::{Message, Outcome};
 
 impl Node {
     pub(super) fn link_up(&mut self, peer: NodeId) {
@@ -65,6 +65,15 @@ impl Node {
                     manifest,
                     cell,
                 )
+            }
+            Message::Entrust { pack, cell, holders } => {
+                self.transport_mut().hear_of_holders(pack, from, &holders);
+                let source = Source { peer: from, custody: true, repair: false, rank: 0 };
+                match self.storage.shelf().get(pack).map(|stored| stored.manifest.clone()) {
+                    Some(manifest) => self.storage_mut().consigned(source, manifest, cell),
+                    // It has been evicted since, and the peer will ask about it again.
+                    None => self.cx.send(from, Message::Receipt { pack, outcome: Outcome::NotNow }),
+                }
             }
             Message::Receipt { pack, outcome } => {
                 if self.transport_mut().receipted(from, pack, outcome) {

@@ -68,6 +68,12 @@ pub enum Message {
         /// Other nodes that are believed to have the pack.
         holders: Vec<NodeId>,
     },
+    /// Consigns a pack that the receiver is known to have, and so only asks it to take a token.
+    Entrust {
+        pack: PackId,
+        cell: PackCell,
+        holders: Vec<NodeId>,
+    },
     /// Ends a consignment.
     Receipt {
         pack: PackId,
@@ -146,7 +152,7 @@ impl Message {
             Self::Sync(_) => "facts",
             Self::Status { .. } | Self::Handed(_) => "status",
             Self::Offer(_) | Self::Lacks(_) | Self::Receipt { .. } => "offers",
-            Self::Consign { .. } => "manifests",
+            Self::Consign { .. } | Self::Entrust { .. } => "manifests",
         }
     }
 }

@@ -236,6 +236,11 @@ impl TransportMut<'_> {
             self.work.earmarks().get(&to).and_then(|it| it.waiting_for(pack)).map(|(it, tasks)| {
                 Stake { node: to, due: it.due, priority: it.priority, tasks, work: 0 }
             });
+        // Readers only set a pack's rank. A popular one has a whole plan's, and most peers have it.
+        let popular = self.storage.custody().popular.contains(&pack);
+        let is_ranked = !popular || peer.courier.known_to_lack(pack) || wanted_by.contains(&to);
+        let readers =
+            if is_ranked { self.readers_in(&stored.manifest) } else { Default::default() };
         let cargo = Cargo {
             pack,
             label,
@@ -250,10 +255,10 @@ impl TransportMut<'_> {
             direct: direct_until.is_some(),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
-            popular: self.storage.custody().popular.contains(&pack),
+            popular,
             earmarked,
             results: &results,
-            readers: &self.readers_in(&stored.manifest),
+            readers: &readers,
             holders: &holders,
             link: self.summary().link(to)?,
         };
@@ -381,6 +386,10 @@ impl TransportMut<'_> {
             peer.courier.window.send(pack, stored.usage.bytes, rank, self.cx.now);
             let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
+            if peer.courier.known_to_have(pack) {
+                self.cx.send(to, Message::Entrust { pack, cell, holders });
+                continue;
+            }
             let repair = self.goes_before_results(to, stored, &cell);
             self.cx.send(to, Message::Consign { manifest, cell, custody, repair, rank, holders });
         }
@@ -431,6 +440,9 @@ impl TransportMut<'_> {
     pub fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
         let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return };
         for (pack, &lacks) in courier.answered(lacks).into_iter().zip(lacks) {
+            if lacks && self.storage.custody().popular.contains(&pack) {
+                courier.consider(pack);
+            }
             match lacks {
                 true => self.transport.shipping.waybills.remove_holder(pack, from),
                 false => self.transport.shipping.waybills.add_holder(pack, from),

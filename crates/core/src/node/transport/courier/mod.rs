@@ -81,6 +81,10 @@ impl Courier {
         matches!(self.stock.get(&pack), Some(Stock::Has | Stock::Receipted))
     }
 
+    pub fn known_to_lack(&self, pack: PackId) -> bool {
+        self.stock.get(&pack) == Some(&Stock::Lacks)
+    }
+
     pub fn has_declined(&self, pack: PackId) -> bool {
         self.stock.get(&pack) == Some(&Stock::Declined)
     }
