@@ -42,7 +42,8 @@ its limit of cached items, and searches its whole shelf for one that it does not
 
 That could not be shown again at 70231b3. On four linked rovers, a gather of 17,500, 70,000 and 200,000 results took 2.9, 11 and 20 s of
 CPU (simulated, one run each, on a busy machine). With the gather on a rover that is not the home, 17,500 and 70,000 took 2.8 and 6.9 s.
-The search was in none of the profiles' first ten entries, so it was left as it is. A gather of raw data was not tried.
+The search was in none of the profiles' first ten entries, so it was left as it is. Gathers of 20,000 and 80,000 raw items took 7.3 and 28 s.
+One of 200,000 was stopped after 44 s.
 
 ## The order of inputs
 
