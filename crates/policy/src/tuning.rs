@@ -76,8 +76,9 @@ pub struct Tuning {
     pub pick: Choice,
     pub share: Choice,
     pub claims: Claims,
-    /// A unit of work is worth this many times as much as one of the next lower priority. At 2, high
-    /// priorities gain 0.7% when slots are short, and all tasks together lose 3%: see journal/prices.md.
+    /// A task is worth this many times as much as one of the next lower priority, on a slot and on a
+    /// link. At 2, high priorities gain 0.7% when slots are short, and all tasks together lose 3%: see
+    /// journal/prices.md.
     /// Raise it where one task of a higher priority matters more than ten of a lower.
     pub priority_step: f64,
     pub cache: Cache,

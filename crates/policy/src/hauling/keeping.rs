@@ -153,7 +153,7 @@ fn is_nearly_full(view: &View<'_>) -> bool {
 }
 
 /// Back-pressure: the duty passes to an equal that will be rid of it much sooner, or that has room
-/// when this node has none.
+/// when this node has none. A node that is about to drain spares the links a hop to an equal.
 fn is_better_keeper(
     tuning: &Tuning,
     routes: &mut Routes,
@@ -163,6 +163,7 @@ fn is_better_keeper(
     cargo: &Cargo<'_>,
 ) -> bool {
     let (mine, my_room) = (view.role(view.me), view.load.room_bytes);
+    let is_stranded = routes.stranded(view);
     let mut drain_time = |node: NodeId, load: &Load| {
         let delay = routes.delay(view, node, Target::Above(mine)) as f64;
         delay * (1.0 + load.undrained_bytes as f64 / BACKLOG_BYTES)
@@ -172,7 +173,9 @@ fn is_better_keeper(
     let storage = view.fleet.node(view.me).storage_bytes;
     let is_pressed = eagerly || view.load.undrained_bytes > storage / PRESSED_SHARE;
     let margin = if is_pressed { MUCH_SOONER } else { FAR_SOONER };
-    let sooner = (is_pressed || cargo.waited > view.fleet.silence / SOONER_SHARE)
+    // In a cut the mean waits mislead: a peer with a way out would have brought news.
+    let is_overdue = cargo.waited > view.fleet.silence / SOONER_SHARE && !is_stranded;
+    let sooner = (is_pressed || is_overdue)
         && !landed
         && drain_time(peer, load) * margin < drain_time(view.me, &view.load);
     // Along a chain of nearly full nodes none has much more room than the next, and all would wait.
@@ -184,14 +187,17 @@ fn is_better_keeper(
     let maker = cargo.cell.top.iter().find(|token| token.number == 0).map(|token| token.node);
     let is_due = match maker.map(|maker| maker == view.me) {
         None => false,
-        Some(is_maker) if eagerly => is_maker && routes.stranded(view),
+        Some(is_maker) if eagerly => is_maker && is_stranded,
         // The other keeper gives the maker time to do it.
         Some(is_maker) => {
             let patience = view.fleet.silence / THIRD_SHARE;
             !landed && cargo.waited > patience + if is_maker { 0 } else { patience / 4 }
         }
     };
-    sooner || roomier || is_due && load.room_bytes > my_room / 2
+    // Each pack has two keepers, so each need drain only half of what it keeps.
+    let drains_soon =
+        !is_pressed && routes.foreseen_drain_bytes(view) > view.load.undrained_bytes / 2;
+    roomier || !drains_soon && (sooner || is_due && load.room_bytes > my_room / 2)
 }
 
 /// Full rovers between two landers can each need the other's room. But a saved pack needs no room

@@ -21,10 +21,8 @@ use crate::tuning::Tuning;
 
 /// An input is at stake if it gains each task this much: as much as one future's rescue.
 const AT_STAKE: f64 = 1.0 / FUTURES as f64;
-/// Where priority is not strict, one step of it is worth this many times the gain.
-const PRIORITY_STEP: f64 = 1.25;
 /// Earmarked work could also be done here, so it gains only this share of the time saved.
-const PROMISED_SHARE: f64 = 0.25;
+const EARMARKED_SHARE: f64 = 0.25;
 /// A destination is taken to be there while it is missed for under this share of the `silence`.
 const MISSED_SHARE: u64 = 48;
 /// A contact is long if it will last for this share of a task's time.
@@ -36,6 +34,10 @@ const RELAYED_SHARE: f64 = 0.5;
 /// Nothing is relayed towards a node that asked for it and is unheard of for this share of the
 /// fleet's `silence`.
 const WANT_SHARE: u64 = 8;
+/// A wait that is unknown, or longer, is taken to be this share of the fleet's `silence`.
+const UNKNOWN_WAIT_SHARE: u64 = 16;
+/// A node that has not asked for a shared input is too far to count if its share is less than this.
+const LEAST_SHARE: f64 = 0.05;
 /// A popular pack is spread only to peers with room for this many of its size.
 const POPULAR_ROOM: u64 = 20;
 
@@ -88,6 +90,14 @@ struct Gain {
 impl Gain {
     fn of(stake: Stake, each: f64) -> Self {
         Self { stake, each, is_decisive: each >= AT_STAKE }
+    }
+
+    /// An input comes this much `time` sooner, with a chance of `share`. `None` if that is too late.
+    fn sooner(view: &View<'_>, stake: Stake, share: f64, time: Millis) -> Option<Self> {
+        let left = stake.due.checked_sub(view.now).filter(|&left| left > 0)?;
+        let slots = view.fleet.nodes.get(stake.node.index()).map_or(1, |spec| spec.slots.max(1));
+        let slack = left.saturating_sub(stake.work / u64::from(slots));
+        Some(Self::of(stake, share * (time as f64 / slack.max(1) as f64).min(1.0)))
     }
 }
 
@@ -176,28 +186,28 @@ impl Question<'_> {
 
     /// The worth of the pack to the tasks that wait for it on the peer, or beyond it.
     fn as_input(&mut self) -> Option<Rank> {
-        let Self { view, peer, cargo, load, .. } = *self;
+        let Self { view, peer, cargo, .. } = *self;
+        let spreads = self.spreads();
         let (mut gains, mut is_asked) = (Vec::new(), false);
-        let has_room = cargo.popular && cargo.bytes < load.room_bytes / POPULAR_ROOM;
-        let unasked = Some(&peer).filter(|_| has_room && !cargo.wanted_by.contains(&peer));
-        for &node in cargo.wanted_by.iter().chain(unasked).filter(|&&node| node != view.me) {
+        for &node in cargo.wanted_by.iter().filter(|&&node| node != view.me) {
             if node != peer && view.silence(node) >= view.fleet.silence / WANT_SHARE {
                 continue;
             }
-            let [mine, theirs] =
-                [view.me, peer].map(|from| self.routes.delay(view, from, Target::Node(node)));
-            // Every node gets a popular pack in the end, so a detour wastes nothing.
-            let detour = if has_room { mine } else { 0 };
-            if node != peer && mine < FAR && theirs >= mine + detour {
-                continue;
+            // Every node gets a pack that spreads, so no way to the one that asked is a waste.
+            if !spreads {
+                let [mine, theirs] =
+                    [view.me, peer].map(|from| self.routes.delay(view, from, Target::Node(node)));
+                if node != peer && mine < FAR && theirs >= mine {
+                    continue;
+                }
+                let share = if node == peer { 1.0 } else { RELAYED_SHARE };
+                let readers = cargo.readers.iter().filter(|it| it.node == node);
+                gains.extend(readers.filter_map(|it| Gain::sooner(view, *it, share, mine)));
             }
-            is_asked |= cargo.wanted_by.contains(&node);
-            let share = if node == peer { 1.0 } else { RELAYED_SHARE };
-            let slots = view.fleet.nodes.get(node.index()).map_or(1, |spec| spec.slots.max(1));
-            for stake in cargo.readers.iter().filter(|it| it.node == node && view.now < it.due) {
-                let slack = (stake.due - view.now).saturating_sub(stake.work / u64::from(slots));
-                gains.push(Gain::of(*stake, share * (mine as f64 / slack.max(1) as f64).min(1.0)));
-            }
+            is_asked = true;
+        }
+        if spreads {
+            gains = self.gains_around_peer();
         }
         let timely = self.timely(gains);
         // A planner's request has no deadline, but somebody waits for it.
@@ -213,6 +223,26 @@ impl Question<'_> {
         })
     }
 
+    /// Whether the pack is a shared input, and the peer has ample room for it.
+    fn spreads(&self) -> bool {
+        self.cargo.popular && self.cargo.bytes < self.load.room_bytes / POPULAR_ROOM
+    }
+
+    /// A request takes a round trip, and a node cannot make one before it has heard of the plan. So
+    /// a shared input counts for every node that holds its readers, by how near to the peer that is.
+    fn gains_around_peer(&mut self) -> Vec<Gain> {
+        let Self { view, peer, cargo, .. } = *self;
+        let mut to_peer = |node| self.routes.delay(view, node, Target::Node(peer));
+        let wait = to_peer(view.me).min(view.fleet.silence / UNKNOWN_WAIT_SHARE).max(1);
+        let gain = |stake: &Stake| {
+            // Two hops reach many times the nodes that one does, and most of those have other sources.
+            let share = (wait as f64 / (wait + to_peer(stake.node)) as f64).powi(3);
+            let counts = share >= LEAST_SHARE || cargo.wanted_by.contains(&stake.node);
+            counts.then(|| Gain::sooner(view, *stake, share, wait))?
+        };
+        cargo.readers.iter().filter(|stake| stake.node != view.me).filter_map(gain).collect()
+    }
+
     /// Work that is earmarked for the peer loses the time until the two meet again, if it stays.
     fn as_earmarked(&mut self) -> Option<Rank> {
         let stake = self.cargo.earmarked?;
@@ -220,7 +250,7 @@ impl Question<'_> {
             return Some(self.late(stake.priority));
         };
         let wait = self.routes.delay(self.view, self.view.me, Target::Node(self.peer));
-        let each = PROMISED_SHARE * (wait as f64 / left as f64).min(1.0);
+        let each = EARMARKED_SHARE * (wait as f64 / left as f64).min(1.0);
         self.timely([Gain { stake, each, is_decisive: false }])
     }
 
@@ -239,6 +269,13 @@ impl Question<'_> {
                 if let Some(rank) = self.timely(gains) {
                     return Some(rank);
                 }
+                // One that crosses in a moment costs raw data nothing, and must not wait hours for it.
+                if cargo.label.is_results() && cargo.link.time_for(cargo.bytes) < SECOND {
+                    return Some(Rank {
+                        tier: Tier::SecondCopy,
+                        order: lowness(cargo.label.priority),
+                    });
+                }
                 Tier::SecondCopy
             }
             Duty::FurtherCopy => Tier::FurtherCopy,
@@ -250,10 +287,8 @@ impl Question<'_> {
     }
 
     fn as_popular(&self) -> Option<Rank> {
-        let Self { cargo, load, .. } = self;
-        let tasks: u32 = cargo.readers.iter().map(|stake| stake.tasks).sum();
-        (cargo.popular && cargo.bytes < load.room_bytes / POPULAR_ROOM)
-            .then(|| Rank { tier: Tier::Popular, order: self.by_worth(f64::from(tasks)) })
+        let tasks: u32 = self.cargo.readers.iter().map(|stake| stake.tasks).sum();
+        self.spreads().then(|| Rank { tier: Tier::Popular, order: self.by_worth(f64::from(tasks)) })
     }
 
     fn as_spare(&mut self) -> Option<Rank> {
@@ -273,7 +308,8 @@ impl Question<'_> {
         let Self { view, cargo, tuning, .. } = self;
         let (mut worth, mut first) = (0.0, None::<Rank>);
         for Gain { stake, each, is_decisive } in gains {
-            worth += each * f64::from(stake.tasks) * PRIORITY_STEP.powi(stake.priority.into());
+            worth +=
+                each * f64::from(stake.tasks) * tuning.priority_step.powi(stake.priority.into());
             let left = stake.due - view.now;
             // In a long contact, what is passed over can wait for a large part of its time.
             let is_at_stake = is_decisive || cargo.link.left >= left / LONG_SHARE;

@@ -16,6 +16,11 @@ fn block(name: &str, count: u32, output: &str, deadline: &str, priority: u8) -> 
     )
 }
 
+/// The same, each of which also reads `lib/NAME`.
+fn reading(name: &str, count: u32) -> String {
+    block(name, count, "1 kB", "1d", 5).replace("']\nrun", &format!("', 'lib/{name}']\nrun"))
+}
+
 fn feed(world: &mut Simulation, name: &str, count: u32) -> Outcome {
     let [rover] = world.ids(["rover-1"]);
     Ok((1..=count).try_for_each(|i| world.put_now(rover, &format!("raw/{name}/{i}"), 100))?)
@@ -187,9 +192,6 @@ fn a_restart_keeps_the_neighbours_that_a_node_has_published() -> Outcome {
 
 #[test]
 fn the_shared_input_that_most_of_a_rovers_tasks_read_reaches_it_first() -> Outcome {
-    let reading = |name: &str, count| {
-        block(name, count, "1 kB", "1d", 5).replace("']\nrun", &format!("', 'lib/{name}']\nrun"))
-    };
     let (mut world, pair @ [rover, home]) = briefed(&(reading("few", 70) + &reading("many", 700)))?;
     world.put_now(home, "lib/few", 35 * MB)?;
     world.put_now(home, "lib/many", 40 * MB)?;
@@ -236,5 +238,65 @@ fn a_home_in_reach_takes_the_second_copy_of_a_result_though_another_peer_is_quic
     assert!(world.audit().was_saved("t/1"));
     assert_eq!([home, other].map(|node| has(&world, node, "t/1")), [true, false]);
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_tiny_result_with_no_way_home_is_saved_before_a_huge_raw_item() -> Outcome {
+    let plan = block("tiny", 1, "1 kB", "8h", 9);
+    let mut world = Script::new().rovers(2, "64 GB").landers(1).submit("lander-1", &plan).start();
+    let [rover, mate, home] = world.ids(["rover-1", "rover-2", "lander-1"]);
+    meet(&mut world, [rover, home], FAST, MINUTE)?;
+    world.run_for(7 * HOUR)?;
+    world.put_now(rover, "raw/huge", 4000 * MB)?;
+    feed(&mut world, "tiny", 1)?;
+    world.run_for(10 * MINUTE)?;
+    meet(&mut world, [rover, mate], SLOW, 90 * SECOND)?;
+    assert!(world.audit().was_saved("tiny/1"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_shared_input_goes_first_to_the_neighbour_of_its_readers_though_nobody_has_asked() -> Outcome {
+    let plan = reading("near", 70).replace("rover-1", "rover-2")
+        + &reading("far", 700).replace("rover-1", "rover-3");
+    let mut world = Script::new().rovers(3, "64 GB").landers(1).submit("lander-1", &plan).start();
+    let [rover, mate, home] = world.ids(["rover-1", "rover-2", "lander-1"]);
+    world.connect(rover, mate, FAST);
+    world.run_for(HOUR)?;
+    meet(&mut world, [rover, home], FAST, MINUTE)?;
+    world.put_now(home, "lib/near", 40 * MB)?;
+    world.put_now(home, "lib/far", 40 * MB)?;
+    world.run_for(HOUR)?;
+    meet(&mut world, [rover, home], 2_000_000, 3 * MINUTE)?;
+    assert_eq!(["lib/near", "lib/far"].map(|name| has(&world, mate, name)), [true, false]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_team_makes_third_copies_unless_a_forecast_that_has_held_ends_its_cut_soon() -> Outcome {
+    let contacts = |hours: &[u64]| {
+        let row = |hour: &u64| {
+            let (start, end) = (hour * 3600, hour * 3600 + 600);
+            [1, 2, 3].map(|n| format!("{start},{end},rover-{n},lander-1,10000000\n")).concat()
+        };
+        format!("start,end,a,b,rate\n{}", hours.iter().map(row).collect::<String>())
+    };
+    for (foreseen, copies) in [(&[20][..], 2), (&[40], 3), (&[2, 4, 6, 20], 3)] {
+        let script = Script::new().with("forecast = \"forecast.csv\"\n");
+        let script = script.file("forecast.csv", &contacts(foreseen));
+        let mut world = script.rovers(3, "64 GB").landers(1).start();
+        let team = world.ids(["rover-1", "rover-2", "rover-3"]);
+        let [lander] = world.ids(["lander-1"]);
+        meet(&mut world, [team[0], lander], FAST, MINUTE)?;
+        world.connect_all(&team, FAST);
+        world.put_now(team[0], "raw/frame", 4 * MB)?;
+        world.run_for(18 * HOUR)?;
+        let holders = team.iter().filter(|&&rover| has(&world, rover, "raw/frame"));
+        assert_eq!(holders.count(), copies, "contacts foreseen at hours {foreseen:?}");
+        audited(world);
+    }
     Ok(())
 }
