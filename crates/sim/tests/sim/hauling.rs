@@ -300,3 +300,21 @@ fn a_team_makes_third_copies_unless_a_forecast_that_has_held_ends_its_cut_soon()
     }
     Ok(())
 }
+
+#[test]
+fn a_rover_runs_its_bulky_work_first_and_keeps_what_a_link_could_carry() -> Outcome {
+    let plan = block("light", 8, "1 kB", "10h", 5) + &block("bulky", 8, "1 kB", "10h", 5);
+    let plan = plan.replace("'1s'", "'10m'");
+    let script =
+        Script::new().rovers(1, "64 GB").nodes("archive", 1, "storage = '8 TB'\nslots = 0");
+    let mut world = script.submit("archive-1", &plan).start();
+    let pair @ [rover, _] = world.ids(["rover-1", "archive-1"]);
+    feed(&mut world, "light", 8)?;
+    (1..=8).try_for_each(|i| world.put_now(rover, &format!("raw/bulky/{i}"), MB))?;
+    meet(&mut world, pair, FAST, MINUTE)?;
+    world.run_for(30 * MINUTE)?;
+    assert!(count_on(&world, rover, "bulky", 8) >= 2);
+    assert_eq!(count_on(&world, rover, "light", 8), 0);
+    audited(world);
+    Ok(())
+}

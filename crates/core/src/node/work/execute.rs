@@ -129,7 +129,7 @@ impl WorkMut<'_> {
         let ready = self.work.agenda.ready(lane)?;
         let (first, last) = (*ready.first()?, *ready.last()?);
         if !self.cx.habits.flood || first.plan != last.plan {
-            return Some(first);
+            return self.costliest_to_move(ready);
         }
         // With no tokens to keep them apart, nodes must at least not all start at the same end.
         let offset = digest_of(&(self.cx.start, self.work.slots.started / FLOOD_STRIDE)) as u32;

@@ -1,6 +1,7 @@
 //! Handing run tokens to neighbours. The inputs go first, so a token never waits for its data on
 //! the far side of a link that has just ended.
 
+mod bulk;
 mod freight;
 
 use std::collections::BTreeMap;
