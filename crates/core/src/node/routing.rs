@@ -32,7 +32,16 @@ impl Node {
     }
 
     /// Passes on every signal, also those that this raises.
+    #[inline]
     pub(super) fn deliver(&mut self) {
+        // Mostly there is none, and to enter the loop for nothing costs 1% of a simulation.
+        if !self.cx.signals.is_empty() || self.storage.shelf().has_name_changes() {
+            self.deliver_all();
+        }
+    }
+
+    #[inline(never)]
+    fn deliver_all(&mut self) {
         loop {
             // Whoever gets a signal may take the counts of the tasks' inputs for true.
             if self.storage.shelf().has_name_changes() {
