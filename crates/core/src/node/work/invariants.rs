@@ -31,7 +31,9 @@ impl Work {
             } else if (duty.state == State::Running) != self.slots.runs(task) {
                 return Err(format!("takes {task:?} for {:?}, against its jobs", duty.state));
             }
-            check_inputs(storage, &plans[&task.plan], task, duty)?;
+            if self.agenda.arrears.is_empty() {
+                check_inputs(storage, &plans[&task.plan], task, duty)?;
+            }
         }
         Ok(())
     }
@@ -80,6 +82,8 @@ fn check_inputs(storage: &Storage, known: &Known, task: TaskId, duty: Duty) -> O
         return Err(format!("holds {task:?} back, though it lacks an input"));
     } else if duty.state == State::Ready && !is_counted {
         return Err(format!("takes {task:?} for ready without its inputs"));
+    } else if matches!(duty.state, State::Waiting | State::Short) && is_counted {
+        return Err(format!("has {task:?} wait, though its inputs are here"));
     }
     agrees(&format!("the presence of all inputs of {task:?}"), is_counted, is_here && !is_held_back)
 }

@@ -21,6 +21,10 @@ pub struct Arrears {
 }
 
 impl Arrears {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// Whether these tasks must wait for a later step. They are then kept for it.
     pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>) -> bool {
         let must_wait = self.reviewed >= TASKS_A_STEP && tasks.len() >= FEW_TASKS;
@@ -43,6 +47,6 @@ impl Arrears {
     /// Tells whether any tasks still wait.
     pub fn end_step(&mut self) -> bool {
         self.reviewed = 0;
-        !self.waiting.is_empty()
+        !self.is_empty()
     }
 }
