@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::Shard;
 use super::runs::{Lattice, Shared, join_sorted};
 use crate::ids::{NameKey, NodeId};
-use crate::time::Millis;
+use crate::time::{Millis, SECOND};
 
 /// What must be known of a plan before, or without, its definition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,17 @@ impl<T: Clone + Default + Ord + Serialize + 'static> Lattice for Latest<T> {
             *self = other.clone();
         }
     }
+}
+
+/// The revision that replaces the `known` one.
+pub fn next_revision(known: Option<u32>) -> u32 {
+    known.map_or(0, |revision| revision.saturating_add(1))
+}
+
+/// The same for a value that any node may write. Counting in seconds of mission time also puts it
+/// above the earlier ones that this node has not heard of.
+pub fn dated_revision(known: Option<u32>, now: Millis) -> u32 {
+    next_revision(known).max((now / SECOND) as u32)
 }
 
 /// The datasets that a node asks to have brought to it, sorted.

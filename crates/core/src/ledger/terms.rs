@@ -272,7 +272,7 @@ impl Terms {
         seats: Vec<StartId>,
         asked: impl IntoIterator<Item = StartId>,
         retired: Vec<NodeId>,
-    ) -> Option<(Self, Bid)> {
+    ) -> Option<(Self, Candidacy)> {
         let number = self.highest().map_or(Some(TermId::FIRST), |t| t.id.number.checked_add(1))?;
         let digest = digest_of(&me).to_le_bytes();
         let id = TermId { number, proposer: std::array::from_fn(|k| digest[k]) };
@@ -280,7 +280,7 @@ impl Terms {
         terms.join(&Self { proposed: vec![Term { id, proposer: me, seats }], ..Self::default() });
         let asked = asked.into_iter().chain([me]).map(|start| (start.node, start)).collect();
         let named = terms.live().map(|term| term.id).collect();
-        Some((terms, Bid { term: id, named, asked, retired }))
+        Some((terms, Candidacy { term: id, named, asked, retired }))
     }
 }
 
@@ -290,14 +290,14 @@ impl Terms {
 /// them had a lost disk that was not yet repaired. And they answer only for the terms that it
 /// named, since a later start could have taken a seat in any other.
 #[derive(Clone, Debug, Serialize)]
-pub struct Bid {
+pub struct Candidacy {
     pub term: TermId,
     pub named: Vec<TermId>,
     pub asked: BTreeMap<NodeId, StartId>,
     pub retired: Vec<NodeId>,
 }
 
-impl Bid {
+impl Candidacy {
     /// Whether its term is still the highest, and no lower one has turned up.
     pub fn stands(&self, terms: &Terms) -> bool {
         terms.proposed.last().is_some_and(|term| term.id == self.term)

@@ -7,7 +7,7 @@ use axum::extract::State;
 use corvid_api::{
     Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SoleKeeper, Unsaved, View, ViewQuery,
 };
-use corvid_core::node::inspect::{Catalog, Filter, Inspector, Standing, Trail};
+use corvid_core::node::inspect::{Catalog, Filter, Firmness, Inspector, Trail};
 
 use super::Api;
 use super::extract::{self, Posted, Query};
@@ -29,7 +29,7 @@ pub async fn datasets(
     let rows = move |node: &Inspector, name: String| {
         let found = node.datasets(&name).into_iter();
         // The same bytes may also lie in a pack that is saved.
-        let found = found.filter(|dataset| !query.unsaved || dataset.standing == Standing::Local);
+        let found = found.filter(|dataset| !query.unsaved || dataset.standing == Firmness::Local);
         Vec::from_iter(found.map(|dataset| view::dataset(node, &dataset)))
     };
     Ok(Json(api.rows(query.stale, names, rows).await?.into_page(next)))

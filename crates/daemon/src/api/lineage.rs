@@ -3,7 +3,7 @@
 use axum::extract::State;
 use corvid_api::{Code, Input, Lineage, LineageQuery, View};
 use corvid_core::ids::{Hash, RunId, TaskId};
-use corvid_core::node::inspect::{Dataset, Inspector, Standing, Unreadable};
+use corvid_core::node::inspect::{Dataset, Firmness, Inspector, Unreadable};
 
 use super::extract::Query;
 use super::refusal::{Result, invalid, refuse};
@@ -53,7 +53,7 @@ fn from_plan(
     name: &str,
     task: TaskId,
     run: RunId,
-    standing: Standing,
+    standing: Firmness,
 ) -> Result<Lineage> {
     let index = task.index;
     let plan = node.plan(task.plan).filter(|plan| index < plan.task_count());

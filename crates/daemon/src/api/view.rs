@@ -11,7 +11,7 @@ use corvid_core::ledger::copies::CopyToken;
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::ledger::task::{Marks, Token, Withdrawal};
 use corvid_core::node::inspect::{
-    Dataset, Inspector, NamedRepeats, PlanState, Stage, Standing, TaskReport,
+    Dataset, Firmness, Inspector, NamedRepeats, PlanState, Stage, TaskReport,
 };
 use corvid_core::pack::Origin;
 use corvid_core::plan::Plan;
@@ -145,11 +145,11 @@ pub fn peer(node: &Inspector, id: NodeId) -> Peer {
     Peer { node: node_name(node, id), heard_s: node.heard(id).map(seconds) }
 }
 
-pub fn state(standing: Standing) -> State {
+pub fn state(standing: Firmness) -> State {
     match standing {
-        Standing::Local => State::Local,
-        Standing::Saved => State::Saved,
-        Standing::Accepted => State::Accepted,
+        Firmness::Local => State::Local,
+        Firmness::Saved => State::Saved,
+        Firmness::Accepted => State::Accepted,
     }
 }
 

@@ -6,7 +6,7 @@ use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order};
 use corvid_core::ledger::Shard;
 use corvid_core::ledger::task::TaskCell;
-use corvid_core::node::inspect::{Inspector, Stage, Standing};
+use corvid_core::node::inspect::{Firmness, Inspector, Stage};
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
 use corvid_formats::scenario::FaultKind;
@@ -70,7 +70,7 @@ fn accepted(world: &Simulation, node: NodeId) -> u32 {
 }
 
 fn is_final_on(world: &Simulation, node: NodeId, name: &str) -> bool {
-    look(world, node).choose(name, None).is_ok_and(|copy| copy.standing == Standing::Accepted)
+    look(world, node).choose(name, None).is_ok_and(|copy| copy.standing == Firmness::Accepted)
 }
 
 /// The plan is done, and four sols have passed.

@@ -2,7 +2,7 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Refusal};
-use corvid_core::node::inspect::{Filter, Inspector, Standing};
+use corvid_core::node::inspect::{Filter, Firmness, Inspector};
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
@@ -56,7 +56,7 @@ fn stowed_items_are_read_listed_fetched_and_stay_bound_after_a_restart() -> Outc
     world.run_for(10 * MINUTE)?;
     assert_eq!((in_memory(&world, home), look(&world, home).report(home).used_bytes), (0, used));
     let mesh = look(&world, home).choose("mesh/7", None);
-    assert!(mesh.is_ok_and(|copy| copy.standing == Standing::Accepted));
+    assert!(mesh.is_ok_and(|copy| copy.standing == Firmness::Accepted));
     assert_eq!(list(&world, home, "mesh/").len(), FRAMES);
     assert!(matches!(world.put_now(archive, "raw/3", MB), Err(Refusal::NameTaken(_))));
 

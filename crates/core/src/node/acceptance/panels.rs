@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::seating::{Choosing, ORDINARY_GAP, Outlook, Sighting};
+use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting};
 use crate::ids::{NodeId, PlanId, StartId};
+use crate::ledger::cards::next_revision;
 use crate::ledger::findings::Findings;
 use crate::ledger::runs::Shared;
-use crate::ledger::terms::{Answer, Bid, PanelId, TermId, Terms};
+use crate::ledger::terms::{Answer, Candidacy, PanelId, TermId, Terms};
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::AcceptanceMut;
 use crate::time::{Millis, SECOND, SOL};
@@ -42,7 +43,7 @@ struct Panel {
     /// The nodes of which an answer is known.
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
-    bid: Option<(Bid, Millis)>,
+    candidacy: Option<(Candidacy, Millis)>,
     /// The open term, and since when on the local clock it is known here.
     opened: (Option<TermId>, Millis),
     /// The same for the highest term.
@@ -184,9 +185,9 @@ impl AcceptanceMut<'_> {
         if !self.cx.caught_up() || !terms.parties().contains(&self.cx.me) {
             return;
         }
-        panel.bid.take_if(|(bid, _)| !bid.stands(&terms));
-        if let Some((bid, since)) = &panel.bid
-            && let Some(opened) = bid.open(&terms, panel.answers(id, &self.cx.ledger), || {
+        panel.candidacy.take_if(|(candidacy, _)| !candidacy.stands(&terms));
+        if let Some((candidacy, since)) = &panel.candidacy
+            && let Some(opened) = candidacy.open(&terms, panel.answers(id, &self.cx.ledger), || {
                 panel.findings(&self.cx.ledger)
             })
         {
@@ -197,12 +198,12 @@ impl AcceptanceMut<'_> {
             (panel.stays_until, panel.stalled_since) = (self.cx.now + stay, None);
             return self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
         }
-        let outlook = self.outlook(id, panel, &terms);
-        let (proposal, again) = self.weigh_proposal(panel, &terms, &outlook);
+        let attendance = self.attendance(id, panel, &terms);
+        let (proposal, again) = self.weigh_proposal(panel, &terms, &attendance);
         self.acceptance.panels.due.extend(again.map(|at| (id, at)));
         match proposal {
-            Some((terms, bid)) => {
-                panel.bid = Some((bid, self.cx.now));
+            Some((terms, candidacy)) => {
+                panel.candidacy = Some((candidacy, self.cx.now));
                 self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(terms)));
             }
             None => self.answer(id, panel, &terms),
@@ -214,14 +215,14 @@ impl AcceptanceMut<'_> {
         &self,
         panel: &mut Panel,
         terms: &Terms,
-        outlook: &Outlook,
-    ) -> (Option<(Terms, Bid)>, Option<Millis>) {
+        attendance: &Attendance,
+    ) -> (Option<(Terms, Candidacy)>, Option<Millis>) {
         let backoff = TURN << terms.attempts().min(MOST_DOUBLINGS);
         let wait = match terms.proposed.last() {
             Some(term) if term.proposer.node != self.cx.me => backoff,
             // Proposals that cross spoil each other. This node's is the higher, so it goes first,
             // once those on their way have arrived.
-            Some(_) if panel.bid.is_none() && terms.attempts() > 1 => backoff / 4,
+            Some(_) if panel.candidacy.is_none() && terms.attempts() > 1 => backoff / 4,
             _ => 0,
         };
         let left_until = panel.highest.1 + wait;
@@ -229,10 +230,11 @@ impl AcceptanceMut<'_> {
             panel.stalled_since = None;
             return (None, Some(left_until));
         }
-        let turn = outlook.turn_to_end_stall(terms);
+        let turn = attendance.turn_to_end_stall(terms);
         panel.stalled_since = turn.map(|_| panel.stalled_since.unwrap_or(self.cx.now));
         let turn_at = panel.stalled_since.zip(turn).map(|(since, turn)| since + turn * TURN);
-        let may_convene = outlook.convener(terms) == Some(self.cx.me) && outlook.can_settle(terms);
+        let may_convene =
+            attendance.convener(terms) == Some(self.cx.me) && attendance.can_settle(terms);
         let choosing = Choosing {
             quorum: self.cx.habits.quorum,
             homes: panel.header(&self.cx.ledger).map_or(&[], |header| &header.homes),
@@ -240,23 +242,27 @@ impl AcceptanceMut<'_> {
             candidates: &|| self.selection().candidates(),
             share_fate: &|a, b| self.selection().share_fate(a, b),
         };
-        let seats = || outlook.choose_seats(terms, &choosing);
-        let is_called_for = match (&panel.bid, terms.highest()) {
-            (Some((bid, _)), _) => {
-                !outlook.can_open(terms, bid) && outlook.can_settle(terms)
-                    || outlook.has_asked_wrong_starts(terms, bid)
+        let seats = || attendance.choose_seats(terms, &choosing);
+        let is_called_for = match (&panel.candidacy, terms.highest()) {
+            (Some((candidacy, _)), _) => {
+                !attendance.can_open(terms, candidacy) && attendance.can_settle(terms)
+                    || attendance.has_asked_wrong_starts(terms, candidacy)
             }
             _ if turn_at.is_some_and(|at| at <= self.cx.now) => true,
             _ if !may_convene => false,
             (None, Some(term)) if terms.proposed.is_empty() => {
-                outlook.has_restarted_member(term)
+                attendance.has_restarted_member(term)
                     || self.cx.now >= panel.stays_until && !is_same(&term.seats, &seats())
             }
             _ => true,
         };
-        let propose = || terms.propose(self.cx.start, seats(), outlook.starts(), outlook.retired());
-        let again =
-            [turn_at, outlook.changes_in().map(|span| self.cx.now + span), Some(panel.stays_until)];
+        let propose =
+            || terms.propose(self.cx.start, seats(), attendance.starts(), attendance.retired());
+        let again = [
+            turn_at,
+            attendance.changes_in().map(|span| self.cx.now + span),
+            Some(panel.stays_until),
+        ];
         let again = again.into_iter().flatten().filter(|&at| at > self.cx.now).min();
         (is_called_for.then(propose).flatten(), again)
     }
@@ -276,7 +282,7 @@ impl AcceptanceMut<'_> {
             return;
         }
         let answer = Answer {
-            revision: last.map_or(0, |last| last.revision.saturating_add(1)),
+            revision: next_revision(last.map(|last| last.revision)),
             by: self.cx.start,
             to,
             parties: terms.parties().into_iter().collect(),
@@ -297,12 +303,15 @@ impl AcceptanceMut<'_> {
     }
 
     /// What this node knows of the panel's parties and witnesses.
-    fn outlook(&self, id: PanelId, panel: &Panel, terms: &Terms) -> Outlook {
+    fn attendance(&self, id: PanelId, panel: &Panel, terms: &Terms) -> Attendance {
         let highest = terms.highest();
         let sight = |node| {
             let answer = self.cx.ledger.answer(id, node);
             let answered = answer.filter(|it| it.to == highest.map(|term| term.id)).map(|it| it.by);
-            let asked = panel.bid.as_ref().and_then(|(bid, _)| bid.asked.get(&node).copied());
+            let asked = panel
+                .candidacy
+                .as_ref()
+                .and_then(|(candidacy, _)| candidacy.asked.get(&node).copied());
             let mut seen = self.selection().sighting(node);
             seen.has_answered = answered.is_some();
             // A neighbour's start is certain. Of any other, the clocks tell least reliably.
@@ -315,7 +324,7 @@ impl AcceptanceMut<'_> {
             (node, seen)
         };
         let nodes = terms.parties().into_iter().chain(terms.witnesses.iter().copied());
-        Outlook::new(
+        Attendance::new(
             self.cx.me,
             nodes.map(sight).collect(),
             terms,

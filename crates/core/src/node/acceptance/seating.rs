@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
-use crate::ledger::terms::{Bid, Term, Terms};
+use crate::ledger::terms::{Candidacy, Term, Terms};
 use crate::policy::Quorum;
 use crate::time::{HOUR, MINUTE, Millis};
 
@@ -52,7 +52,7 @@ pub struct Choosing<'a> {
 }
 
 /// One member's view of a panel's parties and witnesses.
-pub struct Outlook {
+pub struct Attendance {
     me: NodeId,
     nodes: BTreeMap<NodeId, Sighting>,
     /// A longer silence makes a node absent.
@@ -61,16 +61,16 @@ pub struct Outlook {
     is_steady: bool,
 }
 
-impl Outlook {
+impl Attendance {
     pub fn new(me: NodeId, nodes: BTreeMap<NodeId, Sighting>, terms: &Terms, steady: bool) -> Self {
-        let mut outlook = Self { me, nodes, patience: 0, is_steady: steady };
+        let mut attendance = Self { me, nodes, patience: 0, is_steady: steady };
         // Silence is measured against that of a quorum. So a node that is itself cut off misses
         // nobody, and neither does one in a fleet where all news is slow.
-        let is_enough = |&age: &Millis| outlook.are_enough(terms, |seen| seen.silence <= age);
-        let horizon = outlook.nodes.values().map(|seen| seen.silence).filter(is_enough).min();
-        outlook.patience = ORDINARY_GAP + 2 * horizon.unwrap_or(0);
-        outlook.is_steady &= outlook.can_settle(terms);
-        outlook
+        let is_enough = |&age: &Millis| attendance.are_enough(terms, |seen| seen.silence <= age);
+        let horizon = attendance.nodes.values().map(|seen| seen.silence).filter(is_enough).min();
+        attendance.patience = ORDINARY_GAP + 2 * horizon.unwrap_or(0);
+        attendance.is_steady &= attendance.can_settle(terms);
+        attendance
     }
 
     /// How soon a node may become absent by a lost link.
@@ -115,18 +115,19 @@ impl Outlook {
         self.are_enough(terms, |seen| self.is_present(seen))
     }
 
-    /// Whether enough of the starts that the bid asked are still there to answer it.
-    pub fn can_open(&self, terms: &Terms, bid: &Bid) -> bool {
-        let asked = |node| self.present(node).filter(|start| bid.asked.get(&node) == Some(start));
-        terms.are_settled_by(asked, |node| bid.retired.contains(&node))
+    /// Whether enough of the starts that the candidacy asked are still there to answer it.
+    pub fn can_open(&self, terms: &Terms, candidacy: &Candidacy) -> bool {
+        let asked =
+            |node| self.present(node).filter(|start| candidacy.asked.get(&node) == Some(start));
+        terms.are_settled_by(asked, |node| candidacy.retired.contains(&node))
     }
 
-    /// Whether the nodes that have answered would be enough, had the bid asked their present starts.
+    /// Whether the nodes that have answered would be enough, had the candidacy asked their present starts.
     /// Asking again is then quicker than waiting for one that may be gone.
-    pub fn has_asked_wrong_starts(&self, terms: &Terms, bid: &Bid) -> bool {
+    pub fn has_asked_wrong_starts(&self, terms: &Terms, candidacy: &Candidacy) -> bool {
         let answered =
             |node| self.nodes.get(&node).filter(|it| it.has_answered || node == self.me)?.start;
-        let asked = |node| answered(node).filter(|start| bid.asked.get(&node) == Some(start));
+        let asked = |node| answered(node).filter(|start| candidacy.asked.get(&node) == Some(start));
         let is_retired = |node| self.is_retired(node);
         terms.are_settled_by(answered, is_retired) && !terms.are_settled_by(asked, is_retired)
     }

@@ -13,7 +13,7 @@ use crate::node::storage::{Place, Tenant};
 use crate::pack::{Extent, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum Firmness {
     Local,
     Saved,
     Accepted,
@@ -24,7 +24,7 @@ pub enum Standing {
 pub struct Dataset<'a> {
     pub item: &'a Item,
     pub extent: Extent,
-    pub standing: Standing,
+    pub standing: Firmness,
     /// It can never be accepted, and is kept for inspection only.
     pub refused: bool,
     /// Other bytes were found for the name, here or elsewhere. [`Inspector::is_sound`] says more.
@@ -38,7 +38,7 @@ pub struct Dataset<'a> {
 
 impl Dataset<'_> {
     pub fn provisional(&self) -> bool {
-        self.item.lineage().is_some() && self.standing < Standing::Accepted
+        self.item.lineage().is_some() && self.standing < Firmness::Accepted
     }
 }
 
@@ -63,9 +63,9 @@ impl<'a> Inspector<'a> {
         let result =
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
         let standing = match result {
-            Some((cell, run)) if cell.accepts(run) => Standing::Accepted,
-            _ if tokens.is_some_and(|tokens| tokens.saved()) => Standing::Saved,
-            _ => Standing::Local,
+            Some((cell, run)) if cell.accepts(run) => Firmness::Accepted,
+            _ if tokens.is_some_and(|tokens| tokens.saved()) => Firmness::Saved,
+            _ => Firmness::Local,
         };
         let lost =
             place.refused || result.is_some_and(|(cell, run)| cell.marked(run, Marks::REFUSED));
@@ -73,7 +73,7 @@ impl<'a> Inspector<'a> {
             item,
             extent,
             standing,
-            refused: lost && standing != Standing::Accepted,
+            refused: lost && standing != Firmness::Accepted,
             flagged: result.is_some_and(|(cell, _)| cell.flagged())
                 || self.node.lookup().is_disputed(item),
             keepers: tokens.into_iter().flat_map(|tokens| tokens.keepers()).collect(),
@@ -135,8 +135,8 @@ impl<'a> Inspector<'a> {
             .any(|it| !it.refused && self.node.lookup().has_raw_rival(it.item))
         {
             return Err(Unreadable::Ambiguous);
-        } else if candidates.iter().any(|dataset| dataset.standing == Standing::Accepted) {
-            candidates.retain(|dataset| dataset.standing == Standing::Accepted);
+        } else if candidates.iter().any(|dataset| dataset.standing == Firmness::Accepted) {
+            candidates.retain(|dataset| dataset.standing == Firmness::Accepted);
         } else if !candidates.is_empty() {
             candidates.retain(|dataset| !dataset.refused);
             if decided || candidates.is_empty() {

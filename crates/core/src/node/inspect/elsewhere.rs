@@ -3,7 +3,7 @@
 //! Names travel only with their packs, so there is no catalogue of the fleet's data to consult.
 
 use super::stage::standing_runs;
-use super::{Inspector, Stage, Standing};
+use super::{Firmness, Inspector, Stage};
 use crate::ids::{NodeId, RunId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 
@@ -45,12 +45,12 @@ impl Inspector<'_> {
     }
 
     /// The run whose result has come furthest. A rover forgets it once the task is long accepted.
-    pub fn best_run(&self, task: TaskId) -> Option<(RunId, Standing)> {
+    pub fn best_run(&self, task: TaskId) -> Option<(RunId, Firmness)> {
         let cell = self.cell(task)?;
         if cell.closed {
-            return Some((*cell.accepted.first()?, Standing::Accepted));
+            return Some((*cell.accepted.first()?, Firmness::Accepted));
         }
-        let standing = |saved| if saved { Standing::Saved } else { Standing::Local };
+        let standing = |saved| if saved { Firmness::Saved } else { Firmness::Local };
         let results =
             standing_runs(cell).map(|run| (run.id, standing(run.marks.has(Marks::SAVED))));
         results.max_by_key(|&(_, standing)| standing)

@@ -1,7 +1,7 @@
 //! Names for which different bytes were found.
 
 use super::catalog::first_after;
-use super::{Catalog, Inspector, PlanState, Standing};
+use super::{Catalog, Firmness, Inspector, PlanState};
 use crate::ids::{Hash, NameKey, NodeId, PlanId, RunId};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
@@ -15,7 +15,7 @@ pub struct Side {
     pub run: Option<RunId>,
     /// Token state holds no hashes, so it is known only if the bytes are here.
     pub hash: Option<Hash>,
-    pub standing: Standing,
+    pub standing: Firmness,
     pub refused: bool,
 }
 
@@ -66,7 +66,7 @@ impl Inspector<'_> {
         for (_, node) in
             self.node.names.rolls().bindings(NameKey::of(name)).filter(|&(b, _)| !here(b))
         {
-            let standing = Standing::Local;
+            let standing = Firmness::Local;
             add(Side { node, plan: None, run: None, hash: None, standing, refused: false });
         }
         for task in self.node.plans.producers(name) {
@@ -74,9 +74,9 @@ impl Inspector<'_> {
             let finished = cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED));
             for run in cell.accepted.iter().copied().chain(finished.map(|run| run.id)) {
                 let standing = match (cell.accepts(run), cell.marked(run, Marks::SAVED)) {
-                    (true, _) => Standing::Accepted,
-                    (false, true) => Standing::Saved,
-                    (false, false) => Standing::Local,
+                    (true, _) => Firmness::Accepted,
+                    (false, true) => Firmness::Saved,
+                    (false, false) => Firmness::Local,
                 };
                 let refused = cell.marked(run, Marks::REFUSED);
                 let (node, plan) = (run.start.node, Some(task.plan));

@@ -25,7 +25,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 pub use self::catalog::{Catalog, Filter};
-pub use self::datasets::{Dataset, Standing};
+pub use self::datasets::{Dataset, Firmness};
 pub use self::elsewhere::Trail;
 pub use self::expectations::{Expectation, Inquiry, Outlook};
 pub use self::flags::{Side, flagged_names};

@@ -12,7 +12,7 @@ use self::missing::{Missing, Reader};
 use super::Names;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Refusal;
-use crate::ledger::cards::{Pins, Wants};
+use crate::ledger::cards::{Pins, Wants, next_revision};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
@@ -214,7 +214,7 @@ impl NamesMut<'_> {
         self.names.requests.too_large.retain(|name, _| value.binary_search(name).is_ok());
         let published = self.cx.ledger.wants(self.cx.me);
         if published.map_or(&[][..], |wants| &wants.value) != value {
-            let revision = published.map_or(0, |wants| wants.revision.saturating_add(1));
+            let revision = next_revision(published.map(|wants| wants.revision));
             let wants = Shard::Wants(Shared::new(Wants { revision, value }));
             self.cx.ledger.add(ShardKey::Wants(self.cx.me), wants);
         }

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use crate::ids::PlanId;
 use crate::io::{Order, Refusal, Write};
+use crate::ledger::cards::dated_revision;
 use crate::ledger::task::{Marks, Orders, Run, TaskCell, Withdrawal};
 use crate::node::access::PlansMut;
 use crate::plan::MAX_PRIORITY;
 use crate::record::{Record, RecordKey};
-use crate::time::{Millis, SECOND};
+use crate::time::Millis;
 
 impl PlansMut<'_> {
     pub fn order(
@@ -59,9 +60,8 @@ impl PlansMut<'_> {
     }
 
     pub(super) fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
-        let revision = (at / SECOND) as u32;
         for tasks in tasks {
-            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, revision));
+            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, at));
         }
     }
 }
@@ -72,9 +72,9 @@ pub fn check_priority(priority: u8) -> Result<(), Refusal> {
 }
 
 /// An order outranks those that this node knows of. Among orders given apart, the later wins.
-pub fn fact_of(order: &Order, cell: &TaskCell, at_s: u32) -> Option<TaskCell> {
-    fn next<T>(known: Option<(u32, T)>, at_s: u32, value: T) -> Option<(u32, T)> {
-        Some((known.map_or(0, |(revision, _)| revision.saturating_add(1)).max(at_s), value))
+pub fn fact_of(order: &Order, cell: &TaskCell, at: Millis) -> Option<TaskCell> {
+    fn next<T>(known: Option<(u32, T)>, at: Millis, value: T) -> Option<(u32, T)> {
+        Some((dated_revision(known.map(|(revision, _)| revision), at), value))
     }
     let known = cell.orders.as_deref().cloned().unwrap_or_default();
     let (mut orders, mut fact) = (Orders::default(), TaskCell::default());
@@ -84,13 +84,13 @@ pub fn fact_of(order: &Order, cell: &TaskCell, at_s: u32) -> Option<TaskCell> {
                 Some(Withdrawal { reason: reason.clone(), successor: successor.clone() });
         }
         _ if cell.closed => return None,
-        Order::Cancel => orders.cancelled = next(known.cancelled, at_s, true),
+        Order::Cancel => orders.cancelled = next(known.cancelled, at, true),
         Order::Retry => {
-            orders.cancelled = next(known.cancelled, at_s, false);
+            orders.cancelled = next(known.cancelled, at, false);
             fact.runs = cell.failures().map(|run| Run { marks: Marks::REFUSED, ..*run }).collect();
         }
-        Order::Priority(priority) => orders.priority = next(known.priority, at_s, *priority),
-        Order::Deadline(deadline) => orders.deadline = next(known.deadline, at_s, *deadline),
+        Order::Priority(priority) => orders.priority = next(known.priority, at, *priority),
+        Order::Deadline(deadline) => orders.deadline = next(known.deadline, at, *deadline),
     }
     Some(TaskCell { orders: Some(Box::new(orders)), ..fact })
 }

@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal};
+use crate::ledger::cards::dated_revision;
 use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::{Header, Shard, ShardKey};
@@ -253,9 +254,9 @@ impl PlansMut<'_> {
             return Err(Refusal::Invalid(cause));
         }
         let now = self.cx.mission_time();
-        let above = earlier.0.last().map_or(0, |last| last.revision.saturating_add(1));
+
         let fact = StandingOrder {
-            revision: above.max((now / SECOND) as u32),
+            revision: dated_revision(earlier.0.last().map(|last| last.revision), now),
             repeats: (*numbers.start(), *numbers.end()),
             tasks: tasks.iter().map(|tasks| (tasks.start, tasks.end)).collect(),
             setting,

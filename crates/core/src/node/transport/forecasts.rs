@@ -5,14 +5,13 @@ use std::sync::Arc;
 use crate::fleet::Forecast;
 use crate::io::{Refusal, Write};
 use crate::ledger::ShardKey;
-use crate::ledger::cards::Part;
+use crate::ledger::cards::{Part, dated_revision};
 use crate::ledger::decrees::Edition;
 use crate::ledger::runs::digest_of;
 use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::packed;
 use crate::record::RecordKey;
-use crate::time::SECOND;
 
 /// Every node holds the whole forecast in memory, at 56 bytes a contact.
 const MOST_CONTACTS: usize = 1_000_000;
@@ -27,12 +26,12 @@ impl TransportMut<'_> {
             return Err(Refusal::Invalid(cause));
         }
         let known = self.cx.ledger.shards().filter_map(|(key, _)| match key {
-            ShardKey::Forecast(edition, _) => Some(edition.revision.saturating_add(1)),
+            ShardKey::Forecast(edition, _) => Some(edition.revision),
             _ => None,
         });
         let bytes = packed::pack(forecast);
         let edition = Edition {
-            revision: known.fold((self.cx.mission_time() / SECOND) as u32, u32::max),
+            revision: dated_revision(known.max(), self.cx.mission_time()),
             digest: digest_of(&bytes).to_le_bytes(),
             parts: Part::count(&bytes),
         };

@@ -6,7 +6,7 @@ use super::courier::Courier;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
 use crate::io::Effect;
-use crate::ledger::cards::{Latest, Profile};
+use crate::ledger::cards::{Latest, Profile, next_revision};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::{Shard, ShardKey};
@@ -240,7 +240,7 @@ impl TransportMut<'_> {
             used_mb: (self.storage.shelf().used_bytes / 1_000_000) as u32,
             written_min: (self.cx.mission_time() / MINUTE) as u32,
         };
-        let revision = published.map_or(0, |profile| profile.revision.saturating_add(1));
+        let revision = next_revision(published.map(|profile| profile.revision));
         self.transport.contacts.published = Some(revision);
         self.cx.ledger.add(
             ShardKey::Profile(self.cx.me),

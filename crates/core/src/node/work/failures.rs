@@ -13,7 +13,7 @@ use std::ops::Range;
 use super::agenda::State;
 use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::io::Notice;
-use crate::ledger::cards::{Appetite, Trouble, Troubles};
+use crate::ledger::cards::{Appetite, Trouble, Troubles, next_revision};
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::{Shard, ShardKey};
@@ -264,7 +264,7 @@ impl WorkMut<'_> {
         let (value, published) =
             (self.work.failures.troubles(), self.cx.ledger.troubles(self.cx.me));
         if published.map_or(&[][..], |troubles| &troubles.value) != value {
-            let revision = published.map_or(0, |troubles| troubles.revision.saturating_add(1));
+            let revision = next_revision(published.map(|troubles| troubles.revision));
             let troubles = Shard::Troubles(Shared::new(Troubles { revision, value }));
             self.cx.ledger.add(ShardKey::Troubles(self.cx.me), troubles);
         }

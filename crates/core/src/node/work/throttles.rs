@@ -2,11 +2,12 @@
 
 use crate::ids::NodeId;
 use crate::io::Refusal;
+use crate::ledger::cards::dated_revision;
 use crate::ledger::runs::Shared;
 use crate::ledger::throttles::{Throttle, Throttles};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::WorkMut;
-use crate::time::{Millis, SECOND};
+use crate::time::Millis;
 
 /// The throttle that this start took up last.
 #[derive(Debug, Default)]
@@ -43,10 +44,9 @@ impl WorkMut<'_> {
                 Throttles::KEPT
             )));
         }
-        // Counting in seconds puts it above those that this node has not heard of.
+
         let last = known.and_then(|known| known.0.last());
-        let revision =
-            last.map_or(0, |it| it.revision.saturating_add(1)).max((now / SECOND) as u32);
+        let revision = dated_revision(last.map(|it| it.revision), now);
         let from = now.saturating_add(after);
         let throttle = Throttle { revision, from, until: from.saturating_add(lasting), slots };
         let shard = Shard::Throttles(Shared::new(Throttles([throttle].into())));

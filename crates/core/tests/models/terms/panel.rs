@@ -9,7 +9,7 @@ use corvid_core::ids::{PlanId, RunId, StartId};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::task::{Marks, TaskCell, Vote};
-use corvid_core::ledger::terms::{Answer, Bid, Term, TermId, Terms, majority};
+use corvid_core::ledger::terms::{Answer, Candidacy, Term, TermId, Terms, majority};
 use corvid_core::ledger::voting::Voter;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -122,7 +122,7 @@ struct Member {
     terms: Shared<Terms>,
     cell: Shared<TaskCell>,
     /// With the answers that it will use, sorted by node.
-    bid: Option<(Bid, Vec<Answer>)>,
+    candidacy: Option<(Candidacy, Vec<Answer>)>,
     is_destroyed: bool,
     is_retired: bool,
 }
@@ -165,7 +165,8 @@ fn finding_in(terms: &Terms) -> Option<&Finding> {
 
 impl Member {
     fn restart(&mut self) {
-        (self.start, self.bid) = (start(self.start.node.index(), self.start.nonce[0] + 1), None);
+        (self.start, self.candidacy) =
+            (start(self.start.node.index(), self.start.nonce[0] + 1), None);
     }
 }
 
@@ -265,7 +266,9 @@ impl Panel {
             Action::Repair { .. } => unreachable!("no one node repairs"),
         }
         // A proposal that can no longer open would only tell equal states apart.
-        me.bid.take_if(|(bid, _)| me.terms.highest().is_none_or(|term| term.id != bid.term));
+        me.candidacy.take_if(|(candidacy, _)| {
+            me.terms.highest().is_none_or(|term| term.id != candidacy.term)
+        });
         next.members[by] = me;
         Some(next)
     }
@@ -276,21 +279,21 @@ impl Panel {
         let starts = world.members.iter().map(|member| member.start);
         let is_retired = |it: &&Member| it.is_retired || self.has(Flaw::SilenceIsRetirement);
         let retired = world.members.iter().filter(is_retired).map(|it| it.start.node).collect();
-        let (terms, bid) = me.terms.propose(me.start, seats.collect(), starts, retired)?;
-        (me.terms, me.bid) = (Shared::new(terms), Some((bid, Vec::new())));
+        let (terms, candidacy) = me.terms.propose(me.start, seats.collect(), starts, retired)?;
+        (me.terms, me.candidacy) = (Shared::new(terms), Some((candidacy, Vec::new())));
         world.written.push(me.terms.clone());
         Some(())
     }
 
     fn answer(&self, world: &mut World, me: &Member, term: &Term) -> Option<()> {
         let to = me.terms.highest().filter(|&highest| highest == term && term.proposer != me.start);
-        let (bid, answers) = world.members[term.proposer.node.index()].bid.as_mut()?;
+        let (candidacy, answers) = world.members[term.proposer.node.index()].candidacy.as_mut()?;
         let mut testimony = me.terms.testify(self.findings(&me.cell));
         if self.has(Flaw::BaseUntold) {
             testimony.findings = Shared::new(self.findings(&me.cell));
         }
         let at = answers.binary_search_by_key(&me.start.node, |answer| answer.by.node).err()?;
-        let to = Some(to.filter(|to| to.id == bid.term)?.id);
+        let to = Some(to.filter(|to| to.id == candidacy.term)?.id);
         answers.insert(
             at,
             Answer { by: me.start, to, testimony: Some(testimony), ..Answer::default() },
@@ -299,35 +302,40 @@ impl Panel {
     }
 
     fn open(&self, world: &mut World, me: &mut Member) -> Option<()> {
-        let ((mut bid, mut answers), mut terms) = (me.bid.take()?, Terms::clone(&me.terms));
-        self.weaken(&mut bid, &mut answers, &mut terms);
-        me.terms = Shared::new(bid.open(&terms, answers.iter(), || self.findings(&me.cell))?);
+        let ((mut candidacy, mut answers), mut terms) =
+            (me.candidacy.take()?, Terms::clone(&me.terms));
+        self.weaken(&mut candidacy, &mut answers, &mut terms);
+        me.terms = Shared::new(candidacy.open(&terms, answers.iter(), || self.findings(&me.cell))?);
         world.written.push(me.terms.clone());
         Some(())
     }
 
     /// Bends what the rule for opening is shown, so that it acts as the flawed rule would.
-    fn weaken(&self, bid: &mut Bid, answers: &mut Vec<Answer>, terms: &mut Terms) {
+    fn weaken(&self, candidacy: &mut Candidacy, answers: &mut Vec<Answer>, terms: &mut Terms) {
         let told = answers.iter_mut().filter_map(|answer| answer.testimony.as_mut());
         match self.flaw {
             Some(Flaw::UnopenedSkipped) => {
-                terms.proposed.retain(|term| term.id >= bid.term);
+                terms.proposed.retain(|term| term.id >= candidacy.term);
                 told.for_each(|told| told.proposed.clear());
             }
-            Some(Flaw::UnnamedTermCounts) => bid.named.extend(terms.live().map(|term| term.id)),
+            Some(Flaw::UnnamedTermCounts) => {
+                candidacy.named.extend(terms.live().map(|term| term.id))
+            }
             Some(Flaw::UnaskedStartCounts) => {
-                bid.asked.extend(answers.iter().map(|answer| (answer.by.node, answer.by)));
+                candidacy.asked.extend(answers.iter().map(|answer| (answer.by.node, answer.by)));
             }
             Some(Flaw::LaterStartIsSure) => {
                 for seat in terms.base.iter_mut().flat_map(|base| &mut base.term.seats) {
-                    *seat = bid.asked[&seat.node];
+                    *seat = candidacy.asked[&seat.node];
                 }
             }
             Some(Flaw::SilenceIsAnAnswer) => {
-                let by = bid.asked[&node(0)];
+                let by = candidacy.asked[&node(0)];
                 let testimony = Some(Terms::default().testify(Findings::default()));
-                answers
-                    .insert(0, Answer { by, to: Some(bid.term), testimony, ..Answer::default() });
+                answers.insert(
+                    0,
+                    Answer { by, to: Some(candidacy.term), testimony, ..Answer::default() },
+                );
             }
             _ => {}
         }
@@ -404,7 +412,7 @@ impl Panel {
                     let seatings = 0..self.seatings.len();
                     actions.extend(seatings.map(|seating| Action::Propose { by, after, seating }));
                 }
-                actions.extend(member.bid.is_some().then_some(Action::Open { by, after }));
+                actions.extend(member.candidacy.is_some().then_some(Action::Open { by, after }));
             }
             for heard in written() {
                 let runs = 0..if self.lean { 1 } else { self.runs.len() };
@@ -491,7 +499,7 @@ impl Model for Panel {
             start: start(index, 0),
             terms: terms.clone(),
             cell: Shared::new(cast.get(&(STORED, index, 0)).map(ballot).unwrap_or_default()),
-            bid: None,
+            candidacy: None,
             is_destroyed: false,
             is_retired: false,
         };
