@@ -58,6 +58,7 @@ pub struct Loss {
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
     Slots,
+    Runtime,
     SilentHolder,
     Unaware,
     NoWayHome,

@@ -1,6 +1,6 @@
 //! Unfinished tasks as a policy is asked about them, and what it expects of them.
 
-use super::LaneId;
+use super::{LaneId, View};
 use crate::ids::NodeId;
 use crate::time::Millis;
 
@@ -42,6 +42,8 @@ pub enum NextStep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Limit {
     Slots,
+    /// One of them takes longer than the time that is left.
+    Runtime,
     SilentHolder,
     /// Their holder is out of touch, and has not heard of the plan.
     Unaware,
@@ -92,3 +94,19 @@ impl Prospect {
 /// Works out a prospect for each kind of task that was asked about. That can take a tenth of a second,
 /// which a driver can spend on another thread.
 pub type Reckoning = Box<dyn FnOnce() -> Vec<Prospect> + Send>;
+
+impl View<'_> {
+    /// The slots that a node is expected to have at some mission time from now on.
+    pub fn slots_at(&self, node: NodeId, at: Millis) -> u32 {
+        let last = |at| self.ledger.throttles(node).and_then(|throttles| throttles.at(at).0);
+        let all = self.fleet.node(node).slots;
+        let offered = match node == self.me {
+            true => self.load.slots,
+            false => self.profile(node).map_or(all, |profile| profile.slots),
+        };
+        // A node that offers fewer, and not for its last throttle, is taken to go on so.
+        let usual =
+            if last(self.now).is_some_and(|it| it.slots == offered) { all } else { offered };
+        last(at).filter(|it| at < it.until).map_or(usual, |it| it.slots.min(usual))
+    }
+}

@@ -143,3 +143,20 @@ fn a_link_that_cannot_carry_the_results_is_named() {
     basin.run("r1", "forecast --publish forecast.csv").exits(0);
     basin.run("r1", "check p.toml").says("the links cannot carry the inputs or results of r2");
 }
+
+#[test]
+fn slots_count_only_once_a_repeat_has_begun_and_not_while_they_are_throttled() {
+    let basin = Basin::of(3);
+    let block = "name = 'm/{sol}/{1..40000}'\nkind = 'copy'\ninputs = ['raw/a']\nruntime = '1s'";
+    let plan = format!("[[tasks]]\n{block}\noutput_size = '1 B'\ndeadline = '1h'");
+    basin.write("p.toml", format!("name = 'p'\nrepeat = {{ every = '2h', last = 1 }}\n{plan}"));
+    basin.run("r1", "submit p.toml").exits(0);
+    let expected = |plan| {
+        on_time(&basin.run("r1", &format!("status {plan} --json")).json()["answer"]["outlook"])
+    };
+    // Six slots have time for 21,600 of these.
+    assert!((18_000..21_600).contains(&expected("p-1")), "{}", expected("p-1"));
+    basin.run("r1", "throttle 0 --on r2 --after 90m --for 2h").exits(0);
+    assert!((12_000..14_400).contains(&expected("p-1")), "{}", expected("p-1"));
+    assert!(expected("p-0") > 18_000);
+}

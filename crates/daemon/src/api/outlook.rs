@@ -220,6 +220,9 @@ fn loss(
                 format!("too few slots; drop or postpone {parts}{}", block.unwrap_or_default()),
             )
         }
+        Limit::Runtime => {
+            (model::Limit::Runtime, "one run takes longer than the time that is left".into())
+        }
         Limit::SilentHolder => (model::Limit::SilentHolder, format!("silent holders: {named}")),
         Limit::Unaware => {
             (model::Limit::Unaware, format!("holders that have not heard of the plan: {named}"))

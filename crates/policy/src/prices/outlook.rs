@@ -16,7 +16,6 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{
     FUTURES, Lane, LaneId, Limit, NextStep, Pending, Prospect, Reckoning, Urgency,
 };
-use corvid_core::time::Millis;
 
 use self::ceilings::Ceilings;
 use self::meetings::Meetings;
@@ -54,7 +53,14 @@ impl Desk<'_> {
             stock.bytes += tasks * kind.lead_bytes as f64;
         }
 
-        let edges = edges(&groups, view.now);
+        // A repeat of a standing plan is made ahead, and waits for its time.
+        let mut begins = vec![f64::MAX; groups.len()];
+        for (kind, _) in pending {
+            let begins = &mut begins[group_of[&kind.lane]];
+            *begins = begins.min(kind.lane.urgency.due.saturating_sub(view.now + kind.span) as f64);
+        }
+        let edges =
+            edges(groups.iter().map(|it| it.left(view.now)).chain(begins.clone()).collect());
         let meetings = Meetings::expected(view, &edges);
         let span = pending.iter().map(|(kind, _)| kind.span).max().unwrap_or(0);
         let cuts = self.cuts(&meetings, span);
@@ -63,7 +69,7 @@ impl Desk<'_> {
         };
         let ways = Vec::from_iter(groups.iter().map(&mut ways));
         let weights = Weights::among(groups.iter(), priority_step, view.now);
-        let shop = Shop::new(view, (&groups, &weights), &ways, edges, stocks);
+        let shop = Shop::new(view, (&groups, &weights), &ways, (begins, edges), stocks);
         let places = Vec::from_iter(pending.iter().map(|(kind, _)| shop.place_of(holding(kind))));
         let ceilings = Ceilings::of(view, pending);
         Box::new(move || {
@@ -93,11 +99,11 @@ impl Desk<'_> {
             prospect.narrow(Limit::MissingInputs, |future| hope / (1.0 - luck(future)).min(0.5));
         }
         let fastest = view.fleet.nodes.iter().map(|spec| spec.speed).fold(0.0, f64::max);
-        let longest = (left + view.silence(kind.node) as f64) * fastest;
+        let longest = (left + view.silence(kind.node) as f64).min(kind.span as f64) * fastest;
         // A run that is under way may still end in time, but none can have begun before the plan.
         if kind.step != NextStep::Trip && kind.runtime as f64 > longest {
             let under_way = (kind.span as f64 * fastest > kind.runtime as f64) && !kind.unaware;
-            prospect.narrow(Limit::Slots, |future| f64::from(under_way && luck(future) > 0.25));
+            prospect.narrow(Limit::Runtime, |future| f64::from(under_way && luck(future) > 0.25));
         }
         prospect
     }
@@ -124,9 +130,9 @@ fn work_of(kind: &Pending) -> f64 {
     kind.runtime as f64 * f64::from(kind.lane.width)
 }
 
-/// Where the shifts begin and end, from now.
-fn edges(groups: &[Group], now: Millis) -> Vec<f64> {
-    let mut dues = Vec::from_iter(groups.iter().map(|group| group.left(now)));
+/// Where the shifts begin and end, from now. One ends at each of these times.
+fn edges(mut dues: Vec<f64>) -> Vec<f64> {
+    dues.retain(|&due| due > 0.0);
     dues.sort_by(f64::total_cmp);
     let (mut edges, horizon) = (vec![0.0], dues.last().copied().unwrap_or(0.0));
     for due in dues {

@@ -10,6 +10,7 @@ const EXTREMES: usize = 9;
 /// It is then widened for what the futures do not differ in, by this share of the tasks, times the
 /// cube root of the share that is at risk. journal/outlook.md has how often it holds.
 const DOUBT: f64 = 0.04;
+const MOST_GAIN: f64 = 1.7;
 
 /// Numbers of tasks. They are expectations, and so not whole.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -95,7 +96,9 @@ impl Tally {
     fn finish(mut self) -> Expectation {
         self.futures.sort_by(f64::total_cmp);
         let lost = self.open - self.futures.iter().sum::<f64>() / FUTURES as f64;
-        let doubt = DOUBT * self.sums.tasks * (lost.max(0.0) / self.sums.tasks.max(1.0)).cbrt();
+        // Where most is lost for certain, there is little to be in doubt about.
+        let tasks = self.sums.tasks.min(MOST_GAIN * self.sums.on_time);
+        let doubt = DOUBT * tasks * (lost.max(0.0) / self.sums.tasks.max(1.0)).cbrt();
         let low = self.settled + (self.futures[EXTREMES] - doubt).max(0.0);
         let high = self.settled + (self.futures[FUTURES - 1 - EXTREMES] + doubt).min(self.open);
         Expectation {

@@ -48,7 +48,9 @@ impl Ceilings {
             ];
             for (ceiling, each) in uses.into_iter().flatten() {
                 let allowed = || match ceiling {
-                    Ceiling::Slots(slots) => f64::from(slots) * due.saturating_sub(view.now) as f64,
+                    Ceiling::Slots(slots) => {
+                        f64::from(slots) * due.saturating_sub(view.now).min(kind.span) as f64
+                    }
                     Ceiling::From(node) | Ceiling::To(node) => volumes.by(view, node, due),
                 };
                 let tier = all.entry(ceiling).or_default().entry((Reverse(priority), due));
@@ -66,13 +68,17 @@ impl Ceilings {
 
     pub fn apply(&self, prospects: &mut [Prospect]) {
         for (limit, tiers) in &self.0 {
-            let mut taken = BTreeMap::<Millis, f64>::new();
+            let (mut taken, mut all_taken) = (BTreeMap::<Millis, f64>::new(), 0.0);
             for Tier { due, allowed, users } in tiers {
                 let hope = |place: usize| {
                     f64::from(prospects[place].on_time.iter().sum::<f32>()) / FUTURES as f64
                 };
                 let needed: f64 = users.iter().map(|&(place, all)| all * hope(place)).sum();
-                let before: f64 = taken.range(..=due).map(|(_, amount)| amount).sum();
+                // Most ceilings are far off, which spares thousands of small plans this sum.
+                let is_near = all_taken + needed > allowed * LEAST_YIELD;
+                let before: f64 =
+                    taken.range(..=due).take_while(|_| is_near).map(|(_, amount)| amount).sum();
+                all_taken += needed;
                 let kept = |share: f64| ((allowed * share - before) / needed).clamp(0.0, 1.0);
                 if needed > 0.0 && kept(LEAST_YIELD) < 1.0 {
                     let kept = |future| kept(LEAST_YIELD + (1.0 - LEAST_YIELD) * luck(future));

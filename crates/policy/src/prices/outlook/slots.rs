@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Limit, NextStep, View};
+use corvid_core::time::Millis;
 
 use super::cuts::Cuts;
 use super::luck;
@@ -70,12 +71,14 @@ impl Verdict {
 /// What all futures share.
 pub struct Shop {
     me: usize,
-    /// For each group: its home, and its worth with the time to its deadline.
+    /// For each group: its home, its worth with the time to its deadline, and the time to its beginning.
     homes: Vec<NodeId>,
     bids: Vec<(f64, f64)>,
+    begins: Vec<f64>,
     edges: Vec<f64>,
-    /// For each node: its work in a unit of time, and for how long it has been unheard of.
-    rates: Vec<f64>,
+    /// By shift and node, its work in a unit of time.
+    rates: Vec<Vec<f64>>,
+    /// For how long each node has been unheard of.
     silences: Vec<f64>,
     holdings: Vec<(Holding, Stock)>,
     /// Their places, the soonest due first, and of those the worthiest.
@@ -93,6 +96,13 @@ struct Account {
     on_time: f64,
     /// In its latest shift there were slots for more of it than could get to them.
     is_starved: bool,
+}
+
+struct Books {
+    /// For each holding.
+    accounts: Vec<Account>,
+    /// For each group, the share that would be left of work that was always in reach of this node.
+    unserved: Vec<f64>,
 }
 
 /// A holding in one company's shift.
@@ -116,16 +126,13 @@ impl Shop {
         view: &View<'_>,
         (groups, weights): (&[Group], &Weights),
         ways: &[Vec<Way>],
-        edges: Vec<f64>,
+        (begins, edges): (Vec<f64>, Vec<f64>),
         stocks: BTreeMap<Holding, Stock>,
     ) -> Self {
-        let rate = |node: NodeId| {
-            let spec = view.fleet.node(node);
-            let slots = match node == view.me {
-                true => view.load.slots,
-                false => view.profile(node).map_or(spec.slots, |profile| profile.slots),
-            };
-            f64::from(slots) * spec.speed
+        let rates = |at: &[f64]| {
+            let middle = view.now + ((at[0] + at[1]) / 2.0) as Millis;
+            let rate = |node| f64::from(view.slots_at(node, middle)) * view.fleet.node(node).speed;
+            view.fleet.ids().map(rate).collect()
         };
         let by_shift = |way: &Way| {
             edges.windows(2).map(|at| (way.chance(at[0], at[1]) / SURE).min(1.0)).collect()
@@ -143,7 +150,8 @@ impl Shop {
             me: view.me.index(),
             homes: groups.iter().map(|group| group.urgency.home).collect(),
             bids,
-            rates: view.fleet.ids().map(rate).collect(),
+            begins,
+            rates: edges.windows(2).map(rates).collect(),
             silences: view.fleet.ids().map(|node| view.silence(node) as f64).collect(),
             holdings,
             by_deadline,
@@ -159,7 +167,7 @@ impl Shop {
     /// A verdict for each holding.
     pub fn play(&self, meetings: &Meetings, cuts: &Cuts, future: usize) -> Vec<Verdict> {
         let (weather, nodes) =
-            (Weather::of(meetings, cuts, future, &self.edges, &self.homes), self.rates.len());
+            (Weather::of(meetings, cuts, future, &self.edges, &self.homes), self.silences.len());
         let used = (USED * (1.0 + USED_SPREAD * (2.0 * luck(future) - 1.0))).min(1.0);
         let open = |&(Holding { group, node, step, .. }, Stock { work, .. }): &(Holding, Stock)| {
             match step {
@@ -173,15 +181,16 @@ impl Shop {
                 }
             }
         };
-        let mut books = Vec::from_iter(self.holdings.iter().map(open));
+        let accounts = self.holdings.iter().map(open).collect();
+        let mut books = Books { accounts, unserved: vec![1.0; self.bids.len()] };
         if weather.companies.is_empty() {
             return self.verdicts(&weather, &books);
         }
-        let unheard = self.rates.iter().zip(&self.silences);
+        let unheard = self.rates[0].iter().zip(&self.silences);
         let unheard = Vec::from_iter(unheard.map(|(rate, time)| rate * time * used * USED_UNHEARD));
         let aware = self.open_in(&books, 0).filter(|&(_, it)| !it.unaware);
         let offers = Vec::from_iter(aware.map(|(holding, it)| {
-            let work = books[holding].left;
+            let work = books.accounts[holding].left;
             Offer {
                 holding,
                 company: cuts.company[it.node.index()],
@@ -197,16 +206,16 @@ impl Shop {
             let here = companies[self.me];
             (0..nodes).for_each(|node| has_heard[node] |= companies[node] == here);
             let length = (self.edges[shift + 1] - self.edges[shift]) * used;
-            let capacities = Vec::from_iter(self.rates.iter().map(|rate| rate * length));
+            let capacities = Vec::from_iter(self.rates[shift].iter().map(|rate| rate * length));
             self.export(meetings, &mut books, shift, companies, future);
             let mut of_team = vec![0.0; nodes];
             meetings.teams.iter().zip(&capacities).for_each(|(&team, it)| of_team[team] += it);
             let mut held = vec![0.0; nodes * self.bids.len()];
             let key = |it: &Holding| it.group * nodes + meetings.teams[it.node.index()];
             self.open_in(&books, shift)
-                .for_each(|(holding, it)| held[key(it)] += books[holding].left);
+                .for_each(|(holding, it)| held[key(it)] += books.accounts[holding].left);
             let offers = Vec::from_iter(self.open_in(&books, shift).map(|(holding, it)| {
-                let (node, Account { left, free, .. }) = (it.node.index(), books[holding]);
+                let (node, Account { left, free, .. }) = (it.node.index(), books.accounts[holding]);
                 let is_idle = it.unaware && !has_heard[node];
                 let is_lost = is_idle || self.arrives(&weather, it.group, node, shift) < HOPE;
                 let local = left * (of_team[meetings.teams[node]] / held[key(it)]).min(1.0);
@@ -226,11 +235,16 @@ impl Shop {
         self.verdicts(&weather, &books)
     }
 
+    /// Whether the group's plan has begun, and its deadline has not passed.
+    fn is_on(&self, group: usize, shift: usize) -> bool {
+        self.begins[group] <= self.edges[shift] && self.edges[shift] < self.bids[group].1
+    }
+
     /// The holdings that have work left, and can still be on time.
-    fn open_in(&self, books: &[Account], shift: usize) -> impl Iterator<Item = (usize, &Holding)> {
+    fn open_in(&self, books: &Books, shift: usize) -> impl Iterator<Item = (usize, &Holding)> {
         let all = self.holdings.iter().map(|(holding, _)| holding).enumerate();
         all.filter(move |&(index, it)| {
-            books[index].left > 0.0 && self.bids[it.group].1 > self.edges[shift]
+            books.accounts[index].left > 0.0 && self.is_on(it.group, shift)
         })
     }
 
@@ -238,7 +252,7 @@ impl Shop {
     fn export(
         &self,
         meetings: &Meetings,
-        books: &mut [Account],
+        books: &mut Books,
         shift: usize,
         companies: &[usize],
         future: usize,
@@ -248,10 +262,11 @@ impl Shop {
         let length = self.edges[shift + 1] - self.edges[shift];
         for &index in &self.by_deadline {
             let (Holding { group, node, .. }, Stock { work, bytes }) = self.holdings[index];
-            let (due, account) = (self.bids[group].1, &mut books[index]);
-            if companies[node.index()] == companies[self.me] && due > self.edges[shift] {
+            let (span, account) =
+                (self.bids[group].1 - self.begins[group], &mut books.accounts[index]);
+            if companies[node.index()] == companies[self.me] && self.is_on(group, shift) {
                 let volume = &mut volumes[meetings.teams[node.index()]];
-                let wanted = (account.left - account.free).min(work * length / (due * SPREADING));
+                let wanted = (account.left - account.free).min(work * length / (span * SPREADING));
                 let moved = if bytes > 0.0 { wanted.min(*volume * work / bytes) } else { wanted };
                 *volume = (*volume - moved * bytes / work).max(0.0);
                 account.free += moved;
@@ -269,7 +284,7 @@ impl Shop {
     fn sell(
         &self,
         weather: &Weather,
-        books: &mut [Account],
+        books: &mut Books,
         (shift, past): (usize, bool),
         (companies, capacities): (&[usize], &[f64]),
         offers: Vec<Offer>,
@@ -282,7 +297,7 @@ impl Shop {
         {
             parties.entry(*company).and_modify(|(nodes, _)| nodes.push(node));
         }
-        for (nodes, offers) in parties.values() {
+        for (&company, (nodes, offers)) in &parties {
             let [mut coming, mut wanted] = [(); 2].map(|()| vec![0.0; self.bids.len()]);
             for offer in offers {
                 let group = self.holdings[offer.holding].0.group;
@@ -302,12 +317,20 @@ impl Shop {
                 }
             }
             let capacity = nodes.iter().map(|&node| capacities[node]).sum::<f64>();
-            let rate = USED * nodes.iter().map(|&node| self.rates[node]).sum::<f64>();
+            let rate = USED * nodes.iter().map(|&node| self.rates[shift][node]).sum::<f64>();
             let from = if past { -capacity / rate } else { self.edges[shift] };
             let done = self.share_out((&coming, &wanted), &usable, capacity, (rate, from));
+            for group in (0..done.len())
+                .filter(|&it| done[it] > 0.0 && !past && company == companies[self.me])
+            {
+                // If all that could get to the slots was run, they were not what it lacked.
+                let share =
+                    if done[group] < wanted[group] { done[group] / coming[group] } else { 1.0 };
+                books.unserved[group] *= 1.0 - share;
+            }
             for offer in offers {
                 let (group, account) =
-                    (self.holdings[offer.holding].0.group, &mut books[offer.holding]);
+                    (self.holdings[offer.holding].0.group, &mut books.accounts[offer.holding]);
                 if done[group] > 0.0 {
                     let share = (done[group] / wanted[group]).min(1.0);
                     let work = offer.work * share;
@@ -368,33 +391,17 @@ impl Shop {
             .collect()
     }
 
-    fn verdicts(&self, weather: &Weather, books: &[Account]) -> Vec<Verdict> {
-        let all = || self.holdings.iter().zip(books);
-        let trouble = |((holding, _), account): (&(Holding, Stock), &Account)| {
+    fn verdicts(&self, weather: &Weather, books: &Books) -> Vec<Verdict> {
+        let verdict = |((holding, stock), account): (&(Holding, Stock), &Account)| {
             let Holding { group, node, unaware, .. } = *holding;
             let shifts = self.edges[1..].partition_point(|&end| end <= self.bids[group].1);
-            weather
-                .trouble(node.index(), self.homes[group], shifts, unaware)
-                .or(account.is_starved.then_some(Limit::Links))
-        };
-        let troubles = Vec::from_iter(all().map(trouble));
-        // What the holders that have no trouble lose, the others would have lost too.
-        let mut of_the_rest = vec![(0.0, 0.0); self.bids.len()];
-        for (((holding, stock), account), trouble) in all().zip(&troubles) {
-            if trouble.is_none() && holding.step != NextStep::Trip {
-                let (left, work) = &mut of_the_rest[holding.group];
-                (*left, *work) = (*left + account.left, *work + stock.work);
-            }
-        }
-        let verdict = |(((holding, stock), account), trouble): (
-            (&(Holding, Stock), &Account),
-            Option<Limit>,
-        )| {
-            let (left, work): (f64, f64) = of_the_rest[holding.group];
-            let no_slot = (account.left / stock.work).min(left / work.max(1.0));
+            let trouble = weather.trouble(node.index(), self.homes[group], shifts, unaware);
+            let otherwise = if account.is_starved { Limit::Links } else { Limit::NoWayHome };
+            // A holder's trouble costs only what a holder with none would not have lost too.
+            let no_slot = (account.left / stock.work).min(books.unserved[group]);
             let kept = account.on_time / (stock.work * (1.0 - no_slot)).max(f64::MIN_POSITIVE);
-            Verdict { no_slot, kept, cause: trouble.unwrap_or(Limit::NoWayHome) }
+            Verdict { no_slot, kept, cause: trouble.unwrap_or(otherwise) }
         };
-        all().zip(troubles).map(verdict).collect()
+        self.holdings.iter().zip(&books.accounts).map(verdict).collect()
     }
 }

@@ -71,9 +71,11 @@ impl Weather {
             let side = |node: usize| self.sides[shift].get(node).copied().unwrap_or_default();
             let (its, homes) = (side(node), side(home.index()));
             let limit = match () {
+                () if its.mark != homes.mark && its.suspected == homes.suspected => {
+                    Limit::UnforeseenCuts
+                }
                 () if !has_heard => Limit::Unaware,
                 () if its.suspected != homes.suspected => Limit::SilentHolder,
-                () if its.mark != homes.mark => Limit::UnforeseenCuts,
                 () => Limit::NoWayHome,
             };
             *counts.entry(limit).or_default() += 1;
