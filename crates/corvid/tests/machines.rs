@@ -43,12 +43,16 @@ fn address(machine: u8) -> String {
 
 impl Site {
     fn new(init_options: &str) -> Self {
+        Self::of(FLEET, init_options)
+    }
+
+    fn of(fleet: &str, init_options: &str) -> Self {
         let _addresses = ADDRESSES.lock().unwrap_or_else(PoisonError::into_inner);
         let site = Self { dir: tempdir().unwrap(), _addresses };
         let hosts = MACHINE_OF.iter().zip(1..).map(|(&m, r)| format!("r{r} {}\n", address(m)));
         let chain = (1..4).map(|r| format!("0,86400,r{r},r{},10000000\n", r + 1));
         let write = |name, text: &str| fs::write(site.path(name), text).unwrap();
-        write("fleet.toml", FLEET);
+        write("fleet.toml", fleet);
         write("scenario.toml", SCENARIO);
         write("hosts.txt", &hosts.collect::<String>());
         write("contacts.csv", &format!("start,end,a,b,rate\n{}", chain.collect::<String>()));
@@ -159,7 +163,10 @@ near = 'r{r}'";
 
 #[test]
 fn a_scenario_is_audited_whole_though_one_machine_loses_power_and_another_is_destroyed() {
-    let site = Site::new("--radio --time-scale 30");
+    // The records fill r4. A second copy there would be lost with it, and take hours to repair.
+    let small = "[[node]]\nname = 'r4'\nrole = 'rover'\nstorage = '1 MB'\nslots = 1";
+    let fleet = format!("{}\n{small}", FLEET.replace("r{1..4}", "r{1..3}"));
+    let site = Site::of(&fleet, "--radio --time-scale 30");
     let links = ["0,300,r1,r2", "330,600,r1,r2", "0,600,r2,r3", "0,600,r3,r4"];
     let contacts = format!("start,end,a,b,rate\n{},10000000", links.join(",10000000\n"));
     for (name, text) in
