@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use corvid_core::pack::SharedManifest;
 
+use crate::backup::{self, OpenItem};
 use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
-use crate::spare::{self, OpenItem};
 use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 
@@ -62,7 +62,7 @@ impl Committer {
 
     fn commit_pending(&mut self, all_bytes: bool) -> Result<bool> {
         let mut changes = Changes::default();
-        let mut need_spares = Vec::new();
+        let mut need_backups = Vec::new();
         let pending = {
             let mut state = self.store.0.state.lock();
             let ends = state.claim_arrivals(all_bytes);
@@ -73,8 +73,8 @@ impl Committer {
                     ends.get(&id).map_or_else(|| layout.clone(), |&end| layout.slice(0..end))
                 };
                 changes.layouts.insert(id, pack.map(durable));
-                if let Some(pack) = pack.filter(|pack| pack.layout.spare.is_none()) {
-                    need_spares.extend(pack.manifest.clone());
+                if let Some(pack) = pack.filter(|pack| pack.layout.backup.is_none()) {
+                    need_backups.extend(pack.manifest.clone());
                 }
             }
             pending
@@ -86,10 +86,10 @@ impl Committer {
         if changes.records.is_empty() && changes.layouts.is_empty() && changes.stowed.is_empty() {
             return Ok(false);
         }
-        for manifest in need_spares {
-            self.add_spare(&manifest, &mut changes);
+        for manifest in need_backups {
+            self.add_backup(&manifest, &mut changes);
         }
-        self.add_open_spares(&changes);
+        self.add_open_backups(&changes);
         durable::sync(&self.store.0.heap.dir, pending.files.values())?;
         let table = &mut self.table;
         self.reserve.spend_on(|| match table.write(&changes) {
@@ -102,37 +102,37 @@ impl Committer {
         Ok(true)
     }
 
-    /// A pack does without its spare manifest if the disk is full.
-    fn add_spare(&self, manifest: &SharedManifest, changes: &mut Changes) {
+    /// A pack does without its backup manifest if the disk is full.
+    fn add_backup(&self, manifest: &SharedManifest, changes: &mut Changes) {
         let id = manifest.id;
         let Some(Some(layout)) = changes.layouts.get_mut(&id) else { return };
-        let Ok((span, _)) = spare::write_whole(&self.store.0.heap, manifest, layout) else {
+        let Ok((span, _)) = backup::write_whole(&self.store.0.heap, manifest, layout) else {
             return;
         };
         let mut state = self.store.0.state.lock();
         match state.packs.get_mut(&id).filter(|pack| pack.layout == *layout) {
             Some(pack) => {
-                layout.spare = Some(span);
-                pack.layout.spare = Some(span);
+                layout.backup = Some(span);
+                pack.layout.backup = Some(span);
             }
             None => self.store.0.heap.free([span]),
         }
     }
 
-    /// The next sync of the shared file takes these spares along. No record claims them:
+    /// The next sync of the shared file takes these backups along. No record claims them:
     /// the next start closes the pack, which then gets one of its own.
-    fn add_open_spares(&self, changes: &Changes) {
+    fn add_open_backups(&self, changes: &Changes) {
         let layout_of = |pack| changes.layouts.get(&pack)?.as_ref();
         let records = changes.records.values().flatten();
         let items: Vec<_> = records.filter_map(|record| OpenItem::of(record, layout_of)).collect();
         for items in items.chunk_by(|a, b| a.pack == b.pack) {
-            let Ok((span, written)) = spare::write_open(&self.store.0.heap, items) else {
+            let Ok((span, written)) = backup::write_open(&self.store.0.heap, items) else {
                 continue;
             };
             let state = &mut *self.store.0.state.lock();
-            state.unsynced_spares = Some(written);
+            state.unsynced_backups = Some(written);
             match state.packs.get_mut(&items[0].pack).filter(|pack| pack.manifest.is_none()) {
-                Some(pack) => pack.open_spares.push(span),
+                Some(pack) => pack.open_backups.push(span),
                 None => state.pending.retired.push((Arc::default(), vec![span])),
             }
         }

@@ -11,8 +11,8 @@ use crate::heap::Span;
 pub struct Layout {
     /// Each span with its offset in the pack, in order.
     pieces: Vec<(u64, Span)>,
-    /// The spare copy of the pack's manifest.
-    pub spare: Option<Span>,
+    /// The backup copy of the pack's manifest.
+    pub backup: Option<Span>,
 }
 
 impl Layout {
@@ -21,7 +21,7 @@ impl Layout {
     }
 
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.pieces.iter().map(|&(_, span)| span).chain(self.spare)
+        self.pieces.iter().map(|&(_, span)| span).chain(self.backup)
     }
 
     /// The file and offset at which the pack begins.
@@ -46,7 +46,7 @@ impl Layout {
         if at >= self.end() {
             return Vec::new();
         }
-        let cut = self.slice(at..u64::MAX).spans().chain(self.spare).collect();
+        let cut = self.slice(at..u64::MAX).spans().chain(self.backup).collect();
         *self = self.slice(0..at);
         cut
     }
@@ -60,7 +60,7 @@ impl Layout {
             })
         };
         let pieces = self.pieces[self.first_past(range.start)..].iter().map_while(clip).collect();
-        Self { pieces, spare: None }
+        Self { pieces, backup: None }
     }
 
     /// The bytes from `offset` to the end of the span that holds it.

@@ -7,6 +7,7 @@
 //! The store has no threads. [`Store`] is shared and never waits for an fsync on behalf of a step;
 //! the one [`Committer`] does that. Bytes that went through [`Store::sync`] first cost it nothing.
 
+mod backup;
 mod census;
 mod commit;
 mod directory;
@@ -23,7 +24,6 @@ mod rebuild;
 mod reserve;
 mod restore;
 mod salvage;
-mod spare;
 mod stage;
 mod store;
 mod table;

@@ -40,7 +40,7 @@ pub struct Opened {
     /// Every record that verified, but for those of stowed packs.
     pub records: Vec<Record>,
     pub damage: Vec<Damage>,
-    /// Packs whose records were lost to damage, and restored from their spares.
+    /// Packs whose records were lost to damage, and restored from their backups.
     pub salvaged: Vec<PackId>,
 }
 

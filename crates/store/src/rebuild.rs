@@ -75,7 +75,7 @@ fn copy_stowed(old: &Connection, path: &Path, contents: &Contents, new: &mut Tab
     written?;
     match left.len() {
         0 => Ok(()),
-        // They could be read a moment ago. The next attempt restores them from their spares.
+        // They could be read a moment ago. The next attempt restores them from their backups.
         rows => Err(table::undecodable(Damage::Checksums(rows))).at(path),
     }
 }

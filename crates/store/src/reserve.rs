@@ -52,8 +52,8 @@ impl Reserve {
         if self.held >= self.wanted {
             return Ok(());
         }
-        let spare = directory::available(&self.path)?.saturating_sub(SLICE_BYTES);
-        let more = spare.min(self.wanted - self.held);
+        let backup = directory::available(&self.path)?.saturating_sub(SLICE_BYTES);
+        let more = backup.min(self.wanted - self.held);
         if more == 0 {
             return Ok(());
         }

@@ -9,12 +9,12 @@ use corvid_core::pack::SharedManifest;
 use corvid_core::record::Record;
 use rangemap::RangeSet;
 
+use crate::backup::OpenItem;
 use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::read::Source;
-use crate::spare::OpenItem;
 use crate::table::Contents;
-use crate::{directory, heap, spare};
+use crate::{backup, directory, heap};
 
 /// The pack that a record speaks of, and the bytes of it that the record vouches for.
 pub fn claim(record: &Record) -> Option<(PackId, Range<u64>)> {
@@ -38,7 +38,7 @@ pub fn missing_packs(contents: &Contents, files: &BTreeMap<u64, u64>) -> BTreeSe
     claims.filter(|(pack, range)| !held(pack, range)).map(|(pack, _)| pack).collect()
 }
 
-/// Puts back what lost its record or its layout, as far as its spare and its bytes verify.
+/// Puts back what lost its record or its layout, as far as its backup and its bytes verify.
 pub fn restore_packs(
     heap_dir: &Path,
     files: &BTreeMap<u64, u64>,
@@ -47,15 +47,16 @@ pub fn restore_packs(
     let missing = missing_packs(contents, files);
     let whole: BTreeSet<_> = whole_packs(contents).filter(|pack| !missing.contains(pack)).collect();
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
-    let spares = spare::find(heap_dir, files, intact.flat_map(|(_, layout)| layout.spans()))?;
-    // A spare is written before its commit, so the bytes may never have reached the disk.
-    let layouts = spares.packs.iter().map(|(_, layout)| layout);
-    let spans = layouts.chain(spares.items.iter().map(|item| &item.layout)).flat_map(Layout::spans);
+    let backups = backup::find(heap_dir, files, intact.flat_map(|(_, layout)| layout.spans()))?;
+    // A backup is written before its commit, so the bytes may never have reached the disk.
+    let layouts = backups.packs.iter().map(|(_, layout)| layout);
+    let spans =
+        layouts.chain(backups.items.iter().map(|item| &item.layout)).flat_map(Layout::spans);
     for file in spans.map(|span| span.file).collect::<BTreeSet<_>>() {
         directory::settle(&heap::file_path(heap_dir, file))?;
     }
-    let mut restored = restore_whole(heap_dir, contents, whole, spares.packs)?;
-    restored.extend(restore_open(heap_dir, contents, spares.items)?);
+    let mut restored = restore_whole(heap_dir, contents, whole, backups.packs)?;
+    restored.extend(restore_open(heap_dir, contents, backups.items)?);
     directory::sync(heap_dir)?;
     Ok(restored)
 }
@@ -69,13 +70,13 @@ fn restore_whole(
     heap_dir: &Path,
     contents: &mut Contents,
     mut whole: BTreeSet<PackId>,
-    spares: Vec<(SharedManifest, Layout)>,
+    backups: Vec<(SharedManifest, Layout)>,
 ) -> Result<Vec<PackId>> {
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
     let mut taken: BTreeSet<_> = intact.filter_map(|(_, layout)| layout.first_byte()).collect();
     let mut restored = BTreeMap::new();
-    for (manifest, layout) in spares.into_iter().rev() {
-        // A renamed pack leaves its old spare behind, and two packs must never share bytes.
+    for (manifest, layout) in backups.into_iter().rev() {
+        // A renamed pack leaves its old backup behind, and two packs must never share bytes.
         if whole.contains(&manifest.id) || layout.first_byte().is_some_and(|b| taken.contains(&b)) {
             continue;
         }
@@ -106,12 +107,12 @@ fn restore_whole(
     Ok(packs)
 }
 
-/// Rebuilds each open pack of which a spare knows more than the records do. The items that verify
+/// Rebuilds each open pack of which a backup knows more than the records do. The items that verify
 /// are laid end to end, so one that is lost does not take those after it along.
 fn restore_open(
     heap_dir: &Path,
     contents: &mut Contents,
-    spares: Vec<OpenItem>,
+    backups: Vec<OpenItem>,
 ) -> Result<Vec<PackId>> {
     let whole: BTreeSet<_> = whole_packs(contents).collect();
     let mut packs: BTreeMap<PackId, BTreeMap<u32, OpenItem>> = BTreeMap::new();
@@ -122,14 +123,14 @@ fn restore_open(
     let has_gap = |items: &BTreeMap<u32, _>| items.keys().copied().ne(0..items.len() as u32);
     let mut damaged: BTreeSet<_> =
         packs.iter().filter(|(_, items)| has_gap(items)).map(|(&pack, _)| pack).collect();
-    for spare in spares {
-        let items = packs.entry(spare.pack).or_default();
-        if items.get(&spare.index).is_none_or(|known| known.layout != spare.layout) {
-            damaged.insert(spare.pack);
-            items.insert(spare.index, spare);
+    for backup in backups {
+        let items = packs.entry(backup.pack).or_default();
+        if items.get(&backup.index).is_none_or(|known| known.layout != backup.layout) {
+            damaged.insert(backup.pack);
+            items.insert(backup.index, backup);
         }
     }
-    // Spares outlive the closing of their pack, which may have given its bytes another id.
+    // Backups outlive the closing of their pack, which may have given its bytes another id.
     let closed = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
     let taken: RangeSet<_> = closed.flat_map(|(_, l)| l.spans()).map(|s| s.places()).collect();
     let is_taken = |item: &OpenItem| item.layout.spans().any(|s| taken.overlaps(&s.places()));

@@ -46,8 +46,8 @@ pub(crate) struct State {
     pub pending: Pending,
     /// The stretches of partly fetched packs that no commit has claimed, each with its offset.
     arriving: BTreeMap<PackId, Vec<(u64, Written)>>,
-    /// Spares of open items, which no commit syncs.
-    pub unsynced_spares: Option<Written>,
+    /// Backups of open items, which no commit syncs.
+    pub unsynced_backups: Option<Written>,
     staged: FxHashMap<Staged, Region>,
     next_staged: u64,
 }
@@ -59,8 +59,8 @@ pub(crate) struct Pack {
     pub manifest: Option<SharedManifest>,
     /// Until then, the items that have records of their own, by index.
     pub open_items: Vec<(u32, Extent)>,
-    /// The spare copies of those records.
-    pub open_spares: Vec<Span>,
+    /// The backup copies of those records.
+    pub open_backups: Vec<Span>,
     /// Cloned by each user of these bytes. A pack that is dropped and stored again gets a new one.
     pub users: Arc<()>,
 }
@@ -141,7 +141,7 @@ impl State {
     pub fn drop_pack(&mut self, id: PackId) {
         self.arriving.remove(&id);
         if let Some(pack) = self.packs.remove(&id) {
-            let spans = pack.layout.spans().chain(pack.open_spares).collect();
+            let spans = pack.layout.spans().chain(pack.open_backups).collect();
             self.pending.retired.push((pack.users, spans));
             self.pending.layouts.insert(id);
         }
@@ -153,10 +153,10 @@ impl State {
             Record::Pack(ref manifest) => {
                 let pack = self.packs.entry(manifest.id).or_default();
                 (pack.manifest, pack.open_items) = (Some(manifest.clone()), Vec::new());
-                if !pack.open_spares.is_empty() {
+                if !pack.open_backups.is_empty() {
                     self.pending
                         .retired
-                        .push((Arc::default(), std::mem::take(&mut pack.open_spares)));
+                        .push((Arc::default(), std::mem::take(&mut pack.open_backups)));
                 }
             }
             Record::OpenItem { pack, index, offset, ref item, .. } => {
@@ -211,7 +211,7 @@ impl State {
             Write::Put(record) => {
                 self.note(&record);
                 if let Record::Pack(manifest) = &record {
-                    // So that the commit gives it a spare manifest.
+                    // So that the commit gives it a backup manifest.
                     self.pending.layouts.insert(manifest.id);
                 }
                 self.pending.records.insert(record.key(), Some(record));
@@ -231,11 +231,11 @@ impl State {
             }
             Write::Rename { from, to } => {
                 let Some(mut moved) = self.packs.remove(&from) else { return };
-                // The manifest and its spare belong to the id, not to the bytes.
+                // The manifest and its backup belong to the id, not to the bytes.
                 moved.manifest = self.packs.get(&to).and_then(|pack| pack.manifest.clone());
                 self.pending
                     .retired
-                    .push((Arc::default(), Vec::from_iter(moved.layout.spare.take())));
+                    .push((Arc::default(), Vec::from_iter(moved.layout.backup.take())));
                 self.drop_pack(to);
                 self.packs.insert(to, moved);
                 self.pending.layouts.extend([from, to]);
@@ -266,11 +266,11 @@ impl Store {
         })
     }
 
-    /// The bytes that nobody else will sync: what cut transfers have left, and spares.
+    /// The bytes that nobody else will sync: what cut transfers have left, and backups.
     pub fn take_strays(&self) -> Vec<Written> {
         let mut state = self.0.state.lock();
-        let spares = state.unsynced_spares.take();
-        state.arriving.values().flatten().map(|(_, bytes)| bytes.clone()).chain(spares).collect()
+        let backups = state.unsynced_backups.take();
+        state.arriving.values().flatten().map(|(_, bytes)| bytes.clone()).chain(backups).collect()
     }
 
     /// Whether fetched bytes are durable that no commit has claimed.

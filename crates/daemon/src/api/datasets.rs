@@ -29,7 +29,7 @@ pub async fn datasets(
     let rows = move |node: &Inspector, name: String| {
         let found = node.datasets(&name).into_iter();
         // The same bytes may also lie in a pack that is saved.
-        let found = found.filter(|dataset| !query.unsaved || dataset.standing == Firmness::Local);
+        let found = found.filter(|dataset| !query.unsaved || dataset.firmness == Firmness::Local);
         Vec::from_iter(found.map(|dataset| view::dataset(node, &dataset)))
     };
     Ok(Json(api.rows(query.stale, names, rows).await?.into_page(next)))

@@ -23,8 +23,8 @@ pub async fn lineage(State(api): State<Api>, Query(query): Query<LineageQuery>) 
             Ok(dataset) => from_manifest(node, &dataset),
             Err(absent) if query.elsewhere && node.datasets(name).is_empty() => {
                 let found = node.producer(name).and_then(|task| Some((task, node.best_run(task)?)));
-                let (task, (run, standing)) = found.ok_or(absent)?;
-                let mut lineage = from_plan(node, name, task, run, standing)?;
+                let (task, (run, firmness)) = found.ok_or(absent)?;
+                let mut lineage = from_plan(node, name, task, run, firmness)?;
                 lineage.inputs.retain(|input| !node.is_void(&input.name));
                 Ok(lineage)
             }
@@ -37,7 +37,7 @@ pub async fn lineage(State(api): State<Api>, Query(query): Query<LineageQuery>) 
 fn from_manifest(node: &Inspector, dataset: &Dataset) -> Result<Lineage> {
     let name = &dataset.item.name;
     let made = dataset.item.lineage().ok_or_else(|| invalid(format!("no task made {name}")))?;
-    let planned = from_plan(node, name, made.task, made.run, dataset.standing)?;
+    let planned = from_plan(node, name, made.task, made.run, dataset.firmness)?;
     let read =
         planned.inputs.into_iter().zip(&made.inputs).filter(|(_, hash)| **hash != Hash::VOID);
     Ok(Lineage {
@@ -53,7 +53,7 @@ fn from_plan(
     name: &str,
     task: TaskId,
     run: RunId,
-    standing: Firmness,
+    firmness: Firmness,
 ) -> Result<Lineage> {
     let index = task.index;
     let plan = node.plan(task.plan).filter(|plan| index < plan.task_count());
@@ -61,7 +61,7 @@ fn from_plan(
         plan.ok_or_else(|| refuse(Code::NotHere, format!("this node lacks the plan of {name}")))?;
     Ok(Lineage {
         dataset: None,
-        state: view::state(standing),
+        state: view::state(firmness),
         plan: task.plan.to_string(),
         kind: plan.block(index).kind.clone(),
         kind_version: plan.block(index).kind_version.clone(),

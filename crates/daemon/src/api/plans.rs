@@ -216,7 +216,7 @@ fn flag(node: &Inspector, name: String) -> Flag {
         plan: side.plan.map(|plan| plan.to_string()),
         run: side.run.map(|run| run.to_string()),
         hash: side.hash.map(|hash| hash.to_string()),
-        state: view::state(side.standing),
+        state: view::state(side.firmness),
         refused: side.refused,
     });
     Flag {

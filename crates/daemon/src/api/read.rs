@@ -135,7 +135,7 @@ fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
         hash: blob.hash.to_string(),
         size: blob.size,
         tree: blob.tree,
-        state: view::state(dataset.standing),
+        state: view::state(dataset.firmness),
         provisional: dataset.provisional(),
         withdrawn: withdrawal.is_some(),
         flagged: !node.is_sound(&dataset),

@@ -145,8 +145,8 @@ pub fn peer(node: &Inspector, id: NodeId) -> Peer {
     Peer { node: node_name(node, id), heard_s: node.heard(id).map(seconds) }
 }
 
-pub fn state(standing: Firmness) -> State {
-    match standing {
+pub fn state(firmness: Firmness) -> State {
+    match firmness {
         Firmness::Local => State::Local,
         Firmness::Saved => State::Saved,
         Firmness::Accepted => State::Accepted,
@@ -211,7 +211,7 @@ fn pack(node: &Inspector, copy: &Dataset) -> model::Pack {
     };
     model::Pack {
         pack: copy.extent.pack.to_string(),
-        state: state(copy.standing),
+        state: state(copy.firmness),
         released: copy.released,
         tokens: copy.tokens.iter().map(token).collect(),
     }
@@ -232,7 +232,7 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         size: item.blob.size,
         tree: item.blob.tree,
         origin,
-        state: state(dataset.standing),
+        state: state(dataset.firmness),
         keepers: dataset.keepers.iter().map(|&keeper| peer(node, keeper)).collect(),
         packs: copies.iter().map(|copy| pack(node, copy)).collect(),
         priority: dataset.priority,

@@ -32,7 +32,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 format!("is flagged, because {}", view::cause_of_flag(&name))
             }
             (None, [dataset]) => {
-                let state = view::state(dataset.standing).as_str();
+                let state = view::state(dataset.firmness).as_str();
                 let released = if node.is_released(&name) { " and released" } else { "" };
                 format!("is {state}{released}, and {}", about_copy(node, dataset))
             }

@@ -70,7 +70,7 @@ fn accepted(world: &Simulation, node: NodeId) -> u32 {
 }
 
 fn is_final_on(world: &Simulation, node: NodeId, name: &str) -> bool {
-    look(world, node).choose(name, None).is_ok_and(|copy| copy.standing == Firmness::Accepted)
+    look(world, node).choose(name, None).is_ok_and(|copy| copy.firmness == Firmness::Accepted)
 }
 
 /// The plan is done, and four sols have passed.

@@ -56,7 +56,7 @@ fn stowed_items_are_read_listed_fetched_and_stay_bound_after_a_restart() -> Outc
     world.run_for(10 * MINUTE)?;
     assert_eq!((in_memory(&world, home), look(&world, home).report(home).used_bytes), (0, used));
     let mesh = look(&world, home).choose("mesh/7", None);
-    assert!(mesh.is_ok_and(|copy| copy.standing == Firmness::Accepted));
+    assert!(mesh.is_ok_and(|copy| copy.firmness == Firmness::Accepted));
     assert_eq!(list(&world, home, "mesh/").len(), FRAMES);
     assert!(matches!(world.put_now(archive, "raw/3", MB), Err(Refusal::NameTaken(_))));
 

@@ -16,7 +16,7 @@ fn sample(seq: u32) -> Sample {
     Sample::new(seq, &[300; 5])
 }
 
-/// Whole packs, which have spare manifests, between other records, which have none.
+/// Whole packs, which have backup manifests, between other records, which have none.
 fn fill(disk: &mut Disk, packs_a_commit: usize) {
     for seqs in Vec::from_iter(0..PACKS).chunks(packs_a_commit) {
         for &seq in seqs {

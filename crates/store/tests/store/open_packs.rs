@@ -99,7 +99,7 @@ fn items_that_were_sealed_come_back_once() {
 }
 
 #[test]
-fn a_deleted_pack_leaves_no_spares_behind() {
+fn a_deleted_pack_leaves_no_backups_behind() {
     let dir = tempdir().unwrap();
     let mut disk = Disk::open(dir.path());
     let [closed, dropped] = [0, 1].map(|seq| Sample::new(seq, &[100; 200]));

@@ -24,7 +24,7 @@ pub enum Firmness {
 pub struct Dataset<'a> {
     pub item: &'a Item,
     pub extent: Extent,
-    pub standing: Firmness,
+    pub firmness: Firmness,
     /// It can never be accepted, and is kept for inspection only.
     pub refused: bool,
     /// Other bytes were found for the name, here or elsewhere. [`Inspector::is_sound`] says more.
@@ -38,7 +38,7 @@ pub struct Dataset<'a> {
 
 impl Dataset<'_> {
     pub fn provisional(&self) -> bool {
-        self.item.lineage().is_some() && self.standing < Firmness::Accepted
+        self.item.lineage().is_some() && self.firmness < Firmness::Accepted
     }
 }
 
@@ -48,7 +48,7 @@ impl<'a> Inspector<'a> {
         let places = self.node.storage.shelf().copies(NameKey::of(name)).iter();
         let mut copies: SmallVec<[Dataset; 1]> =
             places.map(|&place| self.copy(place)).filter(|copy| *copy.item.name == *name).collect();
-        copies.sort_by_key(|copy| (Reverse(copy.standing), copy.refused));
+        copies.sort_by_key(|copy| (Reverse(copy.firmness), copy.refused));
         // Work on a refused input is run again, and differs without anything being wrong with it.
         let mut rivals = copies.iter().filter(|copy| !copy.refused).map(|copy| copy.item.blob.hash);
         if rivals.next().is_some_and(|first| rivals.any(|hash| hash != first)) {
@@ -62,7 +62,7 @@ impl<'a> Inspector<'a> {
         let tokens = self.node.cx.ledger.pack(extent.pack);
         let result =
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
-        let standing = match result {
+        let firmness = match result {
             Some((cell, run)) if cell.accepts(run) => Firmness::Accepted,
             _ if tokens.is_some_and(|tokens| tokens.saved()) => Firmness::Saved,
             _ => Firmness::Local,
@@ -72,8 +72,8 @@ impl<'a> Inspector<'a> {
         Dataset {
             item,
             extent,
-            standing,
-            refused: lost && standing != Firmness::Accepted,
+            firmness,
+            refused: lost && firmness != Firmness::Accepted,
             flagged: result.is_some_and(|(cell, _)| cell.flagged())
                 || self.node.lookup().is_disputed(item),
             keepers: tokens.into_iter().flat_map(|tokens| tokens.keepers()).collect(),
@@ -135,8 +135,8 @@ impl<'a> Inspector<'a> {
             .any(|it| !it.refused && self.node.lookup().has_raw_rival(it.item))
         {
             return Err(Unreadable::Ambiguous);
-        } else if candidates.iter().any(|dataset| dataset.standing == Firmness::Accepted) {
-            candidates.retain(|dataset| dataset.standing == Firmness::Accepted);
+        } else if candidates.iter().any(|dataset| dataset.firmness == Firmness::Accepted) {
+            candidates.retain(|dataset| dataset.firmness == Firmness::Accepted);
         } else if !candidates.is_empty() {
             candidates.retain(|dataset| !dataset.refused);
             if decided || candidates.is_empty() {

@@ -50,10 +50,10 @@ impl Inspector<'_> {
         if cell.closed {
             return Some((*cell.accepted.first()?, Firmness::Accepted));
         }
-        let standing = |saved| if saved { Firmness::Saved } else { Firmness::Local };
+        let firmness = |saved| if saved { Firmness::Saved } else { Firmness::Local };
         let results =
-            standing_runs(cell).map(|run| (run.id, standing(run.marks.has(Marks::SAVED))));
-        results.max_by_key(|&(_, standing)| standing)
+            standing_runs(cell).map(|run| (run.id, firmness(run.marks.has(Marks::SAVED))));
+        results.max_by_key(|&(_, firmness)| firmness)
     }
 
     /// Whether a seal shows that the name will never exist.

@@ -15,7 +15,7 @@ pub struct Side {
     pub run: Option<RunId>,
     /// Token state holds no hashes, so it is known only if the bytes are here.
     pub hash: Option<Hash>,
-    pub standing: Firmness,
+    pub firmness: Firmness,
     pub refused: bool,
 }
 
@@ -57,7 +57,7 @@ impl Inspector<'_> {
                 plan: copy.item.lineage().map(|lineage| lineage.task.plan),
                 run,
                 hash: Some(copy.item.blob.hash),
-                standing: copy.standing,
+                firmness: copy.firmness,
                 refused: copy.refused,
             });
         }
@@ -66,21 +66,21 @@ impl Inspector<'_> {
         for (_, node) in
             self.node.names.rolls().bindings(NameKey::of(name)).filter(|&(b, _)| !here(b))
         {
-            let standing = Firmness::Local;
-            add(Side { node, plan: None, run: None, hash: None, standing, refused: false });
+            let firmness = Firmness::Local;
+            add(Side { node, plan: None, run: None, hash: None, firmness, refused: false });
         }
         for task in self.node.plans.producers(name) {
             let Some(cell) = self.cell(task) else { continue };
             let finished = cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED));
             for run in cell.accepted.iter().copied().chain(finished.map(|run| run.id)) {
-                let standing = match (cell.accepts(run), cell.marked(run, Marks::SAVED)) {
+                let firmness = match (cell.accepts(run), cell.marked(run, Marks::SAVED)) {
                     (true, _) => Firmness::Accepted,
                     (false, true) => Firmness::Saved,
                     (false, false) => Firmness::Local,
                 };
                 let refused = cell.marked(run, Marks::REFUSED);
                 let (node, plan) = (run.start.node, Some(task.plan));
-                add(Side { node, plan, run: Some(run), hash: None, standing, refused });
+                add(Side { node, plan, run: Some(run), hash: None, firmness, refused });
             }
         }
         sides

@@ -1,8 +1,8 @@
-//! Spare copies of what says which bytes are which, kept among the bytes: each whole pack's manifest
+//! Backup copies of what says which bytes are which, kept among the bytes: each whole pack's manifest
 //! and layout, and the items that each commit adds to an open pack.
 //!
 //! Without them, one bad database page would turn intact items into nameless bytes, and some may be
-//! the only copy. Spares are never synced for their own sake, and are read only after damage.
+//! the only copy. Backups are never synced for their own sake, and are read only after damage.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -22,7 +22,7 @@ use crate::heap::{self, Heap, Span};
 use crate::layout::Layout;
 use crate::table::encode;
 
-/// A spare is this, its kind (1 byte), its body's length (4), its checksum (8), and its body.
+/// A backup is this, its kind (1 byte), its body's length (4), its checksum (8), and its body.
 const MAGIC: &[u8; 7] = b"\xc0rvid\x00s";
 const WHOLE: u8 = b'p';
 const OPEN: u8 = b'o';
@@ -32,7 +32,7 @@ const BLOCK_BYTES: usize = heap::BLOCK_BYTES as usize;
 const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub struct Spares {
+pub struct Backups {
     /// Oldest first.
     pub packs: Vec<(SharedManifest, Layout)>,
     pub items: Vec<OpenItem>,
@@ -68,7 +68,7 @@ impl OpenItem {
     }
 }
 
-/// Covers the spare's own place, so that a copy of a store that was put as a dataset is not
+/// Covers the backup's own place, so that a copy of a store that was put as a dataset is not
 /// mistaken for part of this one.
 fn checksum(body: &[u8], file: u64, offset: u64) -> [u8; 8] {
     xxh3_64_with_seed(body, file.rotate_left(32) ^ offset).to_le_bytes()
@@ -99,8 +99,8 @@ pub fn find(
     dir: &Path,
     files: &BTreeMap<u64, u64>,
     claimed: impl Iterator<Item = Span>,
-) -> Result<Spares> {
-    let mut spares = Spares::default();
+) -> Result<Backups> {
+    let mut backups = Backups::default();
     let mut window = vec![0; WINDOW_BYTES + MAGIC.len() - 1];
     for gap in heap::unclaimed(files, claimed) {
         let end = gap.end().min(files[&gap.file]);
@@ -113,14 +113,14 @@ pub fn find(
             let len = (end - start).min(window.len() as u64) as usize;
             read_what_is_readable(&file, &mut window[..len], start);
             for hit in memchr::memmem::find_iter(&window[..len], MAGIC) {
-                read(&file, gap.file, start + hit as u64, &mut spares);
+                read(&file, gap.file, start + hit as u64, &mut backups);
             }
         }
     }
-    Ok(spares)
+    Ok(backups)
 }
 
-/// Gives zeros for the rest, so that a bad sector hides no spare beside it.
+/// Gives zeros for the rest, so that a bad sector hides no backup beside it.
 fn read_what_is_readable(file: &File, bytes: &mut [u8], offset: u64) {
     if file.read_exact_at(bytes, offset).is_err() {
         let (head, rest) =
@@ -135,8 +135,8 @@ fn read_what_is_readable(file: &File, bytes: &mut [u8], offset: u64) {
     }
 }
 
-/// Adds the spare at that place, if there is a sound one.
-fn read(file: &File, number: u64, offset: u64, spares: &mut Spares) -> Option<()> {
+/// Adds the backup at that place, if there is a sound one.
+fn read(file: &File, number: u64, offset: u64, backups: &mut Backups) -> Option<()> {
     let mut header = [0; HEADER_BYTES];
     file.read_exact_at(&mut header, offset).ok()?;
     let len = u32::from_le_bytes(header[8..12].try_into().ok()?) as usize;
@@ -148,10 +148,10 @@ fn read(file: &File, number: u64, offset: u64, spares: &mut Spares) -> Option<()
     match header[MAGIC.len()] {
         WHOLE => {
             let (manifest, mut layout): (_, Layout) = postcard::from_bytes(&body).ok()?;
-            layout.spare = Some(Span { file: number, offset, len: (HEADER_BYTES + len) as u64 });
-            spares.packs.push((manifest, layout));
+            layout.backup = Some(Span { file: number, offset, len: (HEADER_BYTES + len) as u64 });
+            backups.packs.push((manifest, layout));
         }
-        OPEN => spares.items.append(&mut postcard::from_bytes(&body).ok()?),
+        OPEN => backups.items.append(&mut postcard::from_bytes(&body).ok()?),
         _ => return None,
     }
     Some(())
