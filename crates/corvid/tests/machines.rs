@@ -167,7 +167,8 @@ fn a_scenario_is_audited_whole_though_one_machine_loses_power_and_another_is_des
     let small = "[[node]]\nname = 'r4'\nrole = 'rover'\nstorage = '1 MB'\nslots = 1";
     let fleet = format!("{}\n{small}", FLEET.replace("r{1..4}", "r{1..3}"));
     let site = Site::of(&fleet, "--radio --time-scale 30");
-    let links = ["0,300,r1,r2", "330,600,r1,r2", "0,600,r2,r3", "0,600,r3,r4"];
+    // Two contacts begin well after the power cut, which may interrupt every check of the first ones.
+    let links = ["0,300,r1,r2", "330,600,r1,r2", "0,300,r2,r3", "330,600,r2,r3", "0,600,r3,r4"];
     let contacts = format!("start,end,a,b,rate\n{},10000000", links.join(",10000000\n"));
     for (name, text) in
         [("scenario.toml", SURVEY), ("plan.toml", PLAN), ("contacts.csv", &contacts)]
