@@ -138,7 +138,10 @@ A home asked again for a result that it had evicted before acceptance, and a `de
 awaits the result asks. One that is not a home compares no runs, so its copy comes back only into free room until the task is accepted.
 
 A maker that delivers to itself is left off the pack's label, so that such results share packs with the rest. Putting it on the label would add an arrival to
-the cell of most packs. So it reports only if it evicts the pack too early, and is an addressee from then on. A maker that is wiped in that time still does not get it back.
+the cell of most packs. So it reports only if it evicts the pack too early, and is an addressee from then on.
+
+That left out a maker that loses its disk, and the next 24 runs met one. A node now asks by name for what it delivers to itself, when it hears that an earlier
+start's run was accepted and lacks the bytes. The request is not stored, so a crash before the result comes still loses it.
 
 **A first version of the test passed without the fix.** It crashed the rover in the instant of the put, which undid the eviction.
 

@@ -417,3 +417,20 @@ fn nor_does_it_make_rovers_refuse_new_data() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_maker_that_loses_its_disk_gets_back_what_it_delivered_to_itself() -> Outcome {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\nnodes = ['rover-1']\ndeliver = ['rover-1']\n\
+                runtime = '1m'\noutput_size = '1 MB'\ndeadline = '1d'\n";
+    let mut world = Script::new().rovers(1, "64 GB").landers(3).submit("lander-1", plan).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    world.connect_all(&nodes, FAST);
+    assert!(world.wait_for(HOUR, |world| world.audit().is_final("t"))?);
+    world.run_for(10 * MINUTE)?;
+    world.inject(nodes[0], FaultKind::Wipe { lasting: SECOND });
+    assert!(!has(&world, nodes[0], "t"));
+    assert!(world.wait_for(10 * MINUTE, |world| has(world, nodes[0], "t"))?);
+    assert_eq!(world.audit().runners("t").len(), 1);
+    audited(world);
+    Ok(())
+}

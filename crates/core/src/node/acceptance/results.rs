@@ -277,7 +277,12 @@ impl AcceptanceMut<'_> {
 
     pub fn review_results(&mut self, plan: PlanId, tasks: Range<u32>) {
         let (mut accepted, mut refused): (SmallVec<[_; 2]>, Vec<_>) = Default::default();
+        let mut made_before = Vec::new();
+        let is_earlier = |run: &RunId| run.start.node == self.cx.me && run.start != self.cx.start;
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
+            if cell.accepted.iter().any(is_earlier) && self.cx.has_recovered() {
+                made_before.push(tasks.clone());
+            }
             if cell.runs.iter().any(|run| run.marks.has(Marks::REFUSED)) {
                 refused.push(tasks.clone());
             }
@@ -291,6 +296,20 @@ impl AcceptanceMut<'_> {
             }
         }
         accepted.into_iter().for_each(|tasks| self.wake_watchers(plan, tasks));
+        for index in made_before.into_iter().flatten() {
+            self.ask_for_own_delivery(TaskId { plan, index });
+        }
+    }
+
+    /// Takes an accepted result that an earlier start made. If it is delivered here and was lost with
+    /// the disk, nobody sends it unasked, since a label leaves out a maker that delivers to itself.
+    fn ask_for_own_delivery(&mut self, task: TaskId) {
+        let known = self.plans.plan_of(task);
+        if known.is_some_and(|known| known.plan.deliver(task.index).contains(&self.cx.me))
+            && let Some(name) = self.output_of(task).filter(|&it| !self.storage.shelf().holds(it))
+        {
+            self.cx.signal(Signal::Wanted(name, REQUEST_LIFE));
+        }
     }
 
     fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
