@@ -83,3 +83,14 @@ The price is a second home in ordinary cuts. Where two teams submit a plan at a 
 
 The two commits also differ by a few minutes of other changes. The gain was shown only in a test of seven nodes, where all of a
 destroyed rover's plan is on time. A quarter more metadata in such a cut was judged a fair price for not losing a whole plan.
+
+## An heir in the wrong basin
+
+[A rehearsal on eight machines](fifty-machines.md) destroyed the home of the second of two basins, and a lander of the first took over.
+The first guess was that it had lost all news of the second basin, and held every lander there to be overdue. A trace showed otherwise. It
+was one of the plan's first witnesses, as the forecast gave it much time with the home, and among witnesses the lowest number came first.
+But its link to the home had been its only good one into that basin. In `sim`, that plan had 134,346 of 200,010 tasks on time, and
+the fleet 82.7% of its ceiling, with 61,911 tasks late for full links. It happened in 1 of 28 seeds of two basins.
+
+Among landers, those that meet a rover that the home met now come first. That too is a replicated fact. The same run then has 196,188 and 99.8%. Ranking by the number of shared
+neighbours was not built: it would change with every profile, and nodes that rank differently both take over.
