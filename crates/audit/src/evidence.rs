@@ -77,8 +77,6 @@ pub enum Evidence {
     /// The node and a peer agreed, this long after their contact began.
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
     /// What the node, as its home, expects of the submission with this index.
-    // Only the simulator gives it. A variant that is skipped must come last, or it shifts the rest.
-    #[serde(skip)]
     Foresaw { submission: usize, foreseen: crate::report::Foreseen },
 }
 

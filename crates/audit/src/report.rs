@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 
 use corvid_core::fleet::Role;
 use corvid_core::time::{Millis, SECOND};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::ceiling::LeastWaits;
 use crate::costs::Cost;
@@ -91,7 +91,7 @@ pub struct PlanTally {
 }
 
 /// How many tasks a plan's home expected on time, halfway to the last deadline.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Foreseen {
     pub low: u64,
     pub on_time: u64,
