@@ -491,3 +491,8 @@ that ran in pairs, six failed: four on `group`, two on `saved`, and one of them 
 In five of the six, one violation was traced in the nodes' event logs. Each item was on a second node within two seconds. The fault was the recorder's. A poll asked for
 some 150 plans in turn, each answer waited for a commit, and a poll of over ten seconds was dropped. So no lander was listed for up to 100 s, while rovers
 evicted what they had saved. A poll now asks for 16 plans at once. No checker changed. A dropped poll still leaves no trace in the record.
+
+The node and recorder of 9c8c1f1 were then run 24 times in pairs, on the same machines at a load of 15 to 76. None failed `room`, `group` or `saved`, and 20 were clean.
+In the other four, both landers took over from the retired one. Each is left 3.75 real seconds to do so, and all four ran on machines at a load of 30 or more, so stalls are the likely
+cause. That was not confirmed. One of them also failed `finishes`, by [a fault of the node](full-nodes.md#results-that-nobody-announced). Another, at the highest load, failed `retired` for 4,463 items,
+which looks like dropped polls and was not traced.
