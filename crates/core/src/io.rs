@@ -58,9 +58,10 @@ pub enum Event {
     /// The session ended, and with it every fetch from that peer.
     LinkDown(NodeId),
     Received(NodeId, Message),
-    /// Every byte of the pack is stored and matches the manifest. They must be durable no later
-    /// than the next step's writes.
-    Fetched(NodeId, PackId),
+    /// Every byte of the pack is stored and matches the manifest, which has been
+    /// [completed](crate::pack::Manifest::completed). They must be durable no later than the next
+    /// step's writes.
+    Fetched(NodeId, SharedManifest),
     /// The peer could not supply the pack, or its bytes were wrong or could not be stored.
     FetchFailed(NodeId, PackId),
     /// The job's program has ended, so its slot is free. [`Self::Finished`] or [`Self::Failed`]

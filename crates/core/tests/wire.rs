@@ -91,7 +91,7 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
                 Effect::Send(to, message) => Message::decode(&channel(rng, message.encode()))
                     .ok()
                     .map(|message| (to.index(), Event::Received(NodeId(at as u16), message))),
-                Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest.id))),
+                Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest))),
                 Effect::Run(Job { id, name, run, .. }) => {
                     assert!(run.attempt < 20, "{name} is run again and again");
                     Some((at, Event::Finished { job: id, output: Staged(0), blob: blob(&name) }))

@@ -1,7 +1,7 @@
 //! A pack that is arriving from a peer.
 
 use corvid_core::ids::PackId;
-use corvid_core::pack::{Extent, SharedManifest};
+use corvid_core::pack::SharedManifest;
 
 use crate::durable::Written;
 use crate::error::{Error, Result};
@@ -24,7 +24,7 @@ pub struct Incoming {
 
 impl Incoming {
     pub(crate) fn new(pin: Pin, manifest: SharedManifest, from: u64) -> Self {
-        let verifier = Verifier::new(verify::extents(&manifest), from);
+        let verifier = Verifier::of_arrivals(verify::extents(&manifest), from);
         let size = manifest.size();
         Self {
             pin,
@@ -91,18 +91,28 @@ impl Incoming {
         Ok(())
     }
 
-    /// Succeeds if every byte is stored and right. They are durable once the pack's record is.
-    pub fn finish(mut self) -> Result<()> {
+    /// Gives the manifest with its items' whole hashes, if every byte is stored and right. They are
+    /// durable once the pack's record is.
+    pub fn finish(mut self) -> Result<SharedManifest> {
         self.keep()?;
         if self.written < self.size {
             return Err(Error::Incomplete(self.manifest.id));
         }
+        self.complete().inspect_err(|error| self.forget(error))
+    }
+
+    fn complete(&mut self) -> Result<SharedManifest> {
         // The items from earlier contacts may have rotted since, and one was never seen whole.
-        let (mut source, _) = self.pin.store.source(self.manifest.id, 0..self.size)?;
-        let earlier = |item: &Extent| item.offset < self.resumed_at;
-        let checked =
-            verify::extents(&self.manifest).take_while(earlier).try_for_each(|i| source.check(i));
-        checked.and_then(|()| self.verifier.feed(&[])).inspect_err(|error| self.forget(error))
+        let pack = self.manifest.id;
+        let (mut source, _) = self.pin.store.source(pack, 0..self.size)?;
+        let earlier =
+            || verify::extents(&self.manifest).take_while(|it| it.offset < self.resumed_at);
+        let mut reread = Verifier::of_arrivals(earlier(), 0);
+        earlier().try_for_each(|item| source.feed(item, &mut reread, |_| Ok(())))?;
+        self.verifier.feed(&[])?;
+        let whole = self.manifest.completed(&[reread.found(), self.verifier.found()].concat());
+        // Nothing then tells which item is wrong.
+        whole.map(SharedManifest::new).ok_or(Error::Mismatch { pack, offset: 0 })
     }
 
     fn is_current(&self, state: &State) -> bool {

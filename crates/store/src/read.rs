@@ -57,8 +57,17 @@ impl Source {
         self.copy(item, |_| Ok(()))
     }
 
-    pub fn copy(&mut self, item: Extent, mut sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let mut verifier = Verifier::new([item].into_iter(), item.offset);
+    pub fn copy(&mut self, item: Extent, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.feed(item, &mut Verifier::new([item].into_iter(), item.offset), sink)
+    }
+
+    /// Reads an item into a verifier that has come as far as its start.
+    pub fn feed(
+        &mut self,
+        item: Extent,
+        verifier: &mut Verifier,
+        mut sink: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
         let mut buffer = vec![0; item.blob.size.min(CHUNK_BYTES as u64) as usize];
         loop {
             let left = verify::end(&item) - verifier.position();

@@ -19,6 +19,8 @@ pub struct Verifier {
     /// The items still to check, the next one last.
     items: Vec<Extent>,
     hasher: blake3::Hasher,
+    /// For a pack that is arriving, the hashes of the items so far. Its manifest may have stubs.
+    found: Option<Vec<Hash>>,
 }
 
 impl Verifier {
@@ -26,7 +28,18 @@ impl Verifier {
     pub fn new(items: impl Iterator<Item = Extent>, from: u64) -> Self {
         let mut items: Vec<_> = items.filter(|item| item.offset >= from).collect();
         items.reverse();
-        Self { position: from, items, hasher: blake3::Hasher::new() }
+        Self { position: from, items, hasher: blake3::Hasher::new(), found: None }
+    }
+
+    /// The same for items that may have stubs for hashes. Those catch nearly all wrong bytes, and
+    /// only [`Manifest::completed`] catches the rest.
+    pub fn of_arrivals(items: impl Iterator<Item = Extent>, from: u64) -> Self {
+        Self { found: Some(Vec::new()), ..Self::new(items, from) }
+    }
+
+    /// The hashes of the arrivals that have been fed whole.
+    pub fn found(&self) -> &[Hash] {
+        self.found.as_deref().unwrap_or_default()
     }
 
     pub fn position(&self) -> u64 {
@@ -43,8 +56,11 @@ impl Verifier {
             if end(item) > self.position {
                 break;
             }
-            if Hash::from(self.hasher.finalize()) != item.blob.hash {
-                return Err(Error::Mismatch { pack: item.pack, offset: item.offset });
+            let hash = Hash::from(self.hasher.finalize());
+            match &mut self.found {
+                Some(found) if item.blob.hash.may_stand_for(&hash) => found.push(hash),
+                None if item.blob.hash == hash => {}
+                _ => return Err(Error::Mismatch { pack: item.pack, offset: item.offset }),
             }
             self.hasher.reset();
             self.items.pop();

@@ -190,7 +190,7 @@ impl<T> Gate<T> {
             Message::Sync(SyncMessage::Compare(parcel) | SyncMessage::Facts { parcel, .. }) => {
                 parcel.shards().iter().map(|&(key, _)| self.step_of_shard(key)).max().unwrap_or(0)
             }
-            Message::Consign { manifest, .. } => self.step_of_pack(manifest.id),
+            Message::Consign { manifest, .. } => self.step_of_pack(manifest.pack()),
             Message::Entrust { pack, .. } | Message::Receipt { pack, .. } => {
                 self.step_of_pack(*pack)
             }

@@ -59,10 +59,10 @@ impl Node {
                 self.hand_over(from);
             }
             Message::Consign { manifest, cell, custody, repair, rank, holders } => {
-                self.transport_mut().hear_of_holders(manifest.id, from, &holders);
+                self.transport_mut().hear_of_holders(manifest.pack(), from, &holders);
                 self.storage_mut().consigned(
                     Source { peer: from, custody, repair, rank },
-                    manifest,
+                    manifest.into_manifest(),
                     cell,
                 )
             }

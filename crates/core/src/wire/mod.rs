@@ -1,5 +1,6 @@
 //! What nodes say to each other.
 
+mod brief;
 mod codec;
 mod stream;
 
@@ -7,11 +8,11 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::brief::Brief;
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::PackCell;
-use crate::pack::SharedManifest;
 use crate::policy::Load;
 use crate::sync::SyncMessage;
 use crate::time::Millis;
@@ -58,7 +59,7 @@ pub enum Message {
     Lacks(Vec<bool>),
     /// Asks the receiver to fetch the pack, and with `custody` to take a copy token for it.
     Consign {
-        manifest: SharedManifest,
+        manifest: Brief,
         cell: PackCell,
         custody: bool,
         /// The pack may take the room that the receiver keeps for results.

@@ -172,8 +172,11 @@ impl Bench {
     pub fn transfer(&mut self, from: usize, to: usize) -> bool {
         let lane = self.lanes.get_mut(&(from, to));
         let Some(pack) = lane.and_then(|lane| lane.packs.pop_front()) else { return false };
-        let served = self.hosts[from].disk.contains_key(&RecordKey::Pack(pack));
-        self.handle(to, if served { Event::Fetched } else { Event::FetchFailed }(id(from), pack));
+        let outcome = match self.hosts[from].disk.get(&RecordKey::Pack(pack)) {
+            Some(Record::Pack(manifest)) => Event::Fetched(id(from), manifest.clone()),
+            _ => Event::FetchFailed(id(from), pack),
+        };
+        self.handle(to, outcome);
         true
     }
 

@@ -134,9 +134,12 @@ async fn finish(handle: Handle, peer: NodeId, pack: PackId, incoming: Result<Inc
         handle.synced(incoming.written().filter(|_| incoming.remaining() == 0)).await?;
         on_disk(incoming.work_to_finish(), move || incoming.finish()).await
     };
-    let Err(error) = finished.await else {
-        handle.counters().packs_fetched.add(1);
-        return handle.tell(Event::Fetched(peer, pack));
+    let error = match finished.await {
+        Ok(manifest) => {
+            handle.counters().packs_fetched.add(1);
+            return handle.tell(Event::Fetched(peer, manifest));
+        }
+        Err(error) => error,
     };
     let name = &handle.fleet().node(peer).name;
     match error {

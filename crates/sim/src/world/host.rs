@@ -9,7 +9,8 @@ use std::ops::{Index, IndexMut};
 use corvid_audit::Clock;
 use corvid_audit::costs::Cost;
 use corvid_core::fleet::Contact;
-use corvid_core::ids::NodeId;
+use corvid_core::ids::{NodeId, PackId};
+use corvid_core::pack::SharedManifest;
 use corvid_core::time::Millis;
 use corvid_formats::scenario::Items;
 use rand::rngs::SmallRng;
@@ -37,6 +38,8 @@ pub struct Host {
     pub disk: Disk,
     pub(super) old_disks: BTreeMap<Millis, Disk>,
     pub(super) items: Items,
+    /// The whole manifests of the briefs that it has decoded. A real store hashes the bytes instead.
+    pub(super) consigned: FxHashMap<PackId, SharedManifest>,
     pub(super) waiting: Vec<Request>,
 
     pub(super) radio: Option<Radio>,
@@ -91,6 +94,7 @@ impl Host {
             old_disks: BTreeMap::new(),
             items: scenario.production.items(id),
             waiting: Vec::new(),
+            consigned: FxHashMap::default(),
             radio: spec.radio_bps.map(Radio::new),
             contacts: Vec::new(),
             links: BTreeMap::new(),

@@ -155,6 +155,10 @@ impl World {
             return;
         };
         let (lane, thorough) = (session.link.lane(id), self.setting.options.thorough);
+        if thorough && let Message::Consign { manifest, .. } = &message {
+            let whole = manifest.clone().into_manifest();
+            self.hosts[lane.ends().1].consigned.insert(whole.id, whole);
+        }
         let connection = self.connection(session).expect("checked above");
         let (encoder, decoder) = &mut connection.codecs[lane.side];
         let encoded = encoder.encode(&message);

@@ -77,6 +77,7 @@ impl World {
         let delay = self.quality(lane.link).map_or(0, |quality| quality.delay);
         let earliest = self.transmit(asking, REQUEST_BYTES) + delay;
 
+        let manifest = self.hosts[id].consigned.get(&manifest.id).cloned().unwrap_or(manifest);
         let slice = Slice { session, lane, pack: manifest.id, offset: 0, bytes: 0 };
         let queue = self.queue(slice);
         queue.requests.push(Request { size: manifest.size(), manifest, rank, earliest });
@@ -145,8 +146,11 @@ impl World {
         if is_rotten {
             self.report_rot(sender, pack);
         }
-        let outcome = if fetched { Event::Fetched } else { Event::FetchFailed };
-        self.stimulate(receiver, Stimulus::FromPeer(sender, session, outcome(sender, pack)));
+        let outcome = match fetched {
+            true => Event::Fetched(sender, request.manifest.clone()),
+            false => Event::FetchFailed(sender, pack),
+        };
+        self.stimulate(receiver, Stimulus::FromPeer(sender, session, outcome));
         None
     }
 

@@ -1,5 +1,8 @@
+use corvid_core::ids::Hash;
 use corvid_core::io::Write;
+use corvid_core::pack::SharedManifest;
 use corvid_core::record::{Record, RecordKey};
+use corvid_core::wire::Brief;
 use corvid_store::Error;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -36,6 +39,39 @@ fn a_transfer_resumes_after_a_restart_from_what_was_committed() {
     incoming.finish().unwrap();
     record_whole(&mut disk, &pack);
     assert!(disk.read(pack.id()).unwrap() == pack.bytes);
+}
+
+/// The manifest as a peer gets it.
+fn brief(manifest: &SharedManifest) -> SharedManifest {
+    let bytes = postcard::to_stdvec(&Brief::of(manifest.clone())).unwrap();
+    postcard::from_bytes::<Brief>(&bytes).unwrap().into_manifest()
+}
+
+#[test]
+fn a_brief_is_completed_wherever_its_transfer_was_cut() {
+    let pack = Sample::new(0, &[0, KB, 0, 0, KB, 0]);
+    assert_ne!(brief(&pack.manifest), pack.manifest);
+    for cut in [0, 1, KB, KB + 1, 2 * KB] {
+        let dir = tempdir().unwrap();
+        let disk = Disk::open(dir.path());
+        disk.store.receive(brief(&pack.manifest)).write(&pack.bytes[..cut]).unwrap();
+        let mut incoming = disk.store.receive(brief(&pack.manifest));
+        incoming.write(&pack.bytes[cut..]).unwrap();
+        assert_eq!(incoming.finish().unwrap(), pack.manifest);
+    }
+}
+
+#[test]
+fn wrong_bytes_whose_hash_begins_right_are_never_stored() {
+    let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[KB, 8, KB]));
+    let (disk, brief) = (Disk::open(dir.path()), brief(&pack.manifest));
+    let passes = |bytes: &[u8; 8]| brief.items[1].blob.hash.may_stand_for(&Hash::of(bytes));
+    let mut bytes = pack.bytes.clone();
+    bytes[KB..KB + 8].copy_from_slice(&(0u64..).map(u64::to_le_bytes).find(passes).unwrap());
+    let mut incoming = disk.store.receive(brief.clone());
+    incoming.write(&bytes).unwrap();
+    assert!(matches!(incoming.finish(), Err(Error::Mismatch { .. })));
+    assert_eq!(disk.store.receive(brief).offset(), 0);
 }
 
 #[test]

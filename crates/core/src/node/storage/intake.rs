@@ -181,13 +181,12 @@ impl StorageMut<'_> {
         }
     }
 
-    pub fn fetched(&mut self, pack: PackId) {
+    pub fn fetched(&mut self, manifest: SharedManifest) {
+        let pack = manifest.id;
         if self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.is_abandoned) {
             return self.drop_partial(pack);
         }
-        let Some(Incoming { manifest, from, custody, next, .. }) =
-            self.storage.incoming.remove(&pack)
-        else {
+        let Some(Incoming { from, custody, next, .. }) = self.storage.incoming.remove(&pack) else {
             return;
         };
         self.cx.write(Write::Delete(RecordKey::Partial(pack)));

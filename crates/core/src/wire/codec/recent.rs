@@ -60,7 +60,9 @@ impl Hashes {
         (before == *hash).then_some(slot.to_le_bytes())
     }
 
-    pub fn get(&self, slot: [u8; 2]) -> Option<HashBytes> {
+    /// Every slot begins with the hash of zeros, which a session's first manifest can refer to.
+    pub fn get(&mut self, slot: [u8; 2]) -> Option<HashBytes> {
+        self.0.resize(HASHES, HashBytes::default());
         self.0.get(usize::from(u16::from_le_bytes(slot))).copied()
     }
 }

@@ -17,7 +17,7 @@ use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::{Cargo, Carry, Link, Links, Stake, View};
 use crate::time::{Millis, SECOND};
-use crate::wire::{Message, Outcome};
+use crate::wire::{Brief, Message, Outcome};
 
 /// A transfer is left to one peer for this many times as long as another would need for it, and a
 /// second more. So a frozen or slow peer delays nothing by more than a small factor.
@@ -382,7 +382,7 @@ impl TransportMut<'_> {
             ) else {
                 continue;
             };
-            let (manifest, cell) = (stored.manifest.clone(), PackCell::clone(cell));
+            let (manifest, cell) = (Brief::of(stored.manifest.clone()), PackCell::clone(cell));
             peer.courier.window.send(pack, stored.usage.bytes, rank, self.cx.now);
             let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
