@@ -1,8 +1,6 @@
 //! How far each node is from a destination, in time: by the forecast, and by what contacts have
 //! taught.
 
-mod drains;
-
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
@@ -12,8 +10,6 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{Urgency, View};
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use rustc_hash::FxHashMap;
-
-use self::drains::Drains;
 
 /// Stands for "no route known". It leaves room to add to.
 pub const FAR: Millis = 1000 * HOUR;
@@ -51,8 +47,6 @@ pub struct Routes {
     graph: Vec<Vec<(NodeId, Millis)>>,
     learned_at: Option<Millis>,
     stranded: bool,
-    drains: Drains,
-    foreseen_drain_bytes: u64,
     /// For each node, the mean age of the news of it.
     lags: Vec<Millis>,
     lag_samples: u64,
@@ -69,8 +63,6 @@ impl Routes {
             graph: Vec::new(),
             learned_at: None,
             stranded: false,
-            drains: Drains::default(),
-            foreseen_drain_bytes: 0,
             lags: Vec::new(),
             lag_samples: 0,
             departures: FxHashMap::default(),
@@ -90,12 +82,6 @@ impl Routes {
     pub fn stranded(&mut self, view: &View<'_>) -> bool {
         self.refresh(view);
         self.stranded
-    }
-
-    /// What this node can pass to higher roles in the coming hours, by a forecast that has held.
-    pub fn foreseen_drain_bytes(&mut self, view: &View<'_>) -> u64 {
-        self.refresh(view);
-        self.foreseen_drain_bytes
     }
 
     /// How old this node's news usually is of the best-heard majority of these nodes.
@@ -120,10 +106,8 @@ impl Routes {
         self.delays.clear();
         self.sample_lags(view);
         let above = view.fleet.ids().filter(|&node| view.role(node) > view.role(view.me));
-        let silence = above.map(|node| view.silence(node)).min();
-        self.stranded = silence.is_some_and(|least| least > STRANDED_AFTER);
-        let silence = silence.filter(|_| self.use_forecast);
-        self.foreseen_drain_bytes = silence.map_or(0, |it| self.drains.foreseen_bytes(view, it));
+        self.stranded =
+            above.map(|node| view.silence(node)).min().is_some_and(|least| least > STRANDED_AFTER);
         self.graph.resize(view.fleet.nodes.len(), Vec::new());
         self.graph.iter_mut().for_each(Vec::clear);
         for node in view.fleet.ids() {

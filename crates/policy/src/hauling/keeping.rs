@@ -25,10 +25,9 @@ const NEARLY_FULL: u64 = 16;
 const BACKLOGGED: u64 = 8;
 /// The node where a pack landed is given this many times its mean wait for another.
 const LANDED_WAITS: u64 = 6;
-/// A pack looks for a better placed keeper once it has waited for this share of the `silence`.
-const SOONER_SHARE: u64 = 12;
-/// Its maker has a third copy made after this share, and may then delete its own.
-const THIRD_SHARE: u64 = 4;
+/// A pack that has waited for this share of the `silence` looks for a better placed keeper. Its
+/// maker also has a third copy made then, and may delete its own.
+const PATIENCE_SHARE: u64 = 4;
 /// The usual way out is evidently closed to a pack that has waited for this share of the `silence`.
 const STUCK_SHARE: u64 = 24;
 
@@ -138,7 +137,7 @@ fn sends_last_copy(view: &View<'_>, landed: NodeId, peer: NodeId, cargo: &Cargo<
             view.role(node) >= view.role(peer) && !view.absences.is_overdue(node)
         });
         let wait = equals.map(|&(_, minutes)| (Millis::from(minutes) + 1) * MINUTE).min();
-        wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / THIRD_SHARE))
+        wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / PATIENCE_SHARE))
     };
     let is_waiting = cargo.cell.kept_by(view.me) || is_stuck(view, cargo) && its_usual_time() == 0;
     !cargo.leaving
@@ -153,7 +152,7 @@ fn is_nearly_full(view: &View<'_>) -> bool {
 }
 
 /// Back-pressure: the duty passes to an equal that will be rid of it much sooner, or that has room
-/// when this node has none. A node that is about to drain spares the links a hop to an equal.
+/// when this node has none.
 fn is_better_keeper(
     tuning: &Tuning,
     routes: &mut Routes,
@@ -173,9 +172,10 @@ fn is_better_keeper(
     let storage = view.fleet.node(view.me).storage_bytes;
     let is_pressed = eagerly || view.load.undrained_bytes > storage / PRESSED_SHARE;
     let margin = if is_pressed { MUCH_SOONER } else { FAR_SOONER };
-    // In a cut the mean waits mislead: a peer with a way out would have brought news.
-    let is_overdue = cargo.waited > view.fleet.silence / SOONER_SHARE && !is_stranded;
-    let sooner = (is_pressed || is_overdue)
+    let patience = view.fleet.silence / PATIENCE_SHARE;
+    let sooner = (is_pressed || cargo.waited > patience)
+        // In a cut the mean waits mislead: a peer with a way out would have brought news.
+        && (eagerly || !is_stranded)
         && !landed
         && drain_time(peer, load) * margin < drain_time(view.me, &view.load);
     // Along a chain of nearly full nodes none has much more room than the next, and all would wait.
@@ -190,14 +190,10 @@ fn is_better_keeper(
         Some(is_maker) if eagerly => is_maker && is_stranded,
         // The other keeper gives the maker time to do it.
         Some(is_maker) => {
-            let patience = view.fleet.silence / THIRD_SHARE;
             !landed && cargo.waited > patience + if is_maker { 0 } else { patience / 4 }
         }
     };
-    // Each pack has two keepers, so each need drain only half of what it keeps.
-    let drains_soon =
-        !is_pressed && routes.foreseen_drain_bytes(view) > view.load.undrained_bytes / 2;
-    roomier || !drains_soon && (sooner || is_due && load.room_bytes > my_room / 2)
+    sooner || roomier || is_due && load.room_bytes > my_room / 2
 }
 
 /// Full rovers between two landers can each need the other's room. But a saved pack needs no room

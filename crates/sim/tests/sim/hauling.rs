@@ -276,28 +276,24 @@ fn a_shared_input_goes_first_to_the_neighbour_of_its_readers_though_nobody_has_a
 }
 
 #[test]
-fn a_team_makes_third_copies_unless_a_forecast_that_has_held_ends_its_cut_soon() -> Outcome {
-    let contacts = |hours: &[u64]| {
-        let row = |hour: &u64| {
-            let (start, end) = (hour * 3600, hour * 3600 + 600);
-            [1, 2, 3].map(|n| format!("{start},{end},rover-{n},lander-1,10000000\n")).concat()
-        };
-        format!("start,end,a,b,rate\n{}", hours.iter().map(row).collect::<String>())
-    };
-    for (foreseen, copies) in [(&[20][..], 2), (&[40], 3), (&[2, 4, 6, 20], 3)] {
-        let script = Script::new().with("forecast = \"forecast.csv\"\n");
-        let script = script.file("forecast.csv", &contacts(foreseen));
-        let mut world = script.rovers(3, "64 GB").landers(1).start();
-        let team = world.ids(["rover-1", "rover-2", "rover-3"]);
-        let [lander] = world.ids(["lander-1"]);
-        meet(&mut world, [team[0], lander], FAST, MINUTE)?;
-        world.connect_all(&team, FAST);
-        world.put_now(team[0], "raw/frame", 4 * MB)?;
-        world.run_for(18 * HOUR)?;
-        let holders = team.iter().filter(|&&rover| has(&world, rover, "raw/frame"));
-        assert_eq!(holders.count(), copies, "contacts foreseen at hours {foreseen:?}");
-        audited(world);
-    }
+fn in_a_cut_a_saved_pack_does_not_move_to_a_rover_that_used_to_be_better_placed() -> Outcome {
+    let mut world = Script::new().rovers(3, "64 GB").landers(1).start();
+    let [maker, mate, placed, lander] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
+    meet(&mut world, [maker, lander], FAST, MINUTE)?;
+    meet(&mut world, [placed, lander], FAST, 40 * HOUR)?;
+    world.run_for(3 * HOUR)?;
+    // This is over a third of the disk, so the maker would pass it to any better keeper.
+    (1..=22).try_for_each(|i| world.put_now(maker, &format!("raw/{i}"), 1000 * MB))?;
+    world.connect(maker, mate, 10 * FAST);
+    world.run_for(HOUR)?;
+    assert_eq!(count_on(&world, mate, "raw", 22), 22);
+    world.connect(maker, placed, 10 * FAST);
+    world.run_for(8 * HOUR)?;
+    assert_eq!(count_on(&world, placed, "raw", 22), 0);
+    // After twelve hours a third copy is made all the same.
+    world.run_for(6 * HOUR)?;
+    assert_eq!(count_on(&world, placed, "raw", 22), 22);
+    audited(world);
     Ok(())
 }
 
