@@ -151,3 +151,91 @@ payload (3.86 and 4.14 times the raw bytes).
 Swarm seed 700641 floods the logs of 2,100 tasks that always fail. In 40 s of CPU with one node traced it reaches second
 6,992 where it reached 5,439, but it still takes three and a half minutes. Most of its receipts say that the peer is
 busy with the pack, and the pause after such a receipt starts again with each round of chores.
+
+## Following late results to the contact that they missed
+
+All figures here are simulated, and are tasks on time in the mean of the seeds named. One run moves by about 150 tasks
+with any change, and a tenth of a point is about 170 tasks in `thin` and 120 in `tactical`.
+
+The guess was that results near their deadlines took too few ways home. To test it, every transfer of a run was logged. For each
+task that was late for `link_full`, we looked up the contact that would have saved it, and what that had carried.
+The guess was wrong:
+
+- In `tactical` seed 33, 738 tasks were late for `link_full`. For 210 no contact lasted long enough. Nearly all the others needed
+  a contact that was full of results of a higher priority.
+- In `thin` seeds 5 and 31, four fifths of them needed one contact, which was full of results of their own priority or a higher.
+- A plan's news travels as fast as the contacts allow. Half of the nodes start a task within a second of the first moment at which
+  they could have heard, and nine tenths within half a minute.
+- The largest loss in `thin` is work of a rich site that never runs. The links out of its team are full of raw data, but often of
+  the wrong raw data.
+
+### What was kept
+
+| change | measured on | without | with |
+| --- | --- | --: | --: |
+| A node first runs the work that costs most to move | `thin` 1, 4, 5, 31, 32, 33 | 165,634 | 166,023 |
+| A shared input counts for the readers near the peer, with the first hours' waits from the forecast | the same, with priority not strict among packs that only save time | 165,826 | 165,940 |
+| The same without those waits (chosen): seconds from a rover's first task to its library | `tactical` 33 | 1,424 | 1,213 |
+| A duty stays put in a cut, and otherwise moves after twelve hours, not four: payload, with the other changes | `reference` 31 to 35 | 3.93 | 3.84 |
+
+**The work that costs most to move.** A rich rover has eight tasks for each frame, and its team mates have one or two. A node ran equally urgent
+tasks in the plan's order, which put the rich rover's first. So the mates ran those, and sent their own frames out of the team. In seed 5,
+two fifths of the raw data that one overloaded team handed over had under two tasks a frame. The rule gained 750 to 1,060 tasks on three seeds, and lost up to 150
+on the other three. It compares only blocks of one plan and one lane, so no deadline or priority is touched.
+
+**Shared inputs.** They went by who had asked. Early in a plan no waits are known, so every library that anyone had asked for was at stake on every link.
+The gain is small, because the wait is mostly physical: a map that is always pushed takes as long. The rule stays because it needs one search of the routes
+for a peer, and not one for each node that asked.
+
+**Two smaller changes** show in no total. Links weigh a priority by `priority-step`, where they had their own 1.25. And a result that crosses in
+under a second gets its second copy before raw data does. One of 1 kB with no way home had waited behind an item of 4 GB.
+
+| seeds 31 to 35 | before | after | metadata a task, B: before | after |
+| --- | --: | --: | --: | --: |
+| `thin` | 97.32 | 97.42 | 1,293 | 1,262 |
+| `reference` | 99.08 | 99.10 | 1,303 | 1,224 |
+| `tactical` | 93.92 | 93.90 | 1,681 | 1,630 |
+
+Other parts of the program changed between those columns too, and `tactical` ran before the last change to keeping. `thin` seeds 1, 4 and 5 went from 97.2, 95.4 and 90.3 to 97.7, 95.5 and 90.8.
+
+### What failed
+
+| change | measured on | without | with |
+| --- | --- | --: | --: |
+| A result near its deadline goes to every peer, ahead of second copies | `tactical` 4, 31, 32 | 113,319 | 113,257 |
+| The same | `thin` 4, 31, 32 | 166,660 | 166,621 |
+| Results are sealed four times as soon, for 10% more metadata | `tactical` 4, 31, 32 | 113,319 | 113,316 |
+| A tenth of the bar for a copy that only saves time, for 4% more metadata | the same | 113,319 | 113,423 |
+| A pack goes back in line if its rank has fallen when its turn comes | `thin`, the six seeds | 165,634 | 165,618 |
+| The first six hours' mean waits come from the forecast: seconds to the library | `tactical` 33 | 1,424 | 1,396 |
+| Work that its holder cannot finish is worth a whole result, and priority is not strict among packs that only save time | `thin`, the six seeds | 165,536 | 165,826 |
+| The same work goes only before the third and later copies of a result | the same | 165,634 | 165,730 |
+
+The last two gain, but they cost priorities 7 and 8 about 120 and 200 tasks. A lower priority must not do that, so they were left out.
+
+A higher bar for copies of the lower priorities, with fewer spare copies near a deadline, cost no tasks in `reference` and saved 2% of its metadata. That did not pay for three more constants.
+
+**No third copy before a foreseen drain.** A rover skipped the hop to another rover if the forecast gave it time with landers for half of its backlog within 16 hours.
+Payload in `reference` fell to 3.76. But a team that comes back late has not drained when the sol is scored, so two seeds of five had 0.2% and 0.4% less raw data
+released. Asking for time for the whole backlog saved only 0.03. Raw data cannot be made again, so the rule went. It is in `de10ee8`.
+
+### The guards
+
+| guard | seeds 31 to 35 | |
+| --- | --- | --- |
+| Payload at most 3.3 in `reference` | 3.72 to 3.99 | missed |
+| Raw data saved no later, and no less saved or released, than by 3942560 | Every seed of `reference` and `thin`. Medians of 486 to 722 s against 510 to 759 in `reference` | met, but for p95 and p99: up to 3% later in `reference`, and 15% in one seed of `thin` |
+| 95% of the deliveries with a path | `tactical` 95.4% or more in each seed, and 97.1% in the mean. `reference` 98% or more in three seeds, and 88% in two | missed in `reference` and `thin` |
+| The top priority's median wait within 1.5 times the least | 2.0 in the mean | missed |
+
+A second copy on a rover, the hop to a lander and the hop to a second lander make 2.7 times the raw data. Results make 0.4, inputs and handed-over work 0.3,
+and hops between rovers the rest. So 3.3 needs a later second copy, or fewer third copies, and each breaks the guard on raw data.
+
+The two seeds with late deliveries have teams that hear of the plan after 19 to 24 hours. A path exists, but no slots do for the ten meshes behind each delivery.
+
+The top priority's wait is on links. In seed 35 its median task had its inputs after 59 s, a slot at once, and then took 2,342 s to get home. Sending its results to
+every peer cut the ratio from 1.96 to 1.76. Sealing them at once as well gave 1.66, for 70% more metadata. So even flooding misses 1.5. The least wait takes every hop and all votes as free,
+and lets a frame travel before its task has run.
+
+Priority on a link is strict among the packs on which a deadline may depend, and again among those that only save time. A lower priority's result on its
+last hop therefore goes before a higher priority's spare copy or handed-over input. An unforeseen cut can make that cost the higher one its deadline.
