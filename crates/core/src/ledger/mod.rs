@@ -180,6 +180,10 @@ impl Ledger {
         std::mem::take(&mut self.changes)
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     pub fn digest(&self, key: ShardKey) -> Option<u64> {
         self.shard(key).map(|shard| shard.digest())
     }

@@ -13,14 +13,18 @@ const KEPT_SIGNALS: usize = 1024;
 impl Node {
     /// Lets every component react to the signals and to the ledger's changes, until the reactions
     /// change nothing more.
+    #[inline]
     pub(super) fn settle(&mut self) {
-        loop {
-            self.deliver();
-            let changes = self.cx.ledger.take_changes();
-            if changes.is_empty() {
-                break;
-            }
-            for change in changes {
+        self.deliver();
+        if self.cx.ledger.has_changes() || self.cx.pace.push_wanted {
+            self.settle_changes();
+        }
+    }
+
+    #[inline(never)]
+    fn settle_changes(&mut self) {
+        while self.cx.ledger.has_changes() {
+            for change in self.cx.ledger.take_changes() {
                 self.react(&change);
                 self.deliver();
                 self.cx.sync.note(change);
