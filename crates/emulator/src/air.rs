@@ -165,15 +165,15 @@ impl Air {
         let tuned = socket.set_nodelay(true).and(socket.set_zero_linger());
         match (tuned, timeout(REQUEST_LIMIT, radio::read(&mut socket)).await) {
             (Ok(()), Ok(Ok(Request::Attach(node)))) => self.attend(node, socket).await,
-            (Ok(()), Ok(Ok(Request::Join { node, peer, ticket, lane }))) => {
-                self.join(peer, Join { node, ticket, lane, socket }).await;
+            (Ok(()), Ok(Ok(Request::Join { node, peer, ticket, channel }))) => {
+                self.join(peer, Join { node, ticket, channel, socket }).await;
             }
             _ => {}
         }
     }
 
     /// Another emulator's clock may be ahead, so its call waits for the contact to begin here too.
-    /// If one lane were refused and the other taken, the call would hang until it timed out.
+    /// If one channel were refused and the other taken, the call would hang until it timed out.
     async fn join(&self, peer: NodeId, join: Join) {
         let pair = [join.node.min(peer), join.node.max(peer)];
         let patience = if self.is_here(join.node) { Duration::ZERO } else { MOST_SKEW };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
-use corvid_link::Lane;
+use corvid_link::Channel;
 use corvid_link::radio::{self, Offer, Request};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
@@ -63,7 +63,7 @@ pub struct Carrier {
 pub struct Join {
     pub node: NodeId,
     pub ticket: u64,
-    pub lane: Lane,
+    pub channel: Channel,
     pub socket: TcpStream,
 }
 
@@ -163,9 +163,10 @@ impl Carrier {
         let mut sockets: [[Option<TcpStream>; 2]; 2] = Default::default();
         if leading {
             if let Some(address) = self.air.config.elsewhere.get(&higher) {
-                let join = |lane| Request::Join { node: lower, peer: higher, ticket, lane };
-                let open = |lane| radio::request(address.as_str(), join(lane));
-                let trunk = tokio::try_join!(open(Lane::Messages), open(Lane::Payload)).ok()?;
+                let join = |channel| Request::Join { node: lower, peer: higher, ticket, channel };
+                let open = |channel| radio::request(address.as_str(), join(channel));
+                let trunk =
+                    tokio::try_join!(open(Channel::Messages), open(Channel::Payload)).ok()?;
                 sockets[1] = [Some(trunk.0), Some(trunk.1)];
             }
             self.offer(ticket);
@@ -177,7 +178,8 @@ impl Carrier {
                 self.offer(ticket);
             }
             if join.ticket == ticket {
-                sockets[usize::from(join.node == higher)][join.lane as usize] = Some(join.socket);
+                sockets[usize::from(join.node == higher)][join.channel as usize] =
+                    Some(join.socket);
             }
             if let [[Some(m0), Some(p0)], [Some(m1), Some(p1)]] = sockets {
                 return Some([

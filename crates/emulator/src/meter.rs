@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
-use corvid_link::{Lane, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
+use corvid_link::{Channel, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
 use serde::{Deserialize, Serialize};
 
 /// A TLS record starts with its type, two bytes of version and two of length.
@@ -75,29 +75,29 @@ impl Tally {
     }
 }
 
-/// Follows the TLS records of one direction of a lane. Dataset bytes are what the payload lane's
+/// Follows the TLS records of one direction of a channel. Dataset bytes are what the payload channel's
 /// records hold once it is set up.
 pub(crate) struct Meter {
-    lane: Lane,
+    channel: Channel,
     data_scale: u64,
     header: Vec<u8>,
     encrypted_records: usize,
     /// What is left of the current record: first dataset bytes, then others.
     content: usize,
     rest: usize,
-    /// The last bytes charged were all from inside one record of the payload lane.
+    /// The last bytes charged were all from inside one record of the payload channel.
     pub within_record: bool,
 }
 
 impl Meter {
-    pub fn new(lane: Lane, data_scale: u64) -> Self {
+    pub fn new(channel: Channel, data_scale: u64) -> Self {
         let (header, encrypted_records, content, rest, within_record) = Default::default();
-        Self { lane, data_scale, header, encrypted_records, content, rest, within_record }
+        Self { channel, data_scale, header, encrypted_records, content, rest, within_record }
     }
 
-    /// While the payload lane is being set up, how many of its next bytes are surely part of that.
+    /// While the payload channel is being set up, how many of its next bytes are surely part of that.
     pub fn setup_bytes_ahead(&self) -> Option<usize> {
-        if self.lane != Lane::Payload {
+        if self.channel != Channel::Payload {
             None
         } else if self.rest > 0 {
             (self.encrypted_records <= SETUP_RECORDS).then_some(self.rest)
@@ -106,9 +106,9 @@ impl Meter {
         }
     }
 
-    /// What the link is charged for the lane's next bytes.
+    /// What the link is charged for the channel's next bytes.
     pub fn charge(&mut self, bytes: &[u8]) -> Traffic {
-        let content = if self.lane == Lane::Payload { self.content_in(bytes) } else { 0 };
+        let content = if self.channel == Channel::Payload { self.content_in(bytes) } else { 0 };
         Traffic {
             payload_bytes: content as u64 * self.data_scale,
             metadata_bytes: (bytes.len() - content) as u64,

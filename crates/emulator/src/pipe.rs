@@ -3,7 +3,7 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use corvid_link::Lane;
+use corvid_link::Channel;
 
 /// Messages go first: they queue only behind each other, and push the payload back.
 pub struct Pipe(Mutex<Bookings>);
@@ -30,11 +30,11 @@ impl Pipe {
     }
 
     /// Returns when bytes that were ready at `ready` will have passed.
-    pub fn book(&self, lane: Lane, bytes: f64, ready: Instant) -> Instant {
+    pub fn book(&self, channel: Channel, bytes: f64, ready: Instant) -> Instant {
         let mut bookings = self.bookings();
         let time = Duration::from_secs_f64(8.0 * bytes / bookings.bits_a_second);
         bookings.all_end = bookings.all_end.max(ready) + time;
-        if lane == Lane::Payload {
+        if channel == Channel::Payload {
             return bookings.all_end;
         }
         bookings.messages_end = bookings.messages_end.max(ready) + time;
@@ -60,15 +60,15 @@ mod tests {
         let pipe = Pipe::new(8_000.0);
         let start = pipe.idle_at();
         let seconds = |end: Instant| (end - start).as_secs();
-        assert_eq!(seconds(pipe.book(Lane::Payload, 10_000.0, start)), 10);
-        assert_eq!(seconds(pipe.book(Lane::Messages, 1_000.0, start)), 1);
-        assert_eq!(seconds(pipe.book(Lane::Payload, 1_000.0, start)), 12);
+        assert_eq!(seconds(pipe.book(Channel::Payload, 10_000.0, start)), 10);
+        assert_eq!(seconds(pipe.book(Channel::Messages, 1_000.0, start)), 1);
+        assert_eq!(seconds(pipe.book(Channel::Payload, 1_000.0, start)), 12);
     }
 
     #[test]
     fn idle_time_is_not_saved_up() {
         let pipe = Pipe::new(8_000.0);
         let later = pipe.idle_at() + Duration::from_secs(100);
-        assert_eq!(pipe.book(Lane::Payload, 2_000.0, later), later + Duration::from_secs(2));
+        assert_eq!(pipe.book(Channel::Payload, 2_000.0, later), later + Duration::from_secs(2));
     }
 }

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::time::{Duration, Instant};
 
 use corvid_core::time::{Millis, SECOND};
-use corvid_link::Lane;
+use corvid_link::Channel;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
@@ -38,31 +38,36 @@ struct Chunk {
     due: Instant,
 }
 
-/// Returns once either node has closed its message lane and its last bytes have arrived.
+/// Returns once either node has closed its message channel and its last bytes have arrived.
 pub async fn run(carrier: &Carrier, [lower, higher]: &mut [End; 2]) {
     let payload = async {
-        both_ways(carrier, Lane::Payload, &mut lower.payload, &mut higher.payload).await;
+        both_ways(carrier, Channel::Payload, &mut lower.payload, &mut higher.payload).await;
         std::future::pending().await
     };
     tokio::select! {
-        () = both_ways(carrier, Lane::Messages, &mut lower.messages, &mut higher.messages) => {}
+        () = both_ways(carrier, Channel::Messages, &mut lower.messages, &mut higher.messages) => {}
         () = payload => {}
     }
 }
 
-async fn both_ways(carrier: &Carrier, lane: Lane, lower: &mut TcpStream, higher: &mut TcpStream) {
+async fn both_ways(
+    carrier: &Carrier,
+    channel: Channel,
+    lower: &mut TcpStream,
+    higher: &mut TcpStream,
+) {
     let ((from_lower, to_lower), (from_higher, to_higher)) = (lower.split(), higher.split());
     tokio::select! {
-        () = Flow { carrier, lane, sender: 0 }.run(from_lower, to_higher) => {}
-        () = Flow { carrier, lane, sender: 1 }.run(from_higher, to_lower) => {}
+        () = Flow { carrier, channel, sender: 0 }.run(from_lower, to_higher) => {}
+        () = Flow { carrier, channel, sender: 1 }.run(from_higher, to_lower) => {}
     }
 }
 
-/// One direction of one lane.
+/// One direction of one channel.
 #[derive(Clone, Copy)]
 struct Flow<'a> {
     carrier: &'a Carrier,
-    lane: Lane,
+    channel: Channel,
     /// An index into the carrier's pair.
     sender: usize,
 }
@@ -87,8 +92,8 @@ impl Flow<'_> {
     async fn transmit(self, from: ReadHalf<'_>, launch: mpsc::Sender<Chunk>) -> Option<()> {
         let air = &self.carrier.air;
         let pipes = self.pipes();
-        let scale = if self.lane == Lane::Payload { air.config.data_scale } else { 1 };
-        let mut meter = Meter::new(self.lane, scale);
+        let scale = if self.channel == Channel::Payload { air.config.data_scale } else { 1 };
+        let mut meter = Meter::new(self.channel, scale);
         let mut rng = self.rng();
         let mut ready = Instant::now();
         let turn = air.real(SECOND).clamp(QUANTUM.0, QUANTUM.1);
@@ -96,11 +101,11 @@ impl Flow<'_> {
         loop {
             let rate = pipes.iter().map(|pipe| pipe.rate()).fold(f64::INFINITY, f64::min);
             let quantum = (rate / 8.0 * turn.as_secs_f64()) as u64 / scale;
-            // The session waits for the payload lane's handshake, so that travels as messages do.
+            // The session waits for the payload channel's handshake, so that travels as messages do.
             // In a dataset's scaled chunks it would wait for dozens of turns on a busy radio.
-            let (lane, most) = match meter.setup_bytes_ahead() {
-                Some(ahead) => (Lane::Messages, ahead),
-                None => (self.lane, (quantum as usize).clamp(CHUNK_BYTES.0, CHUNK_BYTES.1)),
+            let (channel, most) = match meter.setup_bytes_ahead() {
+                Some(ahead) => (Channel::Messages, ahead),
+                None => (self.channel, (quantum as usize).clamp(CHUNK_BYTES.0, CHUNK_BYTES.1)),
             };
             let (bytes, waited) = read(&from, most).await?;
             let now = Instant::now();
@@ -108,10 +113,10 @@ impl Flow<'_> {
 
             let (conditions, charged) = (self.carrier.conditions(), meter.charge(&bytes));
             let with_repeats = charged.total_bytes() as f64 / (1.0 - conditions.loss);
-            let booked = pipes.iter().map(|pipe| pipe.book(lane, with_repeats, ready));
+            let booked = pipes.iter().map(|pipe| pipe.book(channel, with_repeats, ready));
             ready = booked.max().unwrap_or(ready);
             wait_for(ready).await;
-            if lane == Lane::Payload && self.starts_here() {
+            if channel == Channel::Payload && self.starts_here() {
                 ready = self.yield_to_messages(ready).await;
             }
 
@@ -170,7 +175,7 @@ impl Flow<'_> {
     fn rng(self) -> SmallRng {
         let Carrier { air, pair: [a, b], .. } = self.carrier;
         let flow = u64::from(a.0) << 18 | u64::from(b.0) << 2 | (self.sender as u64) << 1;
-        SmallRng::seed_from_u64(air.config.seed ^ air.now() << 34 ^ flow ^ self.lane as u64)
+        SmallRng::seed_from_u64(air.config.seed ^ air.now() << 34 ^ flow ^ self.channel as u64)
     }
 }
 

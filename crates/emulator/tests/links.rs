@@ -6,7 +6,7 @@ use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
 use corvid_emulator::{Config, Emulator, UNTHROTTLED, always_up};
 use corvid_link::radio::{self, Offer, Request};
-use corvid_link::{Authority, Lane, Links, Roster, Session};
+use corvid_link::{Authority, Channel, Links, Roster, Session};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const A: NodeId = NodeId(0);
@@ -232,8 +232,8 @@ async fn two_emulators_share_a_link_and_count_each_byte_once() {
 async fn a_call_from_an_emulator_whose_clock_is_ahead_waits_for_the_contact() {
     let contacts = vec![Contact { start: 300, ..always_up(2, UNTHROTTLED)[0] }];
     let far = Rig::new(Config { contacts, elsewhere: [(A, String::new())].into(), ..pair(0) });
-    let early = Request::Join { node: A, peer: B, ticket: 7, lane: Lane::Payload };
-    let _lane = radio::request(far.emulator.address(), early).await.unwrap();
+    let early = Request::Join { node: A, peer: B, ticket: 7, channel: Channel::Payload };
+    let _channel = radio::request(far.emulator.address(), early).await.unwrap();
     let mut node = radio::request(far.emulator.address(), Request::Attach(B)).await.unwrap();
     assert_eq!(soon(radio::read::<Offer>(&mut node)).await.unwrap().ticket, 7);
 }

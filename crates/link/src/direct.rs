@@ -17,7 +17,7 @@ const MAX_HANDSHAKES: usize = 256;
 pub async fn listen(exchange: Arc<Exchange>, listener: TcpListener) {
     let timing = exchange.timing;
     let (mut handshakes, mut sessions) = (JoinSet::new(), JoinSet::new());
-    // A call's first lane waits here for its second.
+    // A call's first channel waits here for its second.
     let mut waiting: HashMap<NodeId, (Instant, Secured)> = HashMap::new();
     loop {
         tokio::select! {
@@ -34,14 +34,14 @@ pub async fn listen(exchange: Arc<Exchange>, listener: TcpListener) {
                 }
             },
             Some(answered) = handshakes.join_next() => {
-                let Ok(Some(lane)) = answered else { continue };
-                match waiting.remove(&lane.theirs.node) {
-                    Some((_, first)) if first.theirs.call == lane.theirs.call => {
-                        let Ok(call) = Call::answered(first, lane) else { continue };
+                let Ok(Some(channel)) = answered else { continue };
+                match waiting.remove(&channel.theirs.node) {
+                    Some((_, first)) if first.theirs.call == channel.theirs.call => {
+                        let Ok(call) = Call::answered(first, channel) else { continue };
                         let exchange = exchange.clone();
                         sessions.spawn(async move { exchange.serve(call, timing).await });
                     }
-                    _ => drop(waiting.insert(lane.theirs.node, (Instant::now(), lane))),
+                    _ => drop(waiting.insert(channel.theirs.node, (Instant::now(), channel))),
                 }
             }
             Some(_) = sessions.join_next() => {}

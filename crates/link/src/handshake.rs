@@ -1,4 +1,4 @@
-//! Turns a TCP connection into an authenticated lane: TLS 1.3, then one greeting each way.
+//! Turns a TCP connection into an authenticated channel: TLS 1.3, then one greeting each way.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -24,7 +24,7 @@ use crate::roster::Roster;
 
 /// What TLS 1.3 adds to the bytes of a record: a header, a content type and a tag.
 pub const RECORD_OVERHEAD_BYTES: usize = 22;
-/// The encrypted records that each end sends before a lane's first byte: its part of the
+/// The encrypted records that each end sends before a channel's first byte: its part of the
 /// handshake, and its greeting.
 pub const SETUP_RECORDS: usize = 2;
 
@@ -35,7 +35,7 @@ const RECORD_WORTH_BYTES: u64 = 1_000_000;
 const RECORD_BYTES: RangeInclusive<u64> = 1_000..=16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum Channel {
     Messages,
     Payload,
 }
@@ -45,9 +45,9 @@ pub(crate) struct Greeting {
     pub node: NodeId,
     /// Differs for every start of the sender.
     pub life: u64,
-    /// Chosen by the caller, and the same on both lanes of a session.
+    /// Chosen by the caller, and the same on both channels of a session.
     pub call: u64,
-    pub lane: Lane,
+    pub channel: Channel,
     /// How many nodes the sender knows of.
     pub fleet_size: usize,
 }
@@ -100,13 +100,13 @@ impl Handshaker {
         socket: TcpStream,
         peer: NodeId,
         call: u64,
-        lane: Lane,
+        channel: Channel,
     ) -> io::Result<Secured> {
         socket.set_nodelay(true)?;
         let host = host_of(&self.roster.borrow(), peer)?;
         let mut stream = TlsStream::from(self.connector.connect(host, socket).await?);
         let fingerprint = self.admit(&stream, peer)?;
-        frame::write(&mut stream, self.version, &self.greeting(call, lane)).await?;
+        frame::write(&mut stream, self.version, &self.greeting(call, channel)).await?;
         let theirs: Greeting = frame::read(&mut stream, self.version).await?;
         if theirs.node != peer {
             return Err(invalid("its fleet file lists the nodes in another order".into()));
@@ -126,16 +126,17 @@ impl Handshaker {
             }
         };
         let fingerprint = self.admit(&stream, theirs.node)?;
-        frame::write(&mut stream, self.version, &self.greeting(theirs.call, theirs.lane)).await?;
+        frame::write(&mut stream, self.version, &self.greeting(theirs.call, theirs.channel))
+            .await?;
         self.conclude(stream, theirs, fingerprint).await
     }
 
-    fn greeting(&self, call: u64, lane: Lane) -> Greeting {
+    fn greeting(&self, call: u64, channel: Channel) -> Greeting {
         let fleet_size = self.roster.borrow().names.len();
-        Greeting { node: self.me, life: self.life, call, lane, fleet_size }
+        Greeting { node: self.me, life: self.life, call, channel, fleet_size }
     }
 
-    /// Gives a lane if each end has heard of the other. Otherwise the newcomer introduces itself.
+    /// Gives a channel if each end has heard of the other. Otherwise the newcomer introduces itself.
     async fn conclude(
         &self,
         mut stream: TlsStream<TcpStream>,

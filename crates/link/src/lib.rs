@@ -1,6 +1,6 @@
 //! Fleet keys, and mutually authenticated sessions between nodes.
 //!
-//! A [`Session`] is two TLS connections, its lanes: one for messages and one for dataset bytes, so
+//! A [`Session`] is two TLS connections, its channels: one for messages and one for dataset bytes, so
 //! that a message never waits behind a pack. The connections come from a [`radio`], which offers
 //! them whenever a carrier appears, or from dialling a list of addresses. Neither says when a link
 //! ends, so sessions find that out by heartbeat.
@@ -23,7 +23,7 @@ mod tests;
 mod timing;
 
 pub use files::{write_private, write_program};
-pub use handshake::{Lane, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
+pub use handshake::{Channel, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
 pub use keys::{Authority, Credentials, KeyError};
 pub use links::{Config, Links, RosterHandle, StartError};
 pub use roster::{Revoked, Roster};

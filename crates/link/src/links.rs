@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::frame::invalid;
-use crate::handshake::{Handshaker, Lane, Secured};
+use crate::handshake::{Channel, Handshaker, Secured};
 use crate::keys::Credentials;
 use crate::roster::Roster;
 use crate::session::{self, Outbox, Session};
@@ -157,7 +157,7 @@ struct Current {
     outbox: Outbox,
 }
 
-/// Both lanes of one call.
+/// Both channels of one call.
 pub(crate) struct Call {
     caller: NodeId,
     messages: Secured,
@@ -166,26 +166,26 @@ pub(crate) struct Call {
 
 impl Call {
     pub fn answered(one: Secured, other: Secured) -> io::Result<Self> {
-        let (messages, payload) = match (one.theirs.lane, other.theirs.lane) {
-            (Lane::Messages, Lane::Payload) => (one, other),
-            (Lane::Payload, Lane::Messages) => (other, one),
-            _ => return Err(invalid("it opened the same lane twice".into())),
+        let (messages, payload) = match (one.theirs.channel, other.theirs.channel) {
+            (Channel::Messages, Channel::Payload) => (one, other),
+            (Channel::Payload, Channel::Messages) => (other, one),
+            _ => return Err(invalid("it opened the same channel twice".into())),
         };
         if (&messages.fingerprint, messages.theirs.call)
             != (&payload.fingerprint, payload.theirs.call)
         {
-            return Err(invalid("its two lanes belong to different calls".into()));
+            return Err(invalid("its two channels belong to different calls".into()));
         }
         Ok(Self { caller: messages.theirs.node, messages, payload })
     }
 }
 
 impl Exchange {
-    pub async fn call(&self, peer: NodeId, lanes: (TcpStream, TcpStream)) -> io::Result<Call> {
+    pub async fn call(&self, peer: NodeId, channels: (TcpStream, TcpStream)) -> io::Result<Call> {
         let call = rand::random();
         let (messages, payload) = tokio::try_join!(
-            self.handshaker.call(lanes.0, peer, call, Lane::Messages),
-            self.handshaker.call(lanes.1, peer, call, Lane::Payload),
+            self.handshaker.call(channels.0, peer, call, Channel::Messages),
+            self.handshaker.call(channels.1, peer, call, Channel::Payload),
         )?;
         Ok(Call { caller: self.me, messages, payload })
     }

@@ -1,7 +1,7 @@
 //! Calls through a radio: a modem, or the link emulator, that knows when a carrier appears.
 //!
 //! A node keeps one connection to its radio, on which it hears [`Offer`]s. It takes one up by
-//! opening a connection for each lane, which the radio joins to the peer's. The radio is not
+//! opening a connection for each channel, which the radio joins to the peer's. The radio is not
 //! trusted: TLS runs from end to end. It gives no notice when a carrier fades, and makes a new offer
 //! if a call ends while the carrier lasts.
 
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::frame;
-use crate::handshake::Lane;
+use crate::handshake::Channel;
 use crate::links::{Call, Exchange};
 use crate::timing::Timing;
 
@@ -35,8 +35,8 @@ const KEEPALIVE: TcpKeepalive =
 pub enum Request {
     /// Asks for this node's offers.
     Attach(NodeId),
-    /// Makes this connection one lane of an offered call.
-    Join { node: NodeId, peer: NodeId, ticket: u64, lane: Lane },
+    /// Makes this connection one channel of an offered call.
+    Join { node: NodeId, peer: NodeId, ticket: u64, channel: Channel },
 }
 
 /// There is a carrier to `peer`.
@@ -101,14 +101,14 @@ async fn take_up(exchange: Arc<Exchange>, radio: SocketAddr, offer: Offer) {
     let Offer { peer, ticket, round_trip_ms } = offer;
     let timing =
         Timing { round_trip: Duration::from_millis(round_trip_ms.into()), ..exchange.timing };
-    let join = |lane| request(radio, Request::Join { node: exchange.me, peer, ticket, lane });
+    let join = |channel| request(radio, Request::Join { node: exchange.me, peer, ticket, channel });
     let call = async {
-        let lanes = tokio::try_join!(join(Lane::Messages), join(Lane::Payload))?;
+        let channels = tokio::try_join!(join(Channel::Messages), join(Channel::Payload))?;
         if exchange.me < peer {
-            return exchange.call(peer, lanes).await;
+            return exchange.call(peer, channels).await;
         }
         let answer = |socket| exchange.handshaker.answer(socket);
-        let (messages, payload) = tokio::try_join!(answer(lanes.0), answer(lanes.1))?;
+        let (messages, payload) = tokio::try_join!(answer(channels.0), answer(channels.1))?;
         Call::answered(messages, payload)
     };
     if let Some(call) = exchange.attempt(Some(peer), timing, call).await {

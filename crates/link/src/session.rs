@@ -1,4 +1,4 @@
-//! A live session: framed messages with heartbeats on one lane, and raw bytes on the other.
+//! A live session: framed messages with heartbeats on one channel, and raw bytes on the other.
 
 use std::io;
 use std::net::Shutdown;
@@ -78,7 +78,7 @@ impl Inbox {
     }
 }
 
-/// The lane for dataset bytes. Writes need a flush. It fails once the session has ended.
+/// The channel for dataset bytes. Writes need a flush. It fails once the session has ended.
 pub type Payload = TlsStream<TcpStream>;
 
 #[derive(Default)]

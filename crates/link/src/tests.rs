@@ -55,13 +55,13 @@ fn handshaker(me: NodeId, version: u32, credentials: &Credentials, roster: Roste
     Handshaker::new(me, version, 1, credentials, watch::channel(roster).1).unwrap()
 }
 
-/// What the caller and the answerer each make of one lane.
+/// What the caller and the answerer each make of one channel.
 async fn shake(caller: &Handshaker, answerer: &Handshaker) -> [Result<Secured, String>; 2] {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let outgoing = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let incoming = listener.accept().await.unwrap().0;
     let (called, answered) =
-        tokio::join!(caller.call(outgoing, A, 1, Lane::Messages), answerer.answer(incoming));
+        tokio::join!(caller.call(outgoing, A, 1, Channel::Messages), answerer.answer(incoming));
     [called, answered].map(|outcome| outcome.map_err(|cause| cause.to_string()))
 }
 

@@ -24,20 +24,20 @@ impl LinkId {
         self.0[0]
     }
 
-    pub fn lane(self, sender: NodeId) -> Lane {
-        Lane { link: self, side: usize::from(self.0[1] == sender) }
+    pub fn direction(self, sender: NodeId) -> Direction {
+        Direction { link: self, side: usize::from(self.0[1] == sender) }
     }
 }
 
 /// One direction of a link.
 #[derive(Clone, Copy, Debug)]
-pub struct Lane {
+pub struct Direction {
     pub link: LinkId,
     /// The sender's place in the link's id.
     pub side: usize,
 }
 
-impl Lane {
+impl Direction {
     /// The sender and the receiver.
     pub fn ends(self) -> (NodeId, NodeId) {
         (self.link.0[self.side], self.link.0[1 - self.side])

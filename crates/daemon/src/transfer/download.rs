@@ -31,7 +31,7 @@ pub async fn run(
     outbox: &Outbox,
     wishes: mpsc::UnboundedReceiver<Wish>,
     chunks: mpsc::Receiver<Chunk>,
-    lane: impl AsyncRead + Unpin,
+    channel: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     let (sink, arrived) = mpsc::channel(CHUNKS_AHEAD);
     let mut checks = JoinSet::new();
@@ -41,7 +41,7 @@ pub async fn run(
         outbox.close();
         stored
     };
-    let (read, stored) = tokio::join!(read(handle, outbox, chunks, lane, sink), storing);
+    let (read, stored) = tokio::join!(read(handle, outbox, chunks, channel, sink), storing);
     checks.join_all().await;
     stored.and(read)
 }
@@ -51,12 +51,12 @@ async fn read(
     handle: &Handle,
     outbox: &Outbox,
     mut chunks: mpsc::Receiver<Chunk>,
-    mut lane: impl AsyncRead + Unpin,
+    mut channel: impl AsyncRead + Unpin,
     sink: mpsc::Sender<(Chunk, Vec<u8>)>,
 ) -> io::Result<()> {
     while let Some(chunk) = chunks.recv().await {
         let mut bytes = Vec::with_capacity(chunk.len as usize);
-        let arrived = (&mut lane).take(chunk.len.into()).read_to_end(&mut bytes).await;
+        let arrived = (&mut channel).take(chunk.len.into()).read_to_end(&mut bytes).await;
         let whole = bytes.len() == chunk.len as usize;
         handle.counters().payload_bytes_received.add(bytes.len() as u64);
         if chunk.confirm {

@@ -1,4 +1,4 @@
-//! What a session's message lane carries. The links agree on `WIRE_VERSION`, which covers this too.
+//! What a session's message channel carries. The links agree on `WIRE_VERSION`, which covers this too.
 
 use corvid_core::ids::PackId;
 use corvid_store::CHUNK_BYTES;
@@ -32,7 +32,7 @@ pub struct Request {
     pub rank: u64,
 }
 
-/// The next `len` bytes of the payload lane answer a request.
+/// The next `len` bytes of the payload channel answer a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     pub request: u64,

@@ -1,8 +1,8 @@
 //! Moving packs over a session.
 //!
 //! The receiver sends a [`Control::Request`] for each pack without waiting for earlier ones. The
-//! sender answers each with one or more chunks: a [`Control::Chunk`] on the message lane, and that
-//! many bytes on the payload lane. So the payload lane carries dataset bytes only, a more urgent
+//! sender answers each with one or more chunks: a [`Control::Chunk`] on the message channel, and that
+//! many bytes on the payload channel. So the payload channel carries dataset bytes only, a more urgent
 //! pack can overtake between two chunks, and a sender that finds rot halfway can end a pack early.
 
 mod credit;
@@ -85,7 +85,7 @@ pub fn open(
     let (reader, writer) = tokio::io::split(payload);
     let ending = move |outcome: std::io::Result<()>| {
         if let Err(error) = outcome {
-            tracing::debug!(peer = handle.fleet().node(peer).name, %error, "payload lane ended");
+            tracing::debug!(peer = handle.fleet().node(peer).name, %error, "payload channel ended");
         }
         outbox.close();
     };

@@ -39,7 +39,7 @@ pub async fn run(
     outbox: &Outbox,
     mut demands: mpsc::Receiver<Demand>,
     mut credit: Credit,
-    mut lane: impl AsyncWrite + Unpin,
+    mut channel: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut requests = Requests::default();
     let mut unwritten: Option<Vec<u8>> = None;
@@ -55,9 +55,9 @@ pub async fn run(
         }
         let writing = async {
             let Some(bytes) = unwritten.take() else { return Ok(()) };
-            lane.write_all(&bytes).await?;
+            channel.write_all(&bytes).await?;
             handle.counters().payload_bytes_sent.add(bytes.len() as u64);
-            lane.flush().await
+            channel.flush().await
         };
         let Some((key @ (_, request), open)) = next else {
             writing.await?;

@@ -7,7 +7,7 @@ use super::sessions::Connection;
 use super::watch::Watch;
 use super::{Happening, World};
 use crate::agenda::{Micros, micros};
-use crate::network::{Lane, LinkId, Pipe, Quality, Traffic};
+use crate::network::{Direction, LinkId, Pipe, Quality, Traffic};
 
 #[derive(Default)]
 pub struct Link {
@@ -70,10 +70,11 @@ impl World {
     }
 
     /// Books bytes on a link that is up, and returns when the last one leaves.
-    pub(super) fn book(&mut self, lane: Lane, traffic: Traffic, bytes: u64) -> Micros {
-        let (now, (sender, receiver), link) = (self.time, lane.ends(), self.link(lane.link));
-        let bps = link.quality.expect("only a link that is up has a session").bps[lane.side];
-        let mut done = link.pipes[lane.side].book(now, traffic, bytes, bps);
+    pub(super) fn book(&mut self, direction: Direction, traffic: Traffic, bytes: u64) -> Micros {
+        let (now, (sender, receiver), link) =
+            (self.time, direction.ends(), self.link(direction.link));
+        let bps = link.quality.expect("only a link that is up has a session").bps[direction.side];
+        let mut done = link.pipes[direction.side].book(now, traffic, bytes, bps);
         if let Some(radio) = &mut self.hosts[sender].radio {
             done = done.max(radio.out.book(now, traffic, bytes, radio.bps));
         }

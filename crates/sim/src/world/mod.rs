@@ -34,7 +34,7 @@ use self::process::Stimulus;
 use self::sessions::Session;
 use self::transfers::Slice;
 use crate::agenda::{Due, Micros, Turn, micros, millis};
-use crate::network::{Lane, LinkId};
+use crate::network::{Direction, LinkId};
 use crate::options::Options;
 
 /// A traced line is cut after this many characters.
@@ -77,7 +77,7 @@ enum Happening {
     Connected(Session),
     Arrives {
         session: Session,
-        lane: Lane,
+        direction: Direction,
         message: Message,
         bytes: u64,
     },
@@ -102,7 +102,7 @@ impl Happening {
             Self::ContactBegins(contact) => LinkId::between(contact.a, contact.b).owner(),
             Self::ContactEnds(link) | Self::Look(link, _) => link.owner(),
             Self::Connected(session) | Self::Arrives { session, .. } => session.link.owner(),
-            Self::Slice(slice) => slice.lane.link.owner(),
+            Self::Slice(slice) => slice.direction.link.owner(),
             Self::Request(id, _)
             | Self::AskOutlook(id, _)
             | Self::KeepDisk(id)
@@ -230,8 +230,8 @@ impl World {
             }
             Happening::ContactEnds(link) => self.end_contact(link, self.time),
             Happening::Connected(session) => self.connected(session),
-            Happening::Arrives { session, lane, message, bytes } => {
-                self.arrive(session, lane, message, bytes);
+            Happening::Arrives { session, direction, message, bytes } => {
+                self.arrive(session, direction, message, bytes);
             }
             Happening::Slice(slice) => self.deliver_slice(slice),
             Happening::Look(link, number) => self.look(link, number),

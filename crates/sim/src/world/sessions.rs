@@ -15,7 +15,7 @@ use super::process::Stimulus;
 use super::transfers::Queue;
 use super::{Happening, World};
 use crate::agenda::{Micros, micros};
-use crate::network::{Lane, LinkId, Traffic};
+use crate::network::{Direction, LinkId, Traffic};
 
 /// These follow the real links.
 const BEAT: Micros = micros(6 * SECOND);
@@ -81,7 +81,7 @@ impl World {
             queues: Default::default(),
         };
         self.link(link).connection = Some(connection);
-        let sent = [0, 1].map(|side| self.transmit(Lane { link, side }, HANDSHAKE_BYTES));
+        let sent = [0, 1].map(|side| self.transmit(Direction { link, side }, HANDSHAKE_BYTES));
         // The first delay is in `sent`.
         let talk = (2 * HANDSHAKE_ROUND_TRIPS - 1) * quality.delay;
         let done =
@@ -154,13 +154,13 @@ impl World {
         let Some(session) = session.filter(|&session| self.connection(session).is_some()) else {
             return;
         };
-        let (lane, thorough) = (session.link.lane(id), self.setting.options.thorough);
+        let (direction, thorough) = (session.link.direction(id), self.setting.options.thorough);
         if thorough && let Message::Consign { manifest, .. } = &message {
             let whole = manifest.clone().into_manifest();
-            self.hosts[lane.ends().1].consigned.insert(whole.id, whole);
+            self.hosts[direction.ends().1].consigned.insert(whole.id, whole);
         }
         let connection = self.connection(session).expect("checked above");
-        let (encoder, decoder) = &mut connection.codecs[lane.side];
+        let (encoder, decoder) = &mut connection.codecs[direction.side];
         let encoded = encoder.encode(&message);
         if encoded.len() > MAX_MESSAGE_BYTES {
             return self.breach(id, format!("sent a message of {} bytes", encoded.len()));
@@ -173,33 +173,40 @@ impl World {
             }
         }
         let bytes = framed(encoded.len() as u64);
-        let arrival = self.transmit(lane, bytes);
+        let arrival = self.transmit(direction, bytes);
         let connection = self.connection(session).expect("checked above");
-        let arrival = arrival.max(connection.last_arrival[lane.side]);
-        connection.last_arrival[lane.side] = arrival;
+        let arrival = arrival.max(connection.last_arrival[direction.side]);
+        connection.last_arrival[direction.side] = arrival;
         connection.messages_in_flight += 1;
-        self.schedule(arrival, Happening::Arrives { session, lane, message, bytes });
+        self.schedule(arrival, Happening::Arrives { session, direction, message, bytes });
     }
 
     /// Books metadata on a link that is up, and returns when it arrives.
-    pub(super) fn transmit(&mut self, lane: Lane, bytes: u64) -> Micros {
-        let sent = self.book(lane, Traffic::Metadata, bytes);
-        let quality = self.quality(lane.link).expect("the link is up");
+    pub(super) fn transmit(&mut self, direction: Direction, bytes: u64) -> Micros {
+        let sent = self.book(direction, Traffic::Metadata, bytes);
+        let quality = self.quality(direction.link).expect("the link is up");
         let intact = || (1.0 - quality.loss).powi(bytes.div_ceil(PACKET_BYTES) as i32);
-        let stalls = quality.loss > 0.0 && !self.hosts[lane.link.owner()].rng.random_bool(intact());
+        let stalls =
+            quality.loss > 0.0 && !self.hosts[direction.link.owner()].rng.random_bool(intact());
         sent + quality.delay + if stalls { RETRANSMISSION + 2 * quality.delay } else { 0 }
     }
 
-    pub(super) fn arrive(&mut self, session: Session, lane: Lane, message: Message, bytes: u64) {
+    pub(super) fn arrive(
+        &mut self,
+        session: Session,
+        direction: Direction,
+        message: Message,
+        bytes: u64,
+    ) {
         let Some(connection) = self.connection(session) else { return };
         connection.messages_in_flight -= 1;
         let is_quiet = connection.messages_in_flight == 0;
-        self.hosts[lane.link.owner()].tally.messages_delivered += 1;
-        self.count_metadata(lane.link, message.kind(), bytes);
-        let (sender, receiver) = lane.ends();
+        self.hosts[direction.link.owner()].tally.messages_delivered += 1;
+        self.count_metadata(direction.link, message.kind(), bytes);
+        let (sender, receiver) = direction.ends();
         let event = Event::Received(sender, message);
         self.stimulate(receiver, Stimulus::FromPeer(sender, session, event));
-        self.probe_rejoin(lane.link, is_quiet);
+        self.probe_rejoin(direction.link, is_quiet);
     }
 
     fn tally_metadata(&mut self, link: LinkId, kind: &'static str, bytes: u64) {

@@ -10,7 +10,7 @@ use super::process::Stimulus;
 use super::sessions::{Session, framed};
 use super::{Happening, World};
 use crate::agenda::{Micros, micros};
-use crate::network::{Lane, Traffic};
+use crate::network::{Direction, Traffic};
 
 /// A pack's id, an offset and a rank, and the header of the answer.
 const REQUEST_BYTES: u64 = 2 * framed(24);
@@ -39,7 +39,7 @@ struct Request {
 #[derive(Clone, Copy, Debug)]
 pub struct Slice {
     session: Session,
-    pub lane: Lane,
+    pub direction: Direction,
     pack: PackId,
     offset: u64,
     bytes: u64,
@@ -71,14 +71,14 @@ impl World {
         rank: u64,
     ) {
         let Some(session) = session.filter(|&it| self.connection(it).is_some()) else { return };
-        let asking = session.link.lane(id);
-        let lane = Lane { side: 1 - asking.side, ..asking };
-        self.count_metadata(lane.link, "fetch", REQUEST_BYTES);
-        let delay = self.quality(lane.link).map_or(0, |quality| quality.delay);
+        let asking = session.link.direction(id);
+        let direction = Direction { side: 1 - asking.side, ..asking };
+        self.count_metadata(direction.link, "fetch", REQUEST_BYTES);
+        let delay = self.quality(direction.link).map_or(0, |quality| quality.delay);
         let earliest = self.transmit(asking, REQUEST_BYTES) + delay;
 
         let manifest = self.hosts[id].consigned.get(&manifest.id).cloned().unwrap_or(manifest);
-        let slice = Slice { session, lane, pack: manifest.id, offset: 0, bytes: 0 };
+        let slice = Slice { session, direction, pack: manifest.id, offset: 0, bytes: 0 };
         let queue = self.queue(slice);
         queue.requests.push(Request { size: manifest.size(), manifest, rank, earliest });
         if !std::mem::replace(&mut queue.is_busy, true) {
@@ -94,7 +94,7 @@ impl World {
         pack: PackId,
     ) {
         let Some(session) = session else { return };
-        let side = session.link.lane(peer).side;
+        let side = session.link.direction(peer).side;
         if self.connection(session).is_some_and(|connection| connection.queues[side].remove(pack)) {
             self.later(id, 0, Stimulus::FromPeer(peer, session, Event::FetchFailed(peer, pack)));
         }
@@ -102,8 +102,8 @@ impl World {
 
     /// Stores a slice, ends the fetches that are over, and sends the next slice.
     pub(super) fn deliver_slice(&mut self, slice: Slice) {
-        let Slice { session, lane, .. } = slice;
-        let (sender, receiver) = lane.ends();
+        let Slice { session, direction, .. } = slice;
+        let (sender, receiver) = direction.ends();
         if self.connection(session).is_none() {
             return;
         }
@@ -126,8 +126,8 @@ impl World {
 
     /// Stores the slice. Gives the offset of the next, or ends the fetch if it is over.
     fn advance(&mut self, slice: Slice, request: &Request) -> Option<u64> {
-        let Slice { session, lane, pack, .. } = slice;
-        let (sender, receiver) = lane.ends();
+        let Slice { session, direction, pack, .. } = slice;
+        let (sender, receiver) = direction.ends();
         let fits = slice.bytes <= self.free_bytes(receiver);
         let source = &self.hosts[sender].disk;
         let (is_served, is_rotten) = (source.has_whole(pack), source.is_rotten(pack));
@@ -155,13 +155,13 @@ impl World {
     }
 
     fn queue(&mut self, slice: Slice) -> &mut Queue {
-        &mut self.connection(slice.session).expect("the session is on").queues[slice.lane.side]
+        &mut self.connection(slice.session).expect("the session is on").queues[slice.direction.side]
     }
 
     fn send_slice(&mut self, rest: Slice) {
-        let quality = self.quality(rest.lane.link).expect("the session is on");
-        let bytes = rest.bytes.min(quality.bps[rest.lane.side].div_ceil(8));
-        let done = self.book(rest.lane, Traffic::Payload, bytes);
+        let quality = self.quality(rest.direction.link).expect("the session is on");
+        let bytes = rest.bytes.min(quality.bps[rest.direction.side].div_ceil(8));
+        let done = self.book(rest.direction, Traffic::Payload, bytes);
         self.schedule(done, Happening::Slice(Slice { bytes, ..rest }));
     }
 }
