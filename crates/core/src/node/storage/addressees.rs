@@ -6,12 +6,11 @@
 use smallvec::SmallVec;
 
 use super::Storage;
-use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::Arrived;
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::pack::Manifest;
-use crate::vault::PackSet;
 
 pub type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -47,28 +46,6 @@ impl Storage {
 impl StorageMut<'_> {
     pub(super) fn is_bound_here(&self, manifest: &Manifest) -> bool {
         self.storage.addressees(self.cx, manifest).contains(&self.cx.me)
-    }
-
-    /// Sets the plan's results on their way to these new homes.
-    pub fn reroute(&mut self, plan: PlanId, homes: &[NodeId]) {
-        self.call_up_stowed(plan, homes);
-        let manifests = self.storage.shelf.packs().map(|stored| &stored.manifest);
-        let packs = manifests
-            .filter(|it| self.storage.addressees(self.cx, it).iter().any(|to| homes.contains(to)));
-        let packs: Vec<_> = packs.map(|manifest| manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
-    }
-
-    fn call_up_stowed(&mut self, id: PlanId, homes: &[NodeId]) {
-        let stowed = &self.storage.shelf.stowed;
-        let Some(known) = self.plans.get(&id).filter(|_| !stowed.inventory.packs.is_empty()) else {
-            return;
-        };
-        let tasks = known.plan.tasks_among(|prefix| stowed.vault.has_under(prefix));
-        let names = tasks.into_iter().flatten().map(|task| NameKey::of(&known.plan.name(task)));
-        let mut packs = PackSet::default();
-        packs.extend(names.flat_map(|name| stowed.packs_with(name)));
-        packs.iter().for_each(|pack| self.note_awaited(pack, homes));
     }
 
     /// A stowed pack is judged by its cell alone, so that must name the nodes that still await it.

@@ -1,16 +1,12 @@
 //! Acting on copy tokens: taking and retracting them, and knowing which packs must still travel.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
-
-use smallvec::SmallVec;
 
 use super::Storage;
 use super::shelf::Stored;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Notice, Write};
-use crate::ledger::SeriesId;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::task::{Marks, TaskCell};
@@ -20,9 +16,6 @@ use crate::node::signals::Signal;
 use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::record::RecordKey;
-
-/// A full lander offers its tokens for this many packs at a time: a few gigabytes.
-const SHED_PACKS: usize = 256;
 
 #[derive(Debug)]
 pub struct Custody {
@@ -115,39 +108,15 @@ impl StorageMut<'_> {
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
-        if !self.abandon_open(&stored.manifest) {
+        if stored.open {
+            self.storage.packing.abandon(pack);
+            self.delete_open_items(pack, 0..stored.manifest.items.len() as u32);
+        } else {
             self.cx.write(Write::Delete(RecordKey::Pack(pack)));
         }
 
         self.cx.write(Write::DropPack(pack));
         self.cx.signal(Signal::PackLeft(stored.manifest));
-    }
-
-    pub fn lose_pack(&mut self, pack: PackId) {
-        self.drop_partial(pack);
-        self.unshelve(pack);
-        self.packs_changed(SeriesId::of(pack), pack.seq..pack.seq.saturating_add(1));
-    }
-
-    pub fn packs_changed(&mut self, series: SeriesId, seqs: Range<u32>) {
-        let pack = |seq| PackId { start: series.start, seq };
-        let mut owed = Vec::new();
-        for (seqs, cell) in
-            self.cx.ledger.series(series).iter().flat_map(|runs| runs.within(seqs.clone()))
-        {
-            let arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
-            if !cell.released && (arrived || cell.kept_by(self.cx.me)) {
-                // The ledger says that these are here. After a wipe or a rollback they may not be.
-                for missing in seqs.map(pack).filter(|&pack| !self.storage.shelf.has(pack)) {
-                    owed.extend(cell.retract(self.cx.me).map(|fact| (missing, fact)));
-                    owed.extend(arrived.then(|| (missing, cell.report(self.cx.me, Arrived::Lost))));
-                }
-            }
-        }
-        owed.into_iter().for_each(|(pack, fact)| self.cx.ledger.add_to_pack(pack, fact));
-        self.stir_among(series.start, seqs.clone());
-        let stored: SmallVec<[_; 8]> = self.storage.shelf.packs_of(series.start, seqs).collect();
-        stored.into_iter().for_each(|pack| self.review_pack(pack, false));
     }
 
     /// Brings what this node says and believes about a stored pack in line with its tokens.
@@ -259,24 +228,6 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Offers its copy tokens to others, while it needs their room for results.
-    pub(super) fn shed_tokens(&mut self) {
-        if self.storage.is_crowded_out(self.cx) {
-            let in_memory = self.storage.shelf.packs().map(|stored| stored.manifest.id);
-            let packs = in_memory.chain(self.storage.shelf.stowed.inventory.packs.iter());
-            let is_kept =
-                |&pack: &PackId| self.cx.ledger.pack(pack).is_some_and(|it| it.kept_by(self.cx.me));
-            let packs: Vec<_> = packs.filter(is_kept).take(SHED_PACKS).collect();
-            packs.into_iter().for_each(|pack| self.review_pack(pack, false));
-        }
-    }
-
-    pub fn review_every_pack(&mut self) {
-        self.stir_all();
-        let packs: Vec<_> = self.storage.shelf.packs().map(|stored| stored.manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.review_pack(pack, false));
-    }
-
     fn item_key(&self, pack: PackId, index: usize) -> Option<NameKey> {
         Some(NameKey::of(&self.storage.shelf.get(pack)?.manifest.items.get(index)?.name))
     }
@@ -295,5 +246,9 @@ impl StorageMut<'_> {
     /// Copies drain to the highest roles among the nodes that still serve.
     pub fn note_retired(&mut self, retired: &[NodeId]) {
         self.storage.custody.final_roles = final_roles(&self.cx.fleet, retired);
+    }
+
+    pub(super) fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {
+        indices.for_each(|index| self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index))));
     }
 }

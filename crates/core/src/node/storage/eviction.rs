@@ -306,4 +306,54 @@ impl StorageMut<'_> {
         self.cx.notice(Notice::Evicted { pack, keepers });
         self.unshelve(pack);
     }
+
+    pub fn measure(&mut self, metadata_bytes: u64, free_bytes: u64) {
+        let file_system_bytes =
+            self.storage.shelf.used_bytes.saturating_add(self.cx.full_size(free_bytes));
+        self.storage.disk.metadata_bytes = metadata_bytes;
+        self.storage.disk.file_system_bytes = Some(file_system_bytes);
+        if self.taken_bytes().saturating_add(self.cx.full_size(free_bytes))
+            < self.storage.allowance(self.cx)
+        {
+            self.clear_file_system(file_system_bytes);
+        }
+    }
+
+    /// Frees `bytes` for the tenant, or gives the most that could be freed.
+    pub fn make_room(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        let outcome = self.evict_for(bytes, tenant);
+        self.note_shortage(bytes, tenant, outcome)
+    }
+
+    /// Brings room on offer to guests up to the margin and `bytes` more, as far as stowed packs
+    /// that may be deleted allow. What is only cached goes. What is needed stays, evictable.
+    pub(super) fn free_stowed_room(&mut self, bytes: u64) {
+        let short = |this: &Self| {
+            this.storage.room_for(this.cx, Tenant::Guest) < this.room_margin().saturating_add(bytes)
+        };
+        if self.storage.shelf.stowed.inventory.packs.is_empty() || !short(self) {
+            return;
+        }
+        let spare = |pack| {
+            let cell = self.cx.ledger.pack(pack)?;
+            self.cx.suspects.acknowledgments(cell, self.cx.me)?;
+            // A pack's number is the best sign of its age that is at hand.
+            Some((cell.arrival(self.cx.me).is_some(), pack.seq, pack))
+        };
+        let mut packs: Vec<_> =
+            self.storage.shelf.stowed.inventory.packs.iter().filter_map(spare).collect();
+        packs.sort_unstable();
+        // Some more, so that the next search is not soon.
+        let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
+        let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
+        for (awaited, _, pack) in packs {
+            if self.storage.room_for(self.cx, Tenant::Guest) >= ample[usize::from(awaited)] {
+                break;
+            }
+            self.review_pack(pack, false);
+            if self.storage.shelf.get(pack).is_some_and(|stored| !self.needs(stored)) {
+                self.evict(pack);
+            }
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::packing::PACK_ITEMS;
 use super::room::Tenant;
-use crate::ids::{NameKey, NodeId, PackId};
+use crate::ids::{NodeId, PackId};
 use crate::io::{Effect, Write};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::Marks;
@@ -11,11 +11,8 @@ use crate::node::names::TooLarge;
 use crate::node::signals::Signal;
 use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::record::{Record, RecordKey};
-use crate::time::{HOUR, Millis};
+use crate::time::Millis;
 use crate::wire::{Message, Outcome};
-
-/// A result that nobody here has asked for within this long of its delivery will not be asked for.
-const RESULT_PATIENCE: Millis = 2 * HOUR;
 
 /// A pack that has room set aside, and of which a part may be stored.
 #[derive(Debug)]
@@ -29,11 +26,11 @@ pub struct Incoming {
     /// It can be deleted as soon as it is here.
     pub is_cache: bool,
     /// When the fetch began, or when the last one ended.
-    since: Millis,
+    pub(super) since: Millis,
     /// The peer that takes the fetch over, once the driver has stopped it.
-    next: Option<Source>,
+    pub(super) next: Option<Source>,
     /// Its room is taken, and its bytes go as soon as the driver has stopped the fetch.
-    is_abandoned: bool,
+    pub(super) is_abandoned: bool,
 }
 
 impl Incoming {
@@ -156,11 +153,6 @@ impl StorageMut<'_> {
             && manifest.items.iter().all(|item| item.lineage().is_some_and(waits_for_votes))
     }
 
-    fn wanted_names(&self, manifest: &Manifest) -> impl Iterator<Item = NameKey> {
-        let names = manifest.items.iter().map(|item| NameKey::of(&item.name));
-        names.filter(|&name| self.names.requests().is_wanted(name, self.cx.me))
-    }
-
     fn tenant(&self, manifest: &Manifest, custody: bool) -> Tenant {
         let cell = self.cx.ledger.pack(manifest.id);
         let sound = cell.is_some_and(|cell| self.cx.suspects.is_sound(cell));
@@ -216,17 +208,6 @@ impl StorageMut<'_> {
         }
     }
 
-    fn send_receipt(&mut self, peer: NodeId, pack: PackId) {
-        self.send_outcome(peer, pack, false);
-    }
-
-    fn send_outcome(&mut self, peer: NodeId, pack: PackId, fetched: bool) {
-        let cell = self.cx.ledger.pack(pack).filter(|_| self.storage.shelf.has(pack));
-        let stored = cell.map(|cell| Outcome::Stored { cell: PackCell::clone(cell), fetched });
-        let outcome = stored.unwrap_or(Outcome::NotNow);
-        self.cx.send(peer, Message::Receipt { pack, outcome });
-    }
-
     pub fn suspend_fetches(&mut self, peer: NodeId) {
         let mut cut = Vec::new();
         for (&pack, incoming) in &mut self.storage.incoming {
@@ -239,86 +220,5 @@ impl StorageMut<'_> {
     pub fn resume_partial(&mut self, manifest: SharedManifest) {
         let (pack, bytes) = (manifest.id, self.cx.full_size(manifest.size()));
         self.storage.incoming.insert(pack, Incoming::idle(manifest, bytes));
-    }
-
-    pub(super) fn drop_partial(&mut self, pack: PackId) {
-        if let Some(incoming) = self.storage.incoming.remove(&pack) {
-            self.cx.write(Write::Delete(RecordKey::Partial(pack)));
-            self.cx.write(Write::DropPack(pack));
-            let peers = incoming.from.into_iter().chain(incoming.next.map(|next| next.peer));
-            let linked: Vec<_> =
-                peers.filter(|peer| self.transport.peers().contains_key(peer)).collect();
-            linked.into_iter().for_each(|peer| self.send_receipt(peer, pack));
-        }
-    }
-
-    /// Whether the pack has come to rest without this node. Its part is then worth no more than cache.
-    pub(super) fn is_needless(&self, manifest: &Manifest) -> bool {
-        self.cx.ledger.pack(manifest.id).is_some_and(|cell| {
-            cell.released
-                || self.cx.suspects.is_secure(cell)
-                    && self.storage.custody.is_drained(&self.cx.fleet, cell)
-                    && !self
-                        .storage
-                        .addressees(self.cx, manifest)
-                        .iter()
-                        .any(|&node| cell.awaited_by(node))
-                    && self.wanted_names(manifest).next().is_none()
-        })
-    }
-
-    /// Time alone never costs a part that is of use, because the next contact may be days away.
-    /// Needless raw data is given long too, since it may be coming as a shared input.
-    pub(super) fn drop_needless_partials(&mut self) {
-        let is_stale = |incoming: &&Incoming| {
-            let is_results = incoming.manifest.label.is_results();
-            let patience = if is_results { RESULT_PATIENCE } else { self.cx.fleet.silence };
-            incoming.from.is_none()
-                && self.cx.now - incoming.since >= patience
-                && self.is_needless(&incoming.manifest)
-        };
-        let stale = self.storage.incoming.values().filter(is_stale);
-        let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
-        packs.into_iter().for_each(|pack| self.drop_partial(pack));
-    }
-
-    /// Takes the room of the chosen packs that peers are sending, the latest to begin first. Each stays
-    /// on the list until the driver answers, so that its answer cannot be taken for a later fetch's.
-    pub(super) fn abandon_fetches_while(
-        &mut self,
-        chosen: impl Fn(&Incoming) -> bool,
-        pressed: impl Fn(&Self) -> bool,
-    ) {
-        while pressed(self)
-            && let Some((peer, incoming)) = (self.storage.incoming.values_mut())
-                .filter(|it| !it.is_abandoned && chosen(it))
-                .filter_map(|it| Some((it.from?, it)))
-                .max_by_key(|(_, it)| it.since)
-        {
-            (incoming.bytes, incoming.is_abandoned) = (0, true);
-            let pack = incoming.manifest.id;
-            self.cx.effect(Effect::StopFetch(peer, pack));
-        }
-    }
-
-    /// Gives up the chosen partial packs that no peer is sending, the longest idle first.
-    pub(super) fn drop_partials_while(
-        &mut self,
-        chosen: impl Fn(&Self, &Manifest) -> bool,
-        pressed: impl Fn(&Self) -> bool,
-    ) {
-        let idle = self
-            .storage
-            .incoming
-            .values()
-            .filter(|it| it.from.is_none() && chosen(self, &it.manifest));
-        let mut packs: Vec<_> = idle.map(|it| (it.since, it.manifest.id)).collect();
-        packs.sort_unstable();
-        for (_, pack) in packs {
-            if !pressed(self) {
-                break;
-            }
-            self.drop_partial(pack);
-        }
     }
 }

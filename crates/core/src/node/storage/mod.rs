@@ -7,6 +7,7 @@ mod intake;
 mod invariants;
 mod loans;
 mod packing;
+mod partials;
 mod reading;
 mod relayed;
 mod released;
@@ -17,6 +18,7 @@ mod shelf;
 mod shortage;
 mod stowed;
 mod stowing;
+mod upkeep;
 
 use std::collections::BTreeMap;
 

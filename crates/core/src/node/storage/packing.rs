@@ -14,7 +14,7 @@ use crate::pack::{Blob, Item, Label, Manifest, Origin};
 use crate::plan::check_name;
 use crate::policy;
 use crate::policy::Usage;
-use crate::record::{Record, RecordKey};
+use crate::record::Record;
 use crate::time::Millis;
 
 pub const PACK_ITEMS: usize = 512;
@@ -31,6 +31,11 @@ pub struct Packing {
 }
 
 impl Packing {
+    /// Forgets a pack that was lost while open.
+    pub fn abandon(&mut self, lost: PackId) {
+        self.open.retain(|_, pack| *pack != lost);
+    }
+
     pub fn open_packs(&self) -> impl Iterator<Item = PackId> {
         self.open.values().copied()
     }
@@ -206,21 +211,6 @@ impl StorageMut<'_> {
                 self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
         }
-    }
-
-    /// Forgets a pack that was lost while open. Tells whether it was open.
-    pub(super) fn abandon_open(&mut self, manifest: &Manifest) -> bool {
-        let before = self.storage.packing.open.len();
-        self.storage.packing.open.retain(|_, pack| *pack != manifest.id);
-        let was_open = self.storage.packing.open.len() < before;
-        if was_open {
-            self.delete_open_items(manifest.id, 0..manifest.items.len() as u32);
-        }
-        was_open
-    }
-
-    fn delete_open_items(&mut self, pack: PackId, indices: impl Iterator<Item = u32>) {
-        indices.for_each(|index| self.cx.write(Write::Delete(RecordKey::OpenItem(pack, index))));
     }
 
     /// Closes the packs that an earlier start left open, given their items in order. Each gets a

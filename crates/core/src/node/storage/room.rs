@@ -24,9 +24,9 @@ const RESULTS_SHARE: u64 = 20;
 const GROWTH_SHARE: u64 = 200;
 #[derive(Debug, Default)]
 pub struct Disk {
-    metadata_bytes: u64,
+    pub(super) metadata_bytes: u64,
     /// The most that the file system can hold of packs, at full scale, once it has been measured.
-    file_system_bytes: Option<u64>,
+    pub(super) file_system_bytes: Option<u64>,
     /// The estimated size of the results that have yet to come home to this node.
     awaited_bytes: u64,
     shortages: Shortages,
@@ -61,7 +61,7 @@ impl Tenant {
 
 impl Storage {
     /// What the fleet file leaves for packs.
-    fn allowance(&self, cx: &Context) -> u64 {
+    pub(super) fn allowance(&self, cx: &Context) -> u64 {
         let storage = cx.spec().storage_bytes;
         (storage - storage / GROWTH_SHARE).saturating_sub(self.disk.metadata_bytes)
     }
@@ -140,20 +140,8 @@ impl Storage {
 }
 
 impl StorageMut<'_> {
-    pub fn measure(&mut self, metadata_bytes: u64, free_bytes: u64) {
-        let file_system_bytes =
-            self.storage.shelf.used_bytes.saturating_add(self.cx.full_size(free_bytes));
-        self.storage.disk.metadata_bytes = metadata_bytes;
-        self.storage.disk.file_system_bytes = Some(file_system_bytes);
-        if self.taken_bytes().saturating_add(self.cx.full_size(free_bytes))
-            < self.storage.allowance(self.cx)
-        {
-            self.clear_file_system(file_system_bytes);
-        }
-    }
-
     /// Adds up the outputs that are still to come for the plans whose home this is.
-    fn count_awaited_results(&mut self) {
+    pub(super) fn count_awaited_results(&mut self) {
         self.storage.disk.awaited_bytes = 0;
         self.plans.open_ids().into_iter().for_each(|plan| self.await_results_of(plan));
     }
@@ -186,12 +174,6 @@ impl StorageMut<'_> {
             + self.storage.incoming.values().map(|incoming| incoming.bytes).sum::<u64>()
     }
 
-    /// Frees `bytes` for the tenant, or gives the most that could be freed.
-    pub fn make_room(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
-        let outcome = self.evict_for(bytes, tenant);
-        self.note_shortage(bytes, tenant, outcome)
-    }
-
     pub(super) fn note_shortage(
         &mut self,
         bytes: u64,
@@ -214,20 +196,5 @@ impl StorageMut<'_> {
         let (needed_bytes, free_bytes) =
             (self.storage.disk.awaited_bytes, self.storage.room_for(self.cx, Tenant::Output));
         (needed_bytes > free_bytes).then_some(Shortage { needed_bytes, free_bytes })
-    }
-
-    /// The chores of storage, which give up what is no longer worth its room.
-    pub fn tidy(&mut self) {
-        if !self.plans.open().any(|(plan, _)| self.cx.sync.takes_plan(plan)) {
-            self.storage.custody.popular.clear();
-        }
-        self.drop_needless_partials();
-        self.forget_stale_offers();
-        self.count_awaited_results();
-        self.shed_tokens();
-        self.let_go();
-        self.storage.releases.retry_stowed();
-        self.drop_relayed();
-        self.trim();
     }
 }

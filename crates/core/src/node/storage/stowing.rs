@@ -78,7 +78,7 @@ impl StorageMut<'_> {
         self.storage.shelf.item_count > CROWD_ITEMS
     }
 
-    fn room_margin(&self) -> u64 {
+    pub(super) fn room_margin(&self) -> u64 {
         self.storage.capacity(self.cx) / ROOM_SHARE
     }
 
@@ -245,38 +245,6 @@ impl StorageMut<'_> {
         self.storage.stowing.next_turn = self.cx.now + TURN_GAP;
         if has_work(self) {
             self.cx.is_due(self.storage.stowing.next_turn);
-        }
-    }
-
-    /// Brings room on offer to guests up to the margin and `bytes` more, as far as stowed packs
-    /// that may be deleted allow. What is only cached goes. What is needed stays, evictable.
-    pub(super) fn free_stowed_room(&mut self, bytes: u64) {
-        let short = |this: &Self| {
-            this.storage.room_for(this.cx, Tenant::Guest) < this.room_margin().saturating_add(bytes)
-        };
-        if self.storage.shelf.stowed.inventory.packs.is_empty() || !short(self) {
-            return;
-        }
-        let spare = |pack| {
-            let cell = self.cx.ledger.pack(pack)?;
-            self.cx.suspects.acknowledgments(cell, self.cx.me)?;
-            // A pack's number is the best sign of its age that is at hand.
-            Some((cell.arrival(self.cx.me).is_some(), pack.seq, pack))
-        };
-        let mut packs: Vec<_> =
-            self.storage.shelf.stowed.inventory.packs.iter().filter_map(spare).collect();
-        packs.sort_unstable();
-        // Some more, so that the next search is not soon.
-        let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
-        let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
-        for (awaited, _, pack) in packs {
-            if self.storage.room_for(self.cx, Tenant::Guest) >= ample[usize::from(awaited)] {
-                break;
-            }
-            self.review_pack(pack, false);
-            if self.storage.shelf.get(pack).is_some_and(|stored| !self.needs(stored)) {
-                self.evict(pack);
-            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One session's outgoing packs: what the peer is known to have, and what is in line for it.
 
 mod dispatch;
+mod links;
 mod lore;
 mod sweeps;
 mod waybills;
