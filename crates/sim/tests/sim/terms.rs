@@ -5,7 +5,7 @@ use corvid_core::io::Command;
 use corvid_core::ledger::terms::TermId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
 
@@ -42,8 +42,8 @@ fn fleet(rovers: u32, landers: u32, head: &str) -> (Simulation, NodeId) {
 
 #[test]
 fn acceptance_resumes_unaided_when_any_member_is_destroyed_and_all_others_restart() -> Outcome {
-    for (rovers, landers) in [(3, 1), (3, 2), (5, 3)] {
-        for place in 1..(rovers + landers).min(6) as usize {
+    for (rovers, landers) in [(3, 1), (3, 2), (3, 3), (4, 3), (5, 3)] {
+        for place in 1..(rovers + landers) as usize {
             let (mut world, home) = fleet(rovers, landers, "");
             let mut members = voters(&world, home);
             world.inject(members.remove(place), FaultKind::Destroy);
@@ -267,6 +267,25 @@ fn a_proposer_asks_again_at_once_when_a_distant_member_turns_out_to_have_restart
     world.inject(far, FaultKind::Crash { lasting: MINUTE });
     world.run_for(2 * MINUTE)?;
     assert!(accepts(&mut world, home, 2, 10 * MINUTE));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn with_seven_deputies_one_may_be_cut_off_when_a_lander_is_lost_and_the_home_restarts() -> Outcome {
+    let options = Options { policy: "escrow,deputies=7,notes=3".into(), ..Options::default() };
+    let script = Script::new().rovers(8, "1 GB").landers(3).submit("lander-1", &plan(2));
+    let mut world = script.start_with(options);
+    let (all, [home, lost]) =
+        (Vec::from_iter(world.scenario().fleet.ids()), world.ids(["lander-1", "lander-2"]));
+    world.connect_all(&all, FAST);
+    world.run_for(HOUR)?;
+    let away = *voters(&world, home).last().unwrap();
+    all.iter().filter(|&&node| node != away).for_each(|&node| world.cut(away, node));
+    world.inject(lost, FaultKind::Destroy);
+    world.inject(home, RESTART);
+    world.run_for(MINUTE)?;
+    assert!(accepts(&mut world, home, 2, HOUR));
     audited(world);
     Ok(())
 }

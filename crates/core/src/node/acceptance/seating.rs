@@ -13,6 +13,8 @@ use crate::time::{HOUR, MINUTE, Millis};
 
 /// Four members go on when one is destroyed and another restarts. Three cannot.
 pub const LEAST_MEMBERS: usize = 4;
+/// With one vote besides the home's, a term cannot bear a destroyed member and a restarted home.
+const LEAST_NOTES: usize = 2;
 /// A silence up to this long is an ordinary gap between contacts.
 pub const ORDINARY_GAP: Millis = 2 * HOUR;
 /// The same where links are steady.
@@ -167,6 +169,8 @@ impl Attendance {
         let Quorum { deputies, notes } = choosing.quorum;
         let members = self.choose_members(terms, choosing);
         let is_named = members.len() > deputies + 1;
+        // A smaller term needs fewer votes, so that as many of its members may be cut off.
+        let notes = notes.min((members.len() / 2).saturating_sub(1).max(LEAST_NOTES));
         let extra = if is_named { 0 } else { members.len().saturating_sub(2 * notes + 1) };
         members.iter().take(1).cycle().take(extra).chain(&members).copied().collect()
     }

@@ -39,6 +39,8 @@ const FIVE: Panel = Panel { nodes: 5, seatings: &[&[0, 1, 2, 3, 4]], ..FOUR };
 const WEIGHTED: Panel = Panel { seatings: &[&[0, 0, 1, 2, 3]], proposers: &[0, 1], ..FOUR };
 /// The default: a home with two seats, and five deputies.
 const SIX: Panel = Panel { nodes: 6, seatings: &[&[0, 0, 1, 2, 3, 4, 5]], ..FOUR };
+/// The same with seven deputies.
+const EIGHT: Panel = Panel { nodes: 8, seatings: &[&[0, 0, 1, 2, 3, 4, 5, 6, 7]], ..FOUR };
 /// Two successors, with members that the first term did not have.
 const MOVING: Panel = Panel {
     nodes: 4,
@@ -54,8 +56,10 @@ const FREE: Panel = Panel { lean: false, restarts: 0, losses: 0, proposers: &[0]
 
 /// Too large to search, so it is walked at random.
 const LONG: Panel = Panel {
-    nodes: 6,
+    nodes: 8,
     seatings: &[
+        EIGHT.seatings[0],
+        &[1, 1, 1, 2, 3, 4, 5, 6, 7],
         &[0, 0, 1, 2, 3, 4, 5],
         &[1, 2, 3, 4, 5],
         &[0, 1, 4, 5],
@@ -174,6 +178,7 @@ fn two_notes_go_on_when_one_member_is_destroyed_and_others_restart_but_one_note_
     holds(ailing(FOUR));
     holds(ailing(FIVE));
     holds(Panel { proposals: 0, ..ailing(SIX) });
+    holds(Panel { proposals: 0, ..ailing(EIGHT) });
     breaks(ailing(THREE), STUCK);
     breaks(ailing(WEIGHTED), STUCK);
 }
