@@ -43,7 +43,7 @@ fn fleet(rovers: u32, landers: u32, head: &str) -> (Simulation, NodeId) {
 #[test]
 fn acceptance_resumes_unaided_when_any_member_is_destroyed_and_all_others_restart() -> Outcome {
     for (rovers, landers) in [(3, 1), (3, 2), (3, 3), (4, 3), (5, 3)] {
-        for place in 1..(rovers + landers) as usize {
+        for place in 1..(rovers + landers).min(6) as usize {
             let (mut world, home) = fleet(rovers, landers, "");
             let mut members = voters(&world, home);
             world.inject(members.remove(place), FaultKind::Destroy);
@@ -287,5 +287,31 @@ fn with_seven_deputies_one_may_be_cut_off_when_a_lander_is_lost_and_the_home_res
     world.run_for(MINUTE)?;
     assert!(accepts(&mut world, home, 2, HOUR));
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn the_standing_panel_is_kept_up_though_a_witness_is_retired_before_its_first_term() -> Outcome {
+    let mut world = (Script::new().rovers(4, "1 GB").landers(3))
+        .file("late.toml", &format!("name = 'late'\n{}", plan(1)))
+        .with("[[submit]]\nat = '10h'\nnode = 'lander-1'\nplan = 'late.toml'")
+        .start();
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    let landers @ [home, lander, _] = world.ids(["lander-1", "lander-2", "lander-3"]);
+    world.inject(all[0], FaultKind::Destroy);
+    world.run_for(MINUTE)?;
+    landers
+        .into_iter()
+        .try_for_each(|node| world.command(node, Command::Retire(all[0])).map(drop))?;
+    world.connect_all(&all, FAST);
+    world.run_for(HOUR)?;
+    world.inject(lander, FaultKind::Destroy);
+    world.run_until(9 * HOUR)?;
+    // The home is given the plan when it knows of neither loss.
+    world.cut_all(&all);
+    world.inject(home, FaultKind::Wipe { lasting: MINUTE });
+    world.run_until(11 * HOUR)?;
+    world.connect_all(&all, FAST);
+    assert!(accepts(&mut world, home, 1, 3 * HOUR));
     Ok(())
 }

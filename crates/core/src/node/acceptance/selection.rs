@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use super::seating::{LEAST_MEMBERS, ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
-use crate::ledger::terms::PanelId;
+use crate::ledger::terms::{PanelId, Terms};
 use crate::node::access::Selection;
 use crate::plan::PlanDef;
 use crate::time::{HOUR, MINUTE, Millis, SOL};
@@ -132,10 +132,15 @@ impl Selection<'_> {
         self.first_panel(nodes)
     }
 
-    /// The first of these nodes. A panel that has had a term replaces its own retired members, so it
-    /// stays the same for nodes that have heard of a retirement and for those that have not.
+    /// The first of these nodes. A panel replaces its own retired members, so it stays the same for
+    /// nodes that have heard of a retirement and for those that have not, unless too few are left
+    /// to open its first term.
     fn first_panel(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        if self.voters_of(&nodes[..nodes.len().min(WITNESSES)]).is_none() {
+        let first = &nodes[..nodes.len().min(WITNESSES)];
+        let is_retired = |node| self.cx.is_retired(node);
+        let answer = |node| (!is_retired(node)).then(|| Sighting::unknown_start(node));
+        let can_open = || Terms::of(first.to_vec()).are_settled_by(answer, is_retired);
+        if self.voters_of(first).is_none() && !can_open() {
             nodes.retain(|&node| !self.cx.is_retired(node));
         }
         nodes.truncate(WITNESSES);
