@@ -106,7 +106,7 @@ impl WorkMut<'_> {
         }
         for (task, duty) in updates {
             if duty.is_none() {
-                self.stop_job(task);
+                self.work.slots.stop(task, &mut self.cx.step.effects);
             }
             self.work.agenda.set(task, duty, self.cx.mission_time());
         }

@@ -100,6 +100,15 @@ impl Slots {
     pub fn reads(&self, pack: PackId) -> bool {
         self.jobs.values().any(|job| job.packs.binary_search(&pack).is_ok())
     }
+
+    pub(super) fn stop(&mut self, task: TaskId, effects: &mut Vec<Effect>) {
+        for (&id, job) in &mut self.jobs {
+            if job.lineage.task == task && !std::mem::replace(&mut job.stopping, true) {
+                self.occupancy.stop(id);
+                effects.push(Effect::Stop(id));
+            }
+        }
+    }
 }
 
 impl WorkMut<'_> {
@@ -253,15 +262,6 @@ impl WorkMut<'_> {
         to.sort_unstable();
         to.dedup();
         to
-    }
-
-    pub(super) fn stop_job(&mut self, task: TaskId) {
-        for (&id, job) in &mut self.work.slots.jobs {
-            if job.lineage.task == task && !std::mem::replace(&mut job.stopping, true) {
-                self.work.slots.occupancy.stop(id);
-                self.cx.step.effects.push(Effect::Stop(id));
-            }
-        }
     }
 
     pub fn job_exited(&mut self, id: JobId) {

@@ -252,7 +252,7 @@ impl WorkMut<'_> {
         self.work.slots.waiting.stops.retain(|&task, _| self.work.agenda.get(task).is_some());
         for &task in &stopped {
             *self.work.slots.waiting.stops.entry(task).or_default() += 1;
-            self.stop_job(task);
+            self.work.slots.stop(task, &mut self.cx.step.effects);
         }
         is_new || !clearance.suspend.is_empty() || !stopped.is_empty()
     }
