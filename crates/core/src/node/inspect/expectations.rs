@@ -6,10 +6,11 @@ use crate::ids::{NodeId, PlanId};
 use crate::policy::{FUTURES, Limit, NextStep, Pending, Prospect, Reckoning, Shares};
 
 /// The range leaves out this many of the futures at either end.
-const EXTREMES: usize = 9;
+const EXTREMES: usize = 7;
 /// It is then widened for what the futures do not differ in, by this share of the tasks, times the
-/// cube root of the share that is at risk. journal/outlook.md has how often it holds.
-const DOUBT: f64 = 0.04;
+/// fourth root of the share that is at risk. journal/outlook.md has how often it holds.
+const DOUBT: f64 = 0.036;
+/// No more than this many times the expected tasks count for that.
 const MOST_GAIN: f64 = 1.7;
 
 /// Numbers of tasks. They are expectations, and so not whole.
@@ -98,7 +99,7 @@ impl Tally {
         let lost = self.open - self.futures.iter().sum::<f64>() / FUTURES as f64;
         // Where most is lost for certain, there is little to be in doubt about.
         let tasks = self.sums.tasks.min(MOST_GAIN * self.sums.on_time);
-        let doubt = DOUBT * tasks * (lost.max(0.0) / self.sums.tasks.max(1.0)).cbrt();
+        let doubt = DOUBT * tasks * (lost.max(0.0) / self.sums.tasks.max(1.0)).sqrt().sqrt();
         let low = self.settled + (self.futures[EXTREMES] - doubt).max(0.0);
         let high = self.settled + (self.futures[FUTURES - 1 - EXTREMES] + doubt).min(self.open);
         Expectation {

@@ -16,7 +16,7 @@ use crate::prices::supply::{UNFORESEEN_CUTS, stays_away};
 /// Of the cuts that a rover meets, this share takes its whole team.
 const OF_TEAM: f64 = 0.6;
 /// With no forecast, this many times as many come by surprise.
-const BLINDNESS: f64 = 3.0;
+const BLINDNESS: f64 = 2.5;
 /// Silences that differ by less than this share began together.
 const TOGETHER: f64 = 0.45;
 /// With less chance than this of being cut off, a node is taken to be in touch.
@@ -136,12 +136,22 @@ impl Desk<'_> {
     }
 }
 
+impl Cut {
+    /// The chance that it goes on for so much longer. One node may be lost for good, but hardly a team,
+    /// unless it has been away for longer than any cut lasts.
+    fn outlasts(&self, more: f64) -> f64 {
+        let for_good = stays_away(self.past, f64::MAX);
+        let spared = if self.nodes.len() > 1 && for_good < 1.0 { for_good } else { 0.0 };
+        (stays_away(self.past, more) - spared) / (1.0 - spared)
+    }
+}
+
 impl Cuts {
     pub fn sides(&self, future: usize, at: f64) -> Vec<Side> {
         let mut sides = vec![Side::default(); self.company.len()];
         for (number, cut) in self.all.iter().enumerate() {
             let lasted = at - cut.from[future];
-            if lasted >= 0.0 && cut.odds[future] < stays_away(cut.past, lasted) {
+            if lasted >= 0.0 && cut.odds[future] < cut.outlasts(lasted) {
                 let mark = scatter(number + 1);
                 for &node in &cut.nodes {
                     sides[node].mark ^= mark;

@@ -8,10 +8,10 @@ use rustc_hash::FxHashMap;
 
 /// Nodes share their work in a shift if they meet within this long of it, or within this share of
 /// the time until its end.
-const REACH_HOURS: f64 = 0.4;
+const REACH_HOURS: f64 = 0.3;
 const REACH_SHARE: f64 = 0.1;
 /// With no forecast, a radio is taken to be in touch with other teams for this share of the time.
-const ON_THE_AIR: f64 = 0.2;
+const ON_THE_AIR: f64 = 0.4;
 /// Teams settle within this many rounds.
 const ROUNDS: usize = 4;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Limit, NextStep, View};
-use corvid_core::time::Millis;
+use corvid_core::time::{MINUTE, Millis};
 
 use super::cuts::Cuts;
 use super::luck;
@@ -19,16 +19,18 @@ use crate::prices::ways::Way;
 const USED: f64 = 0.96;
 const USED_SPREAD: f64 = 0.05;
 /// The same share, of the time for which a node has been unheard of.
-const USED_UNHEARD: f64 = 0.75;
+const USED_UNHEARD: f64 = 0.9;
 /// Of the tasks whose lead input is not here, this share has it outside its holder's team even so.
-const CLAIMABLE: f64 = 0.04;
+const CLAIMABLE: f64 = 0.03;
 /// The share of a team's contacts that carries inputs out of it, and how much that varies.
-const CARRIED: f64 = 0.33;
+const CARRIED: f64 = 0.25;
 const CARRIED_SPREAD: f64 = 0.5;
 /// Over the best of links, inputs take this share of the time to their deadline to appear and spread.
 const SPREADING: f64 = 0.9;
 /// A way home that has this chance is as good as sure. The rest is for cuts, which are drawn apart.
 const SURE: f64 = 0.85;
+/// A result waits for its votes as long as news takes, but when most news is older than this a cut is why.
+const MOST_LAG_MINUTES: f64 = 15.0;
 /// Work is run only while its result has this chance of getting home.
 const HOPE: f64 = 0.2;
 
@@ -93,6 +95,8 @@ struct Account {
     left: f64,
     /// The part of that whose inputs are also outside its holder's team.
     free: f64,
+    /// All that has been made free.
+    exported: f64,
     on_time: f64,
     /// In its latest shift there were slots for more of it than could get to them.
     is_starved: bool,
@@ -134,8 +138,14 @@ impl Shop {
             let rate = |node| f64::from(view.slots_at(node, middle)) * view.fleet.node(node).speed;
             view.fleet.ids().map(rate).collect()
         };
+        let mut silences = Vec::from_iter(view.fleet.ids().map(|node| view.silence(node)));
+        silences.sort_unstable();
+        let lag = (silences[silences.len() / 2] as f64).min(MOST_LAG_MINUTES * MINUTE as f64);
         let by_shift = |way: &Way| {
-            edges.windows(2).map(|at| (way.chance(at[0], at[1]) / SURE).min(1.0)).collect()
+            edges
+                .windows(2)
+                .map(|at| (way.chance(at[0] + lag, at[1] + lag) / SURE).min(1.0))
+                .collect()
         };
         let bids = Vec::from_iter(groups.iter().map(|it| (weights.on_time(it), it.left(view.now))));
         // A holding of no work would have no share that is on time.
@@ -259,17 +269,20 @@ impl Shop {
     ) {
         let carried = CARRIED * (1.0 + CARRIED_SPREAD * (2.0 * luck(future) - 1.0));
         let mut volumes = Vec::from_iter(meetings.volumes[shift].iter().map(|it| it * carried));
-        let length = self.edges[shift + 1] - self.edges[shift];
         for &index in &self.by_deadline {
             let (Holding { group, node, .. }, Stock { work, bytes }) = self.holdings[index];
             let (span, account) =
                 (self.bids[group].1 - self.begins[group], &mut books.accounts[index]);
             if companies[node.index()] == companies[self.me] && self.is_on(group, shift) {
                 let volume = &mut volumes[meetings.teams[node.index()]];
-                let wanted = (account.left - account.free).min(work * length / (span * SPREADING));
+                let appeared =
+                    work * (self.edges[shift + 1] - self.begins[group]) / (span * SPREADING);
+                let wanted =
+                    (account.left - account.free).min(appeared - account.exported).max(0.0);
                 let moved = if bytes > 0.0 { wanted.min(*volume * work / bytes) } else { wanted };
                 *volume = (*volume - moved * bytes / work).max(0.0);
                 account.free += moved;
+                account.exported += moved;
             }
         }
     }
