@@ -192,7 +192,11 @@ browserTest("a plan with too much work says what to drop", async (rig) => {
   const page = await rig.open(address);
   await follow(page, "sol");
   await page.getByText(/^Expected: \d\d of 135 tasks on time/).waitFor();
-  await page.getByText(/too few slots; drop or postpone 1\d\d of priority 2\.$/).waitFor();
+  await page
+    .getByText(
+      /too few slots; drop or postpone 1\d\d of priority 2, among them 1\d\d of the block from low\/1\.$/,
+    )
+    .waitFor();
   await sees(page, "Priority 8", "outlook");
 });
 
@@ -231,6 +235,8 @@ browserTest(
 
     for (const prefix of ["high/", "low/"])
       rig.corvid("cancel", "sol", "--prefix", prefix, "--node", home);
+    await page.getByLabel("Name starts with").fill("");
+    await page.keyboard.press("Enter");
     await page.locator(".tile", { hasText: /^late0/ }).waitFor();
     await page.getByRole("row", { name: /^k quick\/1 4 of 4 1s .* 1 kB 1 kB 1 kB/ }).waitFor();
     await sees(page, "Measured and estimated", "measured");
