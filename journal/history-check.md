@@ -496,3 +496,5 @@ The node and recorder of 9c8c1f1 were then run 24 times in pairs, on the same ma
 In the other four, both landers took over from the retired one. Each is left 3.75 real seconds to do so, and all four ran on machines at a load of 30 or more, so stalls are the likely
 cause. That was not confirmed. One of them also failed `finishes`, by [a fault of the node](full-nodes.md#results-that-nobody-announced). Another, at the highest load, failed `retired` for 4,463 items,
 which looks like dropped polls and was not traced.
+
+A debug build of 522d852 was then run 12 times, each on its own machine, at loads of up to 26. All were clean, seeds 5243, 4102 and 5430 among them.
