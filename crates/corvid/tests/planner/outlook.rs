@@ -160,3 +160,24 @@ fn slots_count_only_once_a_repeat_has_begun_and_not_while_they_are_throttled() {
     assert!((12_000..14_400).contains(&expected("p-1")), "{}", expected("p-1"));
     assert!(expected("p-0") > 18_000);
 }
+
+#[test]
+fn a_dead_holder_is_named_and_so_is_one_that_never_heard_of_the_plan() {
+    let basin = Basin::of(4);
+    let plan = |name| {
+        let block = format!("name = '{name}/{{1..10}}'\nkind = 'copy'\ninputs = ['raw/r4/a']");
+        let estimates = "runtime = '1s'\noutput_size = '1 B'\ndeadline = '4m'";
+        basin.write("p.toml", format!("name = '{name}'\n[[tasks]]\n{block}\n{estimates}"));
+    };
+    plan("old");
+    basin.run("r1", "submit p.toml").exits(0);
+    // Home must have heard from it since then.
+    basin.until("r4", "status old --json", |ran| {
+        ran.code == 0 && ran.json()["answer"]["due_in_s"].as_f64() < Some(210.0)
+    });
+    basin.fleet.node("r4").kill();
+    basin.until("r1", "status old", |ran| ran.mentions("10 tasks: silent holders: r4"));
+    plan("new");
+    let named = "10 tasks: holders that have not heard of the plan: r4";
+    basin.until("r1", "check p.toml", |ran| ran.mentions(named));
+}

@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{
-    FUTURES, Lane, LaneId, Limit, NextStep, Pending, Prospect, Reckoning, Urgency,
+    FUTURES, Lane, LaneId, Limit, NextStep, Pending, Prospect, Reckoning, Urgency, View,
 };
+use corvid_core::time::{MINUTE, Millis};
 
 use self::ceilings::Ceilings;
 use self::meetings::Meetings;
@@ -26,6 +27,10 @@ use super::ways::{Way, mean_delay};
 
 /// The time to the last deadline is cut into about this many shifts, and also at every deadline.
 const SHIFTS: f64 = 20.0;
+/// A result waits for its votes as long as news takes. If most news is older than this, or than one part
+/// in so many of a plan's span, a cut is why.
+const MOST_LAG: Millis = 15 * MINUTE;
+const LAGS_A_SPAN: u64 = 20;
 
 impl Desk<'_> {
     pub fn outlook(&mut self, pending: &[(Pending, u32)], priority_step: f64) -> Reckoning {
@@ -62,14 +67,20 @@ impl Desk<'_> {
         let edges =
             edges(groups.iter().map(|it| it.left(view.now)).chain(begins.clone()).collect());
         let meetings = Meetings::expected(view, &edges);
-        let span = pending.iter().map(|(kind, _)| kind.span).max().unwrap_or(0);
-        let cuts = self.cuts(&meetings, span);
+        // How long a silence is depends on how soon the node's work is due.
+        let longest = pending.iter().map(|(kind, _)| kind.span).max().unwrap_or(0);
+        let mut spans = vec![longest; view.fleet.nodes.len()];
+        for (Pending { node, span, .. }, _) in pending {
+            spans[node.index()] = spans[node.index()].min(*span);
+        }
+        let cuts = self.cuts(&meetings, &spans);
+        let lag = lag(view, spans.into_iter().min().unwrap_or(0));
         let mut ways = |group: &Group| {
             Vec::from_iter(view.fleet.ids().map(|node| self.way_from(node, group.urgency)))
         };
         let ways = Vec::from_iter(groups.iter().map(&mut ways));
         let weights = Weights::among(groups.iter(), priority_step, view.now);
-        let shop = Shop::new(view, (&groups, &weights), &ways, (begins, edges), stocks);
+        let shop = Shop::new(view, (&groups, &weights), (&ways, lag), (begins, edges), stocks);
         let places = Vec::from_iter(pending.iter().map(|(kind, _)| shop.place_of(holding(kind))));
         let ceilings = Ceilings::of(view, pending);
         Box::new(move || {
@@ -99,7 +110,7 @@ impl Desk<'_> {
             prospect.narrow(Limit::MissingInputs, |future| hope / (1.0 - luck(future)).min(0.5));
         }
         let fastest = view.fleet.nodes.iter().map(|spec| spec.speed).fold(0.0, f64::max);
-        let longest = (left + view.silence(kind.node) as f64).min(kind.span as f64) * fastest;
+        let longest = (left + news_age(view, kind.node) as f64).min(kind.span as f64) * fastest;
         // A run that is under way may still end in time, but none can have begun before the plan.
         if kind.step != NextStep::Trip && kind.runtime as f64 > longest {
             let under_way = (kind.span as f64 * fastest > kind.runtime as f64) && !kind.unaware;
@@ -116,8 +127,22 @@ impl Desk<'_> {
             return way;
         }
         let left = due.saturating_sub(view.now) as f64;
-        Way::after(left, (view.silence(node).max(view.silence(home)) as f64).min(left / 8.0))
+        Way::after(left, (news_age(view, node).max(news_age(view, home)) as f64).min(left / 8.0))
     }
+}
+
+/// A node that is in contact has told all that it has done, however old its last clock reading is.
+fn news_age(view: &View<'_>, node: NodeId) -> Millis {
+    if view.link(node).is_some() { 0 } else { view.silence(node) }
+}
+
+/// How long a result waits for its votes, if the most urgent work has this `span`.
+fn lag(view: &View<'_>, span: Millis) -> f64 {
+    let mut ages = Vec::from_iter(
+        view.fleet.ids().filter_map(|it| view.last_heard(it).map(|_| news_age(view, it))),
+    );
+    ages.sort_unstable();
+    ages.get(ages.len() / 2).map_or(0, |&age| age.min(MOST_LAG).min(span / LAGS_A_SPAN)) as f64
 }
 
 /// From 0 to 1. Whatever is uncertain and is no cut turns out better in the later futures.

@@ -10,6 +10,7 @@ use corvid_core::time::{HOUR, Millis};
 use rustc_hash::FxBuildHasher;
 
 use super::meetings::Meetings;
+use super::news_age;
 use crate::prices::desk::Desk;
 use crate::prices::supply::{UNFORESEEN_CUTS, stays_away};
 
@@ -70,12 +71,16 @@ fn members(labels: impl Iterator<Item = (usize, usize)>) -> impl Iterator<Item =
 }
 
 impl Desk<'_> {
-    pub(super) fn cuts(&mut self, meetings: &Meetings, span: Millis) -> Cuts {
+    pub(super) fn cuts(&mut self, meetings: &Meetings, spans: &[Millis]) -> Cuts {
         let view = self.view;
-        let silence = |node: usize| view.silence(NodeId(node as u16)) as f64;
+        let silence = |node: usize| news_age(view, NodeId(node as u16)) as f64;
         let suspicions = Vec::from_iter(view.fleet.ids().map(|node| match node == view.me {
             true => (0.0, 0.0),
-            false => self.suspicion(node, view.silence(node), span),
+            false => {
+                let (is_cut, surprise) =
+                    self.suspicion(node, news_age(view, node), spans[node.index()]);
+                (is_cut, if meetings.is_foreseen { surprise } else { 1.0 })
+            }
         }));
         let is_silent = |node: &usize| suspicions[*node].0 > SUSPECT;
         let least_silence =

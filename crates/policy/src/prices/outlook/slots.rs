@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Limit, NextStep, View};
-use corvid_core::time::{MINUTE, Millis};
+use corvid_core::time::Millis;
 
 use super::cuts::Cuts;
-use super::luck;
 use super::meetings::Meetings;
 use super::weather::Weather;
+use super::{luck, news_age};
 use crate::prices::demand::{Group, Weights};
 use crate::prices::market::{BARRED, Market, Rule};
 use crate::prices::ways::Way;
@@ -29,8 +29,6 @@ const CARRIED_SPREAD: f64 = 0.5;
 const SPREADING: f64 = 0.9;
 /// A way home that has this chance is as good as sure. The rest is for cuts, which are drawn apart.
 const SURE: f64 = 0.85;
-/// A result waits for its votes as long as news takes, but when most news is older than this a cut is why.
-const MOST_LAG_MINUTES: f64 = 15.0;
 /// Work is run only while its result has this chance of getting home.
 const HOPE: f64 = 0.2;
 
@@ -105,8 +103,9 @@ struct Account {
 struct Books {
     /// For each holding.
     accounts: Vec<Account>,
-    /// For each group, the share that would be left of work that was always in reach of this node.
-    unserved: Vec<f64>,
+    /// For each group, the share that would be left of work that was always in reach of this node,
+    /// once any has been.
+    unserved: Vec<Option<f64>>,
 }
 
 /// A holding in one company's shift.
@@ -129,7 +128,7 @@ impl Shop {
     pub fn new(
         view: &View<'_>,
         (groups, weights): (&[Group], &Weights),
-        ways: &[Vec<Way>],
+        (ways, lag): (&[Vec<Way>], f64),
         (begins, edges): (Vec<f64>, Vec<f64>),
         stocks: BTreeMap<Holding, Stock>,
     ) -> Self {
@@ -138,9 +137,6 @@ impl Shop {
             let rate = |node| f64::from(view.slots_at(node, middle)) * view.fleet.node(node).speed;
             view.fleet.ids().map(rate).collect()
         };
-        let mut silences = Vec::from_iter(view.fleet.ids().map(|node| view.silence(node)));
-        silences.sort_unstable();
-        let lag = (silences[silences.len() / 2] as f64).min(MOST_LAG_MINUTES * MINUTE as f64);
         let by_shift = |way: &Way| {
             edges
                 .windows(2)
@@ -162,7 +158,7 @@ impl Shop {
             bids,
             begins,
             rates: edges.windows(2).map(rates).collect(),
-            silences: view.fleet.ids().map(|node| view.silence(node) as f64).collect(),
+            silences: view.fleet.ids().map(|node| news_age(view, node) as f64).collect(),
             holdings,
             by_deadline,
             chances: ways.iter().map(|ways| ways.iter().map(by_shift).collect()).collect(),
@@ -192,7 +188,7 @@ impl Shop {
             }
         };
         let accounts = self.holdings.iter().map(open).collect();
-        let mut books = Books { accounts, unserved: vec![1.0; self.bids.len()] };
+        let mut books = Books { accounts, unserved: vec![None; self.bids.len()] };
         if weather.companies.is_empty() {
             return self.verdicts(&weather, &books);
         }
@@ -333,13 +329,12 @@ impl Shop {
             let rate = USED * nodes.iter().map(|&node| self.rates[shift][node]).sum::<f64>();
             let from = if past { -capacity / rate } else { self.edges[shift] };
             let done = self.share_out((&coming, &wanted), &usable, capacity, (rate, from));
-            for group in (0..done.len())
-                .filter(|&it| done[it] > 0.0 && !past && company == companies[self.me])
-            {
+            let is_here = !past && company == companies[self.me];
+            for group in (0..done.len()).filter(|&it| is_here && usable[it] > 0.0) {
                 // If all that could get to the slots was run, they were not what it lacked.
                 let share =
                     if done[group] < wanted[group] { done[group] / coming[group] } else { 1.0 };
-                books.unserved[group] *= 1.0 - share;
+                *books.unserved[group].get_or_insert(1.0) *= 1.0 - share;
             }
             for offer in offers {
                 let (group, account) =
@@ -411,7 +406,8 @@ impl Shop {
             let trouble = weather.trouble(node.index(), self.homes[group], shifts, unaware);
             let otherwise = if account.is_starved { Limit::Links } else { Limit::NoWayHome };
             // A holder's trouble costs only what a holder with none would not have lost too.
-            let no_slot = (account.left / stock.work).min(books.unserved[group]);
+            let unserved = books.unserved[group].unwrap_or(f64::from(trouble.is_none()));
+            let no_slot = (account.left / stock.work).min(unserved);
             let kept = account.on_time / (stock.work * (1.0 - no_slot)).max(f64::MIN_POSITIVE);
             Verdict { no_slot, kept, cause: trouble.unwrap_or(otherwise) }
         };
