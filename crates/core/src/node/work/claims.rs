@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::ids::{NameKey, NodeId, PlanId, TaskId};
+use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::BatchId;
 use crate::ledger::runs::ranges_of;
@@ -11,7 +11,7 @@ use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::plans::{Inputs, Known, LOT_TASKS};
 use crate::plan::Block;
-use crate::policy::Orphan;
+use crate::policy::{Orphan, Urgency};
 use crate::time::Millis;
 
 /// The planner's estimate of a task's runtime may be short by this many powers of two.
@@ -22,6 +22,21 @@ const HEIR_TASKS: u32 = 32;
 
 type Keepers = [Option<NodeId>; 2];
 type PlanTasks = (PlanId, Range<u32>);
+
+/// Alike tasks whose leases have ended.
+struct Overdue<'a> {
+    plan: PlanId,
+    known: &'a Known,
+    tasks: Range<u32>,
+    block: &'a Block,
+    cell: &'a TaskCell,
+    holder: NodeId,
+    urgency: Urgency,
+    /// From the plan's submission to their deadline.
+    span: Millis,
+    /// How long ago the last lease ended.
+    since: Millis,
+}
 
 /// The tasks behind an [`Orphan`].
 struct Found {
@@ -34,7 +49,14 @@ struct Found {
 
 impl WorkMut<'_> {
     pub fn claim_orphans(&mut self) {
-        let (orphans, found, unfit) = self.orphans();
+        let mut untimed = Vec::new();
+        let overdue = self.overdue(&mut untimed);
+        let (orphans, found): (Vec<_>, Vec<_>) =
+            overdue.iter().flat_map(|it| self.orphans(it)).unzip();
+        let unfit: Vec<_> = overdue.iter().flat_map(|it| self.unfit(it)).collect();
+        // A lease on a clock that was never heard of is timed from now.
+        untimed.dedup();
+        untimed.into_iter().for_each(|clock| self.cx.clocks.notice(clock, self.cx.now));
         // No node that could run these may ever get their lead input, unless it hears that there is one.
         unfit.into_iter().for_each(|(plan, tasks)| _ = self.cx.announce_site(plan, tasks, true));
         if orphans.is_empty() {
@@ -75,78 +97,80 @@ impl WorkMut<'_> {
         claimed.into_iter().for_each(|notice| self.cx.notice(notice));
     }
 
-    /// What could be claimed, as the policy sees it and, at the same index, as the ledger does. Then
-    /// the overdue tasks whose lead input is here, but whose needs this node does not meet.
-    fn orphans(&mut self) -> (Vec<Orphan>, Vec<Found>, Vec<PlanTasks>) {
-        let (mut all, mut untimed, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
+    /// The tasks whose leases have ended, and the clocks of the leases that cannot be timed yet.
+    fn overdue<'s>(&'s self, untimed: &mut Vec<StartId>) -> Vec<Overdue<'s>> {
+        let Self { cx, plans, .. } = self;
         // An earlier start's results may have gone with its disk, and their inputs with them.
-        let restarted = self
-            .cx
-            .clocks
-            .beacons(self.cx.now)
-            .any(|b| b.start.node == self.cx.me && b.start != self.cx.start);
+        let restarted =
+            cx.clocks.beacons(cx.now).any(|it| it.start.node == cx.me && it.start != cx.start);
         let summary = self.summary();
         let (view, is_busy) = (summary.view(), self.work.agenda.has_ready());
-        for (plan, known) in self.plans.open() {
+        let mut all = Vec::new();
+        for (plan, known) in plans.open() {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
-            let cells =
-                |&number: &u32| self.cx.ledger.tasks(plan, BatchId { plan, number }.tasks());
+            let cells = |&number: &u32| cx.ledger.tasks(plan, BatchId { plan, number }.tasks());
             let others = known.open_batches.difference(&runnable).take_while(|_| restarted);
-            let own_runs = others.flat_map(cells).filter(|(_, cell)| cell.tried_on(self.cx.me));
+            let own_runs = others.flat_map(cells).filter(|(_, cell)| cell.tried_on(cx.me));
             for (tasks, cell) in runnable.iter().flat_map(cells).chain(own_runs) {
                 let Some(holder) = self.debtor(cell) else { continue };
-                let Some(overdue) = self.cx.clocks.overdue(cell, self.cx.now) else {
+                let Some(since) = cx.clocks.overdue(cell, cx.now) else {
                     untimed.extend(cell.leases.iter().map(|lease| lease.clock));
                     continue;
                 };
-                for (tasks, block, urgency) in known.by_urgency(tasks, cell) {
-                    // A busy fleet's leases mostly run out on holders that are working through them.
+                // A busy fleet's leases mostly run out on holders that are working through them.
+                let is_plain = is_busy && holder != cx.me && cell.sites.highest().is_none();
+                let parts = known.by_urgency(tasks, cell).map(|(tasks, block, urgency)| {
                     let span = urgency.due.saturating_sub(known.header.submitted);
-                    let is_plain = holder != self.cx.me && cell.sites.highest().is_none();
-                    if is_busy && is_plain && !self.cx.policy.borrow().suspects(&view, holder, span)
-                    {
-                        continue;
-                    }
-                    let demand = block.demand(&self.cx.fleet);
-                    if demand.rules_out(self.cx.me) && !cell.sites.is_sure() {
-                        let parts = known.by_inputs(tasks.clone(), block).into_iter();
-                        let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
-                        unfit.extend(led.map(|(tasks, _)| (plan, tasks)));
-                    }
-                    // A wide task is claimed as one that takes a single slot for longer.
-                    let runtime =
-                        self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
-                    let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
-                    let claimable = self.claimable(known, tasks, block, cell).into_iter();
-                    let by_keepers = claimable.flat_map(|(tasks, inputs)| {
-                        let parts = self.by_keepers(plan, tasks).into_iter();
-                        parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
-                    });
-                    for (tasks, inputs, keepers) in by_keepers {
-                        let orphan = Orphan {
-                            plan,
-                            holder,
-                            urgency,
-                            work: runtime * tasks.len() as u64,
-                            runtime,
-                            keepers: heirs.unwrap_or(keepers),
-                            span,
-                            delivers: !known.plan.deliver(tasks.start).is_empty(),
-                            overdue,
-                            misplaced: self.is_misplaced(known, tasks.start, cell),
-                            complete: inputs == Inputs::All,
-                        };
-                        let (epoch, has_lead) = (cell.epoch(), inputs != Inputs::NoLead);
-                        all.push((orphan, Found { plan, tasks, runtime, epoch, has_lead }));
-                    }
-                }
+                    Overdue { plan, known, tasks, block, cell, holder, urgency, span, since }
+                });
+                all.extend(
+                    parts.filter(|it| {
+                        !is_plain || cx.policy.borrow().suspects(&view, holder, it.span)
+                    }),
+                );
             }
         }
-        // A lease on a clock that was never heard of is timed from now.
-        untimed.dedup();
-        untimed.into_iter().for_each(|clock| self.cx.clocks.notice(clock, self.cx.now));
-        let (orphans, found) = all.into_iter().unzip();
-        (orphans, found, unfit)
+        all
+    }
+
+    /// The parts that could be claimed, as the policy sees each and as the ledger does.
+    fn orphans(&self, overdue: &Overdue<'_>) -> impl Iterator<Item = (Orphan, Found)> {
+        let Overdue { plan, known, block, cell, holder, urgency, span, since, .. } = *overdue;
+        let demand = block.demand(&self.cx.fleet);
+        // A wide task is claimed as one that takes a single slot for longer.
+        let runtime = self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
+        let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
+        let claimable = self.claimable(known, overdue.tasks.clone(), block, cell).into_iter();
+        let by_keepers = claimable.flat_map(move |(tasks, inputs)| {
+            let parts = self.by_keepers(plan, tasks).into_iter();
+            parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
+        });
+        by_keepers.map(move |(tasks, inputs, keepers)| {
+            let orphan = Orphan {
+                plan,
+                holder,
+                urgency,
+                work: runtime * tasks.len() as u64,
+                runtime,
+                keepers: heirs.unwrap_or(keepers),
+                span,
+                delivers: !known.plan.deliver(tasks.start).is_empty(),
+                overdue: since,
+                misplaced: self.is_misplaced(known, tasks.start, cell),
+                complete: inputs == Inputs::All,
+            };
+            let (epoch, has_lead) = (cell.epoch(), inputs != Inputs::NoLead);
+            (orphan, Found { plan, tasks, runtime, epoch, has_lead })
+        })
+    }
+
+    /// The parts whose lead input is here, unknown to others, but whose needs this node does not meet.
+    fn unfit(&self, overdue: &Overdue<'_>) -> impl Iterator<Item = PlanTasks> {
+        let Overdue { plan, known, block, cell, .. } = *overdue;
+        let is_unfit = block.demand(&self.cx.fleet).rules_out(self.cx.me) && !cell.sites.is_sure();
+        let parts = is_unfit.then(|| known.by_inputs(overdue.tasks.clone(), block));
+        let led = parts.into_iter().flatten().filter(|(_, inputs)| *inputs != Inputs::NoLead);
+        led.map(move |(tasks, _)| (plan, tasks))
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
