@@ -104,6 +104,10 @@ impl Policy for Scheduler {
         }
     }
 
+    fn spare_percent(&self) -> Option<u8> {
+        self.prices.spare_percent()
+    }
+
     fn pack(&mut self, view: &View<'_>, label: &Label, bytes: u64) -> Packing {
         hauling::packing(&self.tuning, view, label, bytes)
     }

@@ -20,6 +20,7 @@ impl Summary<'_> {
             undrained_bytes: self.storage.custody().undrained_bytes,
             room_bytes,
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
+            spare_percent: None,
             repair_room_bytes: self
                 .storage
                 .room_for(self.cx, Tenant::Repair)

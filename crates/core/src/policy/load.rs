@@ -12,6 +12,8 @@ pub struct Load {
     pub running: u32,
     /// The work that is left of the jobs that are running.
     pub committed: Millis,
+    /// What [`Policy::spare_percent`](super::Policy::spare_percent) says. Only peers are told.
+    pub spare_percent: Option<u8>,
     /// Earliest due first.
     pub lanes: Vec<Lane>,
     /// What it has a copy token for and has yet to pass to a higher role.

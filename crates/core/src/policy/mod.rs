@@ -49,6 +49,9 @@ pub trait Policy: Send {
         freight: &[Freight],
     ) -> Vec<(LaneId, Millis)>;
 
+    /// How much of their time the nodes around this one have no work for, if the policy can tell.
+    fn spare_percent(&self) -> Option<u8>;
+
     /// Which new items share a pack. `label` and `bytes` are those of one item.
     fn pack(&mut self, view: &View<'_>, label: &Label, bytes: u64) -> Packing;
 

@@ -70,6 +70,16 @@ pub struct Weights {
     /// For each priority, its longest runtime and the weight that goes with it.
     levels: [(f64, f64); MAX_PRIORITY as usize + 1],
     step: f64,
+    /// Of the least valuable work that can be on time.
+    pub least: f64,
+}
+
+/// The weights of one group, and the least of any.
+#[derive(Clone, Copy)]
+pub struct Worth {
+    pub on_time: f64,
+    pub least: f64,
+    pub late: f64,
 }
 
 impl Weights {
@@ -86,7 +96,8 @@ impl Weights {
             next *= step * (longest / shortest).clamp(1.0, MOST_SHORTNESS);
             (longest, weight)
         });
-        Self { levels, step }
+        let least = levels.iter().find(|(longest, _)| *longest > 0.0).map_or(1.0, |it| it.1);
+        Self { levels, step, least }
     }
 
     pub fn on_time(&self, group: &Group) -> f64 {

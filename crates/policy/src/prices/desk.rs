@@ -6,7 +6,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{Load, View};
 use corvid_core::time::{MINUTE, Millis};
 
-use super::demand::{self, Group, Weights};
+use super::demand::{self, Group, Weights, Worth};
 use super::market::{BARRED, Market};
 use super::supply::{Outlet, Shift, Supply, stays_away};
 use super::ways::{Way, Ways, mean_delay};
@@ -162,8 +162,15 @@ impl<'a> Desk<'a> {
         // A node that is cut off has a way home only if the cut ends in time.
         let silence = view.absences.cut_off_for().min(view.silence(home)) as f64;
         let is_cut_off = silence > CUT_OFF_DELAYS * lag.max(LEAST_DELAY as f64);
-        let hope = if is_cut_off { (1.0 - stays_away(silence, left)).max(LEAST_HOPE) } else { 1.0 };
-        let worth = (hope * self.weights.on_time(group), self.weights.late(group));
+        // The ways home already allow for a cut that the forecast foresaw.
+        let is_surprise = is_cut_off && self.ways.isolation(view, view.me, 0.0, 0.0) == 0.0;
+        let hope =
+            if is_surprise { (1.0 - stays_away(silence, left)).max(LEAST_HOPE) } else { 1.0 };
+        let worth = Worth {
+            on_time: hope * self.weights.on_time(group),
+            least: hope * self.weights.least,
+            late: self.weights.late(group),
+        };
         supply.values(group, worth, (self.way(supply.node, group), left), lag).collect()
     }
 

@@ -138,6 +138,12 @@ impl Desk<'_> {
         let (mut market, [side]) = self.open([(view.me, &view.load, outlet)], &groups);
         self.bid_all(&mut market, &side);
         let shifts = &side.supply.shifts;
+        // A busy fleet has sure work for every slot, and brings more of it to a node that has some.
+        if side.groups.iter().any(|group| group.ready > 0.0 && group.left(view.now) > 0.0) {
+            let sure = outlet.scarcity() * self.weights.least;
+            let all = shifts.iter().map(|shift| shift.capacity).sum();
+            market.bid(all, shifts.iter().map(|shift| sure * shift.worth));
+        }
         let bid = |(group, (&(.., beyond), stake)): (&Group, (&Key, &Stake))| {
             let (left, doubt) = (group.left(view.now), stake.doubted / group.ready);
             // With no way home, the result is still wanted on time by the nodes in reach.

@@ -84,12 +84,16 @@ impl Prices {
         self.outlets.observe(view, peer, load);
         self.ways.set_slack(self.outlets.slack());
         let mine = (view.me, &view.load, self.outlets.of(view, view.me, peer));
-        let theirs = (peer, load, self.outlets.of(view, peer, view.me));
+        let theirs = (peer, load, self.outlets.of_peer(view, peer, load));
         Desk::new(view, routes, &mut self.ways, self.priority_step).trade(
             [mine, theirs],
             freight,
             self.sharing,
         )
+    }
+
+    pub fn spare_percent(&self) -> Option<u8> {
+        self.outlets.spare_percent()
     }
 
     pub fn claim(&mut self, routes: &mut Routes, view: &View<'_>, orphans: &[Orphan]) -> Vec<Pick> {

@@ -24,7 +24,8 @@ const BUSY: f64 = 0.4;
 #[derive(Default)]
 pub struct Outlets {
     since: Millis,
-    /// The share of their time that the peers met lately have had no work for.
+    /// The share of their time that the peers met lately have had no work for. One peer's surplus
+    /// makes up for at most one other's idleness.
     free: f64,
     seen: f64,
     /// For each node, its neighbours with the rate that each lends it and the mean wait for each.
@@ -46,18 +47,42 @@ impl Outlets {
     }
 
     pub fn slack(&self) -> f64 {
-        ((self.free - BUSY) / (IDLE - BUSY)).clamp(0.0, 1.0)
+        slack(self.free)
+    }
+
+    /// The outlet of a peer, without this node, and as busy as the peer finds it.
+    pub fn of_peer(&mut self, view: &View<'_>, peer: NodeId, load: &Load) -> Outlet {
+        let slack = slack(free_around(load).unwrap_or(self.free));
+        Outlet { slack, ..self.of(view, peer, view.me) }
+    }
+
+    pub fn spare_percent(&self) -> Option<u8> {
+        (self.seen > 0.0).then(|| (self.free * 100.0).round() as u8)
     }
 
     /// Notes how much of a peer's time is spoken for, until the last deadline that it has work for.
     pub fn observe(&mut self, view: &View<'_>, peer: NodeId, load: &Load) {
+        if load.slots == 0 {
+            return;
+        }
         let timely = || load.lanes.iter().filter(|lane| view.now < lane.id.urgency.due);
         let left = timely().map(|lane| lane.id.urgency.due - view.now).max().unwrap_or(1);
         let work: Millis = timely().map(|lane| lane.ready + lane.waiting).sum();
         let busy = work as f64 / (rate(view, peer, load) * left as f64).max(1.0);
         self.seen = OBSERVATIONS.min(self.seen + 1.0);
-        self.free += ((1.0 - busy).max(0.0) - self.free) / self.seen;
+        // What the peer says of the nodes around it counts as much, so that scarcity is known from afar.
+        let free = (1.0 - busy).max(-1.0);
+        let free = free.midpoint(free_around(load).unwrap_or(free));
+        self.free += (free - self.free) / self.seen;
     }
+}
+
+fn slack(free: f64) -> f64 {
+    ((free - BUSY) / (IDLE - BUSY)).clamp(0.0, 1.0)
+}
+
+fn free_around(load: &Load) -> Option<f64> {
+    load.spare_percent.map(|percent| f64::from(percent.min(100)) / 100.0)
 }
 
 fn lent_to(view: &View<'_>, node: NodeId) -> Vec<(NodeId, f64, f64)> {

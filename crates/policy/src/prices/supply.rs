@@ -5,7 +5,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::View;
 use corvid_core::time::{HOUR, Millis, SECOND};
 
-use super::demand::Group;
+use super::demand::{Group, Worth};
 use super::desk::Party;
 use super::ways::Way;
 
@@ -17,13 +17,17 @@ const MOST_SHIFTS: f64 = 12.0;
 /// A result is ready to leave after this many runtimes, each of at most [`SLOWEST_PACKING`].
 const PACKING_RUNTIMES: f64 = 8.0;
 const SLOWEST_PACKING: Millis = 20 * SECOND;
-/// The share of its worth that work loses for each e-fold of its wait, deadline or not.
-const IMPATIENCE: f64 = 0.02;
+/// The share of its worth that work loses for each e-fold of its wait, deadline or not. In a busy
+/// fleet, every haste costs other work its deadline.
+const IDLE_IMPATIENCE: f64 = 0.02;
+const BUSY_IMPATIENCE: f64 = 0.004;
 /// The same for late work, which should not pile up where it may be cut off.
 const LATE_IMPATIENCE: f64 = 0.1;
 /// The cuts that a rover meets in an hour, with a forecast and without one.
 pub const UNFORESEEN_CUTS: f64 = 0.014;
 const CUTS: f64 = 0.04;
+/// The share of the work that is cut off with a rover for too long, and that no heir makes up for.
+const STRANDED: f64 = 0.4;
 /// What is cut off with a rover is likely to be run twice. Where there is time to spare, that counts
 /// as this share of losing it.
 const EXPOSURE: f64 = 0.6;
@@ -39,6 +43,8 @@ const BUSY_WORTH: f64 = 0.5;
 const NEAR_SHARE: f64 = 0.3;
 const FAR_WORTH: f64 = 0.2;
 const FAR_SHARE: f64 = 3.0;
+/// The chance that a slot of a busy fleet would otherwise have got other work that is on time.
+const SCARCITY: f64 = 0.85;
 
 /// A span of slot time, from now.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +55,8 @@ pub struct Shift {
     pub capacity: f64,
     /// 1 on the node's own slots, and less on those of neighbours that have yet to be asked.
     pub worth: f64,
+    /// What any work gains by running in it, as a share of the least weight.
+    pub premium: f64,
 }
 
 impl Shift {
@@ -71,6 +79,18 @@ pub struct Outlet {
     pub turnaround: f64,
     /// From 0 if those met lately had no time to spare, to 1 if they had plenty.
     pub slack: f64,
+}
+
+impl Outlet {
+    /// Goes from the first value to the second as the neighbours have more time to spare.
+    pub fn between(&self, busy: f64, idle: f64) -> f64 {
+        busy + (idle - busy) * self.slack
+    }
+
+    /// What a slot's time would earn from the work that waits elsewhere, as a share of the least weight.
+    pub fn scarcity(&self) -> f64 {
+        self.between(SCARCITY, 0.0)
+    }
 }
 
 /// One node's side of a market.
@@ -117,6 +137,7 @@ impl Supply {
             to,
             capacity: rate * (to - from),
             worth,
+            premium: 0.0,
         };
         let rate = f64::from(load.slots) * speed;
         let mut shifts: Vec<_> =
@@ -132,7 +153,7 @@ impl Supply {
             let mut edges: Vec<_> = edges.iter().rev().step_by(2).copied().collect();
             edges.retain(|&edge| edge > outlet.turnaround * DISTINCT);
             edges.push(outlet.turnaround);
-            let near = BUSY_WORTH + (IDLE_WORTH - BUSY_WORTH) * outlet.slack;
+            let near = outlet.between(BUSY_WORTH, IDLE_WORTH);
             for (worth, share) in [(near, NEAR_SHARE), (FAR_WORTH, FAR_SHARE)] {
                 let rate = outlet.rate * share;
                 shifts.extend(edges.windows(2).map(|at| shift(at[1], at[0], rate, worth)));
@@ -153,17 +174,17 @@ impl Supply {
         })
     }
 
-    /// What a unit of the group's work is worth in each shift, if it has this `weight` on time and
-    /// is worth this much `late`. `lag` is what any result waits anyway, beside which a shorter wait
-    /// for a slot does not matter.
+    /// What a unit of the group's work is worth in each shift. `lag` is what any result waits
+    /// anyway, beside which a shorter wait for a slot does not matter.
     pub fn values(
         &self,
         group: &Group,
-        (weight, late): (f64, f64),
+        Worth { on_time, least, late }: Worth,
         (way, left): (Way, f64),
         lag: f64,
     ) -> impl Iterator<Item = f64> {
         let least_wait = lag + group.runtime / self.speed;
+        let impatience = self.outlet.between(BUSY_IMPATIENCE, IDLE_IMPATIENCE);
         let exposure = EXPOSURE * self.outlet.slack;
         let may_be_cut_off = self.is_rover && self.node != group.urgency.home;
         let cuts = if way.is_foreseen() { UNFORESEEN_CUTS } else { CUTS };
@@ -175,8 +196,9 @@ impl Supply {
             if chance == 0.0 {
                 return shift.worth * late;
             }
-            let risk = cuts * middle * (outlasts(left - middle / 2.0) + exposure);
-            shift.worth * (late + weight * chance / (1.0 + risk + IMPATIENCE * waited))
+            let risk = cuts * middle * (STRANDED * outlasts(left - middle / 2.0) + exposure);
+            let weight = on_time + least * shift.premium;
+            shift.worth * (late + weight * chance / (1.0 + risk + impatience * waited))
         })
     }
 }

@@ -6,9 +6,12 @@ use corvid_core::time::Millis;
 use super::demand::Group;
 use super::desk::{Desk, Party};
 use super::market::Rule;
+use super::supply::{Outlet, Supply};
 
-/// The share of its worth that work must gain to be moved, lest it be handed back and forth.
-const MOVE: f64 = 0.01;
+/// The share of its worth that work must gain to be moved, lest it be handed back and forth. In
+/// an idle fleet, the little that a shorter wait gains is reason enough.
+const BUSY_MOVE: f64 = 0.05;
+const IDLE_MOVE: f64 = 0.01;
 /// What a link's time costs, as a share of the worth of as much slot time.
 const LINK: f64 = 1.0;
 /// The share of that which counts towards a higher role, where most raw data goes anyway.
@@ -23,7 +26,18 @@ impl Desk<'_> {
         rule: Rule,
     ) -> Vec<(LaneId, Millis)> {
         let (view, peer) = (self.view, parties[1].0);
-        let (mut market, [mine, theirs]) = self.open(parties, &[]);
+        // Both nodes must see the same prices, or each would hand the work back.
+        let [(.., here), (.., there)] = parties;
+        let outlet = Outlet { slack: here.slack.midpoint(there.slack), ..here };
+        let (mut market, [mut mine, mut theirs]) = self.open(parties, &[]);
+        // A node that stays in touch can be given other work later, and one that is cut off cannot.
+        for Supply { node, shifts, .. } in [&mut mine.supply, &mut theirs.supply] {
+            for shift in shifts.iter_mut().filter(|shift| shift.is_own()) {
+                let isolation = self.ways.isolation(view, *node, shift.from, shift.to);
+                shift.premium = outlet.scarcity() * isolation;
+            }
+        }
+        let friction = outlet.between(BUSY_MOVE, IDLE_MOVE);
         self.bid_all(&mut market, &theirs);
         let link = LINK * if view.role(peer) > view.role(view.me) { DRAINING } else { 1.0 };
         let bytes_per_ms = view.link(peer).map_or(1.0, |link| link.bytes_per_s as f64 / 1e3);
@@ -36,7 +50,7 @@ impl Desk<'_> {
             mine.bid(&mut market, group.ready - movable, here.iter().copied());
             let best = there.iter().copied().fold(0.0, f64::max);
             let bid = |(work, bytes): (f64, f64)| {
-                let cost = best - best / (1.0 + MOVE + link * bytes / bytes_per_ms / work);
+                let cost = best - best / (1.0 + friction + link * bytes / bytes_per_ms / work);
                 market.bid(work, here.iter().copied().chain(there.iter().map(|value| value - cost)))
             };
             classes.into_iter().map(bid).collect()

@@ -1,5 +1,6 @@
 //! The chance that a result gets home by its deadline, by when and where it is made.
 
+mod isolation;
 mod vicinity;
 
 use std::ops::Range;
@@ -11,6 +12,7 @@ use corvid_core::policy::View;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 use rustc_hash::FxHashMap;
 
+use self::isolation::Isolation;
 use self::vicinity::Vicinity;
 use crate::routes::{FAR, Routes, Target};
 
@@ -24,7 +26,7 @@ const MISSED: f64 = 0.2;
 /// A longer contact than this is that much surer.
 const BRIEF: Millis = 30 * MINUTE;
 /// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
-const DOUBT: f64 = 0.02;
+const DOUBT: f64 = 0.005;
 /// A way that is quicker than usual rests on few contacts, and loses up to this share of its chance.
 /// The more time the fleet has to spare, the less such caution costs.
 const BUSY_CAUTION: f64 = 0.03;
@@ -41,6 +43,8 @@ const NEWS_GRAIN: Millis = 30 * MINUTE;
 const NEWS_SHARE: f64 = 0.8;
 /// Home confirms a result within this many times its second shortest mean wait, on average.
 const CONFIRMATION: f64 = 0.7;
+/// A result from elsewhere brings some of its votes, and waits this share of that time for the rest.
+const VOTING: f64 = 0.2;
 /// The most searches that are remembered.
 const KEPT_SEARCHES: usize = 64;
 
@@ -95,6 +99,7 @@ pub struct Ways {
     forecast: Arc<Forecast>,
     forecast_end: Millis,
     vicinity: Vicinity,
+    isolation: Isolation,
     /// The landers that the searches did without, because they are overdue.
     lost: Vec<NodeId>,
     /// By home, deadline, and whether the search kept to the vicinity.
@@ -105,9 +110,19 @@ pub struct Ways {
 
 impl Ways {
     pub fn new(use_forecast: bool) -> Self {
-        let (forecast, vicinity, lost, searches, news) = Default::default();
+        let (forecast, vicinity, isolation, lost, searches, news) = Default::default();
         let caution = BUSY_CAUTION;
-        Self { use_forecast, caution, forecast, forecast_end: 0, vicinity, lost, searches, news }
+        Self {
+            use_forecast,
+            caution,
+            forecast,
+            forecast_end: 0,
+            vicinity,
+            isolation,
+            lost,
+            searches,
+            news,
+        }
     }
 
     /// Takes note of the fleet's spare time, from 0 for none to 1 for plenty.
@@ -123,6 +138,7 @@ impl Ways {
         if is_new {
             self.forecast_end = view.forecast.contacts.iter().map(|c| c.end).max().unwrap_or(0);
             self.vicinity = Vicinity::of(view.me, view.forecast, view.fleet.nodes.len());
+            self.isolation = Isolation::default();
         }
         if is_new || lost != self.lost {
             (self.forecast, self.lost) = (view.forecast.clone(), lost);
@@ -147,7 +163,8 @@ impl Ways {
         };
         let covered = self.forecast_end > view.now && due <= self.forecast_end + FORECAST_REACH;
         let trusted = self.use_forecast && covered && from != home && !self.lost.contains(&home);
-        let by = due - due % GRAIN;
+        let voting = VOTING * confirmation(view, home);
+        let by = due.saturating_sub(voting as Millis) / GRAIN * GRAIN;
         let leads = (trusted && view.now < by).then(|| {
             let is_near = self.vicinity.has(from) && self.vicinity.has(home);
             let search = || {
@@ -166,8 +183,19 @@ impl Ways {
                 .get(from.index())
                 .copied()
         });
-        let foreseen = leads.flatten().map(|all| all.map(|lead| left - f64::from(lead) * 1e3));
+        let foreseen =
+            leads.flatten().map(|all| all.map(|lead| left - voting - f64::from(lead) * 1e3));
         Way { foreseen, caution: self.caution, ..Way::after(left, delay) }
+    }
+
+    /// The share of a span, from now, in which the forecast lets no more work reach the node.
+    pub fn isolation(&mut self, view: &View<'_>, node: NodeId, from: f64, to: f64) -> f64 {
+        let at = |time: f64| view.now.saturating_add(time as Millis);
+        if !self.use_forecast || self.forecast_end <= at(from) || !self.vicinity.has(node) {
+            return 0.0;
+        }
+        let span = (at(from), at(to).min(self.forecast_end));
+        self.isolation.share((&self.forecast, &self.vicinity), node, span)
     }
 
     /// The chance, by the forecast, of clearly later news from that node than there is.

@@ -180,10 +180,9 @@ impl TransportMut<'_> {
 
     pub fn send_load(&mut self, to: NodeId) {
         let taken = self.transport.peers.get(&to).map_or(0, |peer| peer.taken);
-        self.cx.send(
-            to,
-            Message::Status { load: self.summary().load(), taken, gauges: self.summary().gauges() },
-        );
+        let spare_percent = self.cx.policy.borrow().spare_percent();
+        let load = Load { spare_percent, ..self.summary().load() };
+        self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
     }
 
     /// Tells peers how busy this node is: now and then, and when it runs out of work.

@@ -42,6 +42,10 @@ impl Vicinity {
         Self { is_near, contacts }
     }
 
+    pub fn fleet_size(&self) -> usize {
+        self.is_near.len()
+    }
+
     pub fn has(&self, node: NodeId) -> bool {
         self.is_near.get(node.index()) == Some(&true)
     }

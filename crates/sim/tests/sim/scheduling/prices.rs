@@ -80,6 +80,26 @@ fn a_rover_whose_cut_is_foreseen_runs_what_can_still_get_home() -> Outcome {
 }
 
 #[test]
+fn a_busy_fleet_stocks_a_rover_before_its_foreseen_cut() -> Outcome {
+    let all_day = ["rover-1", "archive-1", "archive-2", "archive-3"]
+        .map(|node| format!("0,36000,rover-2,{node},10000000\n"));
+    let contacts = "start,end,a,b,rate\n0,3600,rover-2,rover-3,10000000\n\
+                    32400,36000,rover-2,rover-3,10000000\n";
+    let frames = "forecast = 'contacts.csv'\n[[produce]]\nnode = 'rover-1'\nname = 'raw/{i}'\n\
+                  each = { i = '1..600' }\nsize = '1 kB'\nfrom = '0s'\nto = '4h'\n";
+    let plan = block("t", 600, "5m", "10h", "near = 'rover-1'\ninputs = ['raw/{i}']");
+    let script =
+        Script::new().with(frames).file("contacts.csv", &(contacts.to_owned() + &all_day.concat()));
+    let fleet = script.rovers(3, "64 GB").nodes("archive", 3, "storage = '8 TB'\nslots = 0");
+    let mut world = fleet.submit("rover-2", &plan).start();
+    world.run_for(10 * HOUR)?;
+    // Each slot has time for 120, if it is never idle.
+    let on_time = audited(world).on_time;
+    assert!(on_time > 320, "{on_time}");
+    Ok(())
+}
+
+#[test]
 fn a_thin_link_moves_the_work_that_needs_the_fewest_bytes() -> Outcome {
     let near = |inputs| format!("near = 'rover-1'\ninputs = ['{inputs}/{{i}}']");
     let plan = block("light", 100, "1m", "2h", &near("small"))
