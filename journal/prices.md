@@ -163,6 +163,7 @@ only a node's neighbours. We have not shown that. On `reference` seeds 2 and 4, 
 - no fear of repeats, or a quarter of the caution
 
 So if there is a gain, it needs prices that travel for more than one hop, and not other constants.
+[scarcity.md](scarcity.md) tried that, and found the guess wrong.
 
 Repeats were also higher than in tuning: 4.1% in `cut-off-teams`, where we had seen 1.3 to 2.6%. A claim saves a task only if
 the team stays away, and nothing tells an heir whether it will.

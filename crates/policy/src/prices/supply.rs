@@ -15,19 +15,15 @@ const GROWTH: f64 = 1.5;
 const DISTINCT: f64 = 1.12;
 const MOST_SHIFTS: f64 = 12.0;
 /// A result is ready to leave after this many runtimes, each of at most [`SLOWEST_PACKING`].
-const PACKING_RUNTIMES: f64 = 8.0;
+const PACKING_RUNTIMES: f64 = 4.0;
 const SLOWEST_PACKING: Millis = 20 * SECOND;
-/// The share of its worth that work loses for each e-fold of its wait, deadline or not. In a busy
-/// fleet, every haste costs other work its deadline.
-const IDLE_IMPATIENCE: f64 = 0.02;
-const BUSY_IMPATIENCE: f64 = 0.004;
+/// The share of its worth that work loses for each e-fold of its wait, deadline or not.
+const IMPATIENCE: f64 = 0.02;
 /// The same for late work, which should not pile up where it may be cut off.
 const LATE_IMPATIENCE: f64 = 0.1;
 /// The cuts that a rover meets in an hour, with a forecast and without one.
 pub const UNFORESEEN_CUTS: f64 = 0.014;
 const CUTS: f64 = 0.04;
-/// The share of the work that is cut off with a rover for too long, and that no heir makes up for.
-const STRANDED: f64 = 0.4;
 /// What is cut off with a rover is likely to be run twice. Where there is time to spare, that counts
 /// as this share of losing it.
 const EXPOSURE: f64 = 0.6;
@@ -184,7 +180,6 @@ impl Supply {
         lag: f64,
     ) -> impl Iterator<Item = f64> {
         let least_wait = lag + group.runtime / self.speed;
-        let impatience = self.outlet.between(BUSY_IMPATIENCE, IDLE_IMPATIENCE);
         let exposure = EXPOSURE * self.outlet.slack;
         let may_be_cut_off = self.is_rover && self.node != group.urgency.home;
         let cuts = if way.is_foreseen() { UNFORESEEN_CUTS } else { CUTS };
@@ -196,9 +191,9 @@ impl Supply {
             if chance == 0.0 {
                 return shift.worth * late;
             }
-            let risk = cuts * middle * (STRANDED * outlasts(left - middle / 2.0) + exposure);
+            let risk = cuts * middle * (outlasts(left - middle / 2.0) + exposure);
             let weight = on_time + least * shift.premium;
-            shift.worth * (late + weight * chance / (1.0 + risk + impatience * waited))
+            shift.worth * (late + weight * chance / (1.0 + risk + IMPATIENCE * waited))
         })
     }
 }

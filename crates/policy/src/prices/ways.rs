@@ -22,7 +22,7 @@ const WAYS: usize = 8;
 /// are the quantiles of the sum of two exponential waits.
 const DELAYS: [f64; WAYS] = [0.2, 0.4, 0.57, 0.74, 0.94, 1.19, 1.54, 2.24];
 /// The chance that a brief contact of the forecast does not happen, or has no room for the result.
-const MISSED: f64 = 0.2;
+const MISSED: f64 = 0.14;
 /// A longer contact than this is that much surer.
 const BRIEF: Millis = 30 * MINUTE;
 /// The weight of the mean delays where there is a forecast, which may be wrong about a cut.
