@@ -29,7 +29,7 @@ A busy fleet has a *scarcity*: the worth of the least work that is on time, whic
 | --- | --- | --- |
 | before | 94.7 | 2.0% |
 | stocking rovers alone | 95.5 | 2.0% |
-| pricing claims alone | 95.3 | 0.6% |
+| pricing claims alone, in the first form below | 95.3 | 0.6% |
 | both, with the constants below | 95.9 | 0.7% |
 
 Stocking gains 3.4 points on seed 4 and nothing where the long cuts are unforeseen. The high priorities lose 0.3%, since fewer of
@@ -42,7 +42,7 @@ What failed on the way:
 - With three rovers, the one to be stocked met only a lander with a short queue. It took the fleet for idle and handed
   everything back, and the lander handed it over again: 260 of 360 tasks. So a node now tells its peers how busy it finds
   its surroundings, half of each observation is such hearsay, and a trade uses the mean of both opinions. That gave 336. On 63 nodes it changes nothing
-  (0.00 ± 0.03), so it is kept for small fleets alone. Peers without slots used to count as idle.
+  (-0.03 ± 0.04), so it is kept for small fleets alone. Peers without slots used to count as idle.
 
 ## The constants are flat
 

@@ -201,7 +201,7 @@ impl Ways {
     /// The chance, by the forecast, of clearly later news from that node than there is.
     pub fn news_expected(&mut self, view: &View<'_>, from: NodeId, silence: f64) -> f64 {
         let by = view.now - view.now % NEWS_GRAIN;
-        if !self.use_forecast || self.forecast_end < by || !self.vicinity.has(from) {
+        if !self.use_forecast || self.forecast_end <= by || !self.vicinity.has(from) {
             return 1.0;
         }
         if self.news.0 != by || self.news.1.is_empty() {
