@@ -182,7 +182,13 @@ impl NamesMut<'_> {
     }
 
     /// Publishes the rolls that are called for. Tells whether there were any, since one can call for more.
+    #[inline]
     pub fn publish_rolls(&mut self) -> bool {
+        let Rolls { unreviewed, unsearched, .. } = &self.names.rolls;
+        !(unreviewed.is_empty() && unsearched.is_empty()) && self.review_packs()
+    }
+
+    fn review_packs(&mut self) -> bool {
         let (mut lists, version) = (Lists::default(), self.cx.ledger.version());
         loop {
             self.storage.forget_reads();
