@@ -42,7 +42,7 @@ impl Node {
         self.transport_mut().renew_couriers();
         self.names_mut().review_wants();
         self.save_clocks();
-        self.cx.is_due(self.cx.pace.next_chores());
+        self.cx.wake_at(self.cx.pace.next_chores());
     }
 
     /// Acts on who has gone missing or been heard again.

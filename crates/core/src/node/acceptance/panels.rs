@@ -165,7 +165,7 @@ impl AcceptanceMut<'_> {
             .filter(|at| **at == 0)
             .for_each(|at| *at = self.cx.now + TURN);
         if let Some(&next) = self.acceptance.panels.due.values().min() {
-            self.cx.is_due(next);
+            self.cx.wake_at(next);
         }
     }
 

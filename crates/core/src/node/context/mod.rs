@@ -98,11 +98,17 @@ impl Context {
     }
 
     /// Whether `at` has come. If not, the driver is asked to poll then.
+    #[must_use]
     pub fn is_due(&mut self, at: Millis) -> bool {
+        self.wake_at(at);
+        at <= self.now
+    }
+
+    /// Asks the driver to poll then, unless that time has come.
+    pub fn wake_at(&mut self, at: Millis) {
         if at > self.now {
             self.step.wake_at = self.step.wake_at.min(at);
         }
-        at <= self.now
     }
 
     pub fn write(&mut self, write: Write) {

@@ -147,7 +147,7 @@ impl PlansMut<'_> {
         let next = self.plans.standing.pending.values().copied().fold(next, Millis::min);
         self.plans.standing.next_review =
             self.cx.now + next.saturating_sub(now).clamp(SECOND, REVIEW_GAP);
-        self.cx.is_due(self.plans.standing.next_review);
+        self.cx.wake_at(self.plans.standing.next_review);
     }
 
     /// Whether this is the latest repeat of a standing plan that goes on. After a long pause it is old,

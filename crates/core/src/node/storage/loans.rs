@@ -134,7 +134,7 @@ impl StorageMut<'_> {
             self.lend();
         }
         if let Some(at) = self.storage.loans.look_at.filter(|&at| at > self.cx.now) {
-            self.cx.is_due(at);
+            self.cx.wake_at(at);
         }
     }
 

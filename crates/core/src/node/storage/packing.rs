@@ -207,7 +207,7 @@ impl StorageMut<'_> {
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
             due.iter().for_each(|stream| self.close_pack(stream));
-            self.cx.is_due(
+            self.cx.wake_at(
                 self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
         }

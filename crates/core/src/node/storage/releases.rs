@@ -163,7 +163,7 @@ impl StorageMut<'_> {
             due.get_or_insert(self.cx.now + GATHERING);
         }
         if let Some(due) = *due {
-            self.cx.is_due(due);
+            self.cx.wake_at(due);
         }
         self.storage.releases.last_poll = self.cx.now;
     }

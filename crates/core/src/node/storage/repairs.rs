@@ -75,7 +75,7 @@ impl StorageMut<'_> {
             room = room.saturating_sub(items);
         }
         if !self.storage.repairs.waiting.is_empty() {
-            self.cx.is_due(self.storage.repairs.next_turn);
+            self.cx.wake_at(self.storage.repairs.next_turn);
         }
     }
 

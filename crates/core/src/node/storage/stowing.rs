@@ -244,7 +244,7 @@ impl StorageMut<'_> {
         }
         self.storage.stowing.next_turn = self.cx.now + TURN_GAP;
         if has_work(self) {
-            self.cx.is_due(self.storage.stowing.next_turn);
+            self.cx.wake_at(self.storage.stowing.next_turn);
         }
     }
 }

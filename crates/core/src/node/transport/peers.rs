@@ -199,7 +199,7 @@ impl TransportMut<'_> {
         }
         self.cx.pace.status_wanted = false;
         self.cx.pace.last_status = self.cx.now;
-        self.cx.is_due(self.cx.pace.next_status());
+        self.cx.wake_at(self.cx.pace.next_status());
         let level = self.transport.peers.iter().filter(|(_, peer)| peer.level);
         for peer in level.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.send_clocks(peer);

@@ -32,7 +32,7 @@ impl WorkMut<'_> {
             self.review_duties(plan, tasks);
         }
         if self.work.agenda.arrears.end_step() {
-            self.cx.is_due(self.cx.now + 1);
+            self.cx.wake_at(self.cx.now + 1);
         }
     }
 

@@ -69,7 +69,7 @@ impl WorkMut<'_> {
             self.throttle(throttle.slots, throttle.until.saturating_sub(now));
         }
         if let Some(from) = next {
-            self.cx.is_due(self.cx.now + (from - now));
+            self.cx.wake_at(self.cx.now + (from - now));
         }
     }
 }

@@ -133,7 +133,7 @@ impl TransportMut<'_> {
                 }
             }
         }
-        self.cx.is_due(self.transport.shipping.withheld.next_due());
+        self.cx.wake_at(self.transport.shipping.withheld.next_due());
     }
 
     fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Decision {

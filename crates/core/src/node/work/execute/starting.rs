@@ -190,7 +190,7 @@ impl WorkMut<'_> {
             let gap = (lane.id.urgency.due - self.cx.mission_time()) / ASKING_SHARE;
             let at = self.cx.now + gap.max(LEAST_ASKING_GAP);
             self.work.slots.waiting.ask_at.insert(lane.id, at);
-            self.cx.is_due(at);
+            self.cx.wake_at(at);
         }
         false
     }
@@ -225,7 +225,7 @@ impl WorkMut<'_> {
                 Some(&at) => wake_at = wake_at.min(at),
             }
         }
-        self.cx.is_due(wake_at);
+        self.cx.wake_at(wake_at);
         if count > FEW_LANES && lanes.is_empty() {
             self.work.slots.waiting.look_at = now + LEAST_ASKING_GAP;
         }
