@@ -63,6 +63,59 @@ With four-hour deadlines (`tactical`, seeds 1 to 4, before the scheduler left a 
 tasks late for votes were 0.93% with the old panel, 0.56% with 4 and 2, 0.44% with 5 and 2, 0.36% with
 8 and 2, 0.35% with 2 and 1, and 0.09% with 8 and 1. So no shape that survives a restart reached 0.3% by itself.
 
+### More rovers, tried again
+
+The default still stalls when a lander is lost and the home restarts while one of its three rovers is cut off. That follows from
+the shape: the home, the dead lander and any one rover could have accepted something, so every rover must answer. A shape that can spare a
+rover must need two of them in their place. These were measured as above, with the home restarting ten minutes after the loss.
+"Two teams cut" are those of two deputies, an hour after a lander is lost.
+
+| Shape, seeds 1 to 24 | no fault | lander lost, home restarts | one team cut | two teams cut | home lost | another lander down 10 h |
+| --- | --- | --- | --- | --- | --- | --- |
+| **5 deputies, 2 notes** | 4.3 | 59 (4) | 8.1 | 42 (4) | 11 (1) | 17 (2) |
+| 6, 3 | 32 (1) | 52 (1) | 55 (1) | 136 (6) | 33 (1) | 62 (2) |
+| 7, 3 | 7.0 | 12 | 12 | 22 (4) | 12 | 21 (1) |
+| 8, 3 | 6.1 | 41 (2) | 10 | 13 | 14 (1) | 17 |
+| Two seats for each lander, and four rovers | 7.4 | 11 | 11 | 46 (3) | 7.7 | not run |
+| The same with five rovers | 6.5 | 13 | 13 | 21 (2) | 11 | 34 (4) |
+
+Seven and three looked best, and cost nothing in `tactical` (92.65% against 92.64%, four seeds), so I made it the default. That was
+wrong. On seeds 25 to 48 each shape stalled twice after the restart, and seven and three was slower in the five other cases that were run.
+It also took `cut-off-teams` from 97.5% to 95.9% over four seeds: in one of them 8,791 tasks were late for votes, against 278.
+So the default stays, and stalls in 6 of 48 such runs until the rover is back. `deputies=7,notes=3` stalls in 2.
+The shapes with two seats for each lander were a few lines that were not committed.
+
+## Losing a lander, with the cut aimed at the deputies
+
+This is `lander-lost` at full size, with the 30-hour cut moved to the team of a rover that sits in the term when the cut begins. A first run,
+without the cut, showed which those were. Waits are the report's, in hours from when a task could have run until a home announced it, as
+p50 / p99. "During" is every task whose wait overlaps the time until results flow again, so it is mostly the sol's backlog and the cut.
+
+| Teams cut | Seed | On time, of the roofline | Late for votes | Acceptance resumes | Before | During | After |
+| --- | --- | --: | --: | --: | --- | --- | --- |
+| one | 1 | 99.4% | 0 | 26 min | 0.7 / 5.2 | 17.7 / 34.5 | 4.3 / 27.8 |
+| one | 2 | 99.0% | 0 | 8 min | 0.7 / 5.5 | 12.7 / 30.4 | 1.0 / 14.0 |
+| one | 3 | 99.8% | 0 | 4 min | 0.6 / 5.1 | 13.7 / 27.9 | 1.0 / 15.5 |
+| one | 4 | 98.4% | 530 | 121 min | 0.9 / 5.6 | 14.3 / 33.3 | 3.1 / 26.0 |
+| one | 5 | 98.4% | 0 | 12 min | 0.6 / 5.5 | 15.3 / 31.4 | 2.6 / 25.3 |
+| one | 6 | 99.5% | 0 | 5 min | 0.8 / 5.5 | 14.9 / 30.2 | 2.3 / 23.9 |
+| two | 1 | 99.2% | 0 | 26 min | 0.7 / 5.2 | 19.3 / 33.0 | 5.0 / 27.9 |
+| two | 2 | 98.8% | 0 | 8 min | 0.7 / 5.5 | 12.6 / 30.8 | 1.1 / 12.6 |
+| two | 3 | 99.6% | 0 | 4 min | 0.6 / 5.1 | 13.6 / 29.0 | 1.2 / 13.4 |
+| two | 4 | 97.8% | 617 | 121 min | 0.9 / 5.6 | 15.2 / 33.5 | 3.7 / 26.2 |
+| two | 5 | 98.1% | 0 | 12 min | 0.6 / 5.5 | 16.2 / 31.7 | 4.8 / 25.6 |
+
+Together that is 99.1% with one team cut and 98.7% with two, at 36ca2e9. The design leans on no one team: two landers and any rover go on
+accepting, and the lost lander is replaced within about three hours. It does lean on its three rovers together. In the small runs above, a cut of two
+teams stalled 4 of 24 seeds. A cut of all three within those hours would stop acceptance until one is back.
+
+The other two failures, as medians of seeds 1 to 4:
+
+| Regime | Acceptance resumes | Results flow again | Before | During | After |
+| --- | --- | --- | --- | --- | --- |
+| `home-lost` | 7 to 64 min | 106 to 156 min | 0.7 / 5.6 | 12.5 / 29.6 | 1.9 / 21.8 |
+| `home-down` | 7 to 64 min | 106 to 156 min | 0.7 / 5.4 | 10.3 / 29.4 | no task begins after it |
+
 ## What it gained
 
 Percent of the roofline. The other rows include changes to scheduling and routing that were made meanwhile.
@@ -101,7 +154,7 @@ search was exhaustive.
 | 5 | 1 | 2 | 1 destroyed | the living can always open a term | 4,696,687 |
 
 Longer chains, of up to 12 terms and 6 losses on 6 nodes, were only walked at random: 24,000 walks, in
-which 42,460 terms opened. Seventeen weakened
+which 42,460 terms opened. The test now walks on 8 nodes. Seventeen weakened
 rules each fail in a named test. Four need too many steps for a search of seconds, so they are scripts
 that must also be harmless under the real rules. Two of those, an answer from a start that was not asked
 and an answer for a term that was not named, were not found in 6,000 random walks each, and were
@@ -121,13 +174,19 @@ None of these touched the promise. All were in choosing who proposes and who sit
 | Two proposals that crossed each spoiled the other, and both nodes proposed again at once, for ever | Whole nodes, seed 33 | A spoiled proposer waits too, but a quarter as long |
 | One file became two plans at a node that had just started and had met only rovers | The history check | It keeps the standing panel if it has heard of most of its members lately |
 | That was not enough: it happened again to a rover that restarted inside a cut | The history check, seed 4102 | A rover trusts its team on no evidence only if it has run since the mission began, and knows no term of the standing panel |
+| Two homes handed each other the first seats 9,500 times. Their plans were of equal rank, and each had ranked them in the order of arrival | The swarm, seed 43001067 | The rank is a function of the headers alone |
+| A rover chose a witness that had been dead for a day, and the next loss left the panel with no first term for good | The swarm, seed 42010649 | An overdue node is chosen last |
+| A witness was retired before the standing panel's first term, so the landers let that panel lapse. A wiped lander then chose it, after another loss | The swarm, seed 51064259 | A retirement changes the standing panel only if too few are left to open it |
+| A proposer had asked a distant member's old start, and waited two hours for a destroyed one | Four nodes in a chain | It proposes again once those that have answered would be enough. The last result came after 240 s, and not 7,801 s |
 
 ## Limits
 
 - **Disputes stay open more often.** Every run that got a vote is a suspect in the next term, so two that
   differ block the task for good. Under the hostile schedules of `crates/core/tests/nodes`, with up to 30%
   wrong results and constant restarts, 80 of 693 tasks stayed unaccepted, against 4.3% before. Counting who
-  voted for what would free some, but only where more members answer than a term needs to open.
+  voted for what would free some, but only where more members answer than a term needs to open. It would free fewer than
+  it seems: the ledger says which runs are the same and not which differ, so votes for two runs may always have counted together. Only a task with too few
+  votes in all could be cleared, and that was not built.
 - **A base says that a task is closed, and not by which run.** If the only node that knew the run is lost
   after its answer has spread and before its tasks have, the task is never final elsewhere. Naming the runs
   would make a base grow with the mission. No test has shown this.

@@ -25,6 +25,12 @@ of faults, and cannot replay it.
 | 4065360 | Under `claims=everyone`, a node that was cut off from home never claimed its own result after it rotted. | Fixed. |
 | 4011457, 5095787 | Under `flood`, fetches of copies that were at once evicted kept a hub's room taken, so a repair did not cross it in half a day. Only the first was traced. | Fixed: [arriving cache](full-nodes.md#raw-data-that-would-have-fitted) takes at most half of the free room. |
 | 6018087 | The holder of a `verify` task's second run was destroyed. Only the first runner and an archive with no slots had the input, so nobody claimed. | Fixed: a node claims from a lost holder even what it has run, and hands it on. It must have met a node to hand it to: in a simulated script, a home with none kept the task from a rover two hops away, and it was final at 50.2 h instead of 9.2 h. |
+| 43015614 | A bid that nobody could answer hid where the lead input was. | Fixed: [a cell keeps both](wide-tasks-and-placing.md). |
+| 51001530, 51010749 | A token was to go to the node that had announced its input, and that node was retired. | Fixed: the input is fetched once the site is overdue or silent. |
+| 43001067, 42010649, 51064259 | A panel never settled, for [three reasons](acceptance-by-terms.md#what-was-broken). | Fixed. |
+| 43004409, 42010919 | A step of a wall clock made a plan look too old to take over. | [Fixed](taking-over.md#what-needed-a-second-thought). |
+| 41004445 | A skipped task had a result from before its input was lost. That was a fault of the check, below. But had the result been accepted, the work built on it would have stayed skipped. | Fixed: it is revived, as for a late name. |
+| 700641 | Under `flood` it takes three minutes. I blamed the pause before a declined pack is offered again, which each round of chores reset. | The pause now lasts, and the seed is no quicker (199 s against 162 s, with other changes between). Full rovers store and evict a pack a second, as that baseline does. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the
@@ -63,6 +69,14 @@ rovers, which looked like a freak. At five in 100,000 it was the commonest fault
 - Repair was checked in the very instant at which the next storm wiped a disk (seed 1082498). It is now
   checked a millisecond before.
 - Acceptance was demanded of flagged tasks, whose votes may stay split by design.
+
+Three more were mended with an excuse, each as narrow as could be, and each has a test just outside it.
+
+| The check demanded | Seeds | It now lets pass | Just outside, and caught |
+| --- | --- | --- | --- |
+| That a readable result lie in a whole pack | 43003339, 42013768, 42014719 | One salvaged from rot, if the simulated disk shows its bytes in an open pack at that instant | Other bytes, another node, an earlier moment |
+| A run of every task whose inputs are at hand | 41004445 | A skipped task that rests on raw data which a seal leaves out and the group lacks, with no accepted result in between | The planted bug `StaySkipped` |
+| Acceptance of all that was built on accepted tasks | 51000186 | Work on a duplicate run, if a release has deleted the accepted one before anyone compared them | The planted bug `NeverGround` |
 
 ## Would it have noticed?
 

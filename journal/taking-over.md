@@ -55,6 +55,10 @@ Duplicates have risen to 1.6% in each, and two `home-lost` seeds and one `home-d
 - **Old plans.** Taking over every plan of a dead lander would pull a whole mission back from the archives. The first
   rule moved plans under two sols old. That was wrong for a rover, which can take two days to become overdue, by when
   its plan looks old. The age is now taken when the home was last heard of, and a result that no home got also counts.
+- **Wall clocks.** That age is a difference of two wall clocks. In two of 40,000 swarm seeds a step of one made a recent plan look old, and
+  nobody took it over. Stamping plans with a better clock would need a new header, and moving every plan of the last week would cost a week of
+  results at each loss. So the first node in line doubts the clocks by five sols, until its own clock has seen the plan for two. It needs
+  no stored state, and errs only towards a needless takeover, after a restart.
 - **The count.** A result counts at the new home from when that node announces it, though it may have had the bytes
   for hours. So a plan whose deadline passed before the takeover counts as late as a whole. That is harsh, but the
   audit has no other evidence of when a node could have served a final result.

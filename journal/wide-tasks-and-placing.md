@@ -57,8 +57,9 @@ could have fixed that, and the lead also fixes the numbering of tasks.
 | Answer a want with the size | Wants name 512 inputs at a time, and the bytes have already begun to move. |
 | **The maker of a large input bids, and the holder of the lead decides** | Chosen. A plan whose lead is its largest input writes no new fact. |
 
-A bid is the logarithm of a size, in the byte that said whether a site was sure, so the disk format is unchanged. An
-input's size is divided among the tasks that share it.
+A bid is the logarithm of a size, in the byte that said whether a site was sure. An input's size is divided among the tasks that
+share it. At first a bid took the site's place, and so hid the news of the lead until it was answered. Two special cases later, a task
+still waited for good in swarm seed 43015614. A cell now keeps both, as a third variant of what was an `Option`, so older stores read as they did.
 
 ## Chains
 

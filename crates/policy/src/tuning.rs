@@ -109,7 +109,9 @@ pub struct Tuning {
     /// By default a home needs the votes of two of five deputies. With `deputies=8,notes=1` results
     /// are accepted three minutes sooner on average, but acceptance stops until `corvid retire` if
     /// one member is destroyed and the home restarts, and for hours if a deputy is merely cut off
-    /// then. Use it only where the home never restarts. See `journal/acceptance-by-terms.md`.
+    /// then. Use it only where the home never restarts. With `deputies=7,notes=3` one deputy may be
+    /// cut off when a lander is lost and the home restarts, but votes take three minutes longer, and
+    /// a cut-off team can be left without a majority. Use it where teams submit no plans. See `journal/acceptance-by-terms.md`.
     pub quorum: Quorum,
 }
 
