@@ -44,6 +44,9 @@ What failed on the way:
   its surroundings, half of each observation is such hearsay, and a trade uses the mean of both opinions. That gave 336. On 63 nodes it changes nothing
   (-0.03 ± 0.04), so it is kept for small fleets alone. Peers without slots used to count as idle.
 
+We also let each side of a trade pay the scarcity of its own surroundings, so that work would flow from a busy team to an idle one
+before the team's queues were full. `thin` stayed at 96.4 on five seeds, and `reference` repeated twice as much. It was taken out.
+
 ## The constants are flat
 
 We drew each of up to 34 constants high or low at random in every run, and fitted their effects, in four rounds of 120 to 230 runs.
