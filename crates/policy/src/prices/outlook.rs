@@ -80,9 +80,9 @@ impl Desk<'_> {
         };
         let ways = Vec::from_iter(groups.iter().map(&mut ways));
         let weights = Weights::among(groups.iter(), priority_step, view.now);
+        let ceilings = Ceilings::of(view, pending, &meetings, &edges);
         let shop = Shop::new(view, (&groups, &weights), (&ways, lag), (begins, edges), stocks);
         let places = Vec::from_iter(pending.iter().map(|(kind, _)| shop.place_of(holding(kind))));
-        let ceilings = Ceilings::of(view, pending);
         Box::new(move || {
             let futures = Vec::from_iter((0..FUTURES).map(|it| shop.play(&meetings, &cuts, it)));
             for (place, prospect) in places.into_iter().zip(&mut prospects) {

@@ -7,17 +7,20 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::{FUTURES, Limit, NextStep, Pending, Prospect, Urgency, View};
 use corvid_core::time::Millis;
 
-use super::meetings::bytes_in;
+use super::meetings::{Meetings, bytes_in};
 use super::{luck, work_of};
 
 /// Of what a ceiling allows on paper, the worst future gets this share and the best all.
 const LEAST_YIELD: f64 = 0.8;
+/// The share of a team's contacts that brings results home. The rest leads elsewhere, or carries other data.
+const FOR_RESULTS: f64 = 0.25;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Ceiling {
     /// The nodes that have so many slots together.
     Slots(u32),
     From(NodeId),
+    FromTeam(usize),
     To(NodeId),
 }
 
@@ -34,13 +37,22 @@ struct Tier {
 pub struct Ceilings(Vec<(Limit, Vec<Tier>)>);
 
 impl Ceilings {
-    pub fn of(view: &View<'_>, pending: &[(Pending, u32)]) -> Self {
+    pub fn of(
+        view: &View<'_>,
+        pending: &[(Pending, u32)],
+        meetings: &Meetings,
+        edges: &[f64],
+    ) -> Self {
         let (volumes, mut all) = (Volumes::of(view), BTreeMap::<_, BTreeMap<_, Tier>>::new());
         for (place, (kind, tasks)) in pending.iter().enumerate() {
             let Urgency { due, priority, home } = kind.lane.urgency;
             let (travels, bytes) = (kind.node != home, kind.output_bytes as f64);
             let slots = kind.fitting_slots.filter(|_| kind.step != NextStep::Trip);
+            let team = meetings.teams[kind.node.index()];
+            let leaves = kind.step != NextStep::RunAnywhere
+                && meetings.teams.get(home.index()) != Some(&team);
             let uses = [
+                leaves.then_some((Ceiling::FromTeam(team), bytes)),
                 slots.map(|slots| (Ceiling::Slots(slots), work_of(kind))),
                 travels.then_some((Ceiling::To(home), bytes)),
                 (travels && kind.step != NextStep::RunAnywhere)
@@ -50,6 +62,13 @@ impl Ceilings {
                 let allowed = || match ceiling {
                     Ceiling::Slots(slots) => {
                         f64::from(slots) * due.saturating_sub(view.now).min(kind.span) as f64
+                    }
+                    Ceiling::FromTeam(team) => {
+                        let left = due.saturating_sub(view.now) as f64;
+                        let shifts =
+                            meetings.volumes.iter().zip(edges).filter(|&(_, &from)| from < left);
+                        let all: f64 = shifts.map(|(volumes, _)| volumes[team]).sum();
+                        if all > 0.0 { all * FOR_RESULTS } else { f64::INFINITY }
                     }
                     Ceiling::From(node) | Ceiling::To(node) => volumes.by(view, node, due),
                 };

@@ -23,8 +23,8 @@ const USED_UNHEARD: f64 = 0.9;
 /// Of the tasks whose lead input is not here, this share has it outside its holder's team even so.
 const CLAIMABLE: f64 = 0.03;
 /// The share of a team's contacts that carries inputs out of it, and how much that varies.
-const CARRIED: f64 = 0.25;
-const CARRIED_SPREAD: f64 = 0.5;
+const CARRIED: f64 = 0.2;
+const CARRIED_SPREAD: f64 = 0.7;
 /// Over the best of links, inputs take this share of the time to their deadline to appear and spread.
 const SPREADING: f64 = 0.9;
 /// A way home that has this chance is as good as sure. The rest is for cuts, which are drawn apart.
