@@ -59,3 +59,18 @@ fn a_standing_plan_that_could_not_repeat_is_refused() {
     }
     assert!(basin.run("r1", "status --json").names().is_empty());
 }
+
+#[test]
+fn a_rover_that_was_cut_off_before_a_repeat_began_runs_it() {
+    let basin = Basin::of(4);
+    let plan = plan("every = '2m', last = 1", "copy/{sol}", "1h");
+    basin.write("survey.toml", format!("{plan}\nnear = 'r4'"));
+    basin.run("r1", "submit survey.toml").exits(0);
+    basin.until("r4", "tasks survey-1", |ran| ran.mentions("copy/1"));
+    basin.isolate("r4");
+    let status = basin.run("r4", "status survey-1 --json").json();
+    let begins_s = status["answer"]["submitted_s"].as_f64();
+    assert!(status["as_of"]["mission_s"].as_f64() < begins_s, "it has begun already: {status}");
+    basin.put("r4", "raw/1", "frame 1");
+    basin.until("r4", "get copy/1 --timeout 0s", |ran| ran.out == "frame 1");
+}
