@@ -31,6 +31,7 @@ of faults, and cannot replay it.
 | 43004409, 42010919 | A step of a wall clock made a plan look too old to take over. | [Fixed](taking-over.md#what-needed-a-second-thought). |
 | 41004445 | A skipped task had a result from before its input was lost. That was a fault of the check, below. But had the result been accepted, the work built on it would have stayed skipped. | Fixed: it is revived, as for a late name. |
 | 700641 | Under `flood` it takes three minutes. I blamed the pause before a declined pack is offered again, which each round of chores reset. | The pause now lasts, and the seed is no quicker (199 s against 162 s, with other changes between). Full rovers store and evict a pack a second, as that baseline does. |
+| 51000186 | A release deleted an accepted result. Later a node that had heard of neither ran the task again, and a new plan built on that duplicate. Nobody can tell any more whether it has the accepted bytes, so the work on it is never accepted. | Left, and the swarm fails on it. A release already spares the input of a known task, but here neither the duplicate nor its reader existed yet. Keeping the hash of every released result would cure it, at a ledger entry for each. Accepting without it could build on refused bytes. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the
@@ -70,13 +71,12 @@ rovers, which looked like a freak. At five in 100,000 it was the commonest fault
   checked a millisecond before.
 - Acceptance was demanded of flagged tasks, whose votes may stay split by design.
 
-Three more were mended with an excuse, each as narrow as could be, and each has a test just outside it.
+Two more were mended with an excuse, each as narrow as could be, and each has a test just outside it.
 
 | The check demanded | Seeds | It now lets pass | Just outside, and caught |
 | --- | --- | --- | --- |
 | That a readable result lie in a whole pack | 43003339, 42013768, 42014719 | One salvaged from rot, if the simulated disk shows its bytes in an open pack at that instant | Other bytes, another node, an earlier moment |
 | A run of every task whose inputs are at hand | 41004445 | A skipped task that rests on raw data which a seal leaves out and the group lacks, with no accepted result in between | The planted bug `StaySkipped` |
-| Acceptance of all that was built on accepted tasks | 51000186 | Work on a duplicate run, if a release has deleted the accepted one before anyone compared them | The planted bug `NeverGround` |
 
 ## Would it have noticed?
 

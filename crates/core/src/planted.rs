@@ -23,8 +23,6 @@ pub enum Bug {
     ReleaseUnheard,
     /// A task that a seal has had skipped is never revived.
     StaySkipped,
-    /// A result that was built on one that was not yet accepted is never found to be sound.
-    NeverGround,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -34,7 +32,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
@@ -42,7 +40,6 @@ impl Bug {
         Self::SkipBatch,
         Self::ReleaseUnheard,
         Self::StaySkipped,
-        Self::NeverGround,
     ];
 
     /// Gives the bug to every node that runs on this thread.

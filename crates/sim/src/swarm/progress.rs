@@ -153,8 +153,7 @@ impl Group<'_> {
             return stuck("has not reached a node that it is to be delivered to");
         }
         let is_settled = |input: &String| {
-            self.world.scenario().producer(input).is_none()
-                || audit.is_final(input) && !self.has_only_a_duplicate(input)
+            self.world.scenario().producer(input).is_none() || audit.is_final(input)
         };
         // A node that takes over, or has lost its disk, cannot gather what a planner has had deleted.
         let is_new_home = home != Some(submission.node)
@@ -188,18 +187,6 @@ impl Group<'_> {
                 true => voids.peek().is_some() && voids.all(|is_void| is_void),
                 false => voids.any(|is_void| is_void),
             }
-    }
-
-    /// Whether a release has left only runs of this task that nobody has compared with the accepted
-    /// one. What was built on those can never be shown to be sound.
-    fn has_only_a_duplicate(&self, name: &str) -> bool {
-        let has_accepted = |node: &Node| {
-            let made = node.locate(name).and_then(|(item, _)| item.lineage());
-            made.is_some_and(|it| {
-                node.ledger().task(it.task).is_some_and(|cell| cell.accepts(it.run))
-            })
-        };
-        self.world.audit().was_deleted_on_release(name) && !self.members().any(has_accepted)
     }
 
     fn members(&self) -> impl Iterator<Item = &Node> {

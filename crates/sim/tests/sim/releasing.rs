@@ -102,8 +102,8 @@ fn the_audit_catches_a_release_that_covers_such_a_pack() -> Outcome {
 }
 
 /// A cut-off rover runs `first` again, and builds `second` on it. Gives whether that is accepted
-/// once all are linked, and whether the swarm's check is content.
-fn build_on_a_duplicate(release: bool) -> Result<[bool; 2], Box<dyn std::error::Error>> {
+/// once all are linked.
+fn build_on_a_duplicate(release: bool) -> Result<bool, Box<dyn std::error::Error>> {
     let task = |name: &str, input: &str| {
         format!(
             "[[tasks]]\nname = '{name}/0'\ninputs = ['{input}/0']\nkind = 'work'\nruntime = '10s'\n\
@@ -126,21 +126,12 @@ fn build_on_a_duplicate(release: bool) -> Result<[bool; 2], Box<dyn std::error::
     world.run_until(5 * HOUR)?;
     world.connect_all(&all, FAST);
     world.run_for(5 * HOUR)?;
-    let is_content = corvid_sim::swarm::check_progress(&world, &all, true).is_ok();
-    Ok([world.audit().is_final("second/0"), is_content])
+    Ok(world.audit().is_final("second/0"))
 }
 
 #[test]
-fn work_on_a_duplicate_is_accepted_unless_a_release_has_deleted_the_accepted_run() -> Outcome {
-    assert_eq!(build_on_a_duplicate(false)?, [true, true]);
-    assert_eq!(build_on_a_duplicate(true)?, [false, true]);
-    Ok(())
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn the_swarm_excuses_such_work_only_after_the_release() -> Outcome {
-    corvid_core::planted::Bug::NeverGround.plant();
-    assert_eq!(build_on_a_duplicate(false)?, [false, false]);
+fn work_on_a_duplicate_is_accepted_only_once_that_is_compared_with_the_accepted_run() -> Outcome {
+    assert!(build_on_a_duplicate(false)?);
+    assert!(!build_on_a_duplicate(true)?);
     Ok(())
 }

@@ -21,7 +21,6 @@ use crate::node::plans::Plans;
 use crate::node::signals::Signal;
 use crate::node::storage::Place;
 use crate::pack::{Item, Lineage, Manifest, Provisional};
-use crate::planted::Bug;
 use crate::time::{Millis, SOL};
 
 /// How long another plan's result is asked for. Its holders have been cut off before.
@@ -245,9 +244,6 @@ impl AcceptanceMut<'_> {
 
     /// Marks a result as grounded once its inputs are accepted, or as refused if one of them lost.
     fn ground(&mut self, name: NameKey, lineage: Lineage, may_fetch: bool) {
-        if Bug::NeverGround.is_planted() && !lineage.provisional.is_empty() {
-            return;
-        }
         // Inputs are mostly accepted in order, so once the last is, there is no more to wait for.
         for &Provisional { position, task, run } in lineage.provisional.iter().rev() {
             self.cx.sync.take_plan(task.plan);
