@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, TaskId};
 use corvid_core::io::{Command, Effect, Event, Notice, Staged};
+use corvid_core::ledger::copies::{CopyToken, PackCell};
 use corvid_core::pack::{Blob, Label, Origin, SharedManifest};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::wire::{Message, Outcome};
 
 use crate::bench::{Bench, Disk};
 use crate::{block, plan};
@@ -155,5 +157,31 @@ fn a_result_whose_notice_has_yet_to_leave_makes_way_for_raw_data_and_is_not_anno
         let is_final = |effect: &Effect| matches!(effect, Effect::Notice(Notice::Final { .. }));
         assert_eq!(home.poll(0).effects.iter().any(is_final), is_kept);
         assert_eq!(home.locate("a/1").is_some(), is_kept);
+    }
+}
+
+#[test]
+fn a_node_that_is_entrusted_with_a_pack_takes_a_token_only_if_it_has_the_bytes() {
+    let mut bench = Bench::new();
+    bench.put(0, "raw/a", "a");
+    bench.link(0, 1);
+    assert!(bench.run_until(|bench| bench.hosts[1].node.locate("raw/a").is_some()));
+    let pack = packs(&mut bench.hosts[1].disk).next().unwrap().id;
+    // The duty has since passed to two others.
+    let token = |number, node| CopyToken { number, node: NodeId(node), retracted: false };
+    let cell = PackCell { top: [token(1001, 0), token(1000, 3)].into(), ..PackCell::default() };
+    bench.link(0, 2);
+    for (index, has_bytes) in [(1, true), (2, false)] {
+        let (now, node) = (bench.now, &mut bench.hosts[index].node);
+        let entrust = Message::Entrust { pack, cell: cell.clone(), holders: Vec::new() };
+        node.handle(now, Event::Received(NodeId(0), entrust));
+        let stored = node.poll(now).effects.into_iter().find_map(|effect| match effect {
+            Effect::Send(_, Message::Receipt { outcome, .. }) => {
+                Some(matches!(outcome, Outcome::Stored { .. }))
+            }
+            _ => None,
+        });
+        assert_eq!(stored, Some(has_bytes));
+        assert_eq!(node.keepers(pack).contains(&NodeId(index as u16)), has_bytes);
     }
 }

@@ -52,6 +52,21 @@ proptest! {
     #![proptest_config(crate::seeded())]
 
     #[test]
+    fn a_search_of_many_runs_finds_what_a_scan_does(shape in vec((0..3u32, 1..4u32), 0..700)) {
+        let mut runs = Runs::default();
+        for ((gap, length), mismatches) in shape.into_iter().zip([1, 2].into_iter().cycle()) {
+            let start = runs.span().end + gap;
+            runs.push(start..start + length, Shared::new(TaskCell { mismatches, ..TaskCell::default() }));
+        }
+        let mut scan = runs.iter().peekable();
+        for index in 0..=runs.span().end {
+            scan.next_if(|(range, _)| range.end <= index);
+            let found = scan.peek().filter(|(range, _)| range.contains(&index));
+            prop_assert_eq!(runs.get(index), found.map(|(_, cell)| *cell));
+        }
+    }
+
+    #[test]
     fn merging_joins_each_index_and_reports_just_those_that_changed(a in facts(), b in facts()) {
         let (before, after) = (naive(&a), naive(&[a.clone(), b.clone()].concat()));
         prop_assert_eq!(&spelled_out(&merged(&compact(&a), &compact(&b))), &after);
