@@ -15,7 +15,7 @@ use crate::ids::{NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::node::access::StorageMut;
-use crate::pack::Lineage;
+use crate::pack::{Item, Lineage};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::{PackSet, STOWED_AFTER};
 
@@ -101,6 +101,7 @@ impl StorageMut<'_> {
             self.plans.contains_key(&task.plan)
                 && self.cx.ledger.task(*task).is_some_and(|cell| !cell.accepted.is_empty())
         };
+        let has_one_maker = |item: &Item| self.plans.producers(&item.name).nth(1).is_none();
         announced.is_none_or(|at| at + STOWED_AFTER < self.cx.now)
             && !self.storage.shelf.stirred.contains(manifest.id)
             && !self.cx.habits.flood
@@ -108,7 +109,7 @@ impl StorageMut<'_> {
             && !self.work.slots().reads(manifest.id)
             && manifest.items.iter().filter_map(|item| item.lineage()).all(judged)
             && !self.storage.shelf.has_rivals(manifest)
-            && manifest.items.iter().all(|item| self.plans.producers(&item.name).nth(1).is_none())
+            && (self.plans.len() < 2 || manifest.items.iter().all(has_one_maker))
     }
 
     /// Whether the pack has drained, or can wait for an archive to come. A lander that never meets one

@@ -51,8 +51,9 @@ impl WorkMut<'_> {
     pub fn claim_orphans(&mut self) {
         let mut untimed = Vec::new();
         let overdue = self.overdue(&mut untimed);
-        let (orphans, found): (Vec<_>, Vec<_>) =
-            overdue.iter().flat_map(|it| self.orphans(it)).unzip();
+        let undone =
+            overdue.iter().filter(|it| it.cell.worth_claiming(it.block.verify, self.cx.attempts()));
+        let (orphans, found): (Vec<_>, Vec<_>) = undone.flat_map(|it| self.orphans(it)).unzip();
         let unfit: Vec<_> = overdue.iter().flat_map(|it| self.unfit(it)).collect();
         // A lease on a clock that was never heard of is timed from now.
         untimed.dedup();
@@ -216,10 +217,7 @@ impl WorkMut<'_> {
     ) -> Vec<(Range<u32>, Inputs)> {
         let mine = cell.holder() == Some(self.cx.me);
         let on_agenda = mine && cell.needs_run(block.verify, self.cx.attempts());
-        if on_agenda
-            || !self.work.can_run(self.cx, block)
-            || !cell.worth_claiming(block.verify, self.cx.attempts())
-        {
+        if on_agenda || !self.work.can_run(self.cx, block) {
             return Vec::new();
         }
         // A result of this node's that is not yet saved is worth running again only if it is lost.

@@ -11,7 +11,9 @@ use crate::time::Millis;
 impl Work {
     pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
         let kind = cx.fleet.kinds.get(&block.kind).filter(|kind| !kind.absent);
-        kind.is_some_and(|kind| kind.version == block.kind_version)
+        // Most versions are empty, and `==` passes their dangling pointers to `memcmp`, whose masked
+        // loads then take hundreds of cycles.
+        kind.is_some_and(|kind| kind.version.bytes().eq(block.kind_version.bytes()))
             && block.demand(&cx.fleet).fits(cx.me)
             && !self.failures.is_resting(&block.kind)
     }
