@@ -117,3 +117,14 @@ fn a_double_slash_names_one_file_of_a_folder() {
     refused(blocks(&[("m", "a//{0..999}", "")]), "read the folder whole");
     refused(blocks(&[("m", "raw", ""), ("c", "m/lod/1.obj", "")]), r#"write "m//lod/1.obj""#);
 }
+
+#[test]
+fn a_standing_plan_reads_files_of_folders_by_its_variable() {
+    let text = "name = 'p'\nrepeat = { every = '1 sol', first = 9 }\n[[tasks]]\nname = 'a/{sol}'\n\
+                inputs = ['raw/{sol}', 'm/{sol}//{l,r}-{sol}.png']\nkind = 'k'\n\
+                runtime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let fleet = parse_fleet(&Source::new("fleet.toml", FLEET)).unwrap();
+    let plan = read("p.toml", text).unwrap().repeated(10, &fleet).unwrap().unwrap();
+    assert_eq!(plan.inputs(0), ["raw/10", "m/10", "m/10"]);
+    assert_eq!(plan.files(0), [(1, "l-10.png".into()), (2, "r-10.png".into())].into());
+}

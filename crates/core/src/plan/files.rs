@@ -5,18 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use super::{Block, BlockDef, BlockKey, Each, NARROW_INPUTS, Plan, PlanError, Template, expand};
+use super::{
+    Block, BlockDef, BlockKey, Each, NARROW_INPUTS, Plan, PlanError, Repeat, Template, expand,
+};
 
 /// Stands between the name of a dataset and the path of a file in it.
 pub const INTO_FOLDER: &str = "//";
 
 impl BlockDef {
-    /// Cuts the files' paths off the inputs as a planner wrote them, and stores them apart.
-    pub fn with_files_apart(mut self) -> Result<Self, PlanError> {
+    /// Cuts the files' paths off the inputs as a planner wrote them, and stores them apart. The
+    /// inputs of a standing plan may hold its variable, which the block does not list yet.
+    pub fn with_files_apart(mut self, repeat: Option<&Repeat>) -> Result<Self, PlanError> {
         if !self.inputs.iter().any(|input| input.contains(INTO_FOLDER)) {
             return Ok(self);
         }
-        let each = Each::new(&self.each).map_err(|error| PlanError::of_key("each", error))?;
+        let variables = Vec::from_iter(self.each.iter().cloned().chain(repeat.map(Repeat::value)));
+        let each = Each::new(&variables).map_err(|error| PlanError::of_key("each", error))?;
         let (mut groups, mut position) = (Vec::new(), 0_u32);
         for written in std::mem::take(&mut self.inputs) {
             let flaw = |cause| PlanError::of_key("inputs", format!("in {written:?}: {cause}"));

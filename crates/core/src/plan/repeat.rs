@@ -70,7 +70,7 @@ impl Repeat {
         (self.has(first) && first <= last).then_some(first..=last)
     }
 
-    fn value(&self) -> (String, Values) {
+    pub(super) fn value(&self) -> (String, Values) {
         (self.variable.clone(), Values::range(self.number.into(), self.number.into()))
     }
 }

@@ -10,7 +10,7 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::plan::{
-    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, Repeat, TimeOfDay,
+    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, Repeat,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
@@ -200,8 +200,7 @@ impl Blocks {
         let key = (block.kind.clone(), block.near.clone());
         self.groups.push(*self.firsts.entry(key).or_insert(position));
         self.has_each |= !block.each.0.is_empty();
-        let start = self.repeat.as_ref().and_then(|repeat| repeat.start);
-        block.define(fleet, start, &mut self.draft)?;
+        block.define(fleet, self.repeat.as_ref(), &mut self.draft)?;
         if self.draft.block_count() > position + MAX_REPEATS {
             let cause = format!("the plan splits into more than {MAX_REPEATS} further blocks");
             return Err(Flaw::at("each", cause));
@@ -241,12 +240,8 @@ fn parse_priority(text: &str) -> Result<u8, String> {
 
 impl TaskBlock {
     /// Adds one block, or several if a variable changes what the tasks of a block must share.
-    fn define(
-        self,
-        fleet: &Fleet,
-        start: Option<TimeOfDay>,
-        draft: &mut Draft,
-    ) -> Result<(), Flaw> {
+    fn define(self, fleet: &Fleet, repeat: Option<&Repeat>, draft: &mut Draft) -> Result<(), Flaw> {
+        let start = repeat.and_then(|repeat| repeat.start);
         let priority = self.priority.map(|Word(text)| text);
         let shared = [
             &self.kind,
@@ -290,7 +285,7 @@ impl TaskBlock {
                 each: part.0,
                 ..common
             };
-            draft.push(&block.with_files_apart().map_err(|error| Flaw::at("inputs", error))?);
+            draft.push(&block.with_files_apart(repeat).map_err(|error| Flaw::at("inputs", error))?);
         }
         Ok(())
     }
