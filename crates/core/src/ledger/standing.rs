@@ -77,8 +77,9 @@ impl StandingOrders {
     pub fn next_wanted(&self, number: u32, tasks: u32) -> Option<u32> {
         // The answer changes only where some order's repeats begin or end.
         let edges = self.0.iter().flat_map(|it| [Some(it.repeats.0), it.repeats.1.checked_add(1)]);
-        let candidates = edges.flatten().filter(|&edge| edge > number).chain([number]);
-        candidates.filter(|&candidate| !self.calls_off(candidate, tasks)).min()
+        let later = edges.flatten().filter(|&edge| edge > number);
+        let candidates = BTreeSet::from_iter(later.chain([number]));
+        candidates.into_iter().find(|&candidate| !self.calls_off(candidate, tasks))
     }
 }
 

@@ -6,6 +6,7 @@ use corvid_core::io::{Command, Order};
 use corvid_core::ledger::ShardKey;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
+use corvid_formats::{Source, parse_plan};
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
@@ -204,5 +205,61 @@ fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
     assert_eq!(last.map(|header| &header.homes[..]), Some(&[home][..]));
     let report = audited(world);
     assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 7], 1));
+    Ok(())
+}
+
+#[test]
+fn a_repeat_that_was_called_off_is_made_on_a_retry_though_later_ones_have_been() -> Outcome {
+    let mut world = survey("", "20h", "");
+    let [home] = world.ids(["lander-1"]);
+    world.run_until(HOUR)?;
+    let (plan, tasks) =
+        (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
+    let order =
+        |numbers, order| Command::OrderRepeats { plan, numbers, tasks: tasks.clone(), order };
+    world.command(home, order(3..=4, Order::Cancel))?;
+    world.run_until(3 * SOL + 10 * HOUR)?;
+    assert_eq!(plans(&world, home), [0, 1, 2, 5].map(|sol| format!("plan-0-{sol}")));
+    world.command(home, order(4..=4, Order::Retry))?;
+    world.run_until(6 * SOL)?;
+    assert_eq!(on_time(&audited(world)), [FRAMES, FRAMES, FRAMES, 0, FRAMES, FRAMES]);
+    Ok(())
+}
+
+#[test]
+fn a_standing_plan_goes_on_after_any_number_of_repeats_that_another_plan_stood_in_for() -> Outcome {
+    let block = |name: &str| {
+        format!(
+            "[[tasks]]\nname = '{name}'\nkind = 'work'\nruntime = '1s'\noutput_size = '1 kB'\n\
+             deadline = '1h'"
+        )
+    };
+    let standing = format!("repeat = {{ every = '1m', last = 61 }}\n{}", block("beat/{sol}"));
+    let mut world = Script::new().landers(4).submit("lander-1", &standing).start();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    let [home] = world.ids(["lander-1"]);
+    // A scenario takes no two plans with the same output, so this one is submitted by hand.
+    let text = format!("name = 'by-hand'\n{}", block("beat/{1..60}"));
+    let by_hand = parse_plan(&Source::new("plan.toml", &text), &world.scenario().fleet)?;
+    world.command(home, Command::Submit(by_hand.into_def()))?;
+    world.run_until(HOUR)?;
+    assert_eq!(plans(&world, home), ["by-hand", "plan-0-0", "plan-0-61"]);
+    Ok(())
+}
+
+#[test]
+fn a_standing_plan_that_takes_no_more_orders_can_still_be_stopped() -> Outcome {
+    let plan = "repeat = { every = '1 sol' }\n[[tasks]]\nname = 'a/{sol}/{0..19999}'\nkind = 'work'\n\
+                inputs = ['never']\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let mut world = Script::new().landers(1).submit("lander-1", plan).start();
+    let [home] = world.ids(["lander-1"]);
+    world.run_until(MINUTE)?;
+    let plan = world.plan_id(0).ok_or("no plan")?;
+    let mut order = |tasks: Vec<_>, order| {
+        world.command(home, Command::OrderRepeats { plan, numbers: 9..=u32::MAX, tasks, order })
+    };
+    order((0..10_000).map(|k| 2 * k..2 * k + 1).collect(), Order::Priority(9))?;
+    assert!(order(Vec::from([const { 0..20_000 }]), Order::Priority(1)).is_err());
+    order(Vec::from([const { 0..20_000 }]), Order::Cancel)?;
     Ok(())
 }

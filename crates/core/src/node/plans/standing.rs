@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
+use rangemap::RangeInclusiveSet;
+
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal};
 use crate::ledger::cards::dated_revision;
@@ -45,6 +47,8 @@ pub struct Chain {
     pub latest: (PlanId, Repeat),
     /// When the latest begins, in mission time.
     begins: Millis,
+    /// The numbers that this start has made, has heard of, or has left out for good.
+    dealt_with: RangeInclusiveSet<u32>,
 }
 
 impl Chain {
@@ -102,9 +106,15 @@ impl Standing {
 
     fn add(&mut self, plan: PlanId, repeat: &Repeat, begins: Millis, now: Millis) {
         let latest = (plan, repeat.clone());
-        let new = || Chain { repeats: BTreeSet::new(), latest: latest.clone(), begins };
+        let new = || Chain {
+            repeats: BTreeSet::new(),
+            latest: latest.clone(),
+            begins,
+            dealt_with: RangeInclusiveSet::new(),
+        };
         let chain = self.chains.entry(repeat.standing).or_insert_with(new);
         chain.repeats.insert((repeat.number, plan));
+        chain.dealt_with.insert(repeat.number..=repeat.number);
         if chain.repeats.last() == Some(&(repeat.number, plan)) {
             (chain.latest, chain.begins) = (latest, begins);
         }
@@ -154,26 +164,31 @@ impl PlansMut<'_> {
     /// and yet it needs a home to make the next.
     pub(super) fn has_repeats_to_come(&self, plan: PlanId) -> bool {
         let mut chains = self.plans.standing.chains.values().filter(|chain| chain.latest.0 == plan);
-        chains.any(|chain| self.next_repeat(chain, chain.latest.1.number).is_some())
+        chains.any(|chain| self.next_repeat(chain).is_some())
     }
 
-    /// The number of the first repeat after that one which is to be made.
-    fn next_repeat(&self, chain: &Chain, after: u32) -> Option<u32> {
+    /// The number of the next repeat to make. It lies below the latest if a planner has called one
+    /// off, and has asked for it again before its time was over.
+    fn next_repeat(&self, chain: &Chain) -> Option<u32> {
         let (plan, repeat) = &chain.latest;
-        let (orders, tasks) =
-            (self.cx.ledger.standing_orders(repeat.standing), self.cx.ledger.header(*plan)?.tasks);
-        orders.next_wanted(after.checked_add(1)?, tasks).filter(|&number| repeat.has(number))
+        let orders = self.cx.ledger.standing_orders(repeat.standing);
+        let tasks = self.cx.ledger.header(*plan)?.tasks;
+        let mut number = chain.number_at(self.cx.mission_time()).min(repeat.number);
+        loop {
+            number = orders.next_wanted(number, tasks).filter(|&number| repeat.has(number))?;
+            let Some(numbers) = chain.dealt_with.get(&number) else { return Some(number) };
+            number = numbers.end().checked_add(1)?;
+        }
     }
 
     /// Gives the mission time at which to make the next, if that is up to this node.
     pub fn make_repeats(&mut self, standing: StandingId) -> Option<Millis> {
-        let mut after = self.plans.standing.chain(standing)?.latest.1.number;
         // After a long absence the missed repeats are made a few at a time, and their tasks run late.
         for _ in 0..=MOST_AHEAD {
             let chain = self.plans.standing.chain(standing)?;
             let (latest, Repeat { period, .. }) = chain.latest;
             let known = self.plans.get(&latest).filter(|known| known.home == self.cx.me)?;
-            let number = self.next_repeat(chain, after)?;
+            let number = self.next_repeat(chain)?;
             let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
             let begins = chain.beginning_of(number);
             if begins.saturating_sub(ahead) > self.cx.mission_time() {
@@ -186,7 +201,7 @@ impl PlansMut<'_> {
             {
                 self.make_repeat(latest, plan, begins);
             }
-            after = number;
+            self.plans.standing.chains.get_mut(&standing)?.dealt_with.insert(number..=number);
         }
         Some(self.cx.mission_time() + MINUTE)
     }
@@ -248,7 +263,11 @@ impl PlansMut<'_> {
         self.check_order(plan, tasks, order)?;
         let (standing, earlier) =
             (repeat.standing, self.cx.ledger.standing_orders(repeat.standing));
-        if earlier.range_count() + tasks.len() > MOST_RANGES {
+        // However many orders it has had, it must be possible to stop it.
+        let stops_it = setting == Setting::Cancelled(true)
+            && *numbers.end() == u32::MAX
+            && tasks.iter().eq([&(0..known.header.tasks)]);
+        if earlier.range_count() + tasks.len() > MOST_RANGES && !stops_it {
             let cause =
                 format!("a standing plan's orders can name at most {MOST_RANGES} runs of tasks");
             return Err(Refusal::Invalid(cause));
