@@ -34,6 +34,7 @@ fn a_plan_repeats_and_its_repeats_are_amended_cancelled_and_moved() {
     task("r1", 40, "priority", 5.into());
     task("r1", 42, "priority", 9.into());
 
+    basin.run("r1", "takeover survey-60").exits(2).says("name one repeat that has been made");
     basin.run("r4", "takeover survey").exits(0);
     let leads = |ran: &crate::support::Ran| ran.json()["answer"]["homes"][0]["node"] == "r4";
     basin.until("r1", "status survey-42 --json", leads);

@@ -20,9 +20,13 @@ pub async fn take_over(
     Query(OrderQuery { plan }): Query<OrderQuery>,
 ) -> Result<Json<TakenOver>> {
     let found = api
-        .view(true, move |node| match view::find_repeats(node, &plan) {
-            Some(repeats) => Ok(repeats.made.first().copied().unwrap_or(repeats.current.0)),
-            None => Ok(view::find_plan(node, &plan)?.id),
+        .view(true, move |node| {
+            let first_named = view::find_repeats(node, &plan).and_then(|repeats| {
+                let (current, definition) = repeats.current;
+                let is_whole = definition.def().repeat().is_some_and(|it| it.name == plan);
+                repeats.made.first().copied().or(is_whole.then_some(current))
+            });
+            first_named.map_or_else(|| Ok(view::find_plan(node, &plan)?.id), Ok)
         })
         .await?;
     let plan = found.0.answer;
