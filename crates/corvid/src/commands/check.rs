@@ -140,9 +140,6 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
         route = Some((Forecast { contacts: trace.contacts }, home));
     }
     let outlook = Outlook::of(&plan, &fleet, route.as_ref().map(|(f, home)| (f, *home, args.at)));
-    if let count @ 2..=3 = plan.def().witnesses.len() {
-        warnings.push(format!("with {count} witnesses, losing one can stop acceptance; name four"));
-    }
     warnings.extend(outlook.overload.map(|due| {
         let deadline = show_duration(due.deadline);
         format!("the work due within {deadline} is {:.2} times what all slots can do", due.load)
@@ -153,12 +150,18 @@ fn judge(args: &Args) -> anyhow::Result<Verdict> {
             let known = "the node has this plan already, so submitting it would change nothing";
             let its =
                 checked.warnings.into_iter().chain(checked.known_before.then(|| known.into()));
-            // The node's own warning about witnesses knows more.
-            warnings.retain(|warning| !warning.contains("witnesses"));
             warnings.extend(its);
             (checked.outlook, Some(node), checked.others)
         }
-        None => (when_idle(&plan, fleet, route, args.at), None, Vec::new()),
+        None => {
+            // A node gives a warning of its own, which also covers the witnesses that it chooses.
+            if let count @ 2..=3 = plan.def().witnesses.len() {
+                warnings.push(format!(
+                    "with {count} witnesses, losing one can stop acceptance; name four"
+                ));
+            }
+            (when_idle(&plan, fleet, route, args.at), None, Vec::new())
+        }
     };
     let total = |of: fn(&corvid_core::plan::Block) -> u64| {
         let blocks = plan.blocks().iter().map(|b| u128::from(of(b)) * b.tasks.len() as u128);

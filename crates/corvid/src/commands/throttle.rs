@@ -34,7 +34,10 @@ pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         client.throttle(&throttle).await?;
         let (tasks, span) = (words::count(throttle.slots, "task"), words::span(lasting_s));
-        let mut line = format!("at most {tasks} at a time for {span}");
+        let mut line = match args.lasting {
+            0 => "no throttle".to_owned(),
+            _ => format!("at most {tasks} at a time for {span}"),
+        };
         line.extend((after_s > 0.0).then(|| format!(", beginning in {}", words::span(after_s))));
         line.extend(throttle.node.iter().map(|node| format!(", on {node} once it hears of it")));
         output.show(&throttle, |text| text.line(&line))

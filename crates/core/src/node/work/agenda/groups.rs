@@ -55,12 +55,12 @@ impl Groups {
         }
     }
 
-    /// In the order of their lanes.
     /// Sorted or not.
     pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
         self.unsorted.keys().chain(self.groups.values().flat_map(|group| &group.tasks)).copied()
     }
 
+    /// In the order of their lanes.
     pub fn iter(&self) -> impl Iterator<Item = (LaneId, Option<PackId>, &Group)> {
         self.groups.iter().map(|(&(lane, pack), group)| (lane, pack, group))
     }
