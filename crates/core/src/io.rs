@@ -139,13 +139,9 @@ pub enum Command {
         order: Order,
     },
     EndOrder,
-    /// Runs at most this many tasks at a time for a while, as when power is low.
+    /// Has a node run at most this many tasks at a time for a while, as when power is low. That
+    /// begins once it has heard of it, and `after` has passed since now.
     Throttle {
-        slots: u32,
-        lasting: Millis,
-    },
-    /// Has any node do that once it has heard of it, and `after` has passed since now.
-    SetThrottle {
         node: NodeId,
         slots: u32,
         after: Millis,

@@ -1,7 +1,7 @@
 //! Small scenarios written in code, for tests that steer a [`Simulation`] by hand.
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Refusal;
+use corvid_core::io::{Command, Refusal};
 use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::Millis;
 use corvid_formats::Scenario;
@@ -117,6 +117,11 @@ impl Simulation {
             size,
             priority: DEFAULT_PRIORITY,
         })
+    }
+
+    /// Throttles the node to no slots.
+    pub fn stand_still(&mut self, node: NodeId, lasting: Millis) -> Result<(), Refusal> {
+        self.command(node, Command::Throttle { node, slots: 0, after: 0, lasting }).map(drop)
     }
 
     pub fn connect_all(&mut self, nodes: &[NodeId], bps: u64) {

@@ -37,8 +37,7 @@ impl Node {
                 self.plans_mut().begin_order(plan, tasks, order)?
             }
             Command::EndOrder => self.plans_mut().end_order(),
-            Command::Throttle { slots, lasting } => self.work_mut().throttle(slots, lasting),
-            Command::SetThrottle { node, slots, after, lasting } => {
+            Command::Throttle { node, slots, after, lasting } => {
                 self.work_mut().set_throttle(node, slots, after, lasting)?
             }
             Command::Release { prefixes, names } => self.release(prefixes, &names)?,

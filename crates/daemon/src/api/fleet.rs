@@ -48,7 +48,7 @@ pub async fn throttle(
     let lasting = extract::millis("lasting_s", throttle.lasting_s)?;
     let after = extract::millis("after_s", throttle.after_s)?;
     let node = api.node_named(throttle.node.as_ref().unwrap_or(&api.handle.settings().name))?;
-    api.command(Command::SetThrottle { node, slots: throttle.slots, after, lasting }).await
+    api.command(Command::Throttle { node, slots: throttle.slots, after, lasting }).await
 }
 
 /// Take every run and copy token that the node knows, for an audit

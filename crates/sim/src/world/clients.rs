@@ -45,7 +45,9 @@ impl Request {
                 };
                 (command, Some(submission))
             }
-            Ask::Throttle { slots, lasting } => (Command::Throttle { slots, lasting }, None),
+            Ask::Throttle { slots, lasting } => {
+                (Command::Throttle { node, slots, after: 0, lasting }, None)
+            }
             Ask::Release { ref prefixes } => {
                 (Command::Release { prefixes: prefixes.clone(), names: Vec::new() }, None)
             }

@@ -34,7 +34,7 @@ fn mission(blocks: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
         .with(blocks)
         .start();
     let [first, second, third] = world.ids(["rover-1", "rover-2", "rover-3"]);
-    world.command(second, Command::Throttle { slots: 0, lasting: 30 * SOL })?;
+    world.stand_still(second, 30 * SOL)?;
     for (node, rover) in [(first, 1), (third, 3)] {
         (0..20).try_for_each(|i| world.put_now(node, &format!("raw/{rover}/{i}"), 40 * MB))?;
     }
@@ -165,7 +165,7 @@ fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flag
         world.ids(["rover-3", "rover-2", "lander-3", "lander-1"]);
     link(&mut world);
     // Its frames get out, but it is cut off before it can run on them, and then runs wrongly.
-    world.command(absent, Command::Throttle { slots: 0, lasting: HOUR })?;
+    world.stand_still(absent, HOUR)?;
     world.connect(absent, lander, FAST);
     let drained =
         |world: &Simulation| (0..20).all(|i| world.audit().was_saved(&format!("raw/3/{i}")));
@@ -233,7 +233,7 @@ fn a_contact_that_begins_just_before_a_rover_abridges_still_brings_the_detail() 
         let mut world = mission("")?;
         let [maker, absent, lander] = world.ids(["rover-1", "rover-3", "lander-3"]);
         for rover in [maker, absent] {
-            world.command(rover, Command::Throttle { slots: 0, lasting: HOUR })?;
+            world.stand_still(rover, HOUR)?;
         }
         link(&mut world);
         world.connect(absent, lander, SLOW);

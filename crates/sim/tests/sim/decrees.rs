@@ -365,8 +365,8 @@ fn recovery(retire: bool) -> Result<[Millis; 2], Box<dyn std::error::Error>> {
     }
     let mut world = Script::new().rovers(4, "64 GB").submit("rover-2", &plan).with(&blocks).start();
     let [lost, home, operator, carrier] = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
-    world.command(lost, Command::Throttle { slots: 0, lasting: HOUR })?;
-    world.command(home, Command::Throttle { slots: 0, lasting: HOUR })?;
+    world.stand_still(lost, HOUR)?;
+    world.stand_still(home, HOUR)?;
     world.put_now(lost, "raw/0", MB)?;
     world.connect(lost, home, FAST);
     world.run_until(2 * HOUR)?;

@@ -127,7 +127,7 @@ fn input_out_of_the_hosts_reach() -> Result<(Simulation, [NodeId; 2]), Box<dyn s
     let holder = world.node(home).unwrap().ledger().task(task).unwrap().holder().unwrap();
     let other = NodeId(1 - holder.0);
     // The holder makes the input, so it names no site, and it has no free slot.
-    world.command(holder, Command::Throttle { slots: 0, lasting: HOUR })?;
+    world.stand_still(holder, HOUR)?;
     world.cut_all(&all);
     world.connect_all(&[holder, all[2], all[3], all[4]], FAST);
     world.put_now(holder, "raw/1", MB)?;

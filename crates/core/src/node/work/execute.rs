@@ -112,7 +112,7 @@ impl Slots {
 }
 
 impl WorkMut<'_> {
-    pub fn throttle(&mut self, slots: u32, lasting: Millis) {
+    pub(super) fn throttle(&mut self, slots: u32, lasting: Millis) {
         self.work.slots.throttle = Some((slots, self.cx.now.saturating_add(lasting)));
         let until = self.cx.mission_time().saturating_add(lasting);
         self.cx.write(Write::Put(Record::Throttle(slots, until)));
