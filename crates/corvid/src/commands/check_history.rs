@@ -83,12 +83,17 @@ struct Recording {
     /// For the choice of calls and faults. Their timing still differs from run to run
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
+    /// Also submit this many plans of one task each
+    #[arg(long, value_name = "N", default_value_t = 0,
+          value_parser = clap::value_parser!(u32).range(..=100_000))]
+    small_plans: u32,
 }
 
 impl Recording {
     fn load(&self) -> Load {
         let duration = Duration::from_secs(self.seconds);
-        Load { duration, time_scale: self.time_scale.into(), seed: self.seed }
+        let Self { seed, small_plans, .. } = *self;
+        Load { duration, time_scale: self.time_scale.into(), seed, small_plans }
     }
 }
 

@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::Load;
 use super::session::Session;
@@ -18,6 +19,7 @@ const PUT_GAP_S: f64 = 1.5;
 const PUTS_A_JOB: usize = 20;
 const BULK_BYTES: usize = 300_000;
 const INPUT_BYTES: usize = 8_000;
+const SMALL_INPUT_BYTES: usize = 100;
 /// Late inputs keep tokens waiting under a lease, so that every cut strands some.
 pub const LATE_S: f64 = 120.0;
 const PINNED_S: f64 = 120.0;
@@ -39,7 +41,25 @@ pub async fn send(session: &Arc<Session>, load: Load) {
     users.join_all().await;
 }
 
+/// Spreads them evenly over the load, so that every fault meets some that are half done.
+pub async fn send_small_plans(session: &Arc<Session>, load: Load) {
+    let mut rng = StdRng::seed_from_u64(load.seed.rotate_left(32));
+    let (began, mut users) = (Instant::now(), JoinSet::new());
+    for turn in 0..load.small_plans {
+        tokio::time::sleep_until(began + load.duration * turn / load.small_plans).await;
+        users.spawn(User::new(session, &mut rng, format!("s{turn}")).small_plan());
+    }
+    users.join_all().await;
+}
+
 impl User {
+    async fn small_plan(mut self) {
+        let (producer, submitter) = (self.any_node(), self.any_node());
+        self.put(producer, &self.part("in"), SMALL_INPUT_BYTES).await;
+        let task = self.task("out", Kind::Join, &["in"], producer);
+        self.submit(submitter, &Job::new(&self.name, vec![task])).await;
+    }
+
     /// Puts one item. Then it may wait for it, try to replace it, get it from another node, pin it
     /// there for a while, or release it.
     async fn store(mut self) {

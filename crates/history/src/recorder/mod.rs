@@ -39,6 +39,8 @@ pub struct Load {
     pub duration: Duration,
     pub time_scale: f64,
     pub seed: u64,
+    /// Plans of one task, which are submitted on top of the usual load.
+    pub small_plans: u32,
 }
 
 impl Load {
@@ -117,7 +119,8 @@ async fn record_with(
         watchers.spawn(pollers[node].clone().keep_polling());
         watchers.spawn(watch::follow_feed(session.clone(), node));
     }
-    tokio::join!(faults, load::send(session, load), rarities::send(session, load)).0?;
+    let small_plans = load::send_small_plans(session, load);
+    tokio::join!(faults, load::send(session, load), rarities::send(session, load), small_plans).0?;
     session.wait_until(SETTLE_S, check::is_settled).await?;
     // What the last task changed gets its minute to spread, and a minute to be seen to hold.
     session.sleep(150.0).await;

@@ -18,6 +18,8 @@ const POLL_S: f64 = 10.0;
 /// Each answer waits for a commit. On a slow disk, a poll that asked for one plan after another would
 /// outlast a call's patience, and the record would show nothing of the node.
 const PLANS_AT_ONCE: usize = 16;
+/// With thousands of plans, it asks for more at once.
+const MOST_ROUNDS: usize = 32;
 /// A lease's end is worked out from a call's time, so it wavers. Less than this is no change.
 pub const LEASE_WAVER_MS: Ms = 500;
 
@@ -119,7 +121,8 @@ async fn list(
     let plans = client.plans(&ViewQuery { stale: true }).await?.answer;
     let known = plans.into_iter().filter(|status| status.counts.unknown < status.tasks);
     let asking: Vec<_> = known.map(|status| tasks(session, &client, status.plan)).collect();
-    let mut answers = stream::iter(asking).buffered(PLANS_AT_ONCE);
+    let at_once = PLANS_AT_ONCE.max(asking.len() / MOST_ROUNDS);
+    let mut answers = stream::iter(asking).buffered(at_once);
     while let Some((asked, tasks)) = answers.try_next().await? {
         for task in tasks.into_iter().filter(|task| task.state != TaskState::Unknown) {
             let before = old.tokens.get(&task.name).and_then(|token| token.lease_ends);
