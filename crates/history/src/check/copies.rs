@@ -126,6 +126,21 @@ pub fn survives(history: &History, verdict: &mut Verdict) {
     }
 }
 
+/// In the end, the duty to keep raw data lies with the landers, which have room for it all.
+pub fn drains(history: &History, verdict: &mut Verdict) {
+    let is_lander =
+        |name: &String| history.number(name).is_ok_and(|node| !history.header.nodes[node].rover);
+    let is_kept =
+        |item: &&&Item| history.puts.contains_key(item.name()) && history.kept_until(item) == NEVER;
+    for &item in history.saved.keys().filter(is_kept) {
+        let copies = history.ids().filter_map(|node| history.last(&history.copies, item, node));
+        let keepers = BTreeSet::from_iter(copies.flat_map(|copy| &copy.keepers));
+        verdict.case(keepers.iter().filter(|name| is_lander(name)).count() >= 2, || {
+            format!("in the end {item} is kept by {keepers:?}")
+        });
+    }
+}
+
 /// Everything that any node lists, or ever called saved, is listed by two.
 pub fn listed_twice(history: &History, verdict: &mut Verdict) {
     for item in history.copies.keys().filter(|item| history.kept_until(item) == NEVER) {

@@ -24,6 +24,8 @@ pub struct History<'a> {
     numbers: BTreeMap<String, usize>,
     /// When the last poll was answered.
     pub end: Ms,
+    /// When the last poll that was answered was sent.
+    last_asked: Ms,
     /// Each process that ended by itself: its node, when, and how.
     pub exits: Vec<(&'a str, Ms, &'a str)>,
     pub calls: Calls<'a>,
@@ -68,6 +70,7 @@ impl<'a> History<'a> {
             header,
             numbers: header.numbers(),
             end: header.began,
+            last_asked: header.began,
             exits: Vec::new(),
             calls: Vec::new(),
             faults: Vec::new(),
@@ -164,6 +167,7 @@ impl<'a> History<'a> {
                 extend(&mut self.flags, &poll.flags, place);
                 self.polls[node].push((call, poll));
                 self.end = self.end.max(call.got);
+                self.last_asked = self.last_asked.max(call.sent);
             }
             Exchange::Order { order, name, outcome } => {
                 self.orders.push((*order, node, call, name));
@@ -262,10 +266,10 @@ impl<'a> History<'a> {
         polls.take_while(move |&(_, at)| !self.lost_data(node, call.sent, at))
     }
 
-    /// Whether the node still answered at the end.
+    /// Whether the node still answered at the end. Another's slow answer does not count against it.
     pub fn is_alive(&self, node: usize) -> bool {
         let last = self.polls[node].last();
-        last.is_some_and(|(call, _)| call.got + 3 * self.minute() >= self.end)
+        last.is_some_and(|(call, _)| call.got + 3 * self.minute() >= self.last_asked)
     }
 
     /// The row in the last poll of a node that is alive.

@@ -35,10 +35,11 @@ const SHOWN: usize = 5;
 
 type Checker = fn(&History, &mut Verdict);
 
-const PROMISES: [(&str, Checker); 30] = [
+const PROMISES: [(&str, Checker); 31] = [
     ("saved", copies::saved),
     ("survives", copies::survives),
     ("raw", copies::raw),
+    ("drains", copies::drains),
     ("accepted", results::accepted),
     ("final", results::never_taken_back),
     ("flagged", results::flagged),

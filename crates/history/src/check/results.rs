@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_api::TaskState;
 
-use super::history::row;
+use super::history::{row, row_of};
 use super::{History, Verdict};
 use crate::record::*;
 use crate::work::{Kind, raw_bytes};
+
+/// In a larger fleet, a node follows only some of the plans.
+const MOST_THAT_FOLLOW_ALL: usize = 128;
 
 /// Over all nodes and all time, a task has one accepted hash.
 pub fn accepted(history: &History, verdict: &mut Verdict) {
@@ -21,8 +24,9 @@ pub fn accepted(history: &History, verdict: &mut Verdict) {
 }
 
 /// A node that called a task accepted never calls it anything else, unless its disk is old and it
-/// says so, or has yet to relearn it.
+/// says so, or has yet to relearn it. Nor does it stop listing the task, unless it has lost its disk.
 pub fn never_taken_back(history: &History, verdict: &mut Verdict) {
+    let follows_all = history.ids().len() <= MOST_THAT_FOLLOW_ALL;
     for (name, nodes) in &history.tokens {
         for (&node, series) in nodes {
             let is_accepted = |token: &Token| token.state == TaskState::Accepted;
@@ -35,6 +39,12 @@ pub fn never_taken_back(history: &History, verdict: &mut Verdict) {
             let undone = polls.find(|(call, poll)| {
                 poll.caught_up || !history.lost_data(node, said.sent, call.got)
             });
+            let next_polls = series[first..].iter().map(|(polls, _)| polls.end);
+            let unlisted = next_polls.filter(|&poll| row_of(series, poll).is_none());
+            let forgotten = unlisted
+                .filter_map(|poll| history.polls[node].get(poll))
+                .find(|(call, _)| follows_all && !history.lost_data(node, said.sent, call.got));
+            let undone = undone.or(forgotten);
             verdict.case(undone.is_none(), || {
                 let [from, to] =
                     [said.got, undone.map_or(0, |(call, _)| call.got)].map(|at| history.time(at));
@@ -72,12 +82,12 @@ pub fn flagged(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whether it is a task that only joins raw data, none of which any node flags.
+/// Whether it is a task that only joins raw data, none of which was put with two contents.
 pub fn cannot_differ(history: &History, name: &str) -> bool {
     history.tasks.get(name).is_some_and(|(task, _)| {
         task.kind == Kind::Join
             && task.inputs.iter().all(|input| {
-                history.puts.contains_key(&**input) && !history.flags.contains_key(input)
+                history.puts.contains_key(&**input) && history.items(input).count() < 2
             })
     })
 }

@@ -47,7 +47,7 @@ pub async fn send_small_plans(session: &Arc<Session>, load: Load) {
     let (began, mut users) = (Instant::now(), JoinSet::new());
     for turn in 0..load.small_plans {
         tokio::time::sleep_until(began + load.duration * turn / load.small_plans).await;
-        users.spawn(User::new(session, &mut rng, format!("s{turn}")).small_plan());
+        users.spawn(User::new(session, &mut rng, format!("p{turn}")).small_plan());
     }
     users.join_all().await;
 }

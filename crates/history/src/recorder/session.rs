@@ -20,7 +20,7 @@ use crate::Error;
 use crate::layout::Layout;
 use crate::record::*;
 
-/// Mission seconds that a call, or all those of a poll, may take.
+/// Mission seconds that a call may take.
 const PATIENCE_S: f64 = 100.0;
 
 pub enum Nodes {
@@ -128,9 +128,22 @@ impl Session {
     where
         F: Future<Output = Result<T, corvid_api::Error>>,
     {
+        self.call_within(PATIENCE_S, node, call).await
+    }
+
+    /// The same, with a patience of its own in mission seconds.
+    pub async fn call_within<T, F>(
+        &self,
+        patience_s: f64,
+        node: usize,
+        call: impl FnOnce(Client) -> F,
+    ) -> (Ms, Outcome<T>)
+    where
+        F: Future<Output = Result<T, corvid_api::Error>>,
+    {
         let sent = self.now();
         let attempt = async { Some(call(self.client(node).await?).await) };
-        let patience = Duration::from_millis(self.header.real(PATIENCE_S));
+        let patience = Duration::from_millis(self.header.real(patience_s));
         let outcome = match tokio::time::timeout(patience, attempt).await {
             Ok(Some(Ok(answer))) => Outcome::Done(answer),
             Ok(Some(Err(corvid_api::Error::Refused(problem)))) => Outcome::Refused(problem.code),

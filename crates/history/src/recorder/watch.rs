@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use corvid_api::{
-    Client, Dataset, DatasetsQuery, Error, FeedKind, FeedQuery, FlagsQuery, Page, Task, TaskState,
-    TasksQuery, View, ViewQuery, limits,
+    Client, Dataset, DatasetsQuery, Error, FeedKind, FeedQuery, FlagsQuery, Health, Page, Task,
+    TaskState, TasksQuery, View, ViewQuery, limits,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
@@ -15,8 +15,11 @@ use super::session::Session;
 use crate::record::*;
 
 const POLL_S: f64 = 10.0;
+/// For all the calls of a poll, once the node has answered. A slow poll still shows what the node
+/// has, while a node with no poll seems to have nothing.
+const POLL_PATIENCE_S: f64 = 600.0;
 /// Each answer waits for a commit. On a slow disk, a poll that asked for one plan after another would
-/// outlast a call's patience, and the record would show nothing of the node.
+/// take so long that it said little.
 const PLANS_AT_ONCE: usize = 16;
 /// With thousands of plans, it asks for more at once.
 const MOST_ROUNDS: usize = 32;
@@ -61,8 +64,12 @@ impl Poller {
 
     pub async fn poll(self) {
         let (session, node, mut old) = (&self.session, self.node, self.old.lock().await);
-        let call = session.call(node, |client| list(session, node, client, &old)).await;
-        if let (sent, Outcome::Done(Some(new))) = call {
+        let greeting = session.call(node, async |client: Client| client.health().await).await;
+        let (sent, Outcome::Done(health)) = greeting else { return };
+        let listing = |client| list(session, node, client, health, &old);
+        if let (_, Outcome::Done(Some(new))) =
+            session.call_within(POLL_PATIENCE_S, node, listing).await
+        {
             let poll = Poll {
                 start: new.start.clone(),
                 caught_up: new.caught_up,
@@ -83,9 +90,9 @@ async fn list(
     session: &Arc<Session>,
     node: usize,
     client: Client,
+    health: Health,
     old: &Listings,
 ) -> Result<Option<Listings>, Error> {
-    let health = client.health().await?;
     let mut new =
         Listings { start: health.start, caught_up: health.caught_up, ..Listings::default() };
     let datasets = datasets(client.clone()).await?;

@@ -49,6 +49,13 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
     }),
     ("accepted", "two hashes", |s| s.copy(&[1], 30, roll(1), State::Accepted)),
     ("final", "back to saved", |s| s.task(&[0, 1], 60, "join", token(TaskState::Saved))),
+    ("final", "no longer listed", |s| s.edit(&[1], 60, |view| drop(view.tokens.remove("join")))),
+    ("drains", "a rover is still a keeper", |s| {
+        s.kept_by(&[0, 1], 60, raw(), State::Saved, [0, 2])
+    }),
+    ("flagged", "a false alarm on a task and its input", |s| {
+        s.edit(&[1], 30, |view| view.flags.extend([("join".into(), ()), ("raw".into(), ())]))
+    }),
     ("flagged", "a mismatch is not listed", |s| s.edit(&[0], 0, |view| view.flags.clear())),
     ("flagged", "two results of equal inputs", |s| {
         s.copy(&[0, 1], 30, Item::of("join", b"other"), State::Saved)
@@ -332,6 +339,18 @@ fn one_copy_is_excused_only_until_a_wipe_is_repaired() {
     story.lose(&[1], 85, raw());
     story.copy(&[1], 90, raw(), State::Saved);
     assert!(!check(&story.record()).unwrap().is_clean());
+}
+
+#[test]
+fn one_slow_last_poll_does_not_make_the_other_nodes_look_dead() {
+    let mut entries = Story::sound().record();
+    let polls = entries.iter_mut().filter_map(|entry| match entry {
+        Entry::Call(Call { exchange: Exchange::Poll(_), got, .. }) => Some(got),
+        _ => None,
+    });
+    *polls.last().unwrap() += 30_000;
+    let report = check(&entries).unwrap();
+    assert!(report.is_clean(), "{report}");
 }
 
 #[test]
