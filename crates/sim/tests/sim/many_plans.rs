@@ -37,7 +37,12 @@ fn later_plans_cost_about_the_same(input: impl Fn(u64) -> String) -> Outcome {
         world.run_until(first * SECOND)?;
         let before = busy_ns()?;
         world.run_for(TIMED * SECOND)?;
-        Ok(busy_ns()? - before)
+        let cost = busy_ns()? - before;
+        // The timed steps go without a recount, and a counter that slips in them stays wrong.
+        for node in [rover, lander] {
+            world.node(node).ok_or("it is down")?.check_invariants()?;
+        }
+        Ok(cost)
     };
     let (early, late) = (cost_from(TIMED / 3)?, cost_from(PLANS - TIMED)?);
     assert!(late < 3 * early, "the late plans took {late} ns, and the early ones {early}");
