@@ -43,16 +43,12 @@ fn address(machine: u8) -> String {
 
 impl Site {
     fn new(init_options: &str) -> Self {
-        Self::of(FLEET, init_options)
-    }
-
-    fn of(fleet: &str, init_options: &str) -> Self {
         let _addresses = ADDRESSES.lock().unwrap_or_else(PoisonError::into_inner);
         let site = Self { dir: tempdir().unwrap(), _addresses };
         let hosts = MACHINE_OF.iter().zip(1..).map(|(&m, r)| format!("r{r} {}\n", address(m)));
         let chain = (1..4).map(|r| format!("0,86400,r{r},r{},10000000\n", r + 1));
         let write = |name, text: &str| fs::write(site.path(name), text).unwrap();
-        write("fleet.toml", fleet);
+        write("fleet.toml", FLEET);
         write("scenario.toml", SCENARIO);
         write("hosts.txt", &hosts.collect::<String>());
         write("contacts.csv", &format!("start,end,a,b,rate\n{}", chain.collect::<String>()));
@@ -149,13 +145,15 @@ fn a_wrong_address_and_nodes_without_a_radio_are_refused() {
     assert!(!site.path("basin/nodes/r1/data").exists());
 }
 
+/// r4 may be lost with second copies. Its retirement has them made again before the end.
 const SURVEY: &str = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '10m'
 [[produce]]\nnode = 'r{r}'\nname = 'raw/{r}/{i}'\neach = { r = '1..3', i = '0..19' }
 size = '1 kB'\nfrom = '0s'\nto = '4m'
 [[submit]]\nat = '0s'\nnode = 'r1'\nplan = 'plan.toml'
 [[cancel]]\nat = '0s'\nnode = 'r3'\nplan = 'p'\ntasks = ['mesh/3/19']
 [[fault]]\nat = '5s'\nnode = 'r2'\nkind = 'crash'\nfor = '1s'
-[[fault]]\nat = '7m'\nnode = 'r4'\nkind = 'destroy'";
+[[fault]]\nat = '7m'\nnode = 'r4'\nkind = 'destroy'
+[[retire]]\nat = '430s'\nnode = 'r3'\nlost = 'r4'";
 const PLAN: &str =
     "name = 'p'\n[[tasks]]\nname = 'mesh/{r}/{i}'\neach = { r = '1..3', i = '0..19' }
 kind = 'stereo'\ninputs = ['raw/{r}/{i}']\nruntime = '2s'\noutput_size = '1 kB'\ndeadline = '1h'
@@ -163,10 +161,7 @@ near = 'r{r}'";
 
 #[test]
 fn a_scenario_is_audited_whole_though_one_machine_loses_power_and_another_is_destroyed() {
-    // The records fill r4. A second copy there would be lost with it, and take hours to repair.
-    let small = "[[node]]\nname = 'r4'\nrole = 'rover'\nstorage = '1 MB'\nslots = 1";
-    let fleet = format!("{}\n{small}", FLEET.replace("r{1..4}", "r{1..3}"));
-    let site = Site::of(&fleet, "--radio --time-scale 30");
+    let site = Site::new("--radio --time-scale 30");
     // Two contacts begin well after the power cut, which may interrupt every check of the first ones.
     let links = ["0,300,r1,r2", "330,600,r1,r2", "0,300,r2,r3", "330,600,r2,r3", "0,600,r3,r4"];
     let contacts = format!("start,end,a,b,rate\n{},10000000", links.join(",10000000\n"));
