@@ -69,10 +69,13 @@ pub fn must_run_alone(cell: &TaskCell) -> bool {
     losses(cell).count() >= INNOCENT_LOSSES
 }
 
-/// The fact that gives a task its attempts back, unless it has been retried before.
-fn retrial(cell: &TaskCell) -> Option<TaskCell> {
+/// The fact that gives a task its attempts back, until it has had a whole round of them back. So a
+/// stray loss long ago does not use up the retrial.
+fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
     let is_lost = |run: &&Run| run.marks.has(Marks::LOST);
-    if cell.runs.iter().filter(is_lost).any(|run| run.marks.has(Marks::REFUSED)) {
+    if cell.runs.iter().filter(is_lost).filter(|run| run.marks.has(Marks::REFUSED)).count()
+        >= attempts
+    {
         return None;
     }
     let runs = cell.failures().filter(is_lost).map(|run| Run { marks: Marks::REFUSED, ..*run });
@@ -87,7 +90,7 @@ impl WorkMut<'_> {
         let mut found = Vec::new();
         for (plan, known) in self.plans.open() {
             for (tasks, cell) in self.cx.ledger.tasks(plan, 0..known.plan.task_count()) {
-                let Some(fact) = retrial(cell) else { continue };
+                let Some(fact) = retrial(cell, self.cx.attempts()) else { continue };
                 found.extend(tasks.map(|index| (TaskId { plan, index }, fact.clone())));
             }
         }
@@ -130,5 +133,23 @@ impl WorkMut<'_> {
     pub fn close_roster(&mut self) {
         self.work.roster.closed = true;
         self.cx.write(Write::Delete(RecordKey::Running));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::runs::Lattice;
+
+    #[test]
+    fn stray_losses_are_given_back_until_they_make_a_round() {
+        let mut cell = TaskCell::default();
+        let lose_and_retry = |attempt| {
+            let run = RunId { start: Default::default(), attempt };
+            cell.join(&TaskCell::run(run, 0, Marks::FAILED | Marks::LOST));
+            retrial(&cell, 3).inspect(|fact| cell.join(fact));
+            cell.failures().count()
+        };
+        assert_eq!([0, 1, 2, 3, 4].map(lose_and_retry), [0, 0, 0, 1, 2]);
     }
 }
