@@ -118,7 +118,7 @@ library's allocator, and this gain is the simulator's alone.
 The first row was not an ordinary release build, so part of that gain is only the loss of its handicaps. 3942560
 built in that way took 72 s, against 62.
 
-## The outcome
+## The outcome of the first pass
 
 Both programs ran side by side, with seeds 1, 2 and 3, and a clean audit. The new one is e56c1af, which also has
 [prices](prices.md), [the new hauling](hauling.md), terms, takeovers and overdue keepers.
@@ -152,6 +152,106 @@ can be due in milliseconds, and a node acts about once a second.
 The aim was 20 minutes on 32 cores, and no such host was free. On eight cores, an incremental build of ca14966 kept
 4.1 of them busy and took 21 GB. It was stopped unfinished after 30 minutes and 7,500 s of processor time. It left
 half of those cores idle, so the aim is most likely missed on 32 too.
+
+## A second pass
+
+It began at 70231b3, where seed 1 of the reference sent 267 MB.
+
+### Manifests
+
+Manifests were 147 MB of that, so they were counted by what their receiver had.
+
+| consignments | how many | MB |
+| --- | --- | --- |
+| Of a pack that the peer had, only to ask it to take a token | 93,000 | 26 |
+| Of results that it lacked. Each result is copied 5.8 times | 129,000 | 102 |
+| Of raw data that it lacked | 85,000 | 19 |
+
+| change | reference, MB | what it costs |
+| --- | --- | --- |
+| A frame's length takes one byte, mostly, and not four (97ada6a) | 267 to 258 | Nothing |
+| A peer that has the pack is *entrusted* with it, and gets no manifest (98550b7) | manifests 145 to 126 | If it has evicted the pack since, that waits for the next status |
+| A manifest travels as a *brief*, without its items' own hashes (298c296) | manifests 126 to 89 | Wrong bytes that pass an item's two bytes, once in 65,536, cost the whole pack again |
+
+The last row also holds a change of hauling that sent 4% less payload.
+
+**Briefs** were refused above, because a fetch checks item by item. Two bytes of each hash still tell where wrong bytes
+lie, and 16 bytes over all the hashes tell whether there are any. The receiver keeps both in the place of each hash until
+the pack is whole, so no record changed. They uncovered a fault in the codec: a session's first hash could not be that of
+a void input, which an item's own hash had always preceded.
+
+**Counting less was tried against real processes, and refused.** The simulator charges each message a TLS record, which
+looked like a tenth too much. But 18 real processes sent 8.7 MB in a scenario that it put at 6.5 MB. So the model follows
+only the real change of framing.
+
+### Processor time
+
+The profile stayed flat with inlined frames told apart: the largest line was 3%, and was the probe of hash tables. Each
+figure is the sum of four runs of the reference, with all programs side by side on each of four 8-core hosts. Single runs
+differed by up to a fifth. All but 3942560 were built for profiling, which is slower.
+
+| program | seconds |
+| --- | --- |
+| 3942560 | 310 |
+| 70231b3 | 342 |
+| With one copy of each recurring cell, an eight-way search of runs, and one copy of alike shards in the watch | 342 |
+| With those, stretches played depth first, and short facts and a session's ids in fewer allocations | 318 to 323 |
+| f1b9f72, which also has the rows below and the changes of prices and hauling up to it | 290 |
+
+The guess was that recurring cells and the search would give a tenth, since they spare misses of the cache. The search fell
+from 3.4 to 2.7% of the profile, and the whole did not move. Those two rows' changes leave the hash of every step as it was.
+
+| change | share of the reference's profile |
+| --- | --- |
+| A popular pack's readers are counted only once the peer is known to lack it | 1.9 to 0.3% |
+| The holders of packs that no longer travel are forgotten once a quarter more have come | 1.1 to 0.2% |
+| A task's block is found among the blocks' ends | 1.0 to 0.6% |
+| Two empty versions of a kind are compared without `memcmp`, which is slow on their dangling pointers | 1.4% before, and not measured after |
+| Not kept: no search for tasks to claim for 23 minutes after the policy passed 16 over | 8.6 to 5.9% |
+
+The last cost up to 0.08 points on time in three of four regimes, with three seeds each, so it was left out.
+
+On real processes the core is not the cost. With 18 of them, the thread that runs the node had 13% of all processor time, and
+the kernel had 59%, mostly for syncs, for waking threads and for starting tasks.
+
+### Memory at a rejoin
+
+Of the 66 MB of a `stragglers` rejoin, 23 are the mapped program, 15 are runs and 14 were cells.
+
+| change | peak of a build for profiling, MB |
+| --- | --- |
+| Before | 63.4 |
+| One copy of each closed cell, and 32 bytes less in every cell | 62.1. The node that is ahead fell by 5, and the other then set the peak |
+| A shard that arrives whole is kept, and not copied | 57.6 |
+
+A release build of 298c296 peaks at 58.5 MB with 63 nodes, and at 60.8 MB with 1,000.
+
+### A long mission with tight disks
+
+This is 18 nodes for ten sols, with contacts six times as often, and 8 GB on rovers that make 2 GB a sol.
+
+| | 3942560 | 98550b7, before briefs |
+| --- | --- | --- |
+| Metadata a task | 7.7 kB | 3.9 kB |
+| A contact's first exchange in sols 1, 5 and 10, on average | 4.2, 4.8, 4.0 kB | 3.9, 4.2, 3.7 kB |
+| Processor time | 108 s | 106 s |
+
+So a contact does not grow with what is stored. Handshakes and heartbeats are 43% of the bytes, and choosing what a peer gets
+is 15% of the time, as on the reference.
+
+### Where it stands
+
+| | 3942560 | now | aim |
+| --- | --- | --- | --- |
+| Metadata a task, reference, seeds 1 to 6 (f1b9f72) | 1,889 B | 1,022 B, from 971 to 1,062 | 1,000 B |
+| Metadata a task, dense (298c296) | 6,291 B | 2,820 B | a third |
+| Processor time, reference | 310 s in four runs | 290 s | half |
+| Processor time, dense, one pair (298c296) | 309 s | 231 s | a quarter |
+| 1,000 connected nodes on 32 idle cores (298c296) | | 11 of 37 hours in 13 minutes, and stopped | 20 minutes |
+
+The thousand nodes kept only 4.2 cores busy. By the contacts alone the critical path of their first eight hours is one part in
+6.2, and meeting every four hours instead of every hour would make it 6.3. So only playing one group on several threads would
+meet that aim.
 
 ## Checking a change
 
