@@ -164,7 +164,7 @@ Manifests were 147 MB of that, so they were counted by what their receiver had.
 | consignments | how many | MB |
 | --- | --- | --- |
 | Of a pack that the peer had, only to ask it to take a token | 93,000 | 26 |
-| Of results that it lacked. Each result is copied 5.8 times | 129,000 | 102 |
+| Of results that it lacked. Each result is copied about six times | 129,000 | 102 |
 | Of raw data that it lacked | 85,000 | 19 |
 
 | change | reference, MB | what it costs |
