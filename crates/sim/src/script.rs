@@ -37,6 +37,12 @@ impl Script {
         Self { seed, ..self }
     }
 
+    /// Sets the fleet's `silence`.
+    pub fn silence(mut self, span: &str) -> Self {
+        self.nodes.insert_str(0, &format!("silence = \"{span}\"\n"));
+        self
+    }
+
     /// Adds `rover-1` and so on, with one slot each.
     pub fn rovers(self, count: u32, storage: &str) -> Self {
         self.nodes("rover", count, &format!("storage = \"{storage}\"\nslots = 1"))

@@ -214,3 +214,17 @@ fn a_recent_plan_is_taken_over_though_the_wall_clocks_make_it_look_old() -> Outc
     audited(world);
     Ok(())
 }
+
+#[test]
+fn under_a_short_silence_the_second_in_line_still_waits_for_news_of_the_first() -> Outcome {
+    let mut world = half_done(Script::new().silence("15m"), "lander-1")?;
+    let (all, [lost, heir, second]) = (nodes(&world), world.ids(LANDERS));
+    world.inject(lost, FaultKind::Destroy);
+    world.cut_all(&all);
+    world.command(second, Command::Retire(lost))?;
+    world.run_for(2 * MINUTE)?;
+    world.connect_all(&all, FAST);
+    world.run_for(HOUR)?;
+    assert_eq!(homes(&world, second), [heir, lost]);
+    Ok(())
+}

@@ -18,11 +18,13 @@ use crate::node::signals::Signal;
 use crate::node::storage::Nodes;
 use crate::pack::Manifest;
 use crate::plan::Block;
-use crate::time::{Millis, SOL};
+use crate::time::{MINUTE, Millis, SOL};
 
 /// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
 /// over, and to be heard of. By default that is two hours.
 const TURNS_A_SILENCE: u64 = 24;
+/// Promise 5 allows a minute for the news to reach that node, and another for its takeover to come back.
+const LEAST_TURN: Millis = 3 * MINUTE;
 /// Unless a node has come or gone, all plans are reviewed only this many times in a turn.
 const REVIEWS_A_TURN: u64 = 12;
 /// A home that is a rover is waited for no longer than one part in this many of a deadline.
@@ -100,7 +102,7 @@ impl PlansMut<'_> {
         self.cx.caught_up()
             && may_act(self.cx.me)
             && self.cx.sync.takes_plan(plan)
-            && vacant_for >= place() * (self.cx.fleet.silence / TURNS_A_SILENCE)
+            && vacant_for >= place() * (self.cx.fleet.silence / TURNS_A_SILENCE).max(LEAST_TURN)
             && self.needs_a_home(plan, known, place() == 0)
     }
 
