@@ -25,24 +25,30 @@ fn the_step_hash_tells_apart_runs_that_differ_only_in_timing() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn any_number_of_threads_gives_the_report_of_one_event_at_a_time() -> Outcome {
-    for seed in 1..=6 {
-        let Case { files, options, .. } = Case::new(seed);
-        let options = Options { hash_steps: true, ..options };
-        let scenario = Scenario::from_files(&files)?;
-        let end = scenario.duration.min(24 * HOUR);
-        let mut plain = Simulation::new(scenario.clone(), options.clone())?;
-        while plain.step(end)? {}
-        let expected = outcome(plain);
+fn compare_threads(seed: u64) -> Outcome {
+    let Case { files, options, .. } = Case::new(seed);
+    let options = Options { hash_steps: true, ..options };
+    let scenario = Scenario::from_files(&files)?;
+    let end = scenario.duration.min(24 * HOUR);
+    let mut plain = Simulation::new(scenario.clone(), options.clone())?;
+    while plain.step(end)? {}
+    let expected = outcome(plain);
 
-        for threads in [1, 4] {
-            let options = Options { parallel: threads > 1, ..options.clone() };
-            let mut world = Simulation::new(scenario.clone(), options)?;
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-            pool.install(|| world.run_until(end))?;
-            assert_eq!(outcome(world), expected, "seed {seed}, {threads} threads");
-        }
+    for threads in [1, 4] {
+        let options = Options { parallel: threads > 1, ..options.clone() };
+        let mut world = Simulation::new(scenario.clone(), options)?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+        pool.install(|| world.run_until(end))?;
+        assert_eq!(outcome(world), expected, "seed {seed}, {threads} threads");
     }
     Ok(())
+}
+
+#[test]
+fn any_number_of_threads_gives_the_report_of_one_event_at_a_time() {
+    std::thread::scope(|scope| {
+        for seed in 1..=6 {
+            scope.spawn(move || compare_threads(seed).unwrap());
+        }
+    });
 }
