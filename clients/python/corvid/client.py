@@ -109,15 +109,15 @@ class Client:
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node."""
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
-        for attempt in _attempts(timeout, f"{name} has not reached this node"):
+        for _ in _attempts(timeout, f"{name} has not reached this node"):
             try:
                 headers, data = self._send("GET", "data", query)
                 break
             except Refused as refused:
                 if refused.code not in ("not_here", "damaged", "catching_up"):
                     raise
-            if attempt == 0:
-                self.call("POST", "data/fetch", body={"names": [name]})
+            # A request ends when the data comes, and a full node may have deleted it again.
+            self.call("POST", "data/fetch", body={"names": [name]})
         return Content(
             data=data,
             hash=headers["corvid-hash"],
@@ -414,12 +414,12 @@ def _amendments(priority: int | None, deadline_s: float | None) -> Sequence[obje
     return actions
 
 
-def _attempts(timeout: float | None, failure: str) -> Iterator[int]:
-    """Counts attempts, with growing pauses, and raises once the time is up."""
-    began, attempt, pause = time.monotonic(), 0, 0.01
+def _attempts(timeout: float | None, failure: str) -> Iterator[None]:
+    """Yields for each attempt, with growing pauses, and raises once the time is up."""
+    began, pause = time.monotonic(), 0.01
     while True:
-        yield attempt
+        yield
         if timeout is not None and time.monotonic() - began >= timeout:
             raise TimeoutError(failure)
         time.sleep(pause)
-        attempt, pause = attempt + 1, min(pause * 1.5, 0.5)
+        pause = min(pause * 1.5, 0.5)

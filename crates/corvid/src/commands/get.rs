@@ -217,6 +217,9 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
             *names = writer.write(std::mem::take(names)).await?;
             if names.len() < lacked {
                 patience.quicken();
+            } else {
+                // A request ends when the data comes, and a full node may have deleted it again.
+                client.fetch(names.clone()).await?;
             }
         }
         elsewhere.retain(|names| !names.is_empty());

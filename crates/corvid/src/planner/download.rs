@@ -26,10 +26,9 @@ pub async fn open(client: &Client, query: &GetQuery, timeout: Millis) -> Result<
                     Some(Code::NotHere | Code::Damaged | Code::CatchingUp)
                 ) =>
             {
-                if fetching.is_none() {
-                    client.fetch(vec![query.name.clone()]).await?;
-                    fetching = Some(output::spinner(format!("fetching {}", query.name)));
-                }
+                // A request ends when the data comes, and a full node may have deleted it again.
+                client.fetch(vec![query.name.clone()]).await?;
+                fetching.get_or_insert_with(|| output::spinner(format!("fetching {}", query.name)));
                 if !patience.pause().await {
                     return Err(error);
                 }
