@@ -114,6 +114,8 @@ impl<'s> Table<'s> {
         *self.decimal_comma.get_or_init(|| self.delimiter != b',' && cells.any(telling))
     }
 
+    /// Inlined, it compares with a constant and calls no `memcmp`, which every cell of every row would.
+    #[inline(always)]
     fn position(&self, column: &str) -> Option<usize> {
         self.columns.iter().position(|name| name == column)
     }
@@ -121,6 +123,7 @@ impl<'s> Table<'s> {
 
 impl<'t> Row<'t> {
     /// `None` if the cell is empty, or the table lacks the column.
+    #[inline(always)]
     pub fn get(&self, column: &str) -> Option<&'t str> {
         let cell = self.cells.get(self.table.position(column)?)?.trim();
         (!cell.is_empty()).then_some(cell)

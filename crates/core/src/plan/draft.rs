@@ -32,7 +32,8 @@ pub struct Draft {
 
 impl Draft {
     pub fn push(&mut self, block: &BlockDef) {
-        postcard::to_io(block, &mut self.encoded).expect("every field of a plan has an encoding");
+        let encoded = postcard::to_extend(block, std::mem::take(&mut self.encoded));
+        self.encoded = encoded.expect("every field of a plan has an encoding");
         self.tail.push(self.ends.len(), &block.keys);
         self.ends.push(self.encoded.len());
     }

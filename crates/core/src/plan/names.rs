@@ -18,11 +18,15 @@ pub fn check_name(name: &str) -> Result<(), NameError> {
         "is empty"
     } else if name.len() > MAX_NAME_BYTES {
         &format!("is longer than {MAX_NAME_BYTES} bytes")
-    } else if name.contains(char::is_control) {
+    } else if has_control(name) {
         "holds a control character"
     } else if name.starts_with('/') {
         "is an absolute path"
-    } else if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+    } else if name
+        .as_bytes()
+        .split(|&byte| byte == b'/')
+        .any(|it| matches!(it, [] | [b'.'] | [b'.', b'.']))
+    {
         "has a part that is empty, \".\" or \"..\""
     } else if name.starts_with('.') {
         "starts with \".\", which is reserved"
@@ -31,6 +35,12 @@ pub fn check_name(name: &str) -> Result<(), NameError> {
     };
     let name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
     Err(NameError { name, flaw: flaw.to_owned() })
+}
+
+/// A plan has millions of names, and those in ASCII can be looked at many bytes at a time.
+fn has_control(name: &str) -> bool {
+    let is_plain = name.bytes().fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
+    !is_plain && name.contains(char::is_control)
 }
 
 /// Refuses a prefix that is not a whole folder of names. Seals and releases cannot be undone, and

@@ -142,7 +142,7 @@ impl Template {
     pub fn name(text: &str, each: &Each) -> Result<Self, TemplateError> {
         let mut template = Self::blank();
         let mut rest = text;
-        while let Some(at) = rest.find(['{', '}']) {
+        while let Some(at) = rest.bytes().position(|byte| matches!(byte, b'{' | b'}')) {
             template.end().push_str(&rest[..at]);
             rest = &rest[at..];
             if rest.starts_with("{{") || rest.starts_with("}}") {

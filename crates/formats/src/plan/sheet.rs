@@ -31,7 +31,7 @@ pub(super) fn parse(
 }
 
 fn task(row: &Row) -> Result<TaskBlock, String> {
-    let between_names = |c: char| c.is_whitespace() || ",;|".contains(c);
+    let between_names = |c: char| c.is_whitespace() || matches!(c, ',' | ';' | '|');
     Ok(TaskBlock {
         name: row.text("name")?.into(),
         each: Variables::default(),
@@ -61,8 +61,8 @@ fn flag(row: &Row, column: &str) -> Result<bool, String> {
 }
 
 /// Reads a cell of words, or a JSON list, whose words may hold anything.
-fn list(row: &Row, column: &str, separates: fn(char) -> bool) -> Result<Vec<String>, String> {
-    let cell = row.get(column).unwrap_or_default();
+fn list(row: &Row, column: &str, separates: impl Fn(char) -> bool) -> Result<Vec<String>, String> {
+    let Some(cell) = row.get(column) else { return Ok(Vec::new()) };
     if cell.starts_with('[') {
         let words: Vec<Word> = serde_json::from_str(cell)
             .map_err(|error| format!("{column}: not a JSON list: {}", json_cause(&error)))?;
