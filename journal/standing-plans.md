@@ -60,3 +60,7 @@ sol. That run releases nothing, so it includes the copy tokens of all the raw da
   repeat off its agenda until it begins. That goes by the wall clock, so a lone rover whose clock was reset waits until it meets others.
 - **A long pause.** With the next six repeats cancelled, the latest one grows old, and old plans are not taken over. The latest
   repeat of a plan that goes on now always is.
+- **A retry of a repeat that was called off** did nothing once a later repeat had been made, since only numbers above the latest were
+  considered. The home now keeps the set of numbers that it has dealt with, and fills gaps from the current repeat on. The same set lets
+  it pass any number of repeats that another plan stands in for, where it used to start again after 49.
+- **One file of a folder** could not be read by a standing plan, because inputs were split before the repeat's variable was known.

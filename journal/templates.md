@@ -48,6 +48,10 @@ kind and `near` for the same reason.
   an error after 20 million comparisons.
 - A plan of one row a task misses the 0.1 s that a templated one meets: see [raw speed](raw-speed.md#rows-were-checked-as-templates).
 
+Reading a CSV plan's rows on a second thread was tried, since that is a fifth of the work. It lost: five plans of 200,000 rows took
+8.1 to 10.3 s of CPU, against 4.6 to 5.6 s on one thread, and longer by the clock too. The likely cause is that every string is then freed by
+another thread than the one that made it.
+
 ## How we know that it is right
 
 `crates/core/tests/plan.rs` compares rendering, matching, the checks and urgency with a naive expansion,
