@@ -102,8 +102,11 @@ fn the_audit_catches_a_release_that_covers_such_a_pack() -> Outcome {
 }
 
 /// A cut-off rover runs `first` again, and builds `second` on it. Gives whether that is accepted
-/// once all are linked.
-fn build_on_a_duplicate(release: bool) -> Result<bool, Box<dyn std::error::Error>> {
+/// once all are linked, and whether the swarm's check is content.
+fn build_on_a_duplicate(
+    release: bool,
+    submitted: &str,
+) -> Result<[bool; 2], Box<dyn std::error::Error>> {
     let task = |name: &str, input: &str| {
         format!(
             "[[tasks]]\nname = '{name}/0'\ninputs = ['{input}/0']\nkind = 'work'\nruntime = '10s'\n\
@@ -111,7 +114,7 @@ fn build_on_a_duplicate(release: bool) -> Result<bool, Box<dyn std::error::Error
         )
     };
     let prefix = if release { "first/" } else { "other/" };
-    let later = "[[submit]]\nat = '2h'\nnode = 'rover-1'\nplan = 'later.toml'";
+    let later = format!("[[submit]]\nat = '{submitted}'\nnode = 'rover-1'\nplan = 'later.toml'");
     let mut world = (Script::new().rovers(1, "64 GB").landers(3))
         .submit("lander-1", &task("first", "raw"))
         .file("later.toml", &format!("name = 'later'\n{}", task("second", "first")))
@@ -126,12 +129,17 @@ fn build_on_a_duplicate(release: bool) -> Result<bool, Box<dyn std::error::Error
     world.run_until(5 * HOUR)?;
     world.connect_all(&all, FAST);
     world.run_for(5 * HOUR)?;
-    Ok(world.audit().is_final("second/0"))
+    Ok([
+        world.audit().is_final("second/0"),
+        corvid_sim::swarm::check_progress(&world, &all, true).is_ok(),
+    ])
 }
 
 #[test]
 fn work_on_a_duplicate_is_accepted_only_once_that_is_compared_with_the_accepted_run() -> Outcome {
-    assert!(build_on_a_duplicate(false)?);
-    assert!(!build_on_a_duplicate(true)?);
+    assert_eq!(build_on_a_duplicate(false, "2h")?, [true, true]);
+    assert_eq!(build_on_a_duplicate(true, "4h")?, [false, true]);
+    // The check excuses only a plan that was submitted after the deletion.
+    assert_eq!(build_on_a_duplicate(true, "2h")?, [false, false]);
     Ok(())
 }
