@@ -116,6 +116,8 @@ loses `lander-1`, the home, and its later plans and releases go to `lander-2`.
 | --- | --- | --- | --: | --: |
 | 41 | `70231b3` | Clean | 94.3% | **134,159** |
 | 42 | `70231b3` | Clean | 53.5% | **214,763** |
+| 41 | That of the full run | Clean | 94.2% | **136,766** |
+| 42 | That of the full run | Clean | 53.4% | **214,704** |
 
 **Both miss the aim, which is that raw data is refused only where a flow bound shows that it could not have been kept.** The four teams whose main lander is gone each make 41 GB
 a sol, and their remaining links to other nodes carry about 29 to 40. Refusals begin five to seven sols after the loss, and over nine in ten are in those teams. The bound is a maximum flow over the true
@@ -131,4 +133,4 @@ Only the first row is a bound, and the 15% is a guess. But the others suggest th
 until a third node has it. To refuse nothing, a team that is short of links for good would have to stop making second copies, and leave its data unsaved for sols. That was not built.
 
 The share on time of seed 42 is that low because of how a destroyed home's plans are counted. Those of sols 0 to 10 had finished, and count as late as a whole at the new home, or at none. The report
-puts them down to full links, which misleads.
+puts them down to full links, which misleads. The plans from sol 12 on have 2,968,222 of their 3,600,180 tasks on time, against 3,145,664 for seed 41.
