@@ -498,3 +498,51 @@ cause. That was not confirmed. One of them also failed `finishes`, by [a fault o
 which looks like dropped polls and was not traced.
 
 A debug build of 522d852 was then run 12 times, each on its own machine, at loads of up to 26. All were clean, seeds 5243, 4102 and 5430 among them.
+
+## A second look, by a model that wrote neither node nor check
+
+The promises were listed again from the requirements and the rewritten manual. The node's code was read only afterwards, to explain what runs showed.
+
+| what the manual says | what changed in the check |
+| --- | --- |
+| The duty to keep data drains to the landers | `drains` is new. It had about 2,900 cases in each earlier record that it was tried on, and no violation |
+| An acceptance is never taken back | `final` now also objects if a node stops listing an accepted task |
+| Promises hold with any number of plans | `--small-plans` adds plans of one task, which every check judges. The usual load has about 230 plans |
+| Outlooks, previews, and inputs that name one file of a folder | They are now listed as not tested |
+
+### Changes to checks and fault tests by their own authors
+
+| change | as strict? | why, and what was done |
+| --- | --- | --- |
+| The audit sees results that were salvaged into an open pack | Yes | The evidence comes from the simulated disk, and holds for one node, moment and hash |
+| The swarm lets a task stay skipped though its inputs exist | Looser, by a case that the manual states | The task must be built on a name that a seal leaves out, and on nothing accepted. A planted bug is caught. Kept |
+| The swarm excused work on a duplicate of a released result | No | It held even if the deleting keeper knew the later plan, which the manual does not allow. Removed in 260622f. The node still leaves such work unaccepted |
+| The swarm requires a takeover only within 2 sols of a submission | Yes | No home was destroyed before that rule. Its deadlines are at most a day, so the manual asks no more by age |
+| `cannot_differ` spared a task if any node flagged its input | No | A false flag on an input hid one on its task, though `clash` still caught the first. It now spares a task only if two contents of the input were listed |
+| The `many_plans` tests ran without the recount | No | They now recount both nodes after each timed span. They still skip the passage of messages through their encoding |
+| The test across machines gave the destroyed rover no room | No | Its loss then took no copy. It has its room back, and a retirement has its copies made again. It passed 13 times of 13, four of them at once on 2 cores |
+| The same test has two more contacts after its power cut | Yes | It asserts the same |
+| `a_node_without_the_bytes…` gives `far` no room | Yes | That makes sure of what the test is about. A simulated test now bounds the copies |
+| `a_cut_off_pair…` names its witnesses | Yes | The pair could lawfully accept if a term had opened first. It now asks for an exact explanation, but never meets an open term |
+| `results_that_nobody_waits…` starts after a kill | Stricter | It had needed a clean stop |
+| The test of swinging runtimes | Yes | It has the same input and bounds |
+| A poll asks for 16 plans at once | Yes | Shorter polls leave less in doubt |
+| `run` probes the disk less often at low time scales | Yes | It sees fewer stalls, so it excuses fewer |
+
+### Two heirs, and a lander that seemed to hold nothing
+
+The records of those failures were gone, and ten more runs at loads of 10 to 100 on 8 cores met neither. So both explanations rest on the code and on timings.
+
+**Two heirs were the node's fault.** The second lander left the first a 24th of `silence`, which is 37.5 s here. But the retirement must reach the first, and its takeover must
+come back. Each push may wait 20 s, and promise 5 allows 60 s each way. In the ten runs the heir's first announcement came after 6 to 19 mission seconds, and with
+3,196 plans after 51. Since 5969a99 a turn lasts at least 3 minutes. The check still asks for exactly one heir.
+
+**`retired` was probably the check's fault.** A poll of over 10 real seconds was dropped, and a node with no poll in the last 18 counted as dead, with no copies. That would fail every
+item at once, as was seen. A poll may now take 60 s once the node has answered, and a node's life is judged by when others were asked, not by when they answered.
+The run with 3,196 plans had 42 polls of over 10 s, and no false alarm.
+
+### Reads are slow with thousands of plans
+
+In that run a poll of all plans took up to 54 s while plans were being submitted, and puts took 30 to 70 ms on average. During one such poll, half of a lander's other answers took over 0.5 s.
+With 2,079 plans and no load, a poll took under a second. The likely cause was read from the code and not profiled. Once anything is flagged or withdrawn, each new plan has all causes traced through
+all plans again, and every read waits for that. No promise broke, but so slow a poll shows little of `agreement`.
