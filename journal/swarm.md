@@ -32,7 +32,7 @@ of faults, and cannot replay it.
 | 41004445 | A skipped task had a result from before its input was lost. That was a fault of the check, below. But had the result been accepted, the work built on it would have stayed skipped. | Fixed: it is revived, as for a late name. |
 | 700641 | Under `flood` it takes three minutes. I blamed the pause before a declined pack is offered again, which each round of chores reset. | The pause now lasts, and the seed is no quicker (199 s against 162 s, with other changes between). Full rovers store and evict a pack a second, as that baseline does. |
 | 51203682 | A sound task failed for good, on nodes that crashed under it eight times. Its one retrial had been spent on a single loss, a day before. | Fixed: losses are given back until they make a whole round of attempts. A task that is struck for two rounds still fails, since it looks like one that kills its node. |
-| 51314049 | The holder of a `verify` task lost its own unsaved run in a rollback, and the task was never run again or handed on. | Not understood, and left failing. Tasks that no peer can take do not crowd it out, as I had guessed. |
+| 51314049 | The holder of a `verify` task lost its own unsaved run in a rollback, and the task was never run again or handed on. | Fixed. Its only other allowed node was destroyed, so it waited on the agenda for a second opinion, and a task on the agenda was never claimed. One whose own run is unsaved now can be. |
 | 51000186 | A release deleted an accepted result. Later a node that had heard of neither ran the task again, and a new plan built on that duplicate. Nobody can tell any more whether it has the accepted bytes, so the work on it is never accepted. | Left: the manual says that a plan which the keepers have not heard of holds nothing back. The check lets it pass only if every copy was deleted before that plan was submitted. A release already spares the input of a known task, but here neither the duplicate nor its reader existed yet. Keeping the hash of every released result would cure it, at a ledger entry for each. Accepting without it could build on refused bytes. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 

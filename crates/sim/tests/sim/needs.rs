@@ -98,6 +98,26 @@ fn a_task_runs_only_on_its_nodes_however_far_its_input_is() -> Outcome {
 }
 
 #[test]
+fn a_lost_first_opinion_is_run_again_while_no_other_node_can_give_a_second() -> Outcome {
+    let plan =
+        tasks("t", 1, "1m", "6h", "nodes = ['rover-{1..2}']\nnear = 'rover-1'\nverify = true");
+    let script = Script::new().rovers(2, "64 GB").landers(3);
+    let mut world = script.submit("lander-1", &plan.replace("1 kB", "1 GB")).start();
+    let [runner, _, landers @ ..] = [0, 1, 2, 3, 4].map(NodeId);
+    world.connect_all(&landers, FAST);
+    // The landers hear of the run, but the link is too slow for its result.
+    world.connect(runner, landers[0], 250_000);
+    world.run_for(10 * MINUTE)?;
+    assert_eq!((runners(&world, "t", 1), world.audit().was_saved("t/1")), (vec![runner], false));
+    world.cut(runner, landers[0]);
+    world.inject(runner, FaultKind::Wipe { lasting: MINUTE });
+    world.connect(runner, landers[0], FAST);
+    assert!(world.wait_for(6 * HOUR, |world| world.audit().was_saved("t/1"))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
 fn another_of_its_nodes_claims_a_task_from_a_lost_one() -> Outcome {
     let keys = "inputs = ['raw/{i}']\nnear = 'rover-1'\nnodes = ['rover-{2..3}']";
     let script = Script::new().rovers(3, "64 GB").landers(3);

@@ -7,7 +7,7 @@ use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::BatchId;
 use crate::ledger::runs::ranges_of;
-use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::plans::{Inputs, Known, LOT_TASKS};
 use crate::plan::Block;
@@ -216,7 +216,12 @@ impl WorkMut<'_> {
         cell: &TaskCell,
     ) -> Vec<(Range<u32>, Inputs)> {
         let mine = cell.holder() == Some(self.cx.me);
-        let on_agenda = mine && cell.needs_run(block.verify, self.cx.attempts());
+        // A task that waits for a second opinion is on the agenda, though the first may be lost.
+        let is_unsaved =
+            |run: &Run| run.id.start.node == self.cx.me && !run.marks.has(Marks::SAVED);
+        let on_agenda = mine
+            && cell.needs_run(block.verify, self.cx.attempts())
+            && !cell.results().any(is_unsaved);
         if on_agenda || !self.work.can_run(self.cx, block) {
             return Vec::new();
         }
