@@ -517,6 +517,7 @@ The promises were listed again from the requirements and the rewritten manual. T
 | The audit sees results that were salvaged into an open pack | Yes | The evidence comes from the simulated disk, and holds for one node, moment and hash |
 | The swarm lets a task stay skipped though its inputs exist | Looser, by a case that the manual states | The task must be built on a name that a seal leaves out, and on nothing accepted. A planted bug is caught. Kept |
 | The swarm excused work on a duplicate of a released result | No | It held even if the deleting keeper knew the later plan, which the manual does not allow. Removed in 260622f. The node still leaves such work unaccepted |
+| f93562e spares such work if its plan came after the last copy was deleted | Looser, by a case that the manual has stated since 3942560 | A test shows that an earlier plan is not spared. Kept |
 | The swarm requires a takeover only within 2 sols of a submission | Yes | No home was destroyed before that rule. Its deadlines are at most a day, so the manual asks no more by age |
 | `cannot_differ` spared a task if any node flagged its input | No | A false flag on an input hid one on its task, though `clash` still caught the first. It now spares a task only if two contents of the input were listed |
 | The `many_plans` tests ran without the recount | No | They now recount both nodes after each timed span. They still skip the passage of messages through their encoding |
@@ -546,3 +547,36 @@ The run with 3,196 plans had 42 polls of over 10 s, and no false alarm.
 In that run a poll of all plans took up to 54 s while plans were being submitted, and puts took 30 to 70 ms on average. During one such poll, half of a lander's other answers took over 0.5 s.
 With 2,079 plans and no load, a poll took under a second. The likely cause was read from the code and not profiled. Once anything is flagged or withdrawn, each new plan has all causes traced through
 all plans again, and every read waits for that. No promise broke, but so slow a poll shows little of `agreement`.
+
+### The runs
+
+All had 12 nodes. Local runs shared a machine of 8 cores, up to seven at once. A run across machines had six of 2 cores, with each lander alone on one, and 4 cores for the clients.
+Its rovers had 24 MB. One lander's disk was held to 300 operations a second, and that of three rovers to 600. Those runs had no cuts and refused no put, so `lease` and `room` had no case.
+
+| node | run | violations |
+| --- | --- | --- |
+| f12ff0c | `run`, seeds 7101 to 7103 | none |
+| f12ff0c | `run --seconds 320`, seeds 7111 to 7117, at loads of up to 100 | **`pinned` 1**, on seed 7117 |
+| f12ff0c | 2,079 plans across machines: 11 power cuts, and a lander that was a home killed and its disk deleted | none |
+| 74c13a1 | `run --seconds 320`, seeds 7121 to 7125 | none |
+| 74c13a1 | 3,196 plans across machines: 9 power cuts, after one of which the first lander had an empty disk | none |
+| 071ad9c | `run --seconds 1000`, seed 7131 | **`finishes` 1** |
+| 7ad6b28 | `run`, seeds 7141 to 7144 | none |
+| 7ad6b28 | 2,483 plans across machines: 10 power cuts, five of them with all machines down together, and a home's machine destroyed | none |
+| c7897c5 | `run --seconds 320`, seeds 7151 to 7154 | none |
+| c7897c5 | 1,987 plans across machines: 7 power cuts, and a home's machine destroyed. Its 300 s of load are too short for the retirement | none |
+
+Neither failure is a broken promise, and both lie in gaps that the check's page lists. No check was changed for them, so both records still fail.
+
+- **`pinned`.** A rover that was cut off dropped a pinned copy, among its last six spare ones. Its records and the data that it had to keep came to 5,971,454 of 6,000,000 bytes, which is past 99.5%.
+  The manual allows that. The check saw a disk that was 73% used, because `nodes` leaves the records out.
+- **`finishes`.** A lander had two copies of a result when it was rotted. The check reads each name and hash once, so one damaged copy stayed. Later the lander announced the result twice. The first
+  read was refused as `damaged`, and the second as `not_here`. It gave the right bytes 1.2 s later, and then announced the result four more times, with no restart.
+
+### An upgrade with plans half done
+
+Three landers and four rovers of 3942560 were replaced one at a time, at least 8 s apart, at `time_scale` 10. About a quarter of the tasks were accepted at the first stop. Each node took a plan just before
+its stop and another just after. There were 20 plans, 909 accepted results and 447 raw items, with `verify` tasks, a cancel, a withdrawal, a pin and a seal.
+
+After its start, each node listed every plan, acceptance and dataset that it had before. In the end every plan was finished, every item had the right bytes on at least two nodes, the orders still held, and `fsck` passed.
+That was so with landers first and SIGTERM, and in a mixed order with SIGKILL, both to f12ff0c. It was so with rovers first to 7ad6b28, and in the mixed order to c7897c5. No standing plan or release was open.
