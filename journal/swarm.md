@@ -34,6 +34,8 @@ of faults, and cannot replay it.
 | 51203682 | A sound task failed for good, on nodes that crashed under it eight times. Its one retrial had been spent on a single loss, a day before. | Fixed: losses are given back until they make a whole round of attempts. A task that is struck for two rounds still fails, since it looks like one that kills its node. |
 | 51314049 | The holder of a `verify` task lost its own unsaved run in a rollback, and the task was never run again or handed on. | Fixed. Its only other allowed node was destroyed, so it waited on the agenda for a second opinion, and a task on the agenda was never claimed. One whose own run is unsaved now can be. |
 | 51000186 | A release deleted an accepted result. Later a node that had heard of neither ran the task again, and a new plan built on that duplicate. Nobody can tell any more whether it has the accepted bytes, so the work on it is never accepted. | Left: the manual says that a plan which the keepers have not heard of holds nothing back. The check lets it pass only if every copy was deleted before that plan was submitted. A release already spares the input of a known task, but here neither the duplicate nor its reader existed yet. Keeping the hash of every released result would cure it, at a ledger entry for each. Accepting without it could build on refused bytes. |
+| 61022300 | A lander crashed in the very step in which it took a plan over. The takeover was on disk, and its announcements were lost. The next start announced the results again, but for two. | Left failing. The trace shows both stored there and accepted. We take it that their packs were stowed, since a start does not announce those again. |
+| 61019093 | A result has every vote, but is never found to rest on accepted inputs. Those were released while its plan was new. | Left failing, and not traced. It looks like 51000186, but its plan was submitted first, so no limit of the manual is known to cover it. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the
