@@ -25,30 +25,32 @@ fn the_step_hash_tells_apart_runs_that_differ_only_in_timing() -> Outcome {
     Ok(())
 }
 
-fn compare_threads(seed: u64) -> Outcome {
+/// With no number of threads, it takes one event at a time.
+fn play(seed: u64, threads: Option<usize>) -> (Option<u64>, String) {
     let Case { files, options, .. } = Case::new(seed);
-    let options = Options { hash_steps: true, ..options };
-    let scenario = Scenario::from_files(&files)?;
+    let parallel = threads.map_or(options.parallel, |threads| threads > 1);
+    let scenario = Scenario::from_files(&files).unwrap();
     let end = scenario.duration.min(24 * HOUR);
-    let mut plain = Simulation::new(scenario.clone(), options.clone())?;
-    while plain.step(end)? {}
-    let expected = outcome(plain);
-
-    for threads in [1, 4] {
-        let options = Options { parallel: threads > 1, ..options.clone() };
-        let mut world = Simulation::new(scenario.clone(), options)?;
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-        pool.install(|| world.run_until(end))?;
-        assert_eq!(outcome(world), expected, "seed {seed}, {threads} threads");
+    let mut world =
+        Simulation::new(scenario, Options { hash_steps: true, parallel, ..options }).unwrap();
+    match threads {
+        None => while world.step(end).unwrap() {},
+        Some(threads) => {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            pool.install(|| world.run_until(end)).unwrap();
+        }
     }
-    Ok(())
+    outcome(world)
 }
 
 #[test]
 fn any_number_of_threads_gives_the_report_of_one_event_at_a_time() {
     std::thread::scope(|scope| {
-        for seed in 1..=6 {
-            scope.spawn(move || compare_threads(seed).unwrap());
+        let start = |seed| [None, Some(1), Some(4)].map(|it| scope.spawn(move || play(seed, it)));
+        for (seed, runs) in Vec::from_iter((1..=6).map(|seed| (seed, start(seed)))) {
+            let [expected, one, four] = runs.map(|run| run.join().unwrap());
+            assert_eq!(one, expected, "seed {seed}, 1 thread");
+            assert_eq!(four, expected, "seed {seed}, 4 threads");
         }
     });
 }
