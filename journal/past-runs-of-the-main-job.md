@@ -238,3 +238,39 @@ It beats `fifo` in every mix, and is within 0.3 points of the best.
 | 1.3 | stays | 30.2% | 25.7% | 25.0% |
 | 1.3 | changes every 24 h | 32.2% | 29.3% | 29.6% |
 | 1.3 | changes every 6 h | 42.0% | 41.8% | 41.5% |
+
+## c7897c5 against 3942560
+
+These scenarios have the shape of `corvid gen`'s regimes, but other draws than those of docs/measurements.md. Seeds 41 to 45 were
+first run on the finished code. The table is simulated, and gives shares of the roofline, or of the ceiling for `dense`.
+
+| regime | 3942560 | c7897c5 | each seed | repeats |
+| --- | --: | --: | --- | --: |
+| `lander-lost` | 37.8 | 98.7 | 98.7, 99.9, 98.0, 97.6, 99.2 | 2.6% |
+| `home-lost` | 32.5 | 99.1 | 100.0, 98.9, 97.9, 98.5, 100.0 | 1.6% |
+| `home-down` | 99.2 | 99.2 | 100.0, 99.3, 98.1, 98.7, 100.0 | 1.7% |
+| `cut-off-teams` | 88.7 | 98.8 | 99.2, 98.8, 98.0, 98.7, 99.3 | 3.5% |
+| `tactical` | 86.0 | 93.6 | 94.5, 92.7, 94.3, 90.9, 95.1 | 1.6% |
+| `overload` | 96.4 | 98.2 | 99.0, 98.8, 97.0, 97.3, 98.8 | 0.8% |
+| `thin` | 96.6 | 97.9 | 99.1, 99.2, 97.8, 95.5, 97.7 | 0.2% |
+| `reference` | 99.4 | 99.3 | 100.0, 99.6, 97.9, 99.1, 100.0 | 0.9% |
+| `reference`, two sols | 99.5 | 99.6 | 99.7, 99.9, 99.8, 99.3, 99.2 | 1.2% |
+| `dense` | 99.6 | 99.6 | 99.2, 99.3, 99.8, 99.8, 99.9 | 1.3% |
+
+These seeds are kinder than 31 to 35. On those, `home-down` is at 98.8, and `cut-off-teams` at 97.8.
+
+The next table is of 63 real processes on seed 41, with the builds in turn on each machine. `reference` and `thin` ran on three machines of 8 cores at a
+time scale of 200. `tactical` ran three times on one of 32 cores, at 240, for its first 17 hours.
+
+| regime | build | on time | mean CPU, s | late agreements in each run | largest rover, MB |
+| --- | --- | --- | --: | --- | --: |
+| `reference` | `first-e2e` | 186,031; 185,945; 186,006 | 2,052 | 8, 0, 27 | 50 |
+| | 3942560 | 189,010 each time | 1,781 | 21, 0, 0 | 39 |
+| | c7897c5 | 189,010; 189,009; 189,010 | 1,715 | 3, 1, 0 | 48 |
+| `thin` | 3942560 | 182,136; 182,021; 182,171 | 1,491 | 0, 0, 0 | 38 |
+| | c7897c5 | 184,233; 184,514; 184,186 | 1,865 | 0, 1, 0 | 46 |
+| `tactical` | 3942560 | 123,583; 123,197; 123,689 | 1,685 | 0, 0, 0 | 44 |
+| | c7897c5 | 133,404; 133,070; 133,548 | 1,895 | 0, 0, 0 | 58 |
+
+In `tactical` the median wait doubled, since work with time to spare now gives way. At the 17th hour, 83% of raw data was on two nodes other than its
+maker, against 91%. On 8 cores, one `tactical` run of another draw fell 6.7 points short of its simulation, on a host that stalled for 568 mission seconds. We did not trace that.

@@ -36,6 +36,9 @@ of faults, and cannot replay it.
 | 51000186 | A release deleted an accepted result. Later a node that had heard of neither ran the task again, and a new plan built on that duplicate. Nobody can tell any more whether it has the accepted bytes, so the work on it is never accepted. | Left: the manual says that a plan which the keepers have not heard of holds nothing back. The check lets it pass only if every copy was deleted before that plan was submitted. A release already spares the input of a known task, but here neither the duplicate nor its reader existed yet. Keeping the hash of every released result would cure it, at a ledger entry for each. Accepting without it could build on refused bytes. |
 | 61022300 | A lander crashed in the very step in which it took a plan over. The takeover was on disk, and its announcements were lost. The next start announced the results again, but for two. | Left failing. The trace shows both stored there and accepted. We take it that their packs were stowed, since a start does not announce those again. |
 | 61019093 | A result has every vote, but is never found to rest on accepted inputs. Those were released while its plan was new. | Left failing, and not traced. It looks like 51000186, but its plan was submitted first, so no limit of the manual is known to cover it. |
+| 62013248, 62000345 | They end in the same states as 61022300 and 61019093. | Left failing, and not traced. |
+| 61031587, 62004319 | A saved result never gets a vote, after two wipes in the first and three destroyed rovers in the second. | Left failing, and not traced. |
+| 61039809, 62008369 | A node said that a result was readable without its bytes, seconds after its disk was rolled back. Both disks had rotted earlier. | Left failing. The rollback may have brought back rotten bytes that the audit had seen repaired, which the node cannot know before it reads them. That is not confirmed. |
 | 614 | Under `flood`, a result that was lost before it was saved was never redone. | Left: that baseline never claims. It is checked for safety only. |
 
 The first two rows' seeds name cases of the generator before disputes were added. A seed gives the
@@ -64,6 +67,7 @@ No case lost data, accepted two results, broke promise 5 or made a claim early.
 | 51,100,000 to 51,111,999 | d1d7f0a | 0 |
 | 51,200,000 to 51,220,399 | 74c13a1 | 1: seed 51203682 |
 | 51,300,000 to 51,320,399 | just before 7e15e3d, with its change | 1: seed 51314049 |
+| 108,837 seeds from 61,000,000 and from 62,000,000 | c7897c5 | 8, all in the table of faults above |
 
 The first 100,000 took 83 minutes on a share of 32 cores. The 41,000 before them had shown one jam of full
 rovers, which looked like a freak. At five in 100,000 it was the commonest fault left.
