@@ -15,7 +15,7 @@ use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
 
 /// The version of the encoding of [`Record`] and [`RecordKey`]. Each only adds variants to the last.
-pub const DISK_VERSION: u32 = 4;
+pub const DISK_VERSION: u32 = 5;
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
