@@ -418,12 +418,13 @@ proptest! {
         let fleet = fleet_of_one();
         let rows = Plan::new(def.clone(), &fleet).unwrap();
         rows.check(&fleet).unwrap();
-        let bytes = compact(def, &fleet).unwrap().to_bytes();
-        let table = Plan::from_bytes(&bytes, &fleet).unwrap();
+        let fresh = compact(def, &fleet).unwrap();
+        let table = Plan::from_bytes(&fresh.to_bytes(), &fleet).unwrap();
         prop_assert!(table.blocks().len() < rows.blocks().len() / 4);
         prop_assert_eq!(table.task_count(), rows.task_count());
         for task in 0..rows.task_count() {
             prop_assert_eq!(answers(&table, task), answers(&rows, task));
+            prop_assert_eq!(answers(&fresh, task), answers(&rows, task));
         }
         prop_assert_eq!(table.content_hash(), rows.content_hash());
         prop_assert_eq!(table.inputs_under("raw/1"), rows.inputs_under("raw/1"));

@@ -158,7 +158,8 @@ impl Draft {
         table = plan.table.take().expect("it was just set");
         table.set_urgencies(&mut plan.blocks, written.firsts.into_iter().zip(urgencies));
         let fits = table.rows.fit_with(&plan.blocks, &plan.table_tail());
-        Ok(fits.then_some(Plan { table: Some(table), ..plan }))
+        // The blocks have been cut, so where they ended before must be forgotten.
+        Ok(fits.then_some(Plan { table: Some(table), ends: Default::default(), ..plan }))
     }
 
     fn encoding(&self, position: usize) -> &[u8] {
