@@ -11,6 +11,11 @@ use crate::time::Millis;
 
 /// Raw data of this priority or more does not wait for company, and travels ahead of inputs.
 const URGENT_PRIORITY: u8 = 8;
+/// Nothing can pass a manifest on a link. So a pack is closed once its manifest has this many bytes,
+/// and a link is given no further one while so many are on their way: 4 s at 250 kbit/s.
+pub const LISTED_BYTES: usize = 128_000;
+/// An item's size, run and the like, as they are sent.
+const ENTRY_BYTES: usize = 8;
 
 /// Results of one class are packed together, and a link that cannot carry all takes the lowest first.
 pub fn size_class(bytes: u64) -> u32 {
@@ -109,6 +114,16 @@ impl Item {
         matches!(self.origin, Origin::Raw { .. })
     }
 
+    /// About the most that it adds to its pack's manifest in a message.
+    pub fn listed_bytes(&self) -> usize {
+        let origin = match &self.origin {
+            Origin::Raw { attributes } => attributes.iter().map(|(k, v)| k.len() + v.len()).sum(),
+            Origin::Result(made) => size_of_val(&*made.inputs) + size_of_val(&*made.provisional),
+            Origin::Log { .. } => 0,
+        };
+        self.name.len() + origin + ENTRY_BYTES
+    }
+
     /// The task whose result or log this is.
     pub fn task(&self) -> Option<TaskId> {
         match self.origin {
@@ -182,6 +197,10 @@ impl Manifest {
 
     pub fn size(&self) -> u64 {
         self.items.iter().fold(0, |sum, item| item.blob.size.saturating_add(sum))
+    }
+
+    pub fn listed_bytes(&self) -> usize {
+        self.items.iter().map(Item::listed_bytes).sum()
     }
 
     /// Each item with the offset of its bytes.

@@ -1,7 +1,5 @@
 //! Small replicated values: a plan's header, and what each node says about itself.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -107,25 +105,6 @@ pub enum Appetite {
 impl Trouble {
     /// After this many failures in a row, the fault may be the node's.
     pub const STREAK: u8 = 3;
-}
-
-/// The datasets that a node is asked to keep. For each name the higher revision wins.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Pins(pub BTreeMap<String, (u32, bool)>);
-
-impl Lattice for Pins {
-    fn join(&mut self, other: &Self) {
-        for (name, theirs) in &other.0 {
-            let mine = self.0.entry(name.clone()).or_default();
-            *mine = *theirs.max(mine);
-        }
-    }
-}
-
-impl Pins {
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|(_, (_, keep))| *keep).map(|(name, _)| name.as_str())
-    }
 }
 
 /// A piece of a plan's definition or of a forecast. It never changes.

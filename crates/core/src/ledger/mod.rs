@@ -17,6 +17,7 @@ pub mod fold;
 mod history;
 pub mod late;
 pub mod old_panel;
+pub mod pins;
 mod recurring;
 pub mod rolls;
 pub mod runs;
@@ -39,7 +40,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::Header;
-use self::cards::{Latest, Pins, Profile, Troubles, Wants};
+use self::cards::{Latest, Profile, Troubles, Wants};
 use self::copies::PackCell;
 use self::entry::Entry;
 use self::runs::{Runs, Shared};
@@ -65,6 +66,7 @@ pub struct Ledger {
     /// The encodings of plans of which any part is here.
     definitions: BTreeSet<definitions::Definition>,
     abridging: abridge::Abridging,
+    pins: FxHashMap<NodeId, pins::Book>,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
 }
@@ -117,6 +119,9 @@ impl Ledger {
                 shard
             }
         };
+        if let (ShardKey::PinPage(node, number), Shard::PinPage(page)) = (key, &news) {
+            self.pins.entry(node).or_default().read(number, page);
+        }
         self.count_change(key);
         news.for_each_range(|range| match self.changes.last_mut() {
             Some(last) if (last.range.end, last.source, last.key) == (range.start, source, key) => {
@@ -301,13 +306,6 @@ impl Ledger {
     pub fn troubles(&self, node: NodeId) -> Option<&Shared<Troubles>> {
         match self.unfolded(ShardKey::Troubles(node))? {
             Shard::Troubles(troubles) => Some(troubles),
-            _ => None,
-        }
-    }
-
-    pub fn pins(&self, node: NodeId) -> Option<&Shared<Pins>> {
-        match self.unfolded(ShardKey::Pins(node))? {
-            Shard::Pins(pins) => Some(pins),
             _ => None,
         }
     }

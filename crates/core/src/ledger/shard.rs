@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::cards::{Header, Latest, Part, Pins, Profile, Troubles, Wants};
+use super::cards::{Header, Latest, Part, Profile, Troubles, Wants};
 use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal, Sequel};
 use super::definitions::Definition;
 use super::estimates::Estimates;
 use super::late::Late;
 use super::old_panel::OldPanel;
+use super::pins::{OldPins, PinPage};
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared, digest_of};
 use super::standing::StandingOrders;
@@ -81,7 +82,8 @@ pub enum ShardKey {
     /// Disk formats up to 1.3 only. No shard fits it.
     OldPanel(PanelId),
     Wants(NodeId),
-    Pins(NodeId),
+    /// Disk formats up to 1.4 only. No shard fits it.
+    OldPins(NodeId),
     Profile(NodeId),
     /// A part of a plan as disk formats up to 1.2 filed it. No shard fits it.
     OldPart(PlanId, u32),
@@ -111,6 +113,8 @@ pub enum ShardKey {
     StandingOrders(StandingId),
     /// By the node whose slots they lower.
     Throttles(NodeId),
+    /// By the node that is to keep the datasets.
+    PinPage(NodeId, u32),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -121,7 +125,7 @@ pub enum Shard {
     Packs(Arc<Runs<PackCell>>),
     OldPanel(Arc<OldPanel>),
     Wants(Shared<Wants>),
-    Pins(Shared<Pins>),
+    OldPins(Arc<OldPins>),
     Profile(Shared<Latest<Profile>>),
     Part(Shared<Part>),
     Retired(Shared<Retired>),
@@ -140,6 +144,7 @@ pub enum Shard {
     Late(Shared<Late>),
     StandingOrders(Shared<StandingOrders>),
     Throttles(Shared<Throttles>),
+    PinPage(Shared<PinPage>),
 }
 
 impl Shard {
@@ -154,7 +159,7 @@ impl Shard {
             (ShardKey::Header(_), Self::Header(header)) => !header.homes.is_empty(),
             (ShardKey::Terms(_), Self::Terms(_))
             | (ShardKey::Wants(_), Self::Wants(_))
-            | (ShardKey::Pins(_), Self::Pins(_))
+            | (ShardKey::PinPage(..), Self::PinPage(_))
             | (ShardKey::Profile(_), Self::Profile(_))
             | (ShardKey::Retired, Self::Retired(_))
             | (ShardKey::StandingOrders(_), Self::StandingOrders(_))
@@ -184,7 +189,8 @@ impl Shard {
             Self::Terms(value) => value.digest(),
             Self::Answer(value) => value.digest(),
             Self::Wants(value) => value.digest(),
-            Self::Pins(value) => value.digest(),
+            Self::OldPins(value) => digest_of(value),
+            Self::PinPage(value) => value.digest(),
             Self::Profile(value) => value.digest(),
             Self::Part(value) => value.digest(),
             Self::Retired(value) => value.digest(),
@@ -217,7 +223,7 @@ impl Shard {
             (Self::Terms(a), Self::Terms(b)) => a.joined(b).map(Self::Terms),
             (Self::Answer(a), Self::Answer(b)) => a.joined(b).map(Self::Answer),
             (Self::Wants(a), Self::Wants(b)) => a.joined(b).map(Self::Wants),
-            (Self::Pins(a), Self::Pins(b)) => a.joined(b).map(Self::Pins),
+            (Self::PinPage(a), Self::PinPage(b)) => a.joined(b).map(Self::PinPage),
             (Self::Profile(a), Self::Profile(b)) => a.joined(b).map(Self::Profile),
             (Self::Part(a), Self::Part(b)) => a.joined(b).map(Self::Part),
             (Self::Retired(a), Self::Retired(b)) => a.joined(b).map(Self::Retired),

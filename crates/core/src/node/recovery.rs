@@ -4,7 +4,7 @@ use super::Node;
 use super::storage::Leftover;
 use crate::absence::Absences;
 use crate::io::Write;
-use crate::ledger::ShardKey;
+use crate::ledger::{Shard, ShardKey};
 use crate::record::Record;
 
 impl Node {
@@ -12,10 +12,13 @@ impl Node {
         // An order is finished once the ledger is whole.
         records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
         let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
-        let mut had_loss = false;
+        let (mut old_pins, mut had_loss) = (Vec::new(), false);
         for record in records {
             match record {
                 Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
+                Record::Shard(ShardKey::OldPins(node), Shard::OldPins(pins)) => {
+                    old_pins.push((node, pins))
+                }
                 Record::Shard(ShardKey::OldPanel(_), _) => {
                     self.cx.write(Write::Delete(record.key()))
                 }
@@ -43,6 +46,7 @@ impl Node {
             }
         }
         self.refile_parts(old_parts);
+        old_pins.into_iter().for_each(|(node, pins)| self.refile_pins(node, &pins));
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();

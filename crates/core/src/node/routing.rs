@@ -118,7 +118,9 @@ impl Node {
             ShardKey::Terms(panel) => self.acceptance_mut().terms_changed(panel),
             ShardKey::Answer(panel, by) => self.acceptance_mut().answer_heard(panel, by),
             ShardKey::Wants(node) => self.names_mut().wants_changed(node),
-            ShardKey::Pins(node) if node == self.cx.me => self.names_mut().pins_changed(),
+            ShardKey::PinPage(node, page) if node == self.cx.me => {
+                self.names_mut().pins_changed(page)
+            }
             ShardKey::Estimates => {
                 self.work_mut().estimates_changed();
                 self.set_tempo();
@@ -137,11 +139,11 @@ impl Node {
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
-            ShardKey::Pins(_)
+            ShardKey::PinPage(..)
             | ShardKey::Profile(_)
             | ShardKey::Troubles(_)
             | ShardKey::OldPart(..) => {}
-            ShardKey::OldPanel(_) => {}
+            ShardKey::OldPanel(_) | ShardKey::OldPins(_) => {}
         }
     }
 

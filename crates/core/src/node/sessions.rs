@@ -4,7 +4,7 @@ use super::Node;
 use super::storage::Source;
 use crate::ids::NodeId;
 use crate::sync::SyncMessage;
-use crate::wire::{Message, Outcome};
+use crate::wire::Message;
 
 impl Node {
     pub(super) fn link_up(&mut self, peer: NodeId) {
@@ -66,14 +66,13 @@ impl Node {
                     cell,
                 )
             }
-            Message::Entrust { pack, cell, holders } => {
+            Message::Entrust { pack, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(pack, from, &holders);
-                let source = Source { peer: from, custody: true, repair: false, rank: 0 };
-                match self.storage.shelf().get(pack).map(|stored| stored.manifest.clone()) {
-                    Some(manifest) => self.storage_mut().consigned(source, manifest, cell),
-                    // It has been evicted since, and the peer will ask about it again.
-                    None => self.cx.send(from, Message::Receipt { pack, outcome: Outcome::NotNow }),
-                }
+                self.storage_mut().entrusted(
+                    Source { peer: from, custody, repair, rank },
+                    pack,
+                    cell,
+                )
             }
             Message::Receipt { pack, outcome } => {
                 if self.transport_mut().receipted(from, pack, outcome) {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use super::submit::plan_id;
-use crate::ids::PlanId;
+use crate::ids::{NameKey, NodeId, PlanId};
 use crate::io::Write;
+use crate::ledger::pins::{OldPins, Pin};
 use crate::ledger::{Shard, ShardKey};
 use crate::plan::Plan;
 use crate::record::{Record, RecordKey};
@@ -21,6 +22,13 @@ impl Node {
                 self.cx.ledger.forget(series, &packs, |_, pack| !self.storage.shelf().has(pack));
             }
         }
+    }
+
+    /// Cuts a node's pins into pages. An unpin that was a name's first order outranks no pin.
+    pub(super) fn refile_pins(&mut self, node: NodeId, pins: &OldPins) {
+        self.cx.write(Write::Delete(RecordKey::Shard(ShardKey::OldPins(node))));
+        let telling = pins.0.iter().filter(|&(_, &pin)| pin != Pin { revision: 1, keep: false });
+        self.cx.ledger.add_pins(node, telling.map(|(name, &pin)| (NameKey::of(name), pin)));
     }
 
     /// Files the parts of plans under their digests, given the records in the order of their keys.

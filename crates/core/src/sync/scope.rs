@@ -79,7 +79,7 @@ impl Scope {
             ShardKey::Packs(series) => self.around.contains(series.start.node),
             // Carriers need these to find any dataset, and a way to any node.
             ShardKey::Wants(node)
-            | ShardKey::Pins(node)
+            | ShardKey::PinPage(node, _)
             | ShardKey::Profile(node)
             | ShardKey::Throttles(node)
             | ShardKey::Troubles(node) => self.crossing.is_some() || self.around.contains(node),

@@ -260,8 +260,13 @@ pub fn send_facts(
     if !stock.is_empty() {
         send(SyncMessage::Stock(stock));
     }
-    // A contact that is cut between parcels must not leave tokens without their definition.
-    shards.sort_by_key(|(key, _)| !matches!(key, ShardKey::Header(_) | ShardKey::Part(..)));
+    // A contact that is cut between parcels must not leave tokens without their definition, nor a
+    // release without the pins that hold it back.
+    shards.sort_by_key(|(key, _)| match key {
+        ShardKey::Header(_) | ShardKey::Part(..) => 0,
+        ShardKey::Release(_) => 2,
+        _ => 1,
+    });
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));

@@ -56,7 +56,7 @@ pub enum Message {
     /// Which of these packs does the receiver lack?
     Offer(Vec<PackId>),
     /// The answer to the oldest unanswered offer, pack by pack.
-    Lacks(Vec<bool>),
+    Lacks(Vec<Holding>),
     /// Asks the receiver to fetch the pack, and with `custody` to take a copy token for it.
     Consign {
         manifest: Brief,
@@ -69,10 +69,13 @@ pub enum Message {
         /// Other nodes that are believed to have the pack.
         holders: Vec<NodeId>,
     },
-    /// Consigns a pack that the receiver is known to have, and so only asks it to take a token.
+    /// Consigns a pack whose manifest the receiver is known to have, with or without its bytes.
     Entrust {
         pack: PackId,
         cell: PackCell,
+        custody: bool,
+        repair: bool,
+        rank: u64,
         holders: Vec<NodeId>,
     },
     /// Ends a consignment.
@@ -80,6 +83,14 @@ pub enum Message {
         pack: PackId,
         outcome: Outcome,
     },
+}
+
+/// How much of a pack a node has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    Nothing,
+    Manifest,
+    Whole,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -168,6 +168,18 @@ impl Bench {
         true
     }
 
+    /// Links two nodes, and lets them talk but move no pack. Gives the length of each message of the first.
+    pub fn messages_of_a_meeting(&mut self, from: usize, to: usize) -> Vec<usize> {
+        self.link(from, to);
+        let mut lengths = Vec::new();
+        loop {
+            lengths.extend(self.lanes[&(from, to)].messages.front().map(Vec::len));
+            if !(self.deliver(from, to) | self.deliver(to, from)) {
+                return lengths;
+            }
+        }
+    }
+
     /// Tells whether there was a transfer to end.
     pub fn transfer(&mut self, from: usize, to: usize) -> bool {
         let lane = self.lanes.get_mut(&(from, to));

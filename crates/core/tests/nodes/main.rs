@@ -6,9 +6,11 @@
 mod bench;
 mod definitions;
 mod failures;
+mod manifests;
 mod names;
 mod orders;
 mod packs;
+mod pins;
 mod seals;
 mod urgency;
 

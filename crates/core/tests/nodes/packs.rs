@@ -173,7 +173,14 @@ fn a_node_that_is_entrusted_with_a_pack_takes_a_token_only_if_it_has_the_bytes()
     bench.link(0, 2);
     for (index, has_bytes) in [(1, true), (2, false)] {
         let (now, node) = (bench.now, &mut bench.hosts[index].node);
-        let entrust = Message::Entrust { pack, cell: cell.clone(), holders: Vec::new() };
+        let entrust = Message::Entrust {
+            pack,
+            cell: cell.clone(),
+            custody: true,
+            repair: false,
+            rank: 0,
+            holders: Vec::new(),
+        };
         node.handle(now, Event::Received(NodeId(0), entrust));
         let stored = node.poll(now).effects.into_iter().find_map(|effect| match effect {
             Effect::Send(_, Message::Receipt { outcome, .. }) => {

@@ -5,9 +5,10 @@ use std::fmt::Debug;
 
 use corvid_core::ids::{NameKey, NodeId, PlanId, RunId, StartId};
 use corvid_core::io::Lease;
-use corvid_core::ledger::cards::{Header, Part, Pins, Wants};
+use corvid_core::ledger::cards::{Header, Part, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
+use corvid_core::ledger::pins::{Pin, PinPage};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::Site;
 use corvid_core::ledger::task::{Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
@@ -165,7 +166,9 @@ fn terms() {
 fn cards() {
     is_lattice(header());
     is_lattice(vec(0..2u8, 0..3).prop_map(Part));
-    is_lattice(("[ab]", 0..3u32, any::<bool>()).prop_map(|(n, r, k)| Pins([(n, (r, k))].into())));
+    is_lattice(("[ab]", 0..3u32, any::<bool>()).prop_map(|(name, revision, keep)| {
+        PinPage([(NameKey::of(&name), Pin { revision, keep })].into())
+    }));
     let names = vec("[ab]".prop_map(|name| NameKey::of(&name)), 0..2);
     is_lattice((0..2u32, names).prop_map(|(revision, value)| Wants { revision, value }));
 }

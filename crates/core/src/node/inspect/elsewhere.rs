@@ -4,7 +4,7 @@
 
 use super::stage::standing_runs;
 use super::{Firmness, Inspector, Stage};
-use crate::ids::{NodeId, RunId, TaskId};
+use crate::ids::{NameKey, NodeId, RunId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,7 +66,7 @@ impl Inspector<'_> {
 
     /// The nodes that are asked to keep a copy.
     pub fn pinned_on(&self, name: &str) -> Vec<NodeId> {
-        let pin = |node| self.node.cx.ledger.pins(node)?.0.get(name);
-        self.fleet().ids().filter(|&node| pin(node).is_some_and(|&(_, keep)| keep)).collect()
+        let name = NameKey::of(name);
+        self.fleet().ids().filter(|&node| self.node.cx.ledger.is_pinned(node, name)).collect()
     }
 }

@@ -1,7 +1,6 @@
 //! Comparing the index of who asks for which names with the ledger.
 
 use super::Names;
-use crate::ids::NameKey;
 use crate::node::context::Context;
 use crate::recount::Outcome;
 
@@ -13,8 +12,7 @@ impl Names {
                 return Err(format!("has missed that {node:?} asks for {name:?}"));
             }
         }
-        let mut pins = cx.ledger.pins(cx.me).into_iter().flat_map(|pins| pins.names());
-        let missed = pins.find(|name| !self.requests.is_pinned(NameKey::of(name)));
-        missed.map_or(Ok(()), |name| Err(format!("has missed that {name} is pinned on it")))
+        let missed = cx.ledger.pins(cx.me).find(|&name| !self.requests.is_pinned(name));
+        missed.map_or(Ok(()), |name| Err(format!("has missed that {name:?} is pinned on it")))
     }
 }

@@ -3,6 +3,7 @@
 mod departed;
 mod invariants;
 mod lookup;
+mod pins;
 mod revival;
 mod rolls;
 mod seals;

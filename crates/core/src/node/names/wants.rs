@@ -11,21 +11,17 @@ use smallvec::SmallVec;
 use self::missing::{Missing, Reader};
 use super::Names;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
-use crate::io::Refusal;
-use crate::ledger::cards::{Pins, Wants, next_revision};
+use crate::ledger::cards::{Wants, next_revision};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
 use crate::node::plans::Plans;
 use crate::node::storage::Place;
 use crate::node::work::Work;
-use crate::plan::check_name;
 use crate::time::{HOUR, Millis};
 
 /// The most names that a node asks for at once: 6 kB to gossip. Each brings a whole pack.
 const WANTS: usize = 512;
-/// The most names that may be pinned on one node.
-const PINS: usize = 100_000;
 pub const REQUEST_LIFE: Millis = 24 * HOUR;
 /// When there are too many names to ask for at once, each share is asked for this many beats.
 const TURN_BEATS: u64 = 90;
@@ -158,28 +154,14 @@ impl NamesMut<'_> {
         *until = (self.cx.now + life).max(*until);
     }
 
-    pub fn pin(&mut self, node: NodeId, names: Vec<String>, keep: bool) -> Result<(), Refusal> {
-        if !self.cx.fleet.contains(node) {
-            return Err(Refusal::Invalid(format!("the fleet has no node number {}", node.0)));
+    /// One of this node's own pages has changed.
+    pub fn pins_changed(&mut self, page: u32) {
+        for name in self.cx.ledger.pin_page(self.cx.me, page) {
+            match self.cx.ledger.is_pinned(self.cx.me, name) {
+                true => self.names.requests.pinned.insert(name),
+                false => self.names.requests.pinned.remove(&name),
+            };
         }
-        let known = self.cx.ledger.pins(node).map(|pins| &pins.0);
-        if known.map_or(0, BTreeMap::len) + names.len() > PINS && keep {
-            return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
-        }
-        let mut pins = Pins::default();
-        for name in names {
-            check_name(&name)?;
-            let revision =
-                known.and_then(|known| known.get(&name)).map_or(0, |(revision, _)| *revision);
-            pins.0.insert(name, (revision.saturating_add(1), keep));
-        }
-        self.cx.ledger.add(ShardKey::Pins(node), Shard::Pins(Shared::new(pins)));
-        Ok(())
-    }
-
-    pub fn pins_changed(&mut self) {
-        let names = self.cx.ledger.pins(self.cx.me).into_iter().flat_map(|pins| pins.names());
-        self.names.requests.pinned = names.map(NameKey::of).collect();
         self.names.requests.stale = true;
     }
 

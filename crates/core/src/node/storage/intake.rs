@@ -12,7 +12,7 @@ use crate::node::signals::Signal;
 use crate::pack::{Lineage, Manifest, SharedManifest};
 use crate::record::{Record, RecordKey};
 use crate::time::Millis;
-use crate::wire::{Message, Outcome};
+use crate::wire::{Holding, Message, Outcome};
 
 /// A pack that has room set aside, and of which a part may be stored.
 #[derive(Debug)]
@@ -51,8 +51,22 @@ pub struct Source {
 
 impl StorageMut<'_> {
     pub fn answer_offer(&mut self, peer: NodeId, packs: &[PackId]) {
-        let lacks = packs.iter().map(|&pack| !self.storage.shelf.has(pack)).collect();
-        self.cx.send(peer, Message::Lacks(lacks));
+        let holding = |pack| match self.storage.shelf.has(pack) {
+            true => Holding::Whole,
+            false if self.storage.incoming.contains_key(&pack) => Holding::Manifest,
+            false => Holding::Nothing,
+        };
+        self.cx.send(peer, Message::Lacks(packs.iter().copied().map(holding).collect()));
+    }
+
+    /// Takes up a consignment that came without its manifest.
+    pub fn entrusted(&mut self, source: Source, pack: PackId, cell: PackCell) {
+        let begun = || Some(self.storage.incoming.get(&pack)?.manifest.clone());
+        match self.storage.shelf.get(pack).map(|stored| stored.manifest.clone()).or_else(begun) {
+            Some(manifest) => self.consigned(source, manifest, cell),
+            // It has been deleted since, and the peer will ask about it again.
+            None => self.cx.send(source.peer, Message::Receipt { pack, outcome: Outcome::NotNow }),
+        }
     }
 
     pub fn consigned(&mut self, source: Source, manifest: SharedManifest, cell: PackCell) {

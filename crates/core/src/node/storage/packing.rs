@@ -10,7 +10,7 @@ use crate::node::access::StorageMut;
 use crate::node::names::EarlierBytes;
 use crate::node::plans::check_priority;
 use crate::node::signals::Signal;
-use crate::pack::{Blob, Item, Label, Manifest, Origin};
+use crate::pack::{Blob, Item, LISTED_BYTES, Label, Manifest, Origin};
 use crate::plan::check_name;
 use crate::policy;
 use crate::policy::Usage;
@@ -18,8 +18,6 @@ use crate::record::Record;
 use crate::time::Millis;
 
 pub const PACK_ITEMS: usize = 512;
-/// A manifest travels in one message, ahead of which nothing can pass, and lists each result's inputs.
-const PACK_INPUTS: usize = 8_192;
 
 #[derive(Debug, Default)]
 pub struct Packing {
@@ -114,10 +112,10 @@ impl StorageMut<'_> {
             true => Stream::Results { to: label.to.clone(), grade },
             false => Stream::Raw { priority: label.priority },
         };
-        let inputs = |item: &Item| item.lineage().map_or(0, |lineage| lineage.inputs.len());
-        // No result has enough for the others' to matter, unless it has more than its share.
-        let is_wide = inputs(&item) > PACK_INPUTS / PACK_ITEMS;
-        if size >= limit || inputs(&item) >= PACK_INPUTS {
+        let listed = item.listed_bytes();
+        // The others' lines cannot fill the manifest, unless some have more than their share.
+        let is_wide = listed > LISTED_BYTES / PACK_ITEMS;
+        if size >= limit || listed >= LISTED_BYTES {
             self.close_pack(&stream);
         }
         let pack = self.open_pack(&stream, &label);
@@ -127,7 +125,7 @@ impl StorageMut<'_> {
         Arc::make_mut(&mut stored.manifest).label.hasten(&label);
         let full = stored.usage.bytes >= limit
             || index + 1 == PACK_ITEMS
-            || is_wide && stored.manifest.items.iter().map(inputs).sum::<usize>() >= PACK_INPUTS;
+            || is_wide && stored.manifest.listed_bytes() >= LISTED_BYTES;
         let urgent = label.is_urgent_raw() && !self.transport.peers().is_empty();
 
         self.cx.write(Write::Append { pack, offset, bytes, blob });

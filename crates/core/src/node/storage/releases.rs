@@ -267,8 +267,7 @@ impl StorageMut<'_> {
             return None;
         }
         let nodes = self.cx.fleet.ids().filter(|&node| !self.cx.is_retired(node));
-        let pins = nodes.filter_map(|node| self.cx.ledger.pins(node));
-        Some(pins.flat_map(|pins| pins.names()).map(NameKey::of).collect())
+        Some(nodes.flat_map(|node| self.cx.ledger.pins(node)).collect())
     }
 
     /// Raw data must first have drained off the rovers. The two tokens then stay with the pack

@@ -16,7 +16,7 @@ use crate::pack::{Item, Label, Lineage, Manifest};
 use crate::plan::DEFAULT_PRIORITY;
 use crate::policy::{Cargo, Carry, Links, Stake, View};
 use crate::time::Millis;
-use crate::wire::{Brief, Message, Outcome};
+use crate::wire::{Brief, Holding, Message, Outcome};
 
 /// No other peer has room for a second copy that has not been made in this share of the `silence`.
 const ONE_COPY_SHARE: u64 = 24;
@@ -330,16 +330,18 @@ impl TransportMut<'_> {
             ) else {
                 continue;
             };
-            let (manifest, cell) = (Brief::of(stored.manifest.clone()), PackCell::clone(cell));
-            peer.courier.window.send(pack, stored.usage.bytes, rank, self.cx.now);
+            let (cell, has_manifest) = (PackCell::clone(cell), peer.courier.has_manifest(pack));
+            let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
+            peer.courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
             let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
-            if peer.courier.known_to_have(pack) {
-                self.cx.send(to, Message::Entrust { pack, cell, holders });
-                continue;
-            }
             let repair = self.goes_before_results(to, stored, &cell);
-            self.cx.send(to, Message::Consign { manifest, cell, custody, repair, rank, holders });
+            let manifest = Brief::of(stored.manifest.clone());
+            let message = match has_manifest {
+                true => Message::Entrust { pack, cell, custody, repair, rank, holders },
+                false => Message::Consign { manifest, cell, custody, repair, rank, holders },
+            };
+            self.cx.send(to, message);
         }
     }
 
@@ -385,9 +387,10 @@ impl TransportMut<'_> {
                 .any(|&node| cell.awaited_by(node))
     }
 
-    pub fn offer_answered(&mut self, from: NodeId, lacks: &[bool]) {
+    pub fn offer_answered(&mut self, from: NodeId, holdings: &[Holding]) {
         let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&from) else { return };
-        for (pack, &lacks) in courier.answered(lacks).into_iter().zip(lacks) {
+        for (pack, &holding) in courier.answered(holdings).into_iter().zip(holdings) {
+            let lacks = holding != Holding::Whole;
             if lacks && self.storage.custody().popular.contains(&pack) {
                 courier.consider(pack);
             }

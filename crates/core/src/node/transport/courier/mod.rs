@@ -17,7 +17,7 @@ pub use self::lore::LinkLore;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
-use crate::wire::Outcome;
+use crate::wire::{Holding, Outcome};
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
@@ -59,6 +59,8 @@ pub struct Courier {
 enum Stock {
     Asked,
     Lacks,
+    /// It has the manifest, and perhaps some of the bytes.
+    Begun,
     Has,
     /// It has the pack, and has been asked to take a token if that was wanted.
     Receipted,
@@ -83,7 +85,11 @@ impl Courier {
     }
 
     pub fn known_to_lack(&self, pack: PackId) -> bool {
-        self.stock.get(&pack) == Some(&Stock::Lacks)
+        matches!(self.stock.get(&pack), Some(Stock::Lacks | Stock::Begun))
+    }
+
+    pub fn has_manifest(&self, pack: PackId) -> bool {
+        self.known_to_have(pack) || self.stock.get(&pack) == Some(&Stock::Begun)
     }
 
     pub fn has_declined(&self, pack: PackId) -> bool {
@@ -96,7 +102,7 @@ impl Courier {
 
     /// Whether the pack is neither on its way, nor asked about, nor done with for now.
     pub fn is_open(&self, pack: PackId) -> bool {
-        matches!(self.stock.get(&pack), None | Some(Stock::Lacks | Stock::Has))
+        matches!(self.stock.get(&pack), None | Some(Stock::Lacks | Stock::Begun | Stock::Has))
             && self.window.since(pack).is_none()
     }
 
@@ -210,10 +216,15 @@ impl Courier {
     }
 
     /// Gives the packs that were asked about.
-    pub fn answered(&mut self, lacks: &[bool]) -> Vec<PackId> {
+    pub fn answered(&mut self, holdings: &[Holding]) -> Vec<PackId> {
         let (_, packs) = self.offers.pop_front().unwrap_or_default();
-        for (&(pack, rank), &lacks) in packs.iter().zip(lacks) {
-            self.stock.insert(pack, if lacks { Stock::Lacks } else { Stock::Has });
+        for (&(pack, rank), holding) in packs.iter().zip(holdings) {
+            let stock = match holding {
+                Holding::Nothing => Stock::Lacks,
+                Holding::Manifest => Stock::Begun,
+                Holding::Whole => Stock::Has,
+            };
+            self.stock.insert(pack, stock);
             self.queue.insert((rank, pack));
         }
         packs.into_iter().map(|(pack, _)| pack).collect()
@@ -265,7 +276,7 @@ mod tests {
             courier.retry_declined(now);
             if courier.is_open(pack) {
                 tries += 1;
-                courier.window.send(pack, 1, 0, now);
+                courier.window.send(pack, 1, 0, 0, now);
                 courier.receipted(NodeId(1), pack, &Outcome::NotNow, now);
             }
         }

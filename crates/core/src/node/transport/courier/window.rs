@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::ids::PackId;
+use crate::pack::LISTED_BYTES;
 use crate::time::{Millis, SECOND};
 
 /// The link is given this much to do ahead, or twice the quickest receipt's time if that is more.
@@ -35,6 +36,8 @@ pub struct Window {
 #[derive(Clone, Copy, Debug)]
 struct Flight {
     bytes: u64,
+    /// Of its manifest, if that was sent.
+    listed: usize,
     rank: u64,
     since: Millis,
 }
@@ -87,27 +90,33 @@ impl Window {
     /// and neither does the largest, so that the link never idles while a receipt travels.
     pub fn admits(&self, rank: u64) -> bool {
         let lead_time = LEAD_TIME.max(2 * self.quickest_receipt.unwrap_or(0));
-        let (window, packs) = match self.is_far {
-            true => (FAR_BYTES, FAR_PACKS),
-            false => (self.bytes_per_s().saturating_mul(lead_time) / SECOND, MOST_PACKS),
+        let (window, packs, most_listed) = match self.is_far {
+            true => (FAR_BYTES, FAR_PACKS, usize::MAX),
+            false => {
+                (self.bytes_per_s().saturating_mul(lead_time) / SECOND, MOST_PACKS, LISTED_BYTES)
+            }
         };
-        let (mut count, mut sum, mut largest) = (0, 0, 0);
+        let (mut count, mut sum, mut largest, mut listed) = (0, 0, 0, 0);
         for flight in self.flights.values().filter(|flight| flight.rank <= rank) {
             (count, sum, largest) = (count + 1, sum + flight.bytes, flight.bytes.max(largest));
+            listed += flight.listed;
         }
-        count < packs && self.flights.len() < 4 * packs && sum - largest < window.max(LEAST_BYTES)
+        count < packs
+            && self.flights.len() < 4 * packs
+            && sum - largest < window.max(LEAST_BYTES)
+            && listed < most_listed
     }
 
-    pub fn send(&mut self, pack: PackId, bytes: u64, rank: u64, now: Millis) {
+    pub fn send(&mut self, pack: PackId, bytes: u64, listed: usize, rank: u64, now: Millis) {
         if self.flights.is_empty() {
             self.busy_since = now;
         }
-        self.flights.insert(pack, Flight { bytes, rank, since: now });
+        self.flights.insert(pack, Flight { bytes, listed, rank, since: now });
     }
 
     /// Ends a consignment, and gives its bytes. They `crossed` unless the peer refused or had them.
     pub fn end(&mut self, pack: PackId, crossed: bool, now: Millis) -> Option<u64> {
-        let Flight { bytes, rank, since } = self.flights.remove(&pack)?;
+        let Flight { bytes, rank, since, .. } = self.flights.remove(&pack)?;
         if !crossed {
             return Some(bytes);
         }
@@ -139,9 +148,9 @@ mod tests {
     #[test]
     fn a_full_window_admits_only_a_pack_that_overtakes() {
         let mut window = Window::expecting(MB / 4);
-        window.send(pack(0), 2000 * MB, 5, 0);
+        window.send(pack(0), 2000 * MB, 0, 5, 0);
         assert!(window.admits(5));
-        window.send(pack(1), 32 * MB, 5, 0);
+        window.send(pack(1), 32 * MB, 0, 5, 0);
         assert!(!window.admits(5) && !window.admits(6) && window.admits(4));
     }
 
@@ -150,7 +159,7 @@ mod tests {
         let mut window = Window::expecting(5 * MB);
         for seq in 0..8 {
             let now = u64::from(seq) * 32 * SECOND;
-            window.send(pack(seq), 8 * MB, 0, now);
+            window.send(pack(seq), 8 * MB, 0, 0, now);
             window.end(pack(seq), true, now + 32 * SECOND);
         }
         let rate = window.measured_bytes_per_s().unwrap();

@@ -1,0 +1,109 @@
+//! The datasets that each node is asked to keep.
+//!
+//! A node's pins are cut into numbered pages, so that no message and no later order carries them
+//! all. Writers that are apart may file one name on two pages. Its latest order holds, on whichever.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::runs::{Lattice, Shared};
+use super::{Ledger, Shard, ShardKey};
+use crate::ids::{NameKey, NodeId};
+
+/// A writer begins a new page after this many names.
+const PAGE_NAMES: usize = 1024;
+
+/// The last order for a name. Of two with one revision, the one that keeps the data holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pin {
+    pub revision: u32,
+    pub keep: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PinPage(pub BTreeMap<NameKey, Pin>);
+
+impl Lattice for PinPage {
+    fn join(&mut self, other: &Self) {
+        for (&name, &theirs) in &other.0 {
+            let mine = self.0.entry(name).or_default();
+            *mine = theirs.max(*mine);
+        }
+    }
+}
+
+impl PinPage {
+    pub fn most_bytes(&self) -> usize {
+        self.0.len() * size_of::<(NameKey, Pin)>()
+    }
+}
+
+/// All of a node's pins, as disk formats up to 1.4 filed them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OldPins(pub BTreeMap<String, Pin>);
+
+/// What one node's pages say together.
+#[derive(Debug, Default)]
+pub(super) struct Book {
+    /// Each name's last order, and the page that has it.
+    names: FxHashMap<NameKey, (Pin, u32)>,
+    /// The highest page, and how many names it has.
+    last_page: (u32, usize),
+}
+
+impl Book {
+    pub(super) fn read(&mut self, number: u32, page: &PinPage) {
+        self.last_page = self.last_page.max((number, page.0.len()));
+        for (&name, &pin) in &page.0 {
+            let known = self.names.entry(name).or_insert((pin, number));
+            *known = (pin, number).max(*known);
+        }
+    }
+}
+
+impl Ledger {
+    pub fn pin(&self, node: NodeId, name: NameKey) -> Option<Pin> {
+        Some(self.pins.get(&node)?.names.get(&name)?.0)
+    }
+
+    pub fn is_pinned(&self, node: NodeId, name: NameKey) -> bool {
+        self.pin(node, name).is_some_and(|pin| pin.keep)
+    }
+
+    /// The names that are pinned on the node, in no particular order.
+    pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
+        let names = self.pins.get(&node).into_iter().flat_map(|book| &book.names);
+        names.filter(|(_, (pin, _))| pin.keep).map(|(&name, _)| name)
+    }
+
+    /// The names that have an order on this page.
+    pub fn pin_page(&self, node: NodeId, number: u32) -> impl Iterator<Item = NameKey> {
+        let page = match self.unfolded(ShardKey::PinPage(node, number)) {
+            Some(Shard::PinPage(page)) => Some(page),
+            _ => None,
+        };
+        page.into_iter().flat_map(|page| page.0.keys().copied())
+    }
+
+    /// Files each order on the page that has its name, or else on the last.
+    pub fn add_pins(&mut self, node: NodeId, pins: impl IntoIterator<Item = (NameKey, Pin)>) {
+        let book = self.pins.entry(node).or_default();
+        let (mut last, mut length) = book.last_page;
+        let mut pages = BTreeMap::<u32, PinPage>::new();
+        for (name, pin) in pins {
+            let number = book.names.get(&name).map(|&(_, number)| number).unwrap_or_else(|| {
+                if length >= PAGE_NAMES {
+                    (last, length) = (last.saturating_add(1), 0);
+                }
+                length += 1;
+                last
+            });
+            pages.entry(number).or_default().0.insert(name, pin);
+        }
+        for (number, page) in pages {
+            self.add(ShardKey::PinPage(node, number), Shard::PinPage(Shared::new(page)));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Taking orders to pin and unpin.
+
+use crate::ids::{NameKey, NodeId};
+use crate::io::Refusal;
+use crate::ledger::cards::dated_revision;
+use crate::ledger::pins::Pin;
+use crate::node::access::NamesMut;
+use crate::plan::check_name;
+
+/// The most names that may be pinned on one node.
+const PINS: usize = 100_000;
+/// An unpin is recorded also for names that have no pin here, since one may be on its way. A range
+/// that covers more such names than this is a sweep, and would cost every link minutes.
+const UNHEARD_PINS: usize = 1_000;
+
+impl NamesMut<'_> {
+    pub fn pin(&mut self, node: NodeId, names: Vec<String>, keep: bool) -> Result<(), Refusal> {
+        if !self.cx.fleet.contains(node) {
+            return Err(Refusal::Invalid(format!("the fleet has no node number {}", node.0)));
+        }
+        names.iter().try_for_each(|name| check_name(name))?;
+        let mut names: Vec<_> = names.iter().map(|name| NameKey::of(name)).collect();
+        names.sort_unstable();
+        names.dedup();
+        let (ledger, now) = (&self.cx.ledger, self.cx.mission_time());
+        let unpinned = names.iter().filter(|&&name| !ledger.is_pinned(node, name)).count();
+        if keep && unpinned > 0 && ledger.pins(node).count() + unpinned > PINS {
+            return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
+        }
+        if !keep && unpinned > UNHEARD_PINS {
+            names.retain(|&name| ledger.is_pinned(node, name));
+        }
+        let order = |name| {
+            let known = ledger.pin(node, name).map(|pin| pin.revision);
+            (name, Pin { revision: dated_revision(known, now), keep })
+        };
+        let orders: Vec<_> = names.into_iter().map(order).collect();
+        self.cx.ledger.add_pins(node, orders);
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Which of several orders for a name holds, and what pins cost a link.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use corvid_core::ids::{Hash, NodeId};
+use corvid_core::io::Command;
+use corvid_core::record::Record;
+use corvid_core::time::MINUTE;
+
+use crate::bench::{Bench, NODES};
+
+const ON: NodeId = NodeId(5);
+
+fn names(numbers: Range<u32>) -> Vec<String> {
+    numbers.map(|number| format!("tiles/{}", Hash::of(&number.to_le_bytes()))).collect()
+}
+
+/// Tells whether the order was taken.
+fn order(bench: &mut Bench, at: usize, numbers: Range<u32>, keep: bool) -> bool {
+    bench.wait(MINUTE);
+    bench.command(at, Command::Pin { node: ON, names: names(numbers), keep }).is_ok()
+}
+
+/// What every node says of the first name, once all have met.
+fn is_pinned_in_the_end(bench: &mut Bench) -> [bool; NODES] {
+    bench.link_all();
+    bench.wait(MINUTE);
+    bench.drain();
+    let name = &names(0..1)[0];
+    std::array::from_fn(|node| bench.hosts[node].node.inspect(0).pinned_on(name) == [ON])
+}
+
+#[test]
+fn a_pin_on_a_restored_disk_outranks_the_orders_that_the_disk_forgot() {
+    let mut bench = Bench::new();
+    let backup = bench.hosts[5].disk.clone();
+    assert!(order(&mut bench, 5, 0..1, true) && order(&mut bench, 5, 0..1, false));
+    assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+    bench.restart(5, backup);
+    assert!(order(&mut bench, 5, 0..1, true));
+    assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
+}
+
+#[test]
+fn an_unpin_outranks_an_earlier_pin_that_its_node_had_not_heard_of() {
+    let mut bench = Bench::new();
+    assert!(order(&mut bench, 0, 0..3_000, true) && order(&mut bench, 1, 0..1, false));
+    assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+}
+
+#[test]
+fn only_names_that_are_pinned_count_towards_the_limit() {
+    let mut bench = Bench::new();
+    assert!(order(&mut bench, 0, 0..100_000, true) && order(&mut bench, 0, 0..10, true));
+    assert!(!order(&mut bench, 0, 100_000..100_001, true));
+    assert!(order(&mut bench, 0, 0..50_000, false));
+    assert!(order(&mut bench, 0, 100_000..150_000, true));
+    assert!(!order(&mut bench, 0, 0..1, true));
+}
+
+#[test]
+fn a_wide_unpin_leaves_nothing_of_names_that_were_never_pinned() {
+    let mut bench = Bench::new();
+    assert!(order(&mut bench, 0, 0..1, true) && order(&mut bench, 0, 0..100_000, false));
+    let bytes = bench.messages_of_a_meeting(0, 5).iter().sum::<usize>();
+    assert!(bytes < 10_000, "{bytes}");
+    assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+}
+
+#[test]
+fn many_pins_travel_in_short_messages_and_one_more_travels_without_them() {
+    let mut bench = Bench::new();
+    assert!(order(&mut bench, 0, 0..90_000, true));
+    let longest = bench.messages_of_a_meeting(0, 5).into_iter().max().unwrap();
+    assert!(longest < 200_000, "{longest}");
+    bench.cut(0, 5);
+    assert!(order(&mut bench, 0, 90_000..90_001, true));
+    let bytes = bench.messages_of_a_meeting(0, 5).iter().sum::<usize>();
+    assert!(bytes < 40_000, "{bytes}");
+    assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
+}
+
+#[test]
+fn the_pins_of_format_1_4_are_kept_however_many_names_were_unpinned() {
+    let mut bench = Bench::new();
+    let order = |(name, number)| (name, (1u32, number == 0));
+    let old: BTreeMap<_, _> = names(0..100_000).into_iter().zip(0..).map(order).collect();
+    // The variants `Record::Shard`, `ShardKey::Pins` and `Shard::Pins`, as that format wrote them.
+    let record: Record =
+        postcard::from_bytes(&postcard::to_stdvec(&(3u8, 5u8, ON, 5u8, old)).unwrap()).unwrap();
+    bench.restart(0, [(record.key(), record.clone())].into());
+    assert!(!bench.hosts[0].disk.contains_key(&record.key()));
+    bench.restart(0, bench.hosts[0].disk.clone());
+    assert!(bench.messages_of_a_meeting(0, 5).iter().sum::<usize>() < 10_000);
+    assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
+}

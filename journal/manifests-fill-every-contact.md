@@ -1,0 +1,27 @@
+# manifests-fill-every-contact
+
+**Found by** a tester that is a model (custody), on real nodes at a728b13.
+
+**How it showed.** A backlog of 35,000 datasets of 200 bytes with two attributes each was never saved over contacts of 90 s at
+250 kbit/s. Each contact carried the same 2.7 MB of manifests, and no data. On a steady link a `cancel` waited 424 s behind them.
+
+**Cause.** The courier's window counted only the packs' bytes, so it queued 64 manifests at once, in the one queue that the
+transfers' headers and the token pushes also use. The next contact sent them all again, though the receiver had stored them.
+
+**Fix.** Three parts, on one measure (`Item::listed_bytes`):
+- The window admits no further pack while 128 kB of manifests are on their way. Far links are exempt, as they have time for only one window.
+- A pack is closed once its manifest reaches that size. This replaces the rule that counted only results' inputs, and so missed
+  attributes: 512 items with full attributes made 1 MB.
+- The answer to an offer says whether the receiver has the manifest already, and `Entrust` then resumes the pack without it.
+
+In the test, the first meeting queued 2.2 MB ahead of the first byte of data, and now queues under 250 kB.
+
+**The option that lost.** Letting headers and tokens overtake manifests. The messages of a session share a compression context, and a
+consignment carries a pack's cell, so they must arrive in order. With the queue at a few seconds, there is little left to gain.
+
+**What is left.** One result's list of inputs is never cut. With 200,000 inputs it is 6.4 MB, or 205 s at 250 kbit/s.
+
+**Tests.** crates/core/tests/nodes/manifests.rs.
+
+**Cost.** A link has at most about 128 kB of manifests for each round trip of a receipt, which is some 2,000 small results.
+Items with large attributes make more packs. `Lacks` and `Entrust` changed, in wire version 5.
