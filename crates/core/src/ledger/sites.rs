@@ -59,6 +59,7 @@ pub struct Sites {
     named: Option<Site>,
     /// The highest, for as long as it is above the site.
     bid: Option<Site>,
+    stranded: bool,
 }
 
 /// Up to disk format 1.3 this was an `Option`, which encodes as the first two variants do.
@@ -67,13 +68,16 @@ enum Encoded {
     None,
     One(Site),
     Both(Site, Site),
+    Stranded([Option<Site>; 2]),
 }
 
 impl Sites {
+    pub const STRANDED: Self = Self { named: None, bid: None, stranded: true };
+
     pub fn of(site: Site) -> Self {
         match site.is_bid() {
-            true => Self { named: None, bid: Some(site) },
-            false => Self { named: Some(site), bid: None },
+            true => Self { bid: Some(site), ..Self::default() },
+            false => Self { named: Some(site), ..Self::default() },
         }
     }
 
@@ -89,7 +93,13 @@ impl Sites {
 
     /// Whether the lead input is known to exist.
     pub fn is_sure(self) -> bool {
-        self.named.is_some_and(Site::is_sure)
+        self.stranded || self.named.is_some_and(Site::is_sure)
+    }
+
+    /// Whether the lead input lies with nodes that cannot run the task. Any node that can may then
+    /// claim it, and fetch the input.
+    pub fn is_stranded(self) -> bool {
+        self.stranded
     }
 
     /// The node that has said that it has the lead input.
@@ -100,6 +110,7 @@ impl Sites {
 
 impl Lattice for Sites {
     fn join(&mut self, other: &Self) {
+        self.stranded |= other.stranded;
         self.named = self.named.max(other.named);
         self.bid = self.bid.max(other.bid).filter(|&bid| Some(bid) > self.named);
     }
@@ -115,13 +126,19 @@ impl From<Encoded> for Sites {
                 sites.join(&Self::of(bid));
                 sites
             }
+            Encoded::Stranded(both) => {
+                let mut sites = Self::STRANDED;
+                both.into_iter().flatten().for_each(|site| sites.join(&Self::of(site)));
+                sites
+            }
         }
     }
 }
 
 impl From<Sites> for Encoded {
-    fn from(Sites { named, bid }: Sites) -> Self {
+    fn from(Sites { named, bid, stranded }: Sites) -> Self {
         match (named, bid) {
+            _ if stranded => Self::Stranded([named, bid]),
             (Some(named), Some(bid)) => Self::Both(named, bid),
             (named, bid) => named.or(bid).map_or(Self::None, Self::One),
         }

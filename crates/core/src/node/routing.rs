@@ -155,6 +155,7 @@ impl Node {
         self.plans_mut().note_orders(plan, tasks.clone());
         self.names_mut().ask_for_new_results(plan, tasks.clone());
         self.plans_mut().review_bids(plan, tasks.clone());
+        self.plans_mut().note_stranded(plan, tasks.clone());
         self.work_mut().weigh_failures(plan, tasks.clone());
         self.work_mut().review_duties(plan, tasks);
     }

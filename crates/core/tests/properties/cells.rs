@@ -10,7 +10,7 @@ use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::pins::{Pin, PinPage};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
-use corvid_core::ledger::sites::Site;
+use corvid_core::ledger::sites::{Site, Sites};
 use corvid_core::ledger::task::{Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use proptest::collection::vec;
@@ -98,6 +98,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         3 => (token(), lease())
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),
+        1 => Just(TaskCell { sites: Sites::STRANDED, ..none() }),
         4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: [(a, b)].into(), mismatches, ..none() }),

@@ -2,6 +2,7 @@
 
 mod basins;
 mod cases;
+mod claims;
 mod collapse;
 mod decrees;
 mod draining;

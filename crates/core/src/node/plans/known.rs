@@ -47,6 +47,8 @@ pub struct Known {
     pub shares_lanes: bool,
     /// Some of its tasks have no inputs, or can run on only some nodes, which may lack them.
     is_claimable_bare: bool,
+    /// The batches with a task that is claimed without its lead input, which is void or stranded.
+    pub bare_batches: BTreeSet<u32>,
 }
 
 /// For each task of a batch, how many of its inputs are here, and whether the lead is.
@@ -122,6 +124,7 @@ impl Known {
             round_deadlines: deadlines.len() > EXACT_DEADLINES,
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
+            bare_batches: BTreeSet::new(),
             judged: None,
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
@@ -197,7 +200,19 @@ impl Known {
     pub fn runnable_batches(&self) -> impl Iterator<Item = u32> {
         let inputless = self.is_claimable_bare;
         let has_lead = |number| self.presence.get(number).is_some_and(|batch| batch.leads > 0);
-        self.open_batches.iter().filter(move |number| inputless || has_lead(number)).copied()
+        let is_bare = move |number| inputless || self.bare_batches.contains(number);
+        self.open_batches.iter().filter(move |number| is_bare(number) || has_lead(number)).copied()
+    }
+
+    /// The name of a task's lead input or, if that is void, of its first that is not.
+    pub fn real_lead(&self, index: u32) -> Option<String> {
+        let block = self.plan.block(index);
+        let mut positions = (0..block.input_count).filter(|&it| !self.is_void(index, it));
+        let first = positions.next()?;
+        Some(
+            self.plan
+                .input(index, if self.is_void(index, block.lead) { first } else { block.lead }),
+        )
     }
 
     pub fn is_void(&self, index: u32, position: u32) -> bool {
@@ -216,7 +231,11 @@ impl Known {
         if counted {
             self.count_input(tasks.clone(), position, false);
         }
-        let all = self.plan.block(tasks.start).input_count as usize;
+        let block = self.plan.block(tasks.start);
+        if position == block.lead {
+            self.bare_batches.extend(tasks.start / BATCH_TASKS..tasks.end.div_ceil(BATCH_TASKS));
+        }
+        let all = block.input_count as usize;
         let emptied = |&index: &u32| {
             let voids = self.voids.entry(index).or_default();
             voids.insert(position) && voids.len() == all

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crate::ids::{PlanId, TaskId};
 use crate::ledger::runs::{Shared, ranges_of};
+use crate::ledger::shard::BATCH_TASKS;
 use crate::ledger::sites::Site;
 use crate::ledger::task::{TaskCell, Token};
 use crate::node::access::PlansMut;
@@ -16,6 +17,15 @@ use crate::node::storage::Place;
 const GUESSED_TASKS: u32 = 512;
 
 impl PlansMut<'_> {
+    /// Has claims looked for among those of these tasks that are stranded.
+    pub fn note_stranded(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let cells = self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| cell.sites.is_stranded());
+        for (tasks, _) in cells {
+            let known = self.plans.directory.get_mut(&plan);
+            known.into_iter().for_each(|it| _ = it.bare_batches.insert(tasks.start / BATCH_TASKS));
+        }
+    }
+
     /// Says that a raw lead input is here, though neither this node nor its maker may know the
     /// tasks' tokens. That fact alone brings their plan into this node's scope.
     pub(super) fn announce_from_afar(&mut self, id: PlanId, tasks: Range<u32>, input: Place) {

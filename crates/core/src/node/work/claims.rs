@@ -7,6 +7,7 @@ use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::{Lease, Notice};
 use crate::ledger::BatchId;
 use crate::ledger::runs::ranges_of;
+use crate::ledger::sites::Sites;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::plans::{Inputs, Known, LOT_TASKS};
@@ -54,12 +55,15 @@ impl WorkMut<'_> {
         let undone =
             overdue.iter().filter(|it| it.cell.worth_claiming(it.block.verify, self.cx.attempts()));
         let (orphans, found): (Vec<_>, Vec<_>) = undone.flat_map(|it| self.orphans(it)).unzip();
-        let unfit: Vec<_> = overdue.iter().flat_map(|it| self.unfit(it)).collect();
+        let stranded: Vec<_> = overdue.iter().flat_map(|it| self.stranded(it)).collect();
         // A lease on a clock that was never heard of is timed from now.
         untimed.dedup();
         untimed.into_iter().for_each(|clock| self.cx.clocks.notice(clock, self.cx.now));
         // No node that could run these may ever get their lead input, unless it hears that there is one.
-        unfit.into_iter().for_each(|(plan, tasks)| _ = self.cx.announce_site(plan, tasks, true));
+        let fact = TaskCell { sites: Sites::STRANDED, ..TaskCell::default() };
+        stranded
+            .into_iter()
+            .for_each(|(plan, tasks)| self.cx.ledger.add_to_tasks(plan, tasks, fact.clone()));
         if orphans.is_empty() {
             return;
         }
@@ -140,7 +144,9 @@ impl WorkMut<'_> {
         let demand = block.demand(&self.cx.fleet);
         // A wide task is claimed as one that takes a single slot for longer.
         let runtime = self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
+        // The keepers of a stranded input are no heirs, so any node may be.
         let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
+        let heirs = heirs.or(cell.sites.is_stranded().then_some([None; 2]));
         let claimable = self.claimable(known, overdue.tasks.clone(), block, cell).into_iter();
         let by_keepers = claimable.flat_map(move |(tasks, inputs)| {
             let parts = self.by_keepers(plan, tasks).into_iter();
@@ -165,13 +171,31 @@ impl WorkMut<'_> {
         })
     }
 
-    /// The parts whose lead input is here, unknown to others, but whose needs this node does not meet.
-    fn unfit(&self, overdue: &Overdue<'_>) -> impl Iterator<Item = PlanTasks> {
-        let Overdue { plan, known, block, cell, .. } = *overdue;
-        let is_unfit = block.demand(&self.cx.fleet).rules_out(self.cx.me) && !cell.sites.is_sure();
-        let parts = is_unfit.then(|| known.by_inputs(overdue.tasks.clone(), block));
-        let led = parts.into_iter().flatten().filter(|(_, inputs)| *inputs != Inputs::NoLead);
-        led.map(move |(tasks, _)| (plan, tasks))
+    /// The parts whose lead input is here, unknown to others, but that this node cannot run.
+    fn stranded(&self, overdue: &Overdue<'_>) -> Vec<PlanTasks> {
+        let Overdue { plan, known, block, cell, holder, span, .. } = *overdue;
+        let demand = block.demand(&self.cx.fleet);
+        let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
+        if is_told || block.input_count == 0 || self.work.can_run(self.cx, block) {
+            return Vec::new();
+        }
+        // A holder that is in touch mostly gets to a plain task, and a fit keeper is its heir. But
+        // no node knows which programs a distant keeper has.
+        if !demand.is_choosy()
+            && !self.cx.policy.borrow().suspects(&self.summary().view(), holder, span)
+        {
+            return Vec::new();
+        }
+        let is_heir = |&keeper: &NodeId| {
+            keeper != holder && demand.fits(keeper) && !self.cx.suspects.is_suspect(keeper)
+        };
+        let has_heir = |keepers: &Keepers| {
+            !demand.is_choosy() && !demand.fits(self.cx.me) && keepers.iter().flatten().any(is_heir)
+        };
+        let parts = known.by_inputs(overdue.tasks.clone(), block).into_iter();
+        let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
+        let kept = led.flat_map(|(tasks, _)| self.by_keepers(plan, tasks));
+        kept.filter(|(_, keepers)| !has_heir(keepers)).map(|(tasks, _)| (plan, tasks)).collect()
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
@@ -247,7 +271,8 @@ impl WorkMut<'_> {
         let is_own = tried && self.debtor(cell) == Some(self.cx.me);
         // The inputs of a choosy task may never come to one of its hosts unasked.
         let is_choosy = cell.sites.is_sure() && block.demand(&self.cx.fleet).is_choosy();
-        let bare = (is_own || is_choosy).then(|| having(Inputs::NoLead));
+        let bare =
+            (is_own || is_choosy || cell.sites.is_stranded()).then(|| having(Inputs::NoLead));
         having(Inputs::All).chain(having(Inputs::Lead)).chain(bare.into_iter().flatten()).collect()
     }
 

@@ -53,7 +53,8 @@ impl WorkMut<'_> {
                 continue;
             }
             let may_travel = cell.token.is_some_and(|token| token.hop < HOPS_TO_SITE);
-            let site = cell.sites.named().map(|site| site.node);
+            let site =
+                cell.sites.named().filter(|_| !cell.sites.is_stranded()).map(|site| site.node);
             // A site that has gone would keep the token for good, so the input is fetched instead.
             let site = site.filter(|&site| !self.cx.suspects.is_suspect(site));
             let elsewhere = site.filter(|&site| site != self.cx.me && may_travel);
@@ -75,7 +76,10 @@ impl WorkMut<'_> {
                 let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
                 let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
                 if held && is_choosy && !fits {
-                    strays.extend(self.next_host(demand, cell).map(|host| (tasks.clone(), host)));
+                    let span = urgency.due.saturating_sub(known.header.submitted);
+                    strays.extend(
+                        self.next_host(block, cell, span).map(|host| (tasks.clone(), host)),
+                    );
                 }
                 for index in tasks {
                     let task = TaskId { plan, index };
@@ -125,6 +129,7 @@ fn add_stray(strays: &mut Vec<(Range<u32>, NodeId)>, index: u32, site: NodeId) {
 /// Whether the token came here for its inputs, with them or by a claim, rather than to wait.
 fn lead_was_here(cell: &TaskCell) -> bool {
     match cell.sites.named() {
+        _ if cell.sites.is_stranded() => true,
         // A run shows that the input exists, even if its site was only ever guessed.
         Some(site) => site.is_sure() || cell.epoch() > 0 || !cell.runs.is_empty(),
         None => cell.token.is_some_and(|token| token.hop > 0 || token.epoch > 0),

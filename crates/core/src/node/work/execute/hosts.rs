@@ -7,6 +7,9 @@ use crate::ids::NodeId;
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::node::access::WorkMut;
+use crate::node::transport::kind_digest;
+use crate::plan::Block;
+use crate::time::Millis;
 
 /// Hosts that lack a task's program would pass its token round for ever.
 const MOST_HOPS: u32 = 16;
@@ -20,17 +23,35 @@ impl WorkMut<'_> {
                 || self.cx.hosts(demand).any(|host| !cell.tried_on(host)))
     }
 
-    /// Where to send the token of a choosy task that this node cannot run.
+    /// Where to send the token of a choosy task that this node cannot run, and that was given `span`.
     pub(in crate::node::work) fn next_host(
         &self,
-        demand: Demand,
+        block: &Block,
         cell: &TaskCell,
+        span: Millis,
     ) -> Option<NodeId> {
         let hop = cell.token?.hop;
-        let others =
-            self.cx.hosts(demand).filter(|&host| host != self.cx.me && !cell.tried_on(host));
-        // Each takes the next after itself, so that all are tried in turn.
-        let order = |&host: &NodeId| (self.cx.absences.is_overdue(host), host < self.cx.me, host);
+        let kind = kind_digest(&block.kind, &block.kind_version);
+        let hosts = self.cx.hosts(block.demand(&self.cx.fleet));
+        let others = hosts.filter(|&host| host != self.cx.me && !cell.tried_on(host));
+        let summary = self.summary();
+        let order = |&host: &NodeId| {
+            let peer = self.transport.peers().get(&host).filter(|peer| peer.load.is_some());
+            let has_kind = peer.map(|peer| peer.kinds.contains(&kind));
+            // The hosts that are heard of most may be the very ones that lack the program.
+            let is_missed = hop < MOST_HOPS / 2
+                && self.cx.policy.borrow().suspects(&summary.view(), host, span);
+            let absence = is_missed.then(|| self.cx.clocks.silence(host, self.cx.now));
+            // Each takes the next after itself, so that all are tried in turn.
+            let turn = (host < self.cx.me, host);
+            (
+                has_kind != Some(true),
+                has_kind.is_some(),
+                self.cx.absences.is_overdue(host),
+                absence,
+                turn,
+            )
+        };
         others.min_by_key(order).filter(|_| hop < MOST_HOPS)
     }
 

@@ -43,9 +43,7 @@ impl WorkMut<'_> {
 
     /// The pack here that holds the task's lead input.
     pub(in crate::node::work) fn lead_pack(&self, task: TaskId) -> Option<PackId> {
-        let plan = &self.plans.get(&task.plan)?.plan;
-        let block = plan.block(task.index);
-        let lead = (block.input_count > 0).then(|| plan.input(task.index, block.lead))?;
+        let lead = self.plans.get(&task.plan)?.real_lead(task.index)?;
         Some(self.lookup().locate(&lead)?.1.pack)
     }
 

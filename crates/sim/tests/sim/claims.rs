@@ -1,0 +1,92 @@
+//! A connected group takes over what it can finish, and gives no token to a node that is away.
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::{Command, Sealing};
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+fn task(keys: &str) -> String {
+    format!("[[tasks]]\nname = 't'\nkind = 'work'\noutput_size = '1 kB'\n{keys}\n")
+}
+
+fn is_final(world: &Simulation) -> bool {
+    world.audit().is_final("t")
+}
+
+fn connect_fleet(world: &mut Simulation) -> Vec<NodeId> {
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    world.connect_all(&all, FAST);
+    all
+}
+
+/// The token is minted for the maker of the input, or follows the input there.
+#[test]
+fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome {
+    for (near, archives) in [("rover-3", false), ("rover-1", false), ("rover-3", true)] {
+        let keys = format!("runtime = '10s'\ndeadline = '2h'\ninputs = ['raw/1']\nnear = '{near}'");
+        let relay = "storage = '8 TB'\nslots = 0";
+        let script = Script::new().rovers(3, "64 GB").nodes("lander", 2, relay);
+        let script = if archives { script.nodes("archive", 2, relay) } else { script };
+        let mut world = script.submit("lander-1", &task(&keys)).start();
+        let [lost, home, other] = world.ids(["rover-3", "lander-1", "lander-2"]);
+        for node in Vec::from_iter(world.scenario().fleet.ids()) {
+            [home, other]
+                .into_iter()
+                .filter(|&it| it != node)
+                .for_each(|it| world.connect(node, it, FAST));
+        }
+        world.stand_still(lost, HOUR)?;
+        world.run_for(MINUTE)?;
+        world.put_now(lost, "raw/1", MB)?;
+        world.run_for(10 * MINUTE)?;
+        assert!(world.audit().was_saved("raw/1") && world.audit().runners("t").is_empty());
+        world.inject(lost, FaultKind::Destroy);
+        assert!(world.wait_for(2 * HOUR, is_final)?, "near {near}, archives {archives}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gather_is_claimed_though_its_first_input_is_sealed_out() -> Outcome {
+    let keys = "runtime = '2h'\ndeadline = '12h'\ninputs = ['raw/rover-3/{0..9}']\ngather = true";
+    let script = Script::new().rovers(3, "64 GB").landers(2);
+    let mut world = script.submit("lander-1", &task(keys)).start();
+    connect_fleet(&mut world);
+    let [lost] = world.ids(["rover-3"]);
+    world.run_for(MINUTE)?;
+    (1..=3).try_for_each(|frame| world.put_now(lost, &format!("raw/rover-3/{frame}"), MB))?;
+    let prefix = "raw/rover-3/".into();
+    world.command(lost, Command::Seal(Sealing { prefix, empty: false, partial: false }))?;
+    world.run_for(10 * MINUTE)?;
+    world.inject(lost, FaultKind::Destroy);
+    assert!(world.wait_for(12 * HOUR, is_final)?);
+    assert_eq!(world.audit().runners("t").iter().filter(|&&node| node != lost).count(), 1);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_second_run_goes_to_a_host_that_is_in_reach() -> Outcome {
+    let keys = "runtime = '10s'\ndeadline = '24h'\ninputs = ['raw/rover-1/0']\nverify = true\n\
+                nodes = ['rover-{1..3}']";
+    for is_linked in [true, false] {
+        let script = Script::new().rovers(4, "64 GB").landers(2);
+        let mut world = script.submit("lander-1", &task(keys)).start();
+        let all = connect_fleet(&mut world);
+        let [first, absent, third] = world.ids(["rover-1", "rover-2", "rover-3"]);
+        world.run_for(MINUTE)?;
+        all.iter().filter(|&&node| node != absent).for_each(|&node| world.cut(node, absent));
+        if !is_linked {
+            world.cut(first, third);
+        }
+        world.run_for(HOUR)?;
+        world.put_now(first, "raw/rover-1/0", MB)?;
+        assert!(world.wait_for(30 * MINUTE, is_final)?, "linked: {is_linked}");
+        audited(world);
+    }
+    Ok(())
+}
