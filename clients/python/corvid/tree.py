@@ -25,7 +25,7 @@ def pack(folder: Path, archive: BinaryIO) -> None:
         if len(name) > NAME_BYTES:
             archive.write(_header(b"././@LongLink", b"L", 0o644, len(name) + 1))
             archive.write(name + bytes(BLOCK - len(name) % BLOCK))
-            name = name[:NAME_BYTES].decode(errors="ignore").encode()
+            name = _short(name)
         if is_folder:
             archive.write(_header(name, b"5", 0o755, 0))
             continue
@@ -37,6 +37,23 @@ def pack(folder: Path, archive: BinaryIO) -> None:
                 raise ValueError(f"{path} changed while it was read")
         archive.write(bytes(-status.st_size % BLOCK))
     archive.write(bytes(2 * BLOCK))
+
+
+def _short(name: bytes) -> bytes:
+    """What the command leaves of a long name in the header. It is hashed, though never read.
+
+    That is as much as is UTF-8, written over the leading folders that fit.
+    """
+    start = name[:NAME_BYTES]
+    try:
+        start.decode()
+    except UnicodeDecodeError as error:
+        start = start[: error.start]
+    if not start:
+        return b"_"
+    start = start.removesuffix(b"/.") + b"\0"
+    folders = name[: name.rfind(b"/", 0, NAME_BYTES + 1) + 1]
+    return (start + folders[len(start) :])[:NAME_BYTES]
 
 
 def _walk(folder: Path) -> Iterator[Path]:

@@ -7,7 +7,9 @@
 mod block;
 mod fleet;
 mod needs;
+mod numbers;
 mod plan;
+mod quotes;
 pub mod scenario;
 mod source;
 mod table;

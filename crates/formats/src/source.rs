@@ -139,7 +139,19 @@ impl Source {
     }
 
     pub(crate) fn toml<'s, T: Deserialize<'s>>(&'s self) -> Result<T, Error> {
-        toml::from_str(&self.text).map_err(|error| {
+        self.toml_with(|_| {})
+    }
+
+    /// Lets `amend` change each value at the top level before it is read.
+    pub(crate) fn toml_with<'s, T: Deserialize<'s>>(
+        &'s self,
+        amend: fn(&mut DeValue),
+    ) -> Result<T, Error> {
+        let read = DeTable::parse(&self.text).and_then(|mut root| {
+            root.get_mut().iter_mut().for_each(|(_, value)| amend(value.get_mut()));
+            T::deserialize(toml::de::Deserializer::from(root))
+        });
+        read.map_err(|error| {
             let line = error.span().map(|span| self.line_at(span.start));
             match line.filter(|_| DeTable::parse(&self.text).is_err()) {
                 Some(line) => self.syntax_error(line, error.message()),

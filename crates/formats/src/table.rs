@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 
 use csv::{ReaderBuilder, StringRecord};
 
+use crate::quotes::record_length;
 use crate::source::{Error, Source};
 
 /// How many lines of titles and notes may stand above the header.
@@ -15,6 +16,8 @@ pub(crate) struct Table<'s> {
     /// In lower case, with `_` for spaces.
     columns: Vec<String>,
     header_line: usize,
+    /// A line that fills this many cells is taken for a row.
+    least_cells: usize,
     /// The text from the end of the header on.
     text: &'s str,
     decimal_comma: OnceCell<bool>,
@@ -27,14 +30,14 @@ pub(crate) struct Row<'t> {
 }
 
 impl<'s> Table<'s> {
-    /// Looks for a header that has at least two of these columns.
+    /// Looks for a header that has at least two of these columns, all of which a row must fill.
     pub fn find(source: &'s Source, telling: &[&str]) -> Option<Self> {
         let lines = source.lines().take(MAX_LINES_ABOVE).filter(|(_, line)| !line.starts_with('#'));
         let mut tries = lines.flat_map(|line| b",;\t".map(|delimiter| (line, delimiter)));
         tries.find_map(|((header_line, header), delimiter)| {
             // No column has a `#` in its name, so one starts a comment.
             let names = header.split_once('#').map_or(header, |(names, _)| names);
-            let cells = reader(names, delimiter).into_records().next()?.ok()?;
+            let cells = cells_of(names, delimiter)?;
             let columns: Vec<_> = cells
                 .iter()
                 .map(|cell| cell.trim().to_lowercase().replace([' ', '-'], "_"))
@@ -46,13 +49,14 @@ impl<'s> Table<'s> {
                 delimiter,
                 columns,
                 header_line,
+                least_cells: telling.len(),
                 text,
                 decimal_comma: OnceCell::new(),
             })
         })
     }
 
-    /// Refuses a missing, unknown or repeated column.
+    /// Refuses a missing, unknown or repeated column, and a row above the header.
     pub fn expect(&self, required: &[&str], optional: &[&str]) -> Result<(), Error> {
         let refuse = |cause: String| Err(self.source.error(self.header_line, cause));
         let known = [required, optional].concat();
@@ -64,6 +68,12 @@ impl<'s> Table<'s> {
                 return refuse(format!("the column {column:?} appears twice"));
             }
         }
+        let mut above = self.source.lines().take(self.header_line - 1);
+        if let Some((line, _)) = above.find(|(_, text)| !text.starts_with('#') && self.is_row(text))
+        {
+            let cause = "a row stands above the header; move it below, or start it with \"# \"";
+            return Err(self.source.error(line, cause));
+        }
         match required.iter().find(|name| self.position(name).is_none()) {
             Some(missing) => refuse(format!("the column {missing:?} is missing")),
             None => Ok(()),
@@ -72,20 +82,24 @@ impl<'s> Table<'s> {
 
     /// Calls `read` for each row that is neither blank nor a comment.
     pub fn rows(&self, mut read: impl FnMut(Row) -> Result<(), String>) -> Result<(), Error> {
-        let mut reader = reader(self.text, self.delimiter);
+        // It skips the same lines as this loop: the empty ones, and those that start with `#`.
+        let mut reader =
+            builder(self.delimiter).comment(Some(b'#')).from_reader(self.text.as_bytes());
         let mut cells = StringRecord::new();
-        loop {
-            // The reader's position is that of the blank lines before a row.
-            let position = reader.position();
-            let ahead = self.text.bytes().skip(position.byte() as usize);
-            let blank = ahead.take_while(|&byte| byte == b'\n').count();
-            let line = self.header_line + position.line() as usize - 1 + blank;
+        let (mut rest, mut next_line) = (self.text, self.header_line);
+        while let Some(first_line) = rest.split_inclusive('\n').next() {
+            let line = next_line;
             let refuse = |cause: String| self.source.error(line, cause);
-            if !reader.read_record(&mut cells).map_err(|error| refuse(error.to_string()))? {
-                return Ok(());
+            if first_line.starts_with(['\n', '#']) {
+                is_skipped(first_line.split(char::from(self.delimiter))).map_err(refuse)?;
+                (rest, next_line) = (&rest[first_line.len()..], line + 1);
+                continue;
             }
-            let filled = || cells.iter().filter(|cell| !cell.trim().is_empty());
-            if filled().next().is_none() || is_comment(&cells[0], filled()) {
+            let length = record_length(rest, self.delimiter, |text| self.is_row(text));
+            let (record, after) = rest.split_at(length.map_err(|cause| refuse(cause.into()))?);
+            (rest, next_line) = (after, line + record.lines().count());
+            reader.read_record(&mut cells).map_err(|error| refuse(error.to_string()))?;
+            if is_skipped(cells.iter()).map_err(refuse)? {
                 continue;
             }
             let unnamed = |k: usize| self.columns.get(k).is_none_or(String::is_empty);
@@ -97,6 +111,12 @@ impl<'s> Table<'s> {
             }
             read(Row { table: self, cells: &cells, line }).map_err(refuse)?;
         }
+        Ok(())
+    }
+
+    fn is_row(&self, line: &str) -> bool {
+        let filled = |cells: StringRecord| cells.iter().filter(|it| !it.trim().is_empty()).count();
+        cells_of(line, self.delimiter).map_or(0, filled) >= self.least_cells
     }
 
     /// Whether some cell has a comma that cannot mark thousands, as spreadsheets write decimals in
@@ -150,9 +170,19 @@ impl<'t> Row<'t> {
     }
 }
 
-/// A row that starts with a spreadsheet's `#N/A` is no comment, and must not vanish.
-fn is_comment(first_cell: &str, filled_cells: impl Iterator) -> bool {
-    first_cell.starts_with("# ") || (first_cell.starts_with('#') && filled_cells.count() == 1)
+/// Whether a row is blank or a comment. One that starts with a spreadsheet's `#N/A` must not vanish,
+/// and one that was meant to be commented out must not be read, so both are refused.
+fn is_skipped<'c>(mut cells: impl Iterator<Item = &'c str>) -> Result<bool, String> {
+    let first = cells.next().unwrap_or_default();
+    let mut is_alone = || cells.all(|cell| cell.trim().is_empty());
+    match first.trim() {
+        "" => Ok(is_alone()),
+        cell if !cell.starts_with('#') => Ok(false),
+        _ if first.starts_with("# ") || is_alone() => Ok(true),
+        cell => {
+            Err(format!("{cell:?} is not a number or a name; a comment's line starts with \"# \""))
+        }
+    }
 }
 
 /// Refuses commas, which mark thousands in one country and decimals in the next.
@@ -162,7 +192,12 @@ pub(crate) fn number(text: &str) -> Result<f64, String> {
     })
 }
 
-fn reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+fn cells_of(line: &str, delimiter: u8) -> Option<StringRecord> {
+    builder(delimiter).from_reader(line.as_bytes()).into_records().next()?.ok()
+}
+
+fn builder(delimiter: u8) -> ReaderBuilder {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes())
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    builder
 }

@@ -1,6 +1,6 @@
 //! Checking an archive that someone else made, without a disk.
 
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::path::{Component, PathBuf};
 
 use tar::{Archive, EntryType};
@@ -10,8 +10,9 @@ use crate::Error;
 /// The longest path, and part of one, that Linux takes.
 const PATH_BYTES: usize = 4096;
 const PART_BYTES: usize = 255;
+const BLOCK_BYTES: usize = 512;
 
-/// Succeeds only for an archive that [`unpack`](crate::unpack) can read, and then has read it to
+/// Succeeds only for a whole archive that [`unpack`](crate::unpack) can read, and then has read it to
 /// the end. The entries must be in the canonical order, which shows in flat memory that no name is
 /// used twice.
 pub fn check(archive: impl Read) -> Result<(), Error> {
@@ -34,6 +35,9 @@ pub fn check(archive: impl Read) -> Result<(), Error> {
         let Some(parent) = name.parent() else {
             if is_folder { continue } else { return Err(flaw("a file has no name".into())) }
         };
+        if !is_folder && [&b"/"[..], b"/."].iter().any(|end| entry.path_bytes().ends_with(end)) {
+            return Err(flaw(format!("the file {name:?} is named like a folder")));
+        }
         let unfit = |part: &[u8]| part.len() > PART_BYTES || part.contains(&0);
         if name.as_os_str().len() > PATH_BYTES || name.iter().any(|p| unfit(p.as_encoded_bytes())) {
             return Err(flaw("a name is too long, or holds a zero byte".into()));
@@ -47,7 +51,15 @@ pub fn check(archive: impl Read) -> Result<(), Error> {
         open = if is_folder { name.clone() } else { parent.to_owned() };
         last = name;
     }
-    io::copy(&mut archive.into_inner(), &mut io::sink()).map(drop).map_err(Error::Damaged)
+    // The entries end with the bytes, or with the first of the two blocks of zeros that mark the end.
+    let mut zeros = 0;
+    for byte in BufReader::new(archive.into_inner()).bytes() {
+        if byte.map_err(Error::Damaged)? != 0 {
+            return Err(flaw("more follows its end".into()));
+        }
+        zeros += 1;
+    }
+    if zeros < BLOCK_BYTES { Err(flaw("it is cut short".into())) } else { Ok(()) }
 }
 
 #[cfg(test)]

@@ -39,13 +39,13 @@ pub fn pack(folder: &Path, archive: impl Write) -> Result<(), Error> {
         let path = folder.join(&name);
         let metadata = fs::symlink_metadata(&path).map_err(at(&path))?;
         if metadata.is_dir() {
-            let mut header = header(EntryType::Directory, 0o755, 0);
-            builder.append_data(&mut header, &name, io::empty()).map_err(at(&path))?;
+            let header = header(EntryType::Directory, 0o755, 0);
+            append(&mut builder, header, &name, io::empty()).map_err(at(&path))?;
             pending.extend(sorted_last_first(&path, &name)?);
         } else if metadata.is_file() {
-            let mut header = header(EntryType::Regular, 0o644, metadata.len());
+            let header = header(EntryType::Regular, 0o644, metadata.len());
             let mut bytes = File::open(&path).map_err(at(&path))?.take(metadata.len());
-            builder.append_data(&mut header, &name, &mut bytes).map_err(at(&path))?;
+            append(&mut builder, header, &name, &mut bytes).map_err(at(&path))?;
             if bytes.limit() > 0 || bytes.get_mut().read(&mut [0]).map_err(at(&path))? > 0 {
                 return Err(Error::WrongSize(name));
             }
@@ -54,6 +54,28 @@ pub fn pack(folder: &Path, archive: impl Write) -> Result<(), Error> {
         }
     }
     builder.into_inner().and_then(|mut archive| archive.flush()).map_err(at(folder))
+}
+
+/// A long name goes in an entry of its own, and `tar` repeats as much of it as is UTF-8 in the
+/// header. It fails if that is nothing, so such a header gets a fixed name here.
+fn append(
+    builder: &mut Builder<impl Write>,
+    mut entry: Header,
+    name: &Path,
+    bytes: impl Read,
+) -> io::Result<()> {
+    let long = name.as_os_str().as_encoded_bytes();
+    if long.len() <= entry.as_old().name.len()
+        || long.utf8_chunks().next().is_some_and(|start| !start.valid().is_empty())
+    {
+        return builder.append_data(&mut entry, name, bytes);
+    }
+    const LABEL: &[u8] = b"././@LongLink";
+    let mut label = header(EntryType::GNULongName, 0o644, long.len() as u64 + 1);
+    label.as_old_mut().name[..LABEL.len()].copy_from_slice(LABEL);
+    label.set_cksum();
+    builder.append(&label, long.chain(&[0][..]))?;
+    builder.append_data(&mut entry, "_", bytes)
 }
 
 fn sorted_last_first(folder: &Path, prefix: &Path) -> Result<Vec<PathBuf>, Error> {

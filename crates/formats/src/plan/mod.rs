@@ -5,6 +5,7 @@ mod pieces;
 mod repeat;
 mod sheet;
 
+use std::borrow::Cow;
 use std::path::Path;
 
 use corvid_core::fleet::Fleet;
@@ -20,6 +21,7 @@ use self::pieces::{BLOCKS_A_PIECE, Pieces};
 use self::repeat::{RepeatKeys, parse_deadline};
 use crate::block::{Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
+use crate::numbers::{keep_in_json, keep_in_toml};
 use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_size};
 
@@ -132,6 +134,10 @@ fn parse(
         keys.map(RepeatKeys::read).transpose().map_err(|flaw| locate(source, None, flaw))
     };
     let (name, witnesses, rows) = if source.is_json() {
+        let source = match keep_in_json(&source.text) {
+            Cow::Borrowed(_) => source,
+            Cow::Owned(text) => &Source { text, path: source.path.clone(), ..*source },
+        };
         let file: PlanFile<&RawValue> = source.json()?;
         blocks.repeat = read_repeat(file.repeat)?;
         let parse =
@@ -145,10 +151,10 @@ fn parse(
         (name, Vec::new(), Some(rows))
     } else {
         let pieces = Pieces::of(source);
-        let file: PlanFile<TaskBlock> = pieces.get(0).toml()?;
+        let file: PlanFile<TaskBlock> = pieces.get(0).toml_with(keep_in_toml)?;
         blocks.repeat = read_repeat(file.repeat)?;
         blocks.take_all(source, file.tasks, fleet)?;
-        let parse = |piece| pieces.get(piece).toml::<MoreTasks>();
+        let parse = |piece| pieces.get(piece).toml_with::<MoreTasks>(keep_in_toml);
         ahead::try_for_each(1..pieces.count(), parse, |more| {
             blocks.take_all(source, more?.tasks, fleet)
         })?;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::TaskBlock;
 use crate::block::{Variables, Word};
+use crate::numbers::keep_in_json;
 use crate::source::{Error, Flaw, Source, json_cause};
 use crate::table::{Row, Table};
 
@@ -64,7 +65,7 @@ fn flag(row: &Row, column: &str) -> Result<bool, String> {
 fn list(row: &Row, column: &str, separates: impl Fn(char) -> bool) -> Result<Vec<String>, String> {
     let Some(cell) = row.get(column) else { return Ok(Vec::new()) };
     if cell.starts_with('[') {
-        let words: Vec<Word> = serde_json::from_str(cell)
+        let words: Vec<Word> = serde_json::from_str(&keep_in_json(cell))
             .map_err(|error| format!("{column}: not a JSON list: {}", json_cause(&error)))?;
         Ok(words.into_iter().map(|Word(word)| word).collect())
     } else if cell.contains(['"', '\'', '“', '”']) {

@@ -1,0 +1,64 @@
+//! A plan is read as it was written, or refused with the line.
+
+use corvid_core::fleet::Fleet;
+use corvid_formats::{Source, TraceOptions, parse_fleet, parse_plan, parse_trace};
+
+const HEADER: &str = "name,kind,runtime,output_size,deadline,notes";
+
+fn fleet() -> Fleet {
+    let text = "name = 'f'\nmax_drift_ppm = 1\nkind.k.synthetic = true
+        node = [{ name = 'r{0..2}', role = 'rover', storage = '1 GB', slots = 1 }]";
+    parse_fleet(&Source::new("fleet.toml", text)).unwrap()
+}
+
+/// The names of the tasks, or the line of the refusal. In `lines`, `@` is a task's other cells.
+fn sheet(lines: &[&str]) -> Result<Vec<String>, usize> {
+    let text = lines.join("\n").replace('@', ",k,1s,1 kB,1h");
+    let plan = parse_plan(&Source::new("p.csv", &text), &fleet()).map_err(|e| e.line.unwrap())?;
+    Ok((0..plan.task_count()).map(|task| plan.name(task)).collect())
+}
+
+#[test]
+fn a_quote_that_is_left_open_swallows_no_row() {
+    assert_eq!(sheet(&[HEADER, "a@", "b@,\"north", "c@"]), Err(3));
+    assert_eq!(sheet(&[HEADER, "a@,\"north"]), Err(2));
+    assert_eq!(sheet(&[HEADER, "a@,\"north", "b@,\"south\"", "c@"]), Err(2));
+    assert_eq!(sheet(&[HEADER, "a@,\"north", "b@,drill 5\"", "c@"]), Err(2));
+    assert_eq!(sheet(&[HEADER, "a@", "# see,\"north", "b@", "#end"]).unwrap(), ["a", "b"]);
+    let sound = [HEADER, "a@,\"two \"\"\n# lines\" ", "", "\"# a, b\",,", "b@,5\" deep"];
+    assert_eq!(sheet(&sound).unwrap(), ["a", "b"]);
+    assert_eq!(sheet(&[&sound[..], &["# c", "d,k"]].concat()), Err(8));
+
+    let forecast = "start,end,a,b,rate,notes\n0,9,r0,r1,1000,\"north\n20,29,r0,r1,1000\n";
+    let read = parse_trace(&Source::new("f.csv", forecast), &fleet(), &TraceOptions::default());
+    assert_eq!(read.err().and_then(|error| error.line), Some(2));
+}
+
+#[test]
+fn a_row_is_not_taken_for_a_title_nor_a_comment_for_a_row() {
+    assert_eq!(sheet(&["Sol 3,,,,", "a@", HEADER, "z@"]), Err(2));
+    assert_eq!(sheet(&["Sol 3, by Ann", "# a@", HEADER, "z@"]).unwrap(), ["z"]);
+    for commented in ["#b@", " # b@", "\"#b\"@"] {
+        assert_eq!(sheet(&[HEADER, "a@", commented]), Err(3), "{commented}");
+    }
+}
+
+#[test]
+fn a_number_stands_for_its_own_text() {
+    let json = r#"{"name": "p", "tasks": [{"name": "t/{v}", "each": {"v": [N, "\"1.10"]},
+        "args": [N], "kind": "k", "runtime": "1s", "output_size": "1 kB", "deadline": "1h"}]}"#;
+    let toml = "name = 'p'\n[[tasks]]\nname = 't/{v}'\neach.v = [N, 'x']\nargs = [N]\nkind = 'k'
+        runtime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let csv = "name,kind,runtime,output_size,deadline,args\nt,k,1s,1 kB,1h,\"[N]\"";
+    let long = "-123456789012345678901234567890123456789012";
+    for number in ["7", "-1.5", "1.10", "0.00001", "1e-05", "12345678901234567891", long] {
+        for (file, text) in [("p.json", json), ("p.toml", toml), ("p.csv", csv)] {
+            let read = |word: &str| {
+                parse_plan(&Source::new(file, &text.replace('N', word)), &fleet()).unwrap()
+            };
+            let quote = if file == "p.csv" { "\"\"" } else { "\"" };
+            let quoted = read(&format!("{quote}{number}{quote}"));
+            assert!(read(number).def() == quoted.def(), "{number} in {file}");
+        }
+    }
+}
