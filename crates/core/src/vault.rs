@@ -103,6 +103,10 @@ impl PackSet {
         is_new
     }
 
+    pub fn insert_run(&mut self, start: StartId, seqs: Range<u32>) {
+        self.0.insert((start, seqs.start.into())..(start, seqs.end.into()));
+    }
+
     /// Tells whether it was there.
     pub fn remove(&mut self, pack: PackId) -> bool {
         let was_there = self.contains(pack);

@@ -4,6 +4,7 @@
 //! highest two therefore never delete, however many nodes evict at once, and are all that needs
 //! remembering.
 
+use std::ops::Range;
 use std::thread::LocalKey;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,8 @@ use smallvec::SmallVec;
 
 use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
-use crate::ids::NodeId;
+use super::{Ledger, Shard, ShardKey};
+use crate::ids::{NodeId, StartId};
 use crate::planted::Bug;
 
 /// The nodes on which copies come to rest number their tokens in multiples of this. It is above
@@ -74,6 +76,19 @@ impl Lattice for PackCell {
     fn recurs_in(&self) -> Option<&'static LocalKey<Recurring<Self>>> {
         thread_local!(static CELLS: Recurring<PackCell> = Recurring::default());
         Some(&CELLS)
+    }
+}
+
+impl Ledger {
+    /// Visits every run of packs with equal tokens, folded or not, in no order.
+    pub fn visit_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
+        let unfolded = self.shards().map(|(key, shard)| (key, shard.clone()));
+        let folded = self.folded_since(0).filter(|&(key, _)| self.unfolded(key).is_none());
+        for (key, shard) in unfolded.chain(folded) {
+            if let (ShardKey::Packs(series), Shard::Packs(runs)) = (key, shard) {
+                runs.iter().for_each(|(seqs, cell)| visit(series.start, seqs, cell));
+            }
+        }
     }
 }
 

@@ -70,6 +70,12 @@ impl Repeat {
         (self.has(first) && first <= last).then_some(first..=last)
     }
 
+    /// Gives its variable among these this repeat's number.
+    pub(super) fn fill_in(&self, variables: &mut [(String, Values)]) {
+        let own = variables.iter_mut().filter(|(name, _)| *name == self.variable);
+        own.for_each(|it| *it = self.value());
+    }
+
     pub(super) fn value(&self) -> (String, Values) {
         (self.variable.clone(), Values::range(self.number.into(), self.number.into()))
     }
@@ -92,8 +98,7 @@ impl PlanDef {
     }
 
     fn numbered(mut self, repeat: Repeat) -> Self {
-        let variables = self.blocks.iter_mut().flat_map(|block| &mut block.each);
-        variables.filter(|(name, _)| *name == repeat.variable).for_each(|it| *it = repeat.value());
+        self.blocks.iter_mut().for_each(|block| repeat.fill_in(&mut block.each));
         self.name = format!("{}-{}", repeat.name, repeat.number);
         self.keys = [PlanKey::Repeat(repeat)].into();
         self

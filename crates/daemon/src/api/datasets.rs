@@ -7,7 +7,7 @@ use axum::extract::State;
 use corvid_api::{
     Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SoleKeeper, Unsaved, View, ViewQuery,
 };
-use corvid_core::node::inspect::{Catalog, Filter, Firmness, Inspector, Trail};
+use corvid_core::node::inspect::{Catalog, Filter, Inspector, Trail};
 
 use super::Api;
 use super::extract::{self, Posted, Query};
@@ -29,7 +29,7 @@ pub async fn datasets(
     let rows = move |node: &Inspector, name: String| {
         let found = node.datasets(&name).into_iter();
         // The same bytes may also lie in a pack that is saved.
-        let found = found.filter(|dataset| !query.unsaved || dataset.firmness == Firmness::Local);
+        let found = found.filter(|dataset| !query.unsaved || dataset.unsaved);
         Vec::from_iter(found.map(|dataset| view::dataset(node, &dataset)))
     };
     Ok(Json(api.rows(query.stale, names, rows).await?.into_page(next)))
@@ -72,14 +72,17 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
 /// Count the data of which only one copy is known, here and on other nodes
 #[utoipa::path(get, path = "/v1/unsaved", params(ViewQuery), responses((status = 200, body = View<Unsaved>)))]
 pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> Answer<Unsaved> {
-    api.view(query.stale, |node| {
-        let (datasets, bytes) = node.unsaved();
+    let take = |node: &Inspector| {
         let keeper = |(id, packs)| SoleKeeper { keeper: view::peer(node, id), packs };
         let mut keepers: Vec<_> = node.sole_keepers().into_iter().map(keeper).collect();
         keepers.sort_by_key(|keeper| Reverse(keeper.packs));
         let mut away: Vec<_> = node.absent_keepers().into_iter().map(keeper).collect();
         away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
-        Ok(Unsaved { datasets, bytes, keepers, away })
-    })
-    .await
+        Ok((node.catalog(), keepers, away))
+    };
+    let count = |(catalog, keepers, away): (Catalog, _, _), _: &_| {
+        let (datasets, bytes) = catalog.unsaved();
+        Unsaved { datasets, bytes, keepers, away }
+    };
+    Ok(Json(api.study(query.stale, take, count).await?))
 }

@@ -10,12 +10,17 @@ use corvid_core::node::inspect::Inspector;
 
 use super::refusal::Result;
 use super::{Api, view};
+use crate::handle::on_disk;
 
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     // The query for the plans comes later and waits for the disk, so one commit serves both.
-    let mut page = api.handle.peek(|node, now| of_node(&node.inspect(now))).await?;
+    let take = |node: &Inspector| (of_node(node), node.catalog());
+    let (mut page, catalog) = api.handle.peek(move |node, now| take(&node.inspect(now))).await?;
+    let (unsaved, unsaved_bytes) = on_disk(u64::MAX, move || catalog.unsaved()).await;
+    page.gauge("unsaved_datasets", "Datasets of which only this node's copy is known.", unsaved);
+    page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
     add_plans(&mut page, &api.all_plans(true).await?.answer);
     for (name, kind, help, value) in api.handle.counters().all() {
         let name = if kind == "counter" { &format!("{name}_total") } else { name };
@@ -28,7 +33,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
 fn of_node(node: &Inspector) -> Page {
     let mut page = Page::default();
     let knowledge = node.knowledge();
-    let (report, (unsaved, unsaved_bytes)) = (node.report(knowledge.me), node.unsaved());
+    let report = node.report(knowledge.me);
     page.gauge(
         "caught_up",
         "1 once the node has synced since it started.",
@@ -57,9 +62,6 @@ fn of_node(node: &Inspector) -> Page {
         "Datasets that are not yet stowed. The node's memory follows this.",
         node.items_in_memory(),
     );
-    page.gauge("unsaved_datasets", "Datasets of which only this node's copy is known.", unsaved);
-    page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
-
     page
 }
 

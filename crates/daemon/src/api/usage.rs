@@ -47,6 +47,8 @@ pub async fn preview_release(
     let _turn = api.bulk_turn().await;
     let take = |node: &Inspector| Ok((node.catalog(), node.plan_states()));
     // Like the release itself, it does not wait for the node to catch up.
+    let texts = [&names[..], &prefixes].concat();
+    let later = api.rows(true, texts, |node, text: String| node.later_readers(&text)).await?.answer;
     let preview = api.study(true, take, move |(catalog, plans), _| {
         let (names, mut first) = (BTreeSet::from_iter(names), BTreeSet::new());
         let mut preview = ReleasePreview::default();
@@ -59,7 +61,8 @@ pub async fn preview_release(
             }
         });
         let readers = plans.iter().filter(|plan| still_reads(plan, &names, &prefixes));
-        let read_by = readers.map(|plan| plan.header.name.clone()).collect();
+        let readers = readers.map(|plan| plan.header.name.clone());
+        let read_by = readers.chain(BTreeSet::from_iter(later)).collect();
         ReleasePreview { examples: Vec::from_iter(first), read_by, ..preview }
     });
     Ok(Json(preview.await?))

@@ -10,6 +10,7 @@ mod estimates;
 mod full;
 mod hauling;
 mod homes;
+mod keeping;
 mod many_plans;
 mod needs;
 mod outlook;

@@ -3,7 +3,7 @@
 //! Making a further copy is always safe, so a guess is reason enough. Refusing to delete one can
 //! cost new raw data, so that takes evidence which a node's own isolation does not give.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
 use crate::absence::{Absences, News};
@@ -23,16 +23,25 @@ pub struct Suspects {
     silent: BTreeSet<NodeId>,
     /// Missed by their neighbours for the fleet's `silence`.
     gone: BTreeSet<NodeId>,
+    /// Each of those that is not retired, with the nodes that fell silent within a `silence` of it.
+    gone_with: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
 impl Suspects {
     /// `ages` is as in [`News`](crate::absence::News). A retired node is suspect in every way.
     pub fn new(fleet: &Fleet, absences: &Absences, ages: &[Option<Millis>]) -> Self {
         let those = |test: &dyn Fn(NodeId) -> bool| fleet.ids().filter(|&it| test(it)).collect();
+        let gone: BTreeSet<_> = those(&|node| absences.missed_for(node) > fleet.silence);
+        let company = |&node: &NodeId| {
+            let own = ages[node.index()]?;
+            let is_alike = |age: Millis| age > fleet.silence && age.abs_diff(own) <= fleet.silence;
+            Some((node, those(&|other| ages[other.index()].is_some_and(is_alike))))
+        };
         Self {
             overdue: those(&|node| absences.is_overdue(node)),
             silent: those(&|node| ages[node.index()].is_none_or(|age| age > fleet.silence)),
-            gone: those(&|node| absences.missed_for(node) > fleet.silence),
+            gone_with: gone.iter().filter_map(company).collect(),
+            gone,
         }
     }
 
@@ -63,6 +72,13 @@ impl Suspects {
         cell.acknowledgments(me, |keeper| self.gone.contains(&keeper))
     }
 
+    /// The same if a keeper is gone, but both fell silent together. A team that is cut off takes its
+    /// landers for gone, and a cut is far likelier than two losses at once.
+    pub fn across_cut(&self, cell: &PackCell, me: NodeId) -> Option<[NodeId; 2]> {
+        let together = |a, b| self.gone_with.get(&a).is_some_and(|with| with.contains(&b));
+        cell.acknowledgments(me, |_| false).filter(|&[a, b]| together(a, b) || together(b, a))
+    }
+
     /// Whether `me`, which has the bytes, should take a new token. That would make a cached copy
     /// impossible to delete, so mere silence calls only on a node that keeps the pack anyway.
     pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {
@@ -73,6 +89,17 @@ impl Suspects {
 }
 
 impl Context {
+    /// The nodes that are known to have the pack. A retired node has no copy, and the keepers of a
+    /// released pack have deleted theirs.
+    pub fn live_keepers(&self, cell: &PackCell) -> impl Iterator<Item = NodeId> {
+        cell.keepers().filter(|&keeper| !cell.released && !self.is_retired(keeper))
+    }
+
+    /// Every answer to whether data is saved rests on this.
+    pub fn is_saved(&self, cell: &PackCell) -> bool {
+        self.live_keepers(cell).count() == 2
+    }
+
     /// Takes in what a peer has heard of the fleet's clocks. Tells whether a suspect is back.
     pub fn hear_beacons(&mut self, beacons: &[Beacon]) -> bool {
         let mut is_back = false;

@@ -8,16 +8,18 @@ use rustc_hash::FxHashMap;
 
 use super::Inspector;
 use crate::ids::{NameKey, NodeId, PackId};
-use crate::ledger::Shard;
+use crate::ledger::copies::PackCell;
 use crate::pack::{Item, Origin, SharedManifest};
 use crate::vault::{Entry, PackSet, Vault};
 
 /// The stored packs. Cheap to take.
 pub struct Catalog {
-    /// Those in memory, each with whether it is saved.
+    /// Those in memory, each with whether it is unsaved.
     packs: Vec<(SharedManifest, bool)>,
-    /// The others, which are all saved and clash with nothing here.
+    /// The others, which clash with nothing here.
     stowed: PackSet,
+    /// The packs, here or not, that have lost a keeper or are yet to get their second.
+    unsaved: PackSet,
     vault: Arc<dyn Vault>,
     /// Raw data that is in doubt, whether or not it is here.
     disputed: Vec<String>,
@@ -32,12 +34,25 @@ pub struct Filter {
 
 impl Inspector<'_> {
     pub fn catalog(&self) -> Catalog {
-        let saved = |pack| self.node.cx.ledger.pack(pack).is_some_and(|tokens| tokens.saved());
+        let is_unsaved = |pack| self.is_unsaved(self.node.cx.ledger.pack(pack).map(|it| &**it));
         let shelf = self.node.storage.shelf();
         let packs =
-            shelf.packs().map(|stored| (stored.manifest.clone(), saved(stored.manifest.id)));
+            shelf.packs().map(|stored| (stored.manifest.clone(), is_unsaved(stored.manifest.id)));
         let (stowed, vault) = (shelf.stowed.inventory.packs.clone(), shelf.stowed.vault.clone());
-        Catalog { packs: packs.collect(), stowed, vault, disputed: self.disputed_names() }
+        let mut unsaved = PackSet::default();
+        if !stowed.is_empty() {
+            self.node.cx.ledger.visit_packs(|start, seqs, tokens| {
+                if self.is_unsaved(Some(tokens)) {
+                    unsaved.insert_run(start, seqs);
+                }
+            });
+        }
+        Catalog { packs: packs.collect(), stowed, unsaved, vault, disputed: self.disputed_names() }
+    }
+
+    /// Whether a pack with these tokens is short of a copy. A released one needs none.
+    pub(super) fn is_unsaved(&self, tokens: Option<&PackCell>) -> bool {
+        tokens.is_none_or(|tokens| !tokens.released && !self.node.cx.is_saved(tokens))
     }
 
     /// The raw data that is in doubt, whether or not it is here.
@@ -68,29 +83,16 @@ impl Inspector<'_> {
         self.count_packs(|keepers, keeper| keepers.len() == 2 && is_away(keeper))
     }
 
-    /// Adds up, for each keeper, the packs for which it `counts` among all their keepers. A copy on a
-    /// retired node is no copy, and a released pack needs none.
+    /// Adds up, for each keeper, the packs for which it `counts` among all their keepers.
     fn count_packs(&self, counts: impl Fn(&[NodeId], NodeId) -> bool) -> BTreeMap<NodeId, u32> {
         let mut totals = BTreeMap::new();
-        for (_, shard) in self.node.cx.ledger.shards() {
-            let Shard::Packs(series) = shard else { continue };
-            for (packs, tokens) in series.iter().filter(|(_, tokens)| !tokens.released) {
-                let keepers: smallvec::SmallVec<[_; 2]> =
-                    tokens.keepers().filter(|&keeper| !self.node.cx.is_retired(keeper)).collect();
-                for &keeper in keepers.iter().filter(|&&keeper| counts(&keepers, keeper)) {
-                    *totals.entry(keeper).or_default() += packs.len() as u32;
-                }
+        self.node.cx.ledger.visit_packs(|_, packs, tokens| {
+            let keepers: smallvec::SmallVec<[_; 2]> = self.node.cx.live_keepers(tokens).collect();
+            for &keeper in keepers.iter().filter(|&&keeper| counts(&keepers, keeper)) {
+                *totals.entry(keeper).or_default() += packs.len() as u32;
             }
-        }
+        });
         totals
-    }
-
-    /// The datasets of which only this node's copy is known: how many, and their stored bytes.
-    pub fn unsaved(&self) -> (u64, u64) {
-        let unsaved = self.catalog().packs.into_iter().filter(|(_, saved)| !saved);
-        unsaved.fold((0, 0), |(items, bytes), (pack, _)| {
-            (items + pack.items.len() as u64, bytes + pack.size())
-        })
     }
 }
 
@@ -112,16 +114,26 @@ impl Filter {
 }
 
 impl Catalog {
+    /// The stored copies that are not known to be on two nodes: how many, and their stored bytes. It
+    /// reads the manifest of each such pack that is stowed.
+    pub fn unsaved(&self) -> (u64, u64) {
+        let in_memory = self.packs.iter().filter(|(_, unsaved)| *unsaved).map(|it| it.0.clone());
+        let stowed = self.unsaved.iter().filter(|&pack| self.stowed.contains(pack));
+        let packs = in_memory.chain(stowed.filter_map(|pack| self.vault.manifest(pack)));
+        packs.fold((0, 0), |(items, bytes), it| (items + it.items.len() as u64, bytes + it.size()))
+    }
+
     /// The first `limit` matching names that sort after `after`.
     pub fn names(&self, filter: &Filter, after: &str, limit: usize) -> Vec<String> {
-        let packs = self.packs.iter().filter(|(_, saved)| !(filter.unsaved && *saved));
+        let packs = self.packs.iter().filter(|(_, unsaved)| *unsaved || !filter.unsaved);
         let items = packs.flat_map(|(pack, _)| &pack.items).filter(|item| filter.admits(item));
         let in_memory = first_after(items.map(|item| &*item.name), after, limit);
         let mut names: BTreeSet<String> = in_memory.into_iter().map(Into::into).collect();
         let mut stowed = BTreeSet::new();
-        if !filter.unsaved {
-            let later =
-                self.stowed_under(&filter.prefix, after).filter(|(name, _)| **name > *after);
+        if !filter.unsaved || self.unsaved.iter().any(|pack| self.stowed.contains(pack)) {
+            let later = self.stowed_under(&filter.prefix, after).filter(|(name, pack)| {
+                **name > *after && (!filter.unsaved || self.unsaved.contains(*pack))
+            });
             let mut read = FxHashMap::default();
             for (name, _) in later.filter(|entry| self.admits(filter, entry, &mut read)) {
                 if stowed.insert(name.into()) && stowed.len() >= limit {

@@ -25,6 +25,8 @@ pub struct Dataset<'a> {
     pub item: &'a Item,
     pub extent: Extent,
     pub firmness: Firmness,
+    /// Fewer than two nodes are known to keep it, accepted or not, and the fleet is not deleting it.
+    pub unsaved: bool,
     /// It can never be accepted, and is kept for inspection only.
     pub refused: bool,
     /// Other bytes were found for the name, here or elsewhere. [`Inspector::is_sound`] says more.
@@ -43,18 +45,32 @@ impl Dataset<'_> {
 }
 
 impl<'a> Inspector<'a> {
-    /// Every stored copy of the name, the safest first. Several can have the same bytes.
+    /// Every stored copy of the name, the one that speaks for it first. Several can have the same bytes.
     pub fn copies(&self, name: &str) -> SmallVec<[Dataset<'a>; 1]> {
         let places = self.node.storage.shelf().copies(NameKey::of(name)).iter();
         let mut copies: SmallVec<[Dataset; 1]> =
             places.map(|&place| self.copy(place)).filter(|copy| *copy.item.name == *name).collect();
-        copies.sort_by_key(|copy| (Reverse(copy.firmness), copy.refused));
+        copies.sort_by_key(|copy| {
+            let accepted = copy.firmness == Firmness::Accepted;
+            (Reverse((accepted, self.recency(copy), copy.firmness)), copy.refused, copy.unsaved)
+        });
         // Work on a refused input is run again, and differs without anything being wrong with it.
         let mut rivals = copies.iter().filter(|copy| !copy.refused).map(|copy| copy.item.blob.hash);
         if rivals.next().is_some_and(|first| rivals.any(|hash| hash != first)) {
             copies.iter_mut().for_each(|copy| copy.flagged = true);
         }
         copies
+    }
+
+    /// Raw data that is put again is stored anew, and the older copy may be deleted at any time. So it
+    /// is as safe as a put here that has yet to be saved, or else as the copies that no release covers.
+    fn recency(&self, Dataset { item, extent, tokens, .. }: &Dataset) -> u8 {
+        let cx = &self.node.cx;
+        match item.is_raw() {
+            true if self.node.storage.releases().dooms(cx, &item.name, extent.pack) => 0,
+            true if extent.pack.start.node == cx.me && tokens.len() < 2 => 2,
+            _ => 1,
+        }
     }
 
     fn copy(&self, place: Place) -> Dataset<'a> {
@@ -64,7 +80,7 @@ impl<'a> Inspector<'a> {
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
         let firmness = match result {
             Some((cell, run)) if cell.accepts(run) => Firmness::Accepted,
-            _ if tokens.is_some_and(|tokens| tokens.saved()) => Firmness::Saved,
+            _ if tokens.is_some_and(|tokens| self.node.cx.is_saved(tokens)) => Firmness::Saved,
             _ => Firmness::Local,
         };
         let lost =
@@ -73,22 +89,25 @@ impl<'a> Inspector<'a> {
             item,
             extent,
             firmness,
+            unsaved: self.is_unsaved(tokens.map(|cell| &**cell)),
             refused: lost && firmness != Firmness::Accepted,
             flagged: result.is_some_and(|(cell, _)| cell.flagged())
                 || self.node.lookup().is_disputed(item),
-            keepers: tokens.into_iter().flat_map(|tokens| tokens.keepers()).collect(),
+            keepers: tokens.into_iter().flat_map(|it| self.node.cx.live_keepers(it)).collect(),
             tokens: tokens.map_or(&[], |tokens| &tokens.top),
             released: tokens.is_some_and(|tokens| tokens.released),
             priority: self.node.storage.shelf().pack_at(place).manifest.label.priority,
         }
     }
 
-    /// The safest stored copy of each of the byte strings that the name is bound to.
+    /// The stored copy that speaks for each of the byte strings that the name is bound to.
     pub fn datasets(&self, name: &str) -> SmallVec<[Dataset<'a>; 1]> {
         let mut distinct: SmallVec<[Dataset; 1]> = SmallVec::new();
         for copy in self.copies(name) {
-            if distinct.iter().all(|kept| kept.item.blob.hash != copy.item.blob.hash) {
-                distinct.push(copy);
+            match distinct.iter_mut().find(|kept| kept.item.blob.hash == copy.item.blob.hash) {
+                // Another run's copy keeps the same bytes just as well.
+                Some(kept) => kept.unsaved &= kept.item.is_raw() || copy.unsaved || copy.released,
+                None => distinct.push(copy),
             }
         }
         distinct

@@ -17,6 +17,14 @@ pub struct NamedRepeats {
 }
 
 impl Inspector<'_> {
+    /// The standing plans that will read the name, or under the prefix, in a repeat yet to be made.
+    pub fn later_readers(&self, text: &str) -> Vec<String> {
+        let reads =
+            if text.ends_with('/') { Plan::is_read_later_under } else { Plan::is_read_later };
+        let readers = self.node.plans.later_readers(&self.node.cx, text, reads);
+        readers.map(|repeat| repeat.name.clone()).collect()
+    }
+
     /// Of two standing plans with one name, the later is meant.
     pub fn named_repeats(&self, name: &str) -> Option<NamedRepeats> {
         let now = self.node.cx.mission_time();

@@ -137,7 +137,7 @@ impl Inspector<'_> {
 
     pub fn hold(&self, dataset: &Dataset) -> Hold {
         let name = &dataset.item.name;
-        if dataset.keepers.len() < 2 {
+        if dataset.keepers.len() < 2 && !dataset.released {
             Hold::Unsaved
         } else if dataset.keepers.contains(&self.node.cx.me) {
             Hold::Keeper

@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use rangemap::RangeInclusiveSet;
 
+use super::Plans;
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal};
 use crate::ledger::cards::dated_revision;
@@ -15,9 +16,10 @@ use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
+use crate::node::context::Context;
 use crate::node::signals::Signal;
 use crate::node::submit::plan_id;
-use crate::plan::{Plan, Repeat, StandingId};
+use crate::plan::{NextRepeat, Plan, Repeat, StandingId};
 use crate::time::{MINUTE, Millis, SECOND};
 
 /// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
@@ -77,7 +79,21 @@ impl Chain {
         (i128::from(number) + since).min(last.unwrap_or(u32::MAX).into()).max(first.into()) as u32
     }
 
-    /// That repeat, or the last before it that was made.
+    /// The number of the next repeat to make, from this one on. It lies below the latest if a planner
+    /// has called one off, and has asked for it again before its time was over.
+    pub fn next_to_make(&self, cx: &Context, from: u32) -> Option<u32> {
+        let (plan, repeat) = &self.latest;
+        let orders = cx.ledger.standing_orders(repeat.standing);
+        let tasks = cx.ledger.header(*plan)?.tasks;
+        let mut number = self.number_at(cx.mission_time()).min(repeat.number).max(from);
+        loop {
+            number = orders.next_wanted(number, tasks).filter(|&number| repeat.has(number))?;
+            let Some(numbers) = self.dealt_with.get(&number) else { return Some(number) };
+            number = numbers.end().checked_add(1)?;
+        }
+    }
+
+    /// The repeat that is under way, or the last before it that was made.
     pub fn current(&self, now: Millis) -> PlanId {
         let begun = self.plans(0..=self.number_at(now)).next_back();
         begun.or_else(|| self.repeats.first().copied()).map_or(self.latest.0, |(_, plan)| plan)
@@ -125,6 +141,24 @@ impl Standing {
     }
 }
 
+impl Plans {
+    /// The standing plans of which a repeat that has yet to be made `reads` the text.
+    pub fn later_readers(
+        &self,
+        cx: &Context,
+        text: &str,
+        reads: fn(&Plan, &str, NextRepeat) -> bool,
+    ) -> impl Iterator<Item = &Repeat> {
+        // A plan that has ended may be dozing, and is not woken.
+        let going = self.standing.chains.values().filter(|it| it.next_to_make(cx, 0).is_some());
+        let readers = going.filter(move |chain| {
+            let next = |from| chain.next_to_make(cx, from);
+            self.get(&chain.latest.0).is_some_and(|known| reads(&known.plan, text, &next))
+        });
+        readers.map(|chain| &chain.latest.1)
+    }
+}
+
 impl PlansMut<'_> {
     /// Takes note of a plan that has just been taken up, or whose header changed, if it is a repeat.
     pub(super) fn note_repeat(&mut self, plan: PlanId) {
@@ -164,21 +198,7 @@ impl PlansMut<'_> {
     /// and yet it needs a home to make the next.
     pub(super) fn has_repeats_to_come(&self, plan: PlanId) -> bool {
         let mut chains = self.plans.standing.chains.values().filter(|chain| chain.latest.0 == plan);
-        chains.any(|chain| self.next_repeat(chain).is_some())
-    }
-
-    /// The number of the next repeat to make. It lies below the latest if a planner has called one
-    /// off, and has asked for it again before its time was over.
-    fn next_repeat(&self, chain: &Chain) -> Option<u32> {
-        let (plan, repeat) = &chain.latest;
-        let orders = self.cx.ledger.standing_orders(repeat.standing);
-        let tasks = self.cx.ledger.header(*plan)?.tasks;
-        let mut number = chain.number_at(self.cx.mission_time()).min(repeat.number);
-        loop {
-            number = orders.next_wanted(number, tasks).filter(|&number| repeat.has(number))?;
-            let Some(numbers) = chain.dealt_with.get(&number) else { return Some(number) };
-            number = numbers.end().checked_add(1)?;
-        }
+        chains.any(|chain| chain.next_to_make(self.cx, 0).is_some())
     }
 
     /// Gives the mission time at which to make the next, if that is up to this node.
@@ -188,7 +208,7 @@ impl PlansMut<'_> {
             let chain = self.plans.standing.chain(standing)?;
             let (latest, Repeat { period, .. }) = chain.latest;
             let known = self.plans.get(&latest).filter(|known| known.home == self.cx.me)?;
-            let number = self.next_repeat(chain)?;
+            let number = chain.next_to_make(self.cx, 0)?;
             let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
             let begins = chain.beginning_of(number);
             if begins.saturating_sub(ahead) > self.cx.mission_time() {

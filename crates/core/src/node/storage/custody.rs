@@ -27,6 +27,8 @@ pub struct Custody {
     /// Packs that hold an input of many open tasks.
     pub popular: BTreeSet<PackId>,
     pub spare_bytes: u64,
+    /// What is spare only for raw data.
+    pub stranded_bytes: u64,
     pub undrained_bytes: u64,
     /// Closed results that may not be deleted yet.
     pub stuck_result_bytes: u64,
@@ -40,6 +42,7 @@ impl Custody {
             outbound: BTreeSet::new(),
             popular: BTreeSet::new(),
             spare_bytes: 0,
+            stranded_bytes: 0,
             undrained_bytes: 0,
             stuck_result_bytes: 0,
         }
@@ -61,6 +64,7 @@ impl Custody {
         self.stuck_result_bytes =
             change(self.stuck_result_bytes, bytes * u64::from(stored.stuck_result));
         self.spare_bytes = change(self.spare_bytes, bytes * u64::from(stored.spare));
+        self.stranded_bytes = change(self.stranded_bytes, bytes * u64::from(stored.stranded));
         self.undrained_bytes = change(self.undrained_bytes, bytes * u64::from(stored.undrained));
     }
 }
@@ -104,7 +108,14 @@ impl StorageMut<'_> {
 
     /// Takes a pack off the shelf and the disk.
     pub(super) fn unshelve(&mut self, pack: PackId) {
-        let Some(stored) = self.storage.shelf.remove(pack) else { return };
+        if self.forget_pack(pack).is_some() {
+            self.cx.write(Write::DropPack(pack));
+        }
+    }
+
+    /// The same, but for its bytes.
+    pub(super) fn forget_pack(&mut self, pack: PackId) -> Option<SharedManifest> {
+        let stored = self.storage.shelf.remove(pack)?;
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
@@ -114,9 +125,8 @@ impl StorageMut<'_> {
         } else {
             self.cx.write(Write::Delete(RecordKey::Pack(pack)));
         }
-
-        self.cx.write(Write::DropPack(pack));
-        self.cx.signal(Signal::PackLeft(stored.manifest));
+        self.cx.signal(Signal::PackLeft(stored.manifest.clone()));
+        Some(stored.manifest)
     }
 
     /// Brings what this node says and believes about a stored pack in line with its tokens.
@@ -138,6 +148,7 @@ impl StorageMut<'_> {
         let Some(stored) = self.storage.shelf.get_mut(pack) else { return };
         custody.count_out(stored);
         stored.spare = self.cx.suspects.acknowledgments(&cell, me).is_some();
+        stored.stranded = !stored.spare && self.cx.suspects.across_cut(&cell, me).is_some();
         stored.stuck_result = !stored.spare && manifest.label.is_results();
         stored.undrained = !cell.released && cell.kept_by(me) && (role == Role::Rover || !drained);
         custody.count(stored, u64::saturating_add);

@@ -37,6 +37,8 @@ enum Reach {
     Told,
     /// Also those that a running task has opened, one on loan, and results whose notice has yet to leave.
     InUse,
+    /// Also those whose keepers are both beyond a long cut, or else are both lost.
+    Stranded,
 }
 
 impl Tenant {
@@ -45,7 +47,7 @@ impl Tenant {
             Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
             Self::Repair | Self::Asked => Reach::Needed,
             Self::Output => Reach::Pinned,
-            Self::Instrument => Reach::InUse,
+            Self::Instrument => Reach::Stranded,
         }
     }
 }
@@ -131,10 +133,11 @@ impl StorageMut<'_> {
 
     /// Raw data cannot be had again, so all that can makes way for it, what is soonest had again first.
     fn clear_for_instrument(&mut self, short: impl Fn(&Self) -> bool + Copy) {
-        for reach in [Reach::Needed, Reach::Pinned, Reach::Announced, Reach::Told, Reach::InUse] {
+        use Reach::{Announced, InUse, Needed, Pinned, Stranded, Told};
+        for reach in [Needed, Pinned, Announced, Told, InUse, Stranded] {
             match reach {
-                Reach::Needed => self.abandon_fetches_while(|it| it.is_cache, short),
-                Reach::InUse => self.abandon_fetches_while(|_| true, short),
+                Needed => self.abandon_fetches_while(|it| it.is_cache, short),
+                InUse => self.abandon_fetches_while(|_| true, short),
                 _ => {}
             }
             if short(self) {
@@ -210,7 +213,7 @@ impl StorageMut<'_> {
         let grace = match reach {
             Reach::Cached | Reach::Needed | Reach::Pinned => TIME_TO_READ,
             Reach::Announced => TIME_TO_TELL,
-            Reach::Told | Reach::InUse => 0,
+            Reach::Told | Reach::InUse | Reach::Stranded => 0,
         };
         let is_in_use = |pack| {
             self.storage.disk.untold.contains(&pack)
@@ -218,9 +221,9 @@ impl StorageMut<'_> {
                 || self.storage.loans.is_lent(pack)
         };
         self.storage.shelf.packs().filter(move |stored| {
-            stored.spare
+            (stored.spare || stored.stranded && reach == Reach::Stranded)
                 && stored.announced.is_none_or(|at| at + grace <= self.cx.now)
-                && (reach == Reach::InUse || !is_in_use(stored.manifest.id))
+                && (reach >= Reach::InUse || !is_in_use(stored.manifest.id))
         })
     }
 
@@ -228,7 +231,7 @@ impl StorageMut<'_> {
         match reach {
             Reach::Cached => !self.needs(stored),
             Reach::Needed => !self.is_pinned(stored),
-            Reach::Pinned | Reach::Announced | Reach::Told | Reach::InUse => true,
+            _ => true,
         }
     }
 
@@ -289,10 +292,15 @@ impl StorageMut<'_> {
     /// The only place where a sound copy is deleted.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.cx.ledger.pack(pack).cloned() else { return };
-        let Some(keepers) = self.cx.suspects.acknowledgments(&cell, self.cx.me) else { return };
-        let Some(manifest) = self.storage.shelf.get(pack).map(|it| it.manifest.clone()) else {
-            return;
+        let Some(stored) = self.storage.shelf.get(pack) else { return };
+        let keepers = match stored.stranded {
+            true => self.cx.suspects.across_cut(&cell, self.cx.me),
+            false => self.cx.suspects.acknowledgments(&cell, self.cx.me),
         };
+        // The keepers of a released pack have none to give back, so a pin may hold the last copy.
+        let is_last = cell.released && self.is_pinned(stored);
+        let Some(keepers) = keepers.filter(|_| !is_last) else { return };
+        let manifest = stored.manifest.clone();
         let has_arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
         // A maker reports no arrival of what it delivers to itself, unless it has to ask for it back.
         let may_be_awaited = has_arrived || pack.start.node == self.cx.me;

@@ -33,6 +33,7 @@ impl Storage {
         };
         let custody = &self.custody;
         agrees("its spare bytes", custody.spare_bytes, bytes(|it| it.spare))?;
+        agrees("its stranded bytes", custody.stranded_bytes, bytes(|it| it.stranded))?;
         agrees("its undrained bytes", custody.undrained_bytes, bytes(|it| it.undrained))?;
         agrees("its stuck results", custody.stuck_result_bytes, bytes(|it| it.stuck_result))?;
         if let Some(pack) = custody.outbound.iter().find(|&&it| self.shelf.in_memory(it).is_none())
@@ -42,7 +43,8 @@ impl Storage {
         // Deleting on a stale flag is how the last copies would go.
         let is_wrongly_spare = |stored: &&Stored| {
             let cell = cx.ledger.pack(stored.manifest.id);
-            stored.spare && cell.is_none_or(|cell| cell.acknowledgments(cx.me, |_| false).is_none())
+            (stored.spare || stored.stranded)
+                && cell.is_none_or(|cell| cell.acknowledgments(cx.me, |_| false).is_none())
         };
         match self.shelf.packs().find(is_wrongly_spare) {
             Some(it) => Err(format!("takes pack {} for spare, against its tokens", it.manifest.id)),

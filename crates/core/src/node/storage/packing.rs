@@ -16,6 +16,7 @@ use crate::policy;
 use crate::policy::Usage;
 use crate::record::Record;
 use crate::time::Millis;
+use crate::vault::PackSet;
 
 pub const PACK_ITEMS: usize = 512;
 
@@ -26,6 +27,8 @@ pub struct Packing {
     close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
+    /// The packs of this start that no peer can have heard of, and so no peer can have released.
+    unheard: PackSet,
 }
 
 impl Packing {
@@ -65,7 +68,10 @@ impl StorageMut<'_> {
     ) -> Result<(), Refusal> {
         let is_new = self.admit_raw(&name, blob, priority);
         if is_new == Ok(true) {
-            let origin = Origin::Raw { attributes: attributes.into() };
+            let earlier =
+                self.unreleased_copies(&name).map(|(_, item)| item).find(|it| it.is_raw());
+            let given = || Origin::Raw { attributes: attributes.into() };
+            let origin = earlier.map_or_else(given, |item| item.origin.clone());
             let label = Label { to: Vec::new(), priority, due: None };
             self.append(Item { name: name.into(), blob, origin }, label, bytes);
         } else {
@@ -74,14 +80,16 @@ impl StorageMut<'_> {
         is_new.map(drop)
     }
 
-    /// Makes room for a raw dataset, or finds that the same bytes are here already.
+    /// Makes room for a raw dataset, or finds that the same bytes are here where no release can cover
+    /// them. Any pack that a peer has heard of may have been released out of this node's hearing.
     fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<bool, Refusal> {
         check_name(name)?;
         check_priority(priority)?;
         let key = NameKey::of(name);
+        let is_unheard = |(pack, _)| self.storage.packing.unheard.contains(pack);
         match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
             Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
-            Some(_) if !self.has_only_released_copies(name) => return Ok(false),
+            Some(_) if self.unreleased_copies(name).any(is_unheard) => return Ok(false),
             Some(_) if self.plans.producer_of(name).is_some() => return Ok(false),
             Some(_) => {}
             None if self.plans.producer_of(name).is_some()
@@ -93,7 +101,9 @@ impl StorageMut<'_> {
             }
             None => {}
         }
-        if let Some(prefix) = self.lookup().sealed_out(name) {
+        if let Some(prefix) = self.lookup().sealed_out(name)
+            && self.unreleased_copies(name).next().is_none()
+        {
             return Err(Refusal::Sealed { name: name.into(), prefix: prefix.into() });
         }
         let needed = self.cx.full_size(blob.size);
@@ -154,7 +164,9 @@ impl StorageMut<'_> {
         let of_results = label.is_results();
         let start = if of_results { self.cx.start.twin() } else { self.cx.start };
         let next = &mut self.storage.packing.next_seqs[usize::from(of_results)];
-        PackId { start, seq: std::mem::replace(next, *next + 1) }
+        let pack = PackId { start, seq: std::mem::replace(next, *next + 1) };
+        self.storage.packing.unheard.insert(pack);
+        pack
     }
 
     fn open_pack(&mut self, stream: &Stream, label: &Label) -> PackId {
@@ -209,6 +221,11 @@ impl StorageMut<'_> {
                 self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
         }
+        if !self.transport.peers().is_empty() {
+            let Packing { unheard, open, .. } = &mut self.storage.packing;
+            *unheard = PackSet::default();
+            unheard.extend(open.values().copied());
+        }
     }
 
     /// Closes the packs that an earlier start left open, given their items in order. Each gets a
@@ -227,12 +244,18 @@ impl StorageMut<'_> {
                 self.cx.write(Write::DropPack(old));
                 continue;
             }
-            let manifest = Arc::new(Manifest { id: self.new_pack_id(&label), label, items });
-            self.cx.write(Write::Rename { from: old, to: manifest.id });
-            self.cx.write(Write::Put(Record::Pack(manifest.clone())));
-            self.cx.signal(Signal::PackClosed(manifest.clone()));
-            self.shelve(manifest, true);
+            self.reissue(Manifest { id: old, label, items });
         }
+    }
+
+    /// Makes a new pack of this node's own out of the bytes of one that has no record any more.
+    pub(super) fn reissue(&mut self, old: Manifest) {
+        let (from, id) = (old.id, self.new_pack_id(&old.label));
+        let manifest = Arc::new(Manifest { id, ..old });
+        self.cx.write(Write::Rename { from, to: id });
+        self.cx.write(Write::Put(Record::Pack(manifest.clone())));
+        self.cx.signal(Signal::PackClosed(manifest.clone()));
+        self.shelve(manifest, true);
     }
 
     /// Moves an intact item out of a rotten pack.

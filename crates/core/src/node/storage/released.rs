@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::ids::{NameKey, PackId};
 use crate::ledger::decrees::{ExactRelease, Horizon, Release, ReleaseId};
 use crate::ledger::runs::Shared;
-use crate::ledger::{Ledger, Shard, ShardKey};
+use crate::ledger::{Ledger, Shard};
 use crate::node::work::logged_task;
 use crate::planted::Bug;
 
@@ -49,13 +49,10 @@ impl Entry {
 /// packs are all released.
 pub fn of_known_packs(ledger: &Ledger) -> ExactRelease {
     let (mut known, mut kept) = (Vec::new(), BTreeSet::new());
-    let unfolded = ledger.shards().map(|(key, shard)| (key, shard.clone()));
-    for (key, shard) in unfolded.chain(ledger.folded_since(0)) {
-        if let (ShardKey::Packs(series), Shard::Packs(runs)) = (key, shard) {
-            known.extend(runs.iter().map(|(seqs, _)| (series.start, seqs.start, seqs.end)));
-            kept.extend(runs.iter().any(|(_, cell)| !cell.released).then_some(series.start));
-        }
-    }
+    ledger.visit_packs(|start, seqs, cell| {
+        known.push((start, seqs.start, seqs.end));
+        kept.extend((!cell.released).then_some(start));
+    });
     known.retain(|(start, ..)| kept.contains(start));
     known.sort_unstable();
     let mut exact = ExactRelease::default();

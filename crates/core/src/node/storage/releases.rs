@@ -15,6 +15,7 @@ use crate::ledger::ShardKey;
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::node::access::StorageMut;
+use crate::node::context::Context;
 use crate::node::work::LOGS;
 use crate::pack::{Item, Manifest, Origin};
 use crate::plan::{Plan, check_name, check_prefix};
@@ -55,6 +56,11 @@ impl Releases {
     pub fn warning(&self, plan: &Plan) -> Option<String> {
         let read = self.known.prefixes().filter(|prefix| plan.input_under(prefix).is_some());
         read.min().map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
+    }
+
+    /// Whether this copy of the name is known to be due for deletion.
+    pub fn dooms(&self, cx: &Context, name: &str, pack: PackId) -> bool {
+        self.known.covers(name, pack) || cx.ledger.pack(pack).is_some_and(|cell| cell.released)
     }
 
     fn covers_all(&self, manifest: &Manifest) -> bool {
@@ -127,14 +133,12 @@ impl StorageMut<'_> {
         self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
     }
 
-    /// Whether every copy of the name that is here is due to be deleted. The same bytes must then be
-    /// stored anew if they are put again.
-    pub(super) fn has_only_released_copies(&self, name: &str) -> bool {
-        self.storage.shelf.usable(NameKey::of(name)).all(|place| {
-            let pack = self.storage.shelf.pack_at(place).manifest.id;
-            self.storage.releases.known.covers(name, pack)
-                || self.cx.ledger.pack(pack).is_some_and(|cell| cell.released)
-        })
+    /// The copies of the name that are here, and that no known release covers.
+    pub(super) fn unreleased_copies(&self, name: &str) -> impl Iterator<Item = (PackId, &Item)> {
+        let shelf = &self.storage.shelf;
+        let copies = shelf.usable(NameKey::of(name));
+        let copies = copies.map(|place| (shelf.pack_at(place).manifest.id, shelf.item(place)));
+        copies.filter(|&(pack, item)| !self.storage.releases.dooms(self.cx, &item.name, pack))
     }
 
     pub fn release_heard(&mut self, id: ReleaseId) {
@@ -242,9 +246,30 @@ impl StorageMut<'_> {
                 self.cx.ledger.add_to_pack(pack, cell.clone());
             }
         }
-        if cell.released && self.may_delete_released(&manifest, &cell) {
+        if !cell.released || self.work.slots().reads(pack) {
+            return;
+        }
+        if manifest.items.iter().any(|item| self.is_last_of_pin(item)) {
+            // The marking node had not heard of the pin. A released pack is never sent or kept
+            // again, so the bytes go on as a new one, which no release covers.
+            if self.cx.caught_up() {
+                self.forget_pack(pack);
+                self.reissue(Manifest::clone(&manifest));
+            }
+        } else if self.may_delete_released(&manifest, &cell) {
             self.unshelve(pack);
         }
+    }
+
+    /// Whether the item is pinned on any node, and its copies here are all in marked packs.
+    fn is_last_of_pin(&self, item: &Item) -> bool {
+        let (name, shelf) = (NameKey::of(&item.name), &self.storage.shelf);
+        let is_marked = |place| {
+            self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
+        };
+        let mut nodes = self.cx.fleet.ids();
+        nodes.any(|node| self.cx.ledger.is_pinned(node, name) && !self.cx.is_retired(node))
+            && shelf.usable(name).all(is_marked)
     }
 
     /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
@@ -293,12 +318,8 @@ impl StorageMut<'_> {
     /// The marking node may not have known of a use that this one has for the pack.
     fn may_delete_released(&self, pack: &Manifest, cell: &PackCell) -> bool {
         let bound = self.cx.spec().role == Role::Rover && has_raw(pack);
-        let in_use = |item: &Item| {
-            self.names.requests().is_pinned(NameKey::of(&item.name))
-                || self.work.is_input_of_duty(self.plans, &item.name)
-        };
+        let in_use = |item: &Item| self.work.is_input_of_duty(self.plans, &item.name);
         (!bound || cell.acknowledgments(self.cx.me, |_| false).is_some())
-            && !self.work.slots().reads(pack.id)
             && !pack.items.iter().any(in_use)
     }
 
@@ -306,7 +327,7 @@ impl StorageMut<'_> {
     fn is_open_input(&self, name: &str) -> bool {
         self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
             !self.cx.ledger.all_tasks(plan, tasks, |cell| cell.is_over() || cell.cancelled())
-        })
+        }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
     }
 }
 

@@ -110,6 +110,9 @@ impl Storage {
     /// What a tenant can have if everything that may be deleted is.
     pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
         let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
+        if tenant == Tenant::Instrument {
+            stuck -= self.custody.stranded_bytes;
+        }
         // Whatever is arriving is still on its sender, so it makes way for raw data.
         let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
         for incoming in arriving.filter(|_| tenant != Tenant::Instrument) {

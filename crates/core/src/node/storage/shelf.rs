@@ -54,6 +54,8 @@ pub struct Stored {
     pub token: Option<u32>,
     /// The copy tokens allow this node to delete it.
     pub spare: bool,
+    /// They would, but that its keepers seem to be gone together. Only raw data may displace it.
+    pub stranded: bool,
     /// This node keeps it, and a higher role should.
     pub undrained: bool,
     /// When clients were last told that a result in it is readable.
@@ -83,6 +85,7 @@ impl Stored {
             saved: false,
             token: None,
             spare: false,
+            stranded: false,
             undrained: false,
             announced: None,
             stuck_result: false,

@@ -1,0 +1,194 @@
+//! A release deletes only what nobody has since asked for, raw data finds room, and "saved" is true.
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::{Command, Order, Refusal};
+use corvid_core::node::inspect::{Filter, Firmness, Inspector};
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+type Setup<const N: usize> = Result<(Simulation, [NodeId; N]), Box<dyn std::error::Error>>;
+
+fn release(at: &str, node: &str, prefix: &str) -> String {
+    format!("[[release]]\nat = '{at}'\nnode = '{node}'\nprefix = '{prefix}'")
+}
+
+fn inspect(world: &Simulation, node: NodeId) -> Inspector<'_> {
+    world.node(node).expect("it is up").inspect(0)
+}
+
+fn holders(world: &Simulation, name: &str) -> usize {
+    let has = |&id: &NodeId| world.node(id).is_some_and(|node| node.locate(name).is_some());
+    world.scenario().fleet.ids().filter(has).count()
+}
+
+fn state(world: &Simulation, node: NodeId, name: &str) -> Firmness {
+    inspect(world, node).datasets(name)[0].firmness
+}
+
+/// As `ls --unsaved` finds them.
+fn unsaved(world: &Simulation, node: NodeId) -> Vec<String> {
+    let node = inspect(world, node);
+    let mut names =
+        node.catalog().names(&Filter { unsaved: true, ..Filter::default() }, "", 99_999);
+    names.retain(|name| node.datasets(name).iter().any(|it| it.unsaved));
+    names
+}
+
+/// The rover's `raw/0` has drained to the landers. After half an hour the rover is cut off.
+fn drained_and_cut_off(blocks: &str) -> Setup<3> {
+    let mut world = Script::new().rovers(1, "1 GB").landers(2).with(blocks).start();
+    let nodes @ [rover, first, second] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&nodes, FAST);
+    world.put_now(rover, "raw/0", 200 * MB)?;
+    world.run_until(HOUR / 2)?;
+    assert_eq!(holders(&world, "raw/0"), 3);
+    [first, second].into_iter().for_each(|lander| world.cut(rover, lander));
+    Ok((world, nodes))
+}
+
+#[test]
+fn a_put_after_a_release_that_its_node_has_not_heard_of_is_kept() -> Outcome {
+    let (mut world, nodes @ [rover, ..]) = drained_and_cut_off(&release("1h", "lander-1", "raw/"))?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!(holders(&world, "raw/0"), 1);
+    for _retry in 0..3 {
+        world.put_now(rover, "raw/0", 200 * MB)?;
+        world.command(rover, Command::Flush)?;
+        world.run_for(MINUTE)?;
+    }
+    assert_eq!(state(&world, rover, "raw/0"), Firmness::Local);
+    world.connect_all(&nodes, FAST);
+    world.run_for(HOUR)?;
+    assert_eq!((holders(&world, "raw/0"), world.audit().packs_of("raw/0").len()), (3, 2));
+    assert_eq!(state(&world, rover, "raw/0"), Firmness::Saved);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn data_that_is_put_again_is_not_saved_by_its_released_copies() -> Outcome {
+    let (mut world, [rover, ..]) = drained_and_cut_off(&release("1h", "rover-1", "raw/"))?;
+    world.run_until(2 * HOUR)?;
+    world.put_now(rover, "raw/0", 200 * MB)?;
+    assert_eq!(state(&world, rover, "raw/0"), Firmness::Local);
+    assert_eq!(unsaved(&world, rover), ["raw/0"]);
+    Ok(())
+}
+
+#[test]
+fn a_pin_that_the_keepers_hear_of_too_late_gets_keepers_again() -> Outcome {
+    for pinned_on in ["rover-1", "lander-2"] {
+        let (mut world, nodes @ [rover, first, _]) =
+            drained_and_cut_off(&release("1h", "lander-1", "raw/"))?;
+        let ([node], names) = (world.ids([pinned_on]), vec!["raw/0".into()]);
+        world.command(rover, Command::Pin { node, names, keep: true })?;
+        world.run_until(2 * HOUR)?;
+        assert_eq!(holders(&world, "raw/0"), 1);
+        world.connect_all(&nodes, FAST);
+        world.run_for(HOUR)?;
+        assert_eq!(holders(&world, "raw/0"), 3);
+        assert_eq!(state(&world, first, "raw/0"), Firmness::Saved);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_release_spares_what_the_later_repeats_of_a_standing_plan_read() -> Outcome {
+    let plan = "repeat = { every = '1 sol', first = 1, last = 20 }\n[[tasks]]\nname = 'out/{sol}'\n\
+        kind = 'work'\ninputs = ['never/{sol}', 'maps/{1..2}/sol-{sol}', 'maps/all']\n\
+        runtime = '10s'\noutput_size = '1 kB'\ndeadline = '1 sol'";
+    let script = Script::new().rovers(1, "1 GB").landers(2).submit("lander-1", plan);
+    let mut world = script.with(&release("1h", "lander-1", "maps/")).start();
+    let nodes @ [home, ..] = world.ids(["lander-1", "lander-2", "rover-1"]);
+    world.connect_all(&nodes, FAST);
+    let kept = ["maps/all", "maps/2/sol-12", "maps/1/sol-20"];
+    let gone = ["maps/old", "maps/3/sol-12", "maps/1/sol-21", "maps/1/sol-2", "maps/1/sol-9"];
+    for name in kept.iter().chain(&gone) {
+        world.put_now(home, name, MB)?;
+        world.command(home, Command::Flush)?;
+    }
+    world.run_until(HOUR / 2)?;
+    let plan = world.plan_id(0).expect("it was submitted");
+    let cancel = |world: &mut Simulation, numbers| {
+        let (tasks, order) = (Vec::from_iter(Some(0..1)), Order::Cancel);
+        world.command(home, Command::OrderRepeats { plan, numbers, tasks, order })
+    };
+    cancel(&mut world, 1..=9)?;
+    let readers = |text| inspect(&world, home).later_readers(text).len();
+    assert_eq!(["maps/", "maps/2/", "maps/3/", "maps/2/sol-12"].map(readers), [1, 1, 0, 1]);
+    world.run_until(2 * HOUR)?;
+    assert_eq!(kept.map(|name| holders(&world, name).min(2)), [2; 3]);
+    assert_eq!(gone.map(|name| holders(&world, name)), [0; 5]);
+    cancel(&mut world, 1..=u32::MAX)?;
+    world.run_for(HOUR)?;
+    assert_eq!(kept.map(|name| holders(&world, name)), [0; 3]);
+    audited(world);
+    Ok(())
+}
+
+/// rover-1 is full of cache that both landers keep.
+fn team_with_cache() -> Setup<5> {
+    let mut world = Script::new().rovers(3, "1 GB").landers(2).start();
+    let nodes @ [rover, ..] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1", "lander-2"]);
+    world.connect_all(&nodes, FAST);
+    for k in 0..9 {
+        world.put_now(rover, &format!("old/{k}"), 100 * MB)?;
+        world.run_for(HOUR)?;
+    }
+    Ok((world, nodes))
+}
+
+#[test]
+fn a_team_that_is_cut_off_for_days_still_makes_room_for_raw_data() -> Outcome {
+    let (mut world, nodes @ [rover, ..]) = team_with_cache()?;
+    nodes[..3].iter().for_each(|&it| nodes[3..].iter().for_each(|&lander| world.cut(it, lander)));
+    world.run_for(54 * HOUR)?;
+    (0..8).try_for_each(|k| world.put_now(rover, &format!("new/{k}"), 100 * MB))?;
+    world.run_for(HOUR)?;
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn but_not_on_the_word_of_a_keeper_that_was_gone_before_the_cut() -> Outcome {
+    let (mut world, nodes @ [rover, _, _, first, second]) = team_with_cache()?;
+    world.inject(first, FaultKind::Destroy);
+    nodes[..3].iter().for_each(|&it| world.cut(it, second));
+    world.connect(nodes[2], second, crate::SLOW / 100);
+    world.run_for(54 * HOUR)?;
+    world.cut(nodes[2], second);
+    world.run_for(54 * HOUR)?;
+    let put = world.put_now(rover, "new/0", 800 * MB);
+    assert!(matches!(put, Err(Refusal::Full { .. })), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn all_that_a_retired_lander_kept_is_unsaved_also_if_it_is_stowed_or_accepted() -> Outcome {
+    let task = "[[tasks]]\nname = 'out/0'\nkind = 'work'\nruntime = '10s'\noutput_size = '1 kB'\n\
+        deadline = '1h'\nnear = 'lander-1'";
+    let mut world = Script::new().rovers(1, "1 GB").landers(2).submit("lander-1", task).start();
+    let nodes @ [left, lost, _] = world.ids(["lander-1", "lander-2", "rover-1"]);
+    world.connect_all(&nodes, FAST);
+    // More than are woken for a repair at a time.
+    (0..25_000).try_for_each(|k| world.put_now(left, &format!("raw/{k}"), 10))?;
+    world.run_for(4 * HOUR)?;
+    assert_eq!((inspect(&world, left).items_in_memory(), unsaved(&world, left).len()), (0, 0));
+    world.cut_all(&nodes);
+    world.inject(lost, FaultKind::Destroy);
+    world.command(left, Command::Retire(lost))?;
+    world.run_for(HOUR)?;
+
+    let (node, listed) = (inspect(&world, left), unsaved(&world, left));
+    assert_eq!((listed.len(), node.catalog().unsaved().0), (25_001, 25_001));
+    assert_eq!((&*listed[0], state(&world, left, "out/0")), ("out/0", Firmness::Accepted));
+    for name in &listed[1..] {
+        let dataset = &node.datasets(name)[0];
+        assert_eq!((dataset.firmness, &dataset.keepers[..]), (Firmness::Local, &[left][..]));
+    }
+    Ok(())
+}
