@@ -1,11 +1,13 @@
 """The calls."""
 
+import contextlib
+import copy
 import http.client
 import json
 import tempfile
 import time
 import tomllib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, Self, cast
 from urllib.parse import urlencode
@@ -34,8 +36,13 @@ from corvid.model import (
     View,
     Why,
 )
+from corvid.upload import Upload
 
 FEED_WAIT_MS = 30_000
+# How long a node may be silent: until the call's `timeout` is up, within these bounds.
+LEAST_SILENCE_S, MOST_SILENCE_S = 10, 60
+# A node may be silent for longer while it syncs a large put, at no less than this rate.
+SYNC_BYTES_A_SECOND = 1_000_000
 
 
 class Refused(Exception):
@@ -58,6 +65,7 @@ class Client:
         self._address = address
         self._headers = {"Authorization": f"Bearer {credential.strip()}"}
         self._stale = stale
+        self._deadline = float("inf")
 
     @classmethod
     def of_node(cls, folder: str | Path, *, stale: bool = False) -> Self:
@@ -76,7 +84,13 @@ class Client:
         priority: int | None = None,
         attributes: Mapping[str, str] | None = None,
     ) -> Stored:
-        """Stores raw data on this node. A `Path` names a file or a folder."""
+        """Stores raw data on this node. A `Path` names a file or a folder.
+
+        An open file is read from its position, and left there for a repeat. A stream
+        that cannot seek is closed if it was read in vain, so that a repeat raises.
+        """
+        if isinstance(data, str):
+            raise TypeError("give a file as a Path, and text as bytes")
         described = json.dumps(dict(attributes or {}))
         query = {"name": name, "priority": priority, "attributes": described}
         if not isinstance(data, Path):
@@ -93,9 +107,10 @@ class Client:
 
     def wait_saved(self, stored: Stored, timeout: float | None = None) -> None:
         """Returns once two nodes have these bytes, or raises `TimeoutError`."""
-        self.call("POST", "data/flush")
+        node = self._within(timeout)
+        node.call("POST", "data/flush")
         for _ in _attempts(timeout, f"{stored['name']} is not saved"):
-            view = self._unless_catching_up(
+            view = node._unless_catching_up(
                 "POST", "datasets/lookup", body={"names": [stored["name"]]}
             )
             found: list[Dataset] = view["answer"][0]["datasets"] if view else []
@@ -105,19 +120,25 @@ class Client:
                 return
 
     def get(
-        self, name: str, *, timeout: float | None = 30, withdrawn: bool = False
+        self,
+        name: str,
+        *,
+        timeout: float | None = 30,
+        withdrawn: bool = False,
+        hash: str | None = None,
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node."""
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
+        node = self._within(timeout)
         for _ in _attempts(timeout, f"{name} has not reached this node"):
             try:
-                headers, data = self._send("GET", "data", query)
+                headers, data = node._send("GET", "data", {**query, "hash": hash})
                 break
             except Refused as refused:
                 if refused.code not in ("not_here", "damaged", "catching_up"):
                     raise
             # A request ends when the data comes, and a full node may have deleted it again.
-            self.call("POST", "data/fetch", body={"names": [name]})
+            node.call("POST", "data/fetch", body={"names": [name]})
         return Content(
             data=data,
             hash=headers["corvid-hash"],
@@ -178,8 +199,9 @@ class Client:
         Raises `TimeoutError`, or `RuntimeError` when the only tasks left have failed
         or been cancelled, or depend on one in the plan that has.
         """
+        node = self._within(timeout)
         for _ in _attempts(timeout, f"plan {plan} is not {until}"):
-            if view := self._unless_catching_up("GET", "status", {"plan": plan}):
+            if view := node._unless_catching_up("GET", "status", {"plan": plan}):
                 status: PlanStatus = view["answer"]
                 counts = status["counts"]
                 saved = counts["saved"] if until == "saved" else 0
@@ -187,7 +209,7 @@ class Client:
                 if left == 0:
                     break
                 if stopped := counts["failed"] + counts["cancelled"]:
-                    stuck = self.call("GET", "stuck", {"plan": plan})["answer"]
+                    stuck = node.call("GET", "stuck", {"plan": plan})["answer"]
                     if stuck["counts"] == counts and stopped + stuck["stuck"] == left:
                         raise RuntimeError(f"plan {plan} cannot finish: {counts}")
         return status
@@ -297,13 +319,19 @@ class Client:
         """Gives up on a lost node for good. With `linked`, even if it is in contact."""
         self.call("POST", "retirements", body={"node": node, "linked": linked})
 
-    def feed(self) -> Iterator[FeedEvent]:
-        """Yields results as they become readable here, for ever. One may come twice."""
+    def feed(self, missed: Callable[[], object] | None = None) -> Iterator[FeedEvent]:
+        """Yields results as they become readable here, for ever. One may come twice.
+
+        If the node no longer has some events, this calls `missed`, which should list
+        the tasks, and goes on. Without it, this raises `RuntimeError`.
+        """
         cursor = None
         while True:
             page = self.call("GET", "feed", {"cursor": cursor, "wait_ms": FEED_WAIT_MS})
-            if page["missed"] and cursor is not None:
-                raise RuntimeError("the feed has moved on; list the tasks instead")
+            if page["missed"]:
+                if missed is None:
+                    raise RuntimeError("the feed has moved on; list the tasks instead")
+                missed()
             yield from page["events"]
             cursor = page["cursor"]
 
@@ -317,6 +345,13 @@ class Client:
         """Makes any JSON call, such as `call("GET", "nodes")`."""
         text = None if body is None else json.dumps(body).encode()
         return self._json(method, path, query or {}, text)
+
+    def _within(self, timeout: float | None) -> Self:
+        """A client that gives up on a silent node sooner, once this time is up."""
+        hurried = copy.copy(self)
+        if timeout is not None:
+            hurried._deadline = time.monotonic() + timeout
+        return hurried
 
     def _send_plan(self, path: str, plan: Mapping[str, Any] | str | Path) -> Any:
         if isinstance(plan, Mapping):
@@ -381,21 +416,26 @@ class Client:
             for key, value in query.items()
             if value is not None
         }
+        left = self._deadline - time.monotonic()
+        silence = min(max(left, LEAST_SILENCE_S), MOST_SILENCE_S)
         # Unlike urllib, this follows no proxy or redirect, which would see the credential.
-        connection = http.client.HTTPConnection(self._address, blocksize=1 << 18)
-        try:
+        connection = http.client.HTTPConnection(self._address, timeout=silence)
+        with contextlib.closing(connection), Upload(body) as upload:
+            connection.connect()
             try:
                 url = f"/v1/{path}?{urlencode(pairs)}"
-                connection.request(method, url, body, self._headers)
+                headers = self._headers | upload.headers
+                connection.request(method, url, upload.chunks(), headers)
             except (BrokenPipeError, ConnectionResetError):
-                pass  # The node refused before the body's end, and its answer says why.
+                if upload.is_reading:
+                    raise
+                # The node refused before the body's end, and its answer says why.
+            connection.sock.settimeout(silence + upload.sent / SYNC_BYTES_A_SECOND)
             response = connection.getresponse()
             data = response.read()
-        finally:
-            connection.close()
-        if response.status != http.client.OK:
-            problem = json.loads(data)
-            raise Refused(problem["code"], problem["message"])
+            if response.status != http.client.OK:
+                problem = json.loads(data)
+                raise Refused(problem["code"], problem["message"])
         return response.headers, data
 
 

@@ -1,7 +1,6 @@
 //! Exit codes, and how an error chooses one.
 
 use std::fmt;
-use std::io;
 use std::process::ExitCode;
 
 pub const HELP: &str = "\
@@ -66,11 +65,7 @@ impl From<Exit> for ExitCode {
 
 /// Prints the error and picks its code.
 pub fn report(error: &anyhow::Error) -> Exit {
-    // A reader such as `head` that has seen enough is no failure.
-    if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
-        return Exit::Done;
-    }
-    eprintln!("error: {error:#}");
+    note!("error: {error:#}");
     code_of(error)
 }
 

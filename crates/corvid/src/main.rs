@@ -1,5 +1,8 @@
 //! The `corvid` program: a node, the planner's commands, and the tools that try a fleet out.
 
+#[macro_use]
+mod print;
+
 #[cfg(feature = "tools")]
 mod allocator;
 mod commands;
@@ -25,5 +28,12 @@ fn main() -> ExitCode {
     if let Some(code) = corvid_runner::intercept().or_else(corvid_kinds::intercept) {
         return code;
     }
-    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error)).into()
+    let cli = Cli::try_parse().unwrap_or_else(|error| {
+        let mut options = std::env::args_os().take_while(|word| word != "--");
+        if error.use_stderr() && options.any(|word| word == "--json") {
+            planner::output::print_error(None, exit::Exit::BadInput, error.to_string().trim_end());
+        }
+        error.exit()
+    });
+    cli.command.run().unwrap_or_else(|error| exit::report(&error)).into()
 }

@@ -131,7 +131,8 @@ pub struct FeedQuery {
 pub struct Feed {
     pub events: Vec<FeedEvent>,
     pub cursor: String,
-    /// Events after the given cursor that the node no longer holds. List the tasks to make up.
+    /// Events after the given cursor that the node no longer holds, and at least 1 if it has
+    /// restarted since. List the tasks to make up.
     pub missed: u64,
 }
 

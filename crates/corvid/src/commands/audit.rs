@@ -40,11 +40,11 @@ pub fn run(args: Args) -> Outcome {
     let hosts = Source::read(&args.hosts).and_then(|file| Hosts::parse(&file, &scenario.fleet));
     args.reports.check(&args.dir).or_bad_input()?;
     let collector = Collector::check(scenario, hosts.or_bad_input()?, &args.dir).or_bad_input()?;
-    let audit = collector.audit(Duration::from_secs(args.patience), |news| eprintln!("{news}"));
+    let audit = collector.audit(Duration::from_secs(args.patience), |news| note!("{news}"));
     match unless_interrupted(audit)?.transpose()? {
         Some(outcome) => args.reports.publish(&args.scenario, &outcome),
         None => {
-            eprintln!("Interrupted. The copies are kept, and no report was written.");
+            note!("Interrupted. The copies are kept, and no report was written.");
             Ok(Exit::Interrupted)
         }
     }

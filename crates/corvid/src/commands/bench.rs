@@ -1,3 +1,4 @@
+use std::io::Write;
 use std::path::PathBuf;
 use std::{env, fs};
 
@@ -9,6 +10,7 @@ use corvid_rejoin::{Case, FEWEST_NODES, MOST_CHANGED, Pattern, Report};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::interrupt::unless_interrupted;
+use crate::print::Stdout;
 
 /// Measure this program.
 #[derive(clap::Args)]
@@ -71,19 +73,24 @@ pub fn run(Args { benchmark: Benchmark::Rejoin(args) }: Args) -> Outcome {
     };
     fs::write(&args.report, serde_json::to_string_pretty(&report)? + "\n")
         .with_context(unwritable)?;
-    show(&report);
+    show(&report)?;
     Ok(if report.agreed { Exit::Done } else { Exit::Failed })
 }
 
-fn show(report: &Report) {
+fn show(report: &Report) -> std::io::Result<()> {
     let outcome = match report.agreed_after_s {
         Some(seconds) => format!("agreed after {seconds:.1} s"),
         None => "did not agree".into(),
     };
     let (sent, memory) = (show_size(report.metadata_bytes), show_size(report.max_rss_bytes));
-    println!("corvid: {outcome}, with {sent} sent and {memory} of memory");
+    writeln!(Stdout, "corvid: {outcome}, with {sent} sent and {memory} of memory")?;
     for other in &report.baselines {
         let sent = show_size(other.metadata_bytes);
-        println!("{}: {sent}, which takes at least {:.0} s", other.method, other.least_seconds);
+        writeln!(
+            Stdout,
+            "{}: {sent}, which takes at least {:.0} s",
+            other.method, other.least_seconds
+        )?;
     }
+    Ok(())
 }

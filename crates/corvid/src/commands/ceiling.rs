@@ -1,10 +1,11 @@
-use std::io::{Write, stdout};
+use std::io::Write;
 use std::path::PathBuf;
 
 use corvid_audit::ceiling::{Ceiling, Workload};
 use corvid_formats::Scenario;
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::print::Stdout;
 
 /// Check a scenario, and print the most that any scheduler could achieve in it, as JSON
 #[derive(clap::Args)]
@@ -26,13 +27,13 @@ struct Summary {
 
 pub fn run(args: Args) -> Outcome {
     let scenario = Scenario::read(&args.scenario).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let (nodes, tasks) = (scenario.fleet.nodes.len(), scenario.all_tasks().task_count());
     let ceiling = Ceiling::of(&scenario);
     let json = match args.workload {
         true => serde_json::to_string(&Workload::of(&scenario, &ceiling))?,
         false => serde_json::to_string(&Summary { nodes, tasks, ceiling })?,
     };
-    writeln!(stdout(), "{json}")?;
+    writeln!(Stdout, "{json}")?;
     Ok(Exit::Done)
 }

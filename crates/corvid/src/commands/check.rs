@@ -1,6 +1,6 @@
 use std::cmp::Reverse;
 use std::env;
-use std::io::{self, Write, stdout};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,9 +21,10 @@ use corvid_formats::{TraceOptions, read_fleet, read_plan, read_trace};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::exit::{self, Exit, Outcome};
 use crate::planner::output::printable;
 use crate::planner::{self, Connection};
+use crate::print::Stdout;
 
 const JSON_VERSION: u32 = 1;
 /// How many blocks with late tasks the text lists.
@@ -93,28 +94,36 @@ struct Late {
 }
 
 pub fn run(args: Args) -> Outcome {
-    let verdict = judge(&args);
+    let verdict = judge(&args).map_err(|error| match exit::code_of(&error) {
+        _ if planner::is_outage(&error) => (Exit::Unreachable, error),
+        Exit::Failed => (Exit::BadInput, error),
+        code => (code, error),
+    });
     match &verdict {
         Ok(verdict) if args.connection.json => {
-            writeln!(stdout(), "{}", serde_json::to_string(verdict)?)?
+            writeln!(Stdout, "{}", serde_json::to_string(verdict)?)?
         }
-        Ok(verdict) => verdict.print(&mut stdout().lock())?,
-        Err(error) if args.connection.json => {
-            let error = match error.downcast_ref::<corvid_formats::Error>() {
+        Ok(verdict) => verdict.print(&mut Stdout)?,
+        Err((code, error)) if args.connection.json => {
+            let (refusal, message) =
+                (error.downcast_ref().and_then(corvid_api::Error::code), format!("{error:#}"));
+            let mut error = match error.downcast_ref::<corvid_formats::Error>() {
                 Some(error) => {
                     json!({ "file": error.file, "line": error.line, "cause": error.cause })
                 }
                 None => json!({ "file": null, "line": null, "cause": error.to_string() }),
             };
+            (error["code"], error["exit"]) = (json!(refusal), json!(*code as u8));
+            error["message"] = message.into();
             writeln!(
-                stdout(),
+                Stdout,
                 "{}",
                 json!({ "version": JSON_VERSION, "valid": false, "error": error })
             )?;
         }
         Err(_) => {}
     }
-    verdict.map(|_| Exit::Done).or_bad_input()
+    verdict.map(|_| Exit::Done).map_err(|(code, error)| code.because(error))
 }
 
 fn judge(args: &Args) -> anyhow::Result<Verdict> {
@@ -198,7 +207,7 @@ fn ask_node(args: &Args) -> anyhow::Result<Option<(String, Checked)>> {
         Some(client.check(&file, text).await.map(|checked| (node, checked)))
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    Ok(runtime.block_on(ask).transpose()?)
+    runtime.block_on(args.connection.attend(async { Ok(ask.await.transpose()?) }))
 }
 
 /// What a node would say that has just started, in a fleet with nothing else to do.

@@ -1,5 +1,5 @@
 use std::env;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use corvid_history::{check, record};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::interrupt::unless_interrupted;
+use crate::print::Stdout;
 
 /// Record what clients see while nodes fail, and check it against the promises
 #[derive(clap::Args)]
@@ -121,7 +122,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn print(text: &str) -> Outcome {
-    io::stdout().write_all(text.as_bytes())?;
+    Stdout.write_all(text.as_bytes())?;
     Ok(Exit::Done)
 }
 
@@ -132,6 +133,6 @@ fn verify(record: &Path, faults: Option<&Path>, json: bool) -> Outcome {
     let text =
         if json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() };
     // A reader that has gone must not change the verdict.
-    let _ = io::stdout().write_all(text.as_bytes());
+    let _ = Stdout.write_all(text.as_bytes());
     Ok(if report.is_clean() { Exit::Done } else { Exit::Failed })
 }

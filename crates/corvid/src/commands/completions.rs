@@ -1,8 +1,9 @@
-use std::io::{self, Write};
+use std::io::Write;
 
 use clap::CommandFactory;
 
 use crate::exit::{Exit, Outcome};
+use crate::print::Stdout;
 
 /// Print a shell's completion script
 #[derive(clap::Args)]
@@ -17,6 +18,6 @@ pub fn run(args: Args) -> Outcome {
     // The generator panics when a write fails, so it writes to memory.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "corvid", &mut script);
-    io::stdout().write_all(&script)?;
+    Stdout.write_all(&script)?;
     Ok(Exit::Done)
 }

@@ -1,3 +1,4 @@
+use std::io::Write;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use corvid_formats::{Scenario, Source};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::interrupt::unless_interrupted;
+use crate::print::Stdout;
 
 /// Replay a scenario's contacts for the nodes on this machine.
 ///
@@ -45,7 +47,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     let scenario = Scenario::read(&args.scenario).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let config = configure(&args, &scenario).or_bad_input()?;
     let replay = Replay::start(config, args.epoch, scenario.duration)?;
     unless_interrupted(replay.over())?;
@@ -101,7 +103,7 @@ impl Replay {
         let over = || format!("by the epoch {epoch}, the scenario is already over");
         let origin = origin.with_context(over).or_bad_input()?;
         emulator.begin(origin);
-        eprintln!("Emulating links on {listen}, from {epoch} for {length:.0?}");
+        note!("Emulating links on {listen}, from {epoch} for {length:.0?}");
         Ok(Self { emulator, end: origin + length })
     }
 
@@ -111,7 +113,7 @@ impl Replay {
 
     pub fn report(&self, path: Option<&Path>) -> Outcome {
         let Traffic { payload_bytes, metadata_bytes } = self.emulator.traffic();
-        println!("payload {payload_bytes} bytes, metadata {metadata_bytes} bytes");
+        writeln!(Stdout, "payload {payload_bytes} bytes, metadata {metadata_bytes} bytes")?;
         if let Some(path) = path {
             let report = serde_json::json!({
                 "payload_bytes": payload_bytes,

@@ -1,5 +1,5 @@
 use std::fs;
-use std::io::{Write, stdout};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,6 +7,7 @@ use corvid_formats::Scenario;
 use corvid_generate::{Shape, generate};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::print::Stdout;
 
 /// Write a scenario of a basin survey, for `run` or `sim`
 ///
@@ -39,6 +40,6 @@ pub fn run(args: Args) -> Outcome {
     for (path, text) in &files {
         fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    writeln!(stdout(), "{}", files[0].0.display())?;
+    writeln!(Stdout, "{}", files[0].0.display())?;
     Ok(Exit::Done)
 }

@@ -69,10 +69,12 @@ pub fn run(mut args: Args) -> Outcome {
     if let Some((name, file)) = inside.filter(|_| args.file.is_none()) {
         (args.name, args.file) = (Some(name.to_owned()), Some(file.into()));
     }
-    args.connection.clone().run(async |client, output| match (&args.name, &args.out) {
-        (Some(name), _) => get_one(client, output, &args, name).await,
-        (None, Some(folder)) => get_many(client, output, &args, folder).await,
-        _ => unreachable!("clap requires a name, or --out"),
+    args.connection.clone().within(Some(args.timeout)).run(async |client, output| {
+        match (&args.name, &args.out) {
+            (Some(name), _) => get_one(client, output, &args, name).await,
+            (None, Some(folder)) => get_many(client, output, &args, folder).await,
+            _ => unreachable!("clap requires a name, or --out"),
+        }
     })
 }
 
@@ -183,9 +185,10 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     let mut writer = Writer { client, args, folder, layout, report: Report::default() };
     let bar = output::spinner(String::new());
     // Where a result goes can depend on any other name, so all are listed first.
-    let (mut pages, mut after) = (Vec::new(), None);
+    let (mut pages, mut after, mut listed) = (Vec::new(), None, 0);
     loop {
         let page = list(client, args, after).await?;
+        listed += page.rows.len();
         page.rows.iter().for_each(|(name, _)| writer.layout.add(name));
         let (wanted, unfinished): (Vec<_>, Vec<_>) =
             page.rows.into_iter().partition(|(_, state)| match state {
@@ -200,6 +203,12 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
         if after.is_none() {
             break;
         }
+    }
+    if listed == 0 {
+        return Err(match &args.plan {
+            Some(plan) => Exit::BadInput.because(anyhow!("no task of {plan} has that prefix")),
+            None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
+        });
     }
     let mut elsewhere = Vec::new();
     for names in pages {
@@ -232,21 +241,15 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
         download::sync(folder)?;
     }
     let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
+    if report.elsewhere > 0 {
+        name_full_disk(client, output).await;
+    }
     show(output, &report, noun, folder)?;
     if args.plan.is_none() {
         output.note("These are the datasets on this node. Other nodes may have more.");
     }
-    if report.elsewhere > 0 {
-        name_full_disk(client, output).await;
-    }
     Ok(match report {
         _ if !report.failures.is_empty() || report.withdrawn > 0 => Exit::Failed,
-        Report { unfinished: 0, elsewhere: 0, accepted: 0, provisional: 0, .. } => {
-            return Err(match &args.plan {
-                Some(plan) => Exit::BadInput.because(anyhow!("no task of {plan} has that prefix")),
-                None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
-            });
-        }
         Report { unfinished: 0, elsewhere: 0, .. } => Exit::Done,
         _ => Exit::NotYet,
     })
@@ -344,6 +347,7 @@ impl Writer<'_> {
                     Some(Code::NotHere | Code::Damaged) => absent.push(name),
                     Some(Code::Withdrawn) => self.report.withdrawn += 1,
                     Some(Code::CatchingUp) => return Err(error),
+                    _ if planner::is_outage(&error) => return Err(error),
                     _ => self.report.failures.push(format!("{name}: {error:#}")),
                 }
             }

@@ -70,7 +70,7 @@ pub fn run(args: Args) -> Outcome {
     }
     machine.start(&world)?;
     let (count, address) = (machine.nodes().len(), &args.address);
-    eprintln!("Running {count} nodes as {address}. Each logs to the node.log in its folder.");
+    note!("Running {count} nodes as {address}. Each logs to the node.log in its folder.");
 
     let ended = unless_interrupted(async {
         let over = async {
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> Outcome {
         };
         tokio::select! {
             () = over => Ok(()),
-            Err(error) = machine.keep_up(|mishap| eprintln!("{mishap}")) => Err(error),
+            Err(error) = machine.keep_up(|mishap| note!("{mishap}")) => Err(error),
         }
     });
     drop(machine);
@@ -98,15 +98,15 @@ fn play(
 ) -> Outcome {
     let (count, show) = (share.nodes.len(), progress(scenario.duration)?);
     let part = Part::check(scenario, share, evidence).or_bad_input()?;
-    eprintln!("Playing {count} nodes. Each logs to the node.log in its folder.");
-    let over = || eprintln!("The part is over. Stop this once `corvid audit` has its evidence.");
+    note!("Playing {count} nodes. Each logs to the node.log in its folder.");
+    let over = || note!("The part is over. Stop this once `corvid audit` has its evidence.");
     unless_interrupted(part.play(links, env::current_exe()?, policy, show, over))?.transpose()?;
     Ok(Exit::Done)
 }
 
 fn read_scenario(path: &Path, fleet: &Fleet) -> anyhow::Result<Scenario> {
     let scenario = Scenario::read(path)?;
-    scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let names = |fleet: &Fleet| fleet.nodes.iter().map(|n| n.name.clone()).collect::<Vec<_>>();
     let same = names(&scenario.fleet) == names(fleet);
     ensure!(same, "{} has other nodes than the fleet, or another order of them", path.display());

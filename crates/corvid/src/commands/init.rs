@@ -1,9 +1,11 @@
+use std::io::Write;
 use std::path::PathBuf;
 
 use corvid_daemon::settings::Timestamp;
 use corvid_deploy::{Error, Request, node_dir};
 
 use crate::exit::{Exit, Outcome};
+use crate::print::Stdout;
 
 /// Make a fleet's keys, and a folder with each node's settings.
 ///
@@ -73,32 +75,40 @@ pub fn run(args: Args) -> Outcome {
         _ => Exit::BadInput.because(e),
     })?;
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&summary)?);
+        writeln!(Stdout, "{}", serde_json::to_string_pretty(&summary)?)?;
         return Ok(Exit::Done);
     }
-    summary.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    summary.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let folder = node_dir(&args.dir, "NAME");
-    println!(
+    writeln!(
+        Stdout,
         "{} nodes, {} with new keys, in {}",
         summary.nodes,
         summary.keyed.len(),
         folder.display()
-    );
+    )?;
     if !summary.retired.is_empty() {
-        println!("Retired: {}", summary.retired.join(", "));
+        writeln!(Stdout, "Retired: {}", summary.retired.join(", "))?;
     }
     if !summary.keyed.is_empty() {
-        println!("Copy each new folder to its machine. Start its node with `corvid node FOLDER`.");
+        writeln!(
+            Stdout,
+            "Copy each new folder to its machine. Start its node with `corvid node FOLDER`."
+        )?;
     }
     if summary.amended {
-        println!(
+        writeln!(
+            Stdout,
             "Copy {}, and then any new programs beside it, to one running node. The others get it \
              over their links.",
             args.dir.join("fleet.toml").display()
-        );
+        )?;
     }
     if summary.keyed.len() < summary.nodes {
-        println!("A changed node.toml, key or forecast takes a copy and a restart on its node.");
+        writeln!(
+            Stdout,
+            "A changed node.toml, key or forecast takes a copy and a restart on its node."
+        )?;
     }
     Ok(Exit::Done)
 }

@@ -32,7 +32,7 @@ struct Log {
 
 pub fn run(args: Args) -> Outcome {
     let stale = args.freshness.stale;
-    args.connection.run(async |client, output| {
+    args.connection.within(Some(args.timeout)).run(async |client, output| {
         let failures = client.failures(&NameQuery { name: args.task.clone(), stale }).await?;
         let mut logs = Vec::new();
         for failure in failures.answer {

@@ -17,7 +17,7 @@ const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 /// Store a file, a folder or standard input as raw data
 ///
-/// A name is bound to its bytes for good. Putting the same bytes again changes nothing.
+/// A name is bound to its bytes for good. Putting the same bytes again is safe.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid put maps/basin-dem dem.tif --wait
@@ -58,7 +58,7 @@ struct Report {
 
 pub fn run(args: Args) -> Outcome {
     let Args { name, path, each, priority, attributes, wait, timeout, connection } = args;
-    connection.run(async |client, output| {
+    connection.within(timeout).run(async |client, output| {
         let new = NewDataset { name, priority, attributes: planner::attributes(attributes)? };
         let mut report = Report { stored: Vec::new(), refused: Vec::new(), state: State::Local };
         if each {
@@ -82,7 +82,10 @@ pub fn run(args: Args) -> Outcome {
             output.note("Stored on this node. It is saved once a second node has it.");
         }
         Ok(match report.state {
-            _ if !report.refused.is_empty() => Exit::Failed,
+            _ if report.refused.iter().any(|it| it.code != corvid_api::Code::Unavailable) => {
+                Exit::Failed
+            }
+            _ if !report.refused.is_empty() => Exit::Unreachable,
             State::Local if wait => Exit::NotYet,
             _ => Exit::Done,
         })
@@ -108,9 +111,12 @@ async fn put_each(
         } else {
             match upload(client, &new, Source::File(path.clone())).await {
                 Ok(stored) => report.stored.push(stored),
-                Err(error) => match error.downcast()? {
-                    corvid_api::Error::Refused(problem) => report.refused.push(problem),
-                    other => return Err(other.into()),
+                Err(error) if planner::is_outage(&error) => return Err(error),
+                Err(error) => match error.downcast() {
+                    Ok(corvid_api::Error::Refused(problem)) => report.refused.push(problem),
+                    Ok(other) => return Err(other.into()),
+                    // Other files may be stored by now, so it is too late to call it bad input.
+                    Err(error) => return Err(Exit::Failed.because(error)),
                 },
             }
         }

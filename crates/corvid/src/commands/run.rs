@@ -59,15 +59,15 @@ pub fn run(args: Args) -> Outcome {
     let scenario = read_scenario(&args).or_bad_input()?;
     let reports = args.reports.check(&args.dir).or_bad_input()?;
     let _workspace = Workspace::claim(&args.dir, &reports).or_bad_input()?;
-    scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let (nodes, real_s) =
         (scenario.fleet.nodes.len(), scenario.duration as f64 / 1e3 / scenario.time_scale);
-    eprintln!("Playing {} on {nodes} processes, for {real_s:.0} s", args.scenario.display());
+    note!("Playing {} on {nodes} processes, for {real_s:.0} s", args.scenario.display());
 
     let show = progress(scenario.duration)?;
     let rehearsal = rehearse(scenario, &args.dir, env::current_exe()?, Some(args.policy), show);
     let Some(outcome) = unless_interrupted(rehearsal)?.transpose()? else {
-        eprintln!("Interrupted. Every node has been stopped, and no report was written.");
+        note!("Interrupted. Every node has been stopped, and no report was written.");
         return Ok(Exit::Interrupted);
     };
     args.reports.publish(&args.scenario, &outcome)

@@ -9,6 +9,7 @@ use corvid_sim::{Options, Simulation};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::print::Stdout;
 
 /// Plays a scenario in one deterministic process, at full data size, and audits it
 #[derive(clap::Args)]
@@ -52,7 +53,7 @@ pub fn run(args: Args) -> Outcome {
     crate::allocator::prefer_speed();
     let mut scenario = Scenario::read(&args.scenario).or_bad_input()?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
-    scenario.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    scenario.warnings.iter().for_each(|warning| note!("warning: {warning}"));
     let duration = scenario.duration;
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build_global()?;
     let parallel = args.jobs != Some(1);
@@ -82,7 +83,7 @@ pub fn run(args: Args) -> Outcome {
     }
     let report = simulation.finish()?;
     bar.finish_and_clear();
-    step_hash.inspect(|hash| eprintln!("step hash: {hash:016x}"));
+    step_hash.inspect(|hash| note!("step hash: {hash:016x}"));
 
     let json = serde_json::to_string_pretty(&report)?;
     if let Some(file) = file {
@@ -92,6 +93,6 @@ pub fn run(args: Args) -> Outcome {
         let title = format!("Simulation of {}", args.scenario.display());
         file.write_all(corvid_console::standalone(&title, &report, &chronicle)?.as_bytes())?;
     }
-    writeln!(std::io::stdout(), "{}", if args.json { json } else { report.to_string() })?;
+    writeln!(Stdout, "{}", if args.json { json } else { report.to_string() })?;
     Ok(if report.is_clean() { Exit::Done } else { Exit::Failed })
 }

@@ -10,6 +10,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+use crate::print::Stdout;
 
 /// Simulates many random fleets under random faults, and checks safety and progress in each
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ pub fn run(args: Args) -> Outcome {
     let (usual_hook, policy) = (panic::take_hook(), args.policy.clone());
     panic::set_hook(Box::new(move |info| {
         usual_hook(info);
-        eprintln!("  replay: {}", replay_command(SEED.get(), policy.as_deref()));
+        note!("  replay: {}", replay_command(SEED.get(), policy.as_deref()));
     }));
 
     let bar = ProgressBar::new(count);
@@ -78,7 +79,7 @@ pub fn run(args: Args) -> Outcome {
         };
         if let Some(failure) = &failure {
             let replay = replay_command(seed, args.policy.as_deref());
-            bar.suspend(|| eprintln!("seed {seed}: {failure}\n  replay: {replay}"));
+            bar.suspend(|| note!("seed {seed}: {failure}\n  replay: {replay}"));
         }
         bar.inc(1);
         failure.is_some()
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> Outcome {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.unwrap_or(0)).build()?;
     let failed = pool.install(|| args.seeds.clone().par_bridge().filter(fails).count());
     bar.finish_and_clear();
-    writeln!(std::io::stdout(), "{count} seeds, {failed} failed")?;
+    writeln!(Stdout, "{count} seeds, {failed} failed")?;
     Ok(if failed == 0 { Exit::Done } else { Exit::Failed })
 }
 

@@ -44,7 +44,7 @@ impl Goal {
 }
 
 pub fn run(args: Args) -> Outcome {
-    args.connection.run(async |client, output| {
+    args.connection.within(args.timeout).run(async |client, output| {
         let query = PlanQuery { plan: args.plan, stale: false };
         let mut patience = Patience::new(args.timeout);
         let mut stuck = Stuck { stuck: 0, counts: Counts::default() };

@@ -8,12 +8,14 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail, ensure};
 use corvid_api::{Client, Code, Content, Download, Error, GetQuery};
 use corvid_core::time::Millis;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
 use super::output;
 use super::patience::Patience;
 use super::upload::Source;
 use crate::exit::Exit;
+
+const TREE: &str = "tree";
 
 /// Opens the dataset, after having it fetched if it is elsewhere.
 pub async fn open(client: &Client, query: &GetQuery, timeout: Millis) -> Result<Download, Error> {
@@ -98,10 +100,11 @@ impl<'a> Draft<'a> {
     pub fn publish(mut self, content: &Content, replace: bool) -> anyhow::Result<()> {
         let (destination, shown) = (self.destination, self.destination.display());
         if let Ok(existing) = destination.symlink_metadata() {
-            if (existing.is_file() || existing.is_dir()) && holds(destination, content) {
+            let is_like = if content.tree { existing.is_dir() } else { existing.is_file() };
+            if is_like && self.is_in_place(content)? {
                 return Ok(());
             }
-            if content.tree || !existing.is_file() {
+            if content.tree || !is_like {
                 bail!("{shown} is in the way");
             }
             ensure!(replace, "{shown} holds other bytes; --force replaces it");
@@ -109,15 +112,26 @@ impl<'a> Draft<'a> {
             self.file.as_file().sync_all()?;
         }
         if content.tree {
-            let scratch = tempfile::TempDir::with_prefix_in(".corvid-", folder_of(destination))?;
-            let tree = scratch.path().join("tree");
-            self.file.rewind()?;
-            corvid_tree::unpack(io::BufReader::new(self.file), &tree)?;
-            fs::rename(tree, destination)
+            fs::rename(self.unpack()?.path().join(TREE), destination)
         } else {
             self.file.persist(destination).map(drop).map_err(|failure| failure.error)
         }
         .with_context(|| format!("cannot write {shown}"))
+    }
+
+    /// Gives a scratch folder that holds the folder [`TREE`].
+    fn unpack(&mut self) -> anyhow::Result<TempDir> {
+        let scratch = TempDir::with_prefix_in(".corvid-", folder_of(self.destination))?;
+        self.file.rewind()?;
+        corvid_tree::unpack(io::BufReader::new(&mut self.file), &scratch.path().join(TREE))?;
+        Ok(scratch)
+    }
+
+    fn is_in_place(&mut self, content: &Content) -> anyhow::Result<bool> {
+        let Ok(hash) = hash_of(self.destination) else { return Ok(false) };
+        // An archive from another `tar` has another hash than the same files get here.
+        Ok(verify(hash, content).is_ok()
+            || content.tree && hash == hash_of(&self.unpack()?.path().join(TREE))?)
     }
 }
 
@@ -136,9 +150,11 @@ pub fn sync(path: &Path) -> anyhow::Result<()> {
     sync().with_context(|| format!("cannot sync {}", path.display()))
 }
 
-fn holds(path: &Path, content: &Content) -> bool {
+fn hash_of(path: &Path) -> anyhow::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    Source::at(path).write_to(&mut hasher).is_ok() && verify(hasher.finalize(), content).is_ok()
+    // With a folder before it, a file named `-` is not standard input.
+    Source::at(&Path::new(".").join(path)).write_to(&mut hasher)?;
+    Ok(hasher.finalize())
 }
 
 fn folder_of(path: &Path) -> &Path {

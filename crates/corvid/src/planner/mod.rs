@@ -5,6 +5,7 @@ pub mod orders;
 pub mod outlook;
 pub mod output;
 pub mod patience;
+mod silence;
 pub mod upload;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,9 @@ pub struct Connection {
     /// Print the answer, or the error, as JSON
     #[arg(long)]
     pub json: bool,
+    /// The command's `--timeout`.
+    #[arg(skip)]
+    patience: Option<Millis>,
 }
 
 /// The option of every command whose answer an old disk could make wrong.
@@ -46,11 +50,32 @@ pub struct Freshness {
 }
 
 impl Connection {
+    /// Gives up on a silent node sooner, once this time is up.
+    pub fn within(self, patience: Option<Millis>) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Does some work with the node, unless it goes silent.
+    pub async fn attend<T>(
+        &self,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            silence = async { silence::watch(self.client()?, self.patience).await } => {
+                let cause = anyhow!("the node has not answered for {} seconds", silence?.as_secs());
+                Err(Exit::Unreachable.because(cause))
+            }
+        }
+    }
+
     /// Runs a command against the node, and turns the node's refusals into exit codes.
     pub fn run(self, command: impl AsyncFnOnce(&Client, Output) -> Outcome) -> Outcome {
         let output = Output::new(self.json);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let outcome = runtime.block_on(async { command(&self.client()?, output).await });
+        let outcome =
+            runtime.block_on(self.attend(async { command(&self.client()?, output).await }));
         // A thread may still be blocked on standard input.
         runtime.shutdown_background();
         outcome.map_err(|error| output.failure(error))
@@ -143,6 +168,14 @@ fn problem_of(error: &anyhow::Error) -> Option<&Problem> {
     match error.downcast_ref() {
         Some(Error::Refused(problem)) => Some(problem),
         _ => error.downcast_ref(),
+    }
+}
+
+/// Whether the error says nothing of one item, since the node is gone or takes no calls.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    match problem_of(error) {
+        Some(problem) => exit_for(problem.code) == Exit::Unreachable,
+        None => error.is::<Error>(),
     }
 }
 

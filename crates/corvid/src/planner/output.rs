@@ -1,6 +1,6 @@
 //! Printing answers. Results go to standard output; notes and progress go to standard error.
 
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -9,8 +9,12 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
-use super::{exit_for, problem_of};
+use super::{exit_for, problem_of, upload};
 use crate::exit::{self, Exit, Outcome};
+use crate::print::Stdout;
+
+/// A longer listing in JSON waits for its end in a temporary file.
+const LISTING_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -37,7 +41,7 @@ impl Table {
     }
 
     fn print(&self) -> io::Result<()> {
-        let mut columns = TabWriter::new(io::BufWriter::new(io::stdout().lock()));
+        let mut columns = TabWriter::new(io::BufWriter::new(Stdout));
         columns.write_all(self.0.as_bytes())?;
         columns.flush()
     }
@@ -63,7 +67,7 @@ impl Output {
     /// Prints the value as JSON, or else what `text` writes.
     pub fn show(self, value: &impl Serialize, text: impl FnOnce(&mut Table)) -> Outcome {
         if self.json {
-            writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?;
+            writeln!(Stdout, "{}", serde_json::to_string(value)?)?;
         } else {
             let mut table = Table::default();
             text(&mut table);
@@ -79,8 +83,8 @@ impl Output {
         Ok(Exit::Done)
     }
 
-    /// Shows every page of a listing as one view, printing each while the next one comes. Returns
-    /// the number of rows.
+    /// Shows every page of a listing as one view, and returns the number of rows. Text is printed
+    /// page by page, and JSON only once it is whole.
     pub async fn listing<T: Serialize + Send + 'static>(
         self,
         heading: &'static [&str],
@@ -88,27 +92,30 @@ impl Output {
         text: fn(&mut Table, &T),
     ) -> anyhow::Result<usize> {
         let View { as_of, answer: first } = page(None).await?;
-        if self.json {
-            write!(io::stdout(), "{{\"as_of\":{},\"answer\":[", serde_json::to_string(&as_of)?)?;
-        }
+        let mut json = tempfile::spooled_tempfile(LISTING_BYTES);
+        write!(json, "{{\"as_of\":{},\"answer\":[", serde_json::to_string(&as_of)?)?;
         let (mut current, mut shown) = (Some(first), 0);
         while let Some(Page { rows, next }) = current.take() {
             let before = shown;
             shown += rows.len();
             let printing = tokio::task::spawn_blocking(move || {
-                self.print_rows(&rows, before == 0, heading, text)
+                self.print_rows(&rows, before == 0, heading, text, &mut json).map(|()| json)
             });
-            let following = match next {
+            let following = match next.filter(|_| !Stdout::is_unread()) {
                 Some(next) => Some(page(Some(next)).await),
                 None => None,
             };
-            printing.await??;
+            json = printing.await??;
             current = following.transpose()?.map(|view| view.answer);
         }
         if self.json {
-            writeln!(io::stdout(), "]}}")?;
+            writeln!(json, "]}}")?;
+            json.rewind()?;
+            io::copy(&mut json, &mut Stdout)?;
         }
-        self.note(format!("{}. {}", words::count(shown, "row"), age(&as_of)));
+        if !Stdout::is_unread() {
+            self.note(format!("{}. {}", words::count(shown, "row"), age(&as_of)));
+        }
         Ok(shown)
     }
 
@@ -118,17 +125,13 @@ impl Output {
         first: bool,
         heading: &[&str],
         text: fn(&mut Table, &T),
+        json: &mut impl Write,
     ) -> io::Result<()> {
         if rows.is_empty() {
             return Ok(());
         } else if self.json {
             let list = serde_json::to_string(rows)?;
-            return write!(
-                io::stdout(),
-                "{}{}",
-                if first { "" } else { "," },
-                &list[1..list.len() - 1]
-            );
+            return write!(json, "{}{}", if first { "" } else { "," }, &list[1..list.len() - 1]);
         }
         let mut table = Table::default();
         if first {
@@ -141,7 +144,7 @@ impl Output {
     /// Tells a person something that the JSON answer holds anyway.
     pub fn note(self, text: impl AsRef<str>) {
         if !self.json {
-            eprintln!("{}", printable(text.as_ref()));
+            note!("{}", printable(text.as_ref()));
         }
     }
 
@@ -168,15 +171,23 @@ impl Output {
             (None, Some(_)) => Exit::Unreachable.because(error),
             (None, None) => error,
         };
+        let error = match exit::code_of(&error) {
+            Exit::Unreachable if upload::has_spent_input() => Exit::Failed.because(anyhow!(
+                "{error:#}; part of the input has been read, so put it again only from its start"
+            )),
+            _ => error,
+        };
         if self.json {
-            let (exit, message) = (exit::code_of(&error) as u8, format!("{error:#}"));
-            let json =
-                serde_json::json!({"error": {"code": code, "exit": exit, "message": message}});
-            // The error itself is still reported if nobody reads this.
-            _ = writeln!(io::stdout(), "{json}");
+            print_error(code, exit::code_of(&error), &format!("{error:#}"));
         }
         error
     }
+}
+
+pub fn print_error(code: Option<Code>, exit: Exit, message: &str) {
+    let json = serde_json::json!({"error": {"code": code, "exit": exit as u8, "message": message}});
+    // The error itself is still reported if this cannot be written.
+    _ = writeln!(Stdout, "{json}");
 }
 
 fn age(as_of: &AsOf) -> String {

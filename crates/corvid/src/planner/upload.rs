@@ -1,8 +1,11 @@
 //! Streaming a file, a folder or standard input to a node.
 
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Read, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
@@ -13,6 +16,35 @@ use super::output;
 use crate::exit::OrBadInput;
 
 const CHUNK_BYTES: usize = 256 << 10;
+
+static SPENT: AtomicBool = AtomicBool::new(false);
+
+/// Whether bytes that are not stored may have been taken from a pipe. A repeat of the command would
+/// then bind the name to the rest.
+pub fn has_spent_input() -> bool {
+    SPENT.load(Ordering::Relaxed)
+}
+
+/// Standard input, if it is a file. Reading leaves its position alone, however the command ends,
+/// so a repeat gets the same bytes.
+struct Redirected {
+    file: File,
+    offset: u64,
+}
+
+impl Redirected {
+    fn stdin() -> Option<Self> {
+        let mut file = File::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
+        let offset = file.stream_position().ok()?;
+        file.metadata().ok()?.is_file().then_some(Self { file, offset })
+    }
+}
+
+impl Read for Redirected {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
+    }
+}
 
 pub enum Source {
     Stdin,
@@ -34,10 +66,24 @@ impl Source {
         path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len())
     }
 
+    fn is_read_once(&self) -> bool {
+        match self {
+            Self::Stdin => Redirected::stdin().is_none(),
+            Self::File(path) => path.metadata().is_ok_and(|file| !file.is_file()),
+            Self::Folder(_) => false,
+        }
+    }
+
     /// Writes the bytes of the dataset that this source stands for.
     pub fn write_to(&self, sink: &mut impl Write) -> anyhow::Result<()> {
         match self {
-            Self::Stdin => _ = io::copy(&mut io::stdin().lock(), sink).context("standard input")?,
+            Self::Stdin => {
+                let copied = match Redirected::stdin() {
+                    Some(mut file) => io::copy(&mut file, sink),
+                    None => io::copy(&mut io::stdin().lock(), sink),
+                };
+                copied.context("standard input")?;
+            }
             Self::File(path) => {
                 let copied = File::open(path).and_then(|mut file| io::copy(&mut file, sink));
                 copied.with_context(|| format!("cannot read {}", path.display()))?;
@@ -67,6 +113,11 @@ impl Write for Pipe {
 }
 
 pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow::Result<Stored> {
+    if source.is_read_once() {
+        // A node that is simply down must not cost the input.
+        client.health().await?;
+        SPENT.store(true, Ordering::Relaxed);
+    }
     let tree = matches!(source, Source::Folder(_));
     let bar = output::byte_bar(source.size());
     let (chunks, body) = mpsc::channel(4);
@@ -89,6 +140,7 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
     let stored = client.put(new, tree, Body::wrap_stream(ReceiverStream::new(body))).await;
     let hash = read.try_recv().ok().transpose().or_bad_input()?;
     let stored = stored?;
+    SPENT.store(false, Ordering::Relaxed);
     let intact = hash.is_some_and(|hash| hash.to_hex().as_str() == stored.hash);
     ensure!(intact, "{} was stored with other bytes than were sent", stored.name);
     Ok(stored)

@@ -16,13 +16,13 @@ impl Basin {
         self.runtime.block_on(self.fleet.node("r1").client()).unwrap()
     }
 
-    fn credential(&self, node: &str) -> String {
+    pub fn credential(&self, node: &str) -> String {
         let text = std::fs::read_to_string(&self.fleet.node(node).settings().api.credential);
         format!("Bearer {}", text.unwrap().trim())
     }
 
     /// Sends one request, such as `GET /v1/health`, to `r1`.
-    fn http(&self, call: &str, authorization: Option<&str>, body: &[u8]) -> (u16, String) {
+    pub fn http(&self, call: &str, authorization: Option<&str>, body: &[u8]) -> (u16, String) {
         let (method, path) = call.split_once(' ').unwrap();
         let address = self.fleet.node("r1").settings().api_address().unwrap();
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -42,7 +42,7 @@ impl Basin {
     }
 }
 
-fn calls(openapi: &str) -> Vec<String> {
+pub fn calls(openapi: &str) -> Vec<String> {
     let document: Value = serde_json::from_str(openapi).unwrap();
     let paths = document["paths"].as_object().unwrap().iter();
     let calls = paths.flat_map(|(path, methods)| {

@@ -1,5 +1,6 @@
 //! The planner's commands and the HTTP API, from the real binary against real nodes.
 
+mod callers;
 mod charters;
 mod data;
 mod decrees;
@@ -12,6 +13,7 @@ mod outlook;
 mod plans;
 mod prefixes;
 mod python;
+mod scripts;
 mod standing;
 mod support;
 mod terms;

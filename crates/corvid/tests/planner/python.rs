@@ -9,7 +9,7 @@ use crate::support::Basin;
 fn the_python_client_passes_its_tests() {
     let basin = Basin::of(3);
     let status = Command::new("python3")
-        .args(["-B", "-m", "unittest", "test_client"])
+        .args(["-B", "-m", "unittest", "test_client", "test_faults"])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python"))
         .env("CORVID_NODE", basin.fleet.node("r1").dir())
         .env("CORVID", env!("CARGO_BIN_EXE_corvid"))

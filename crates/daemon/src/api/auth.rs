@@ -3,12 +3,13 @@
 use std::path::Path;
 use std::{fs, io};
 
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use corvid_api::Code;
 
+use super::door::Caller;
 use super::refusal::{Result, refuse};
 
 /// A shorter one could be guessed, and an empty one would let anybody in.
@@ -41,11 +42,15 @@ impl Credential {
 
 pub async fn require(
     State(credential): State<Credential>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
     request: Request,
     next: Next,
 ) -> Result<Response> {
     match credential.admits(&request) {
-        Some(true) => Ok(next.run(request).await),
+        Some(true) => {
+            caller.trust();
+            Ok(next.run(request).await)
+        }
         Some(false) => Err(refuse(Code::Unauthorized, "the credential is not this node's")),
         None => {
             Err(refuse(Code::Unauthorized, "send the header `Authorization: Bearer CREDENTIAL`"))

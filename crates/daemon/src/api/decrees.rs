@@ -81,7 +81,13 @@ pub async fn seal(
     let bytes = api.handle.stage(text, false).await.map_err(|StageError::Store(error)| error)?;
     let (put, list) = put::prepare(list, bytes);
     for outcome in api.handle.put(vec![put]).await? {
-        outcome?;
+        // The seal stands, so this must not read as a refusal that changed nothing.
+        outcome.map_err(|cause| match Refused::from(cause).0 {
+            no if no.code == Code::NameTaken => {
+                refuse(Code::Ambiguous, format!("sealed, but {no}"))
+            }
+            no => Refused(no),
+        })?;
     }
     Ok(Json(Sealed { datasets: names.len() as u32, list }))
 }

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{self as model, FeedEvent, FeedKind, FeedQuery, limits};
 use corvid_core::ids::{Hash, StartId, TaskId};
 use corvid_core::io::Notice;
-use corvid_core::vault::STOWED_AFTER;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
 
@@ -25,10 +24,6 @@ type Entry = (FeedKind, TaskId, Hash);
 pub struct Feed {
     /// Cursors name it, so that one from before a restart skips nothing.
     start: StartId,
-    /// Stowed results are not announced again. They take the positions below this.
-    stowed: u64,
-    /// In Unix seconds. All of those were announced before it.
-    stowed_before: u64,
     recent: watch::Sender<Recent>,
 }
 
@@ -62,15 +57,16 @@ impl Recent {
 }
 
 impl Feed {
-    pub fn new(start: StartId, stowed: u64, time_scale: f64) -> Self {
-        let idle = Duration::from_millis(STOWED_AFTER).div_f64(time_scale);
-        let recent = watch::Sender::new(Recent { first: stowed, entries: VecDeque::new() });
-        Self { start, stowed, stowed_before: unix_seconds().saturating_sub(idle.as_secs()), recent }
+    /// Stowed results are not announced again, so they take the first positions.
+    pub fn new(start: StartId, stowed: u64) -> Self {
+        Self {
+            start,
+            recent: watch::Sender::new(Recent { first: stowed, entries: VecDeque::new() }),
+        }
     }
 
-    /// It also says when its reader last had every event, or 0.
-    fn cursor(&self, position: u64, current: bool) -> String {
-        format!("{}.{position}.{}", self.start, if current { unix_seconds() } else { 0 })
+    fn cursor(&self, position: u64) -> String {
+        format!("{}.{position}", self.start)
     }
 
     pub async fn follow(&self, mut notices: broadcast::Receiver<Arc<[Notice]>>) {
@@ -92,22 +88,16 @@ impl Feed {
         }
     }
 
-    fn position(&self, cursor: Option<&str>) -> Result<u64> {
-        let Some(cursor) = cursor else { return Ok(0) };
+    /// `None` for a cursor of another start. That start's later events are on no disk, and this one
+    /// repeats only those whose results are still here, so its reader may have missed any number.
+    fn position(&self, cursor: Option<&str>) -> Result<Option<u64>> {
+        let Some(cursor) = cursor else { return Ok(Some(0)) };
         let mut parts = cursor.split('.');
-        let start = parts.next().unwrap_or_default();
-        let (Some(Ok(position)), Ok(current_at)) =
-            (parts.next().map(str::parse), parts.next().map_or(Ok(0), str::parse::<u64>))
-        else {
+        let (Some(start), Some(Ok(position))) = (parts.next(), parts.next().map(str::parse)) else {
             return Err(invalid("the cursor is not one of the feed's"));
         };
-        let first_unseen = if current_at > self.stowed_before { self.stowed } else { 0 };
-        Ok(if start == self.start.to_string() { position } else { first_unseen })
+        Ok((start == self.start.to_string()).then_some(position))
     }
-}
-
-fn unix_seconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
 }
 
 fn entry(notice: &Notice) -> Option<Entry> {
@@ -127,13 +117,14 @@ pub async fn feed(
     if query.wait_ms > limits::WAIT_MS {
         return Err(invalid(format!("wait_ms must be at most {}", limits::WAIT_MS)));
     }
-    let asked = api.feed.position(query.cursor.as_deref())?;
+    let position = api.feed.position(query.cursor.as_deref())?;
+    let (asked, has_gap) = (position.unwrap_or(0), position.is_none());
     let mut recent = api.feed.recent.subscribe();
-    let news = recent.wait_for(|recent| recent.end() > asked);
+    let news = recent.wait_for(|recent| has_gap || recent.end() > asked);
     drop(tokio::time::timeout(Duration::from_millis(query.wait_ms), news).await);
 
     let (from, entries) = recent.borrow().since(asked);
-    let cursor = api.feed.cursor(from + entries.len() as u64, entries.len() < limits::ITEMS);
+    let cursor = api.feed.cursor(from + entries.len() as u64);
     let mut plans: Vec<_> = entries.iter().map(|(_, task, _)| task.plan).collect();
     plans.sort_unstable();
     plans.dedup();
@@ -157,7 +148,7 @@ pub async fn feed(
     };
     let events: Vec<_> = entries.iter().filter_map(event).collect();
     let missed = from.saturating_sub(asked) + (entries.len() - events.len()) as u64;
-    Ok(Json(model::Feed { events, cursor, missed }))
+    Ok(Json(model::Feed { events, cursor, missed: missed.max(has_gap.into()) }))
 }
 
 #[cfg(test)]
@@ -178,24 +169,16 @@ mod tests {
     }
 
     #[test]
-    fn a_cursor_from_another_start_begins_again() {
-        let feed = Feed::new(StartId::default(), 0, 1.0);
+    fn a_cursor_from_another_start_has_no_position() {
+        let feed = Feed::new(StartId::default(), 0);
         let other = StartId { nonce: [1; 6], ..StartId::default() };
-        assert_eq!(feed.position(Some(&format!("{}.9", feed.start))).unwrap(), 9);
-        assert_eq!(feed.position(Some(&format!("{other}.9"))).unwrap(), 0);
+        assert_eq!(feed.position(Some(&feed.cursor(9))).unwrap(), Some(9));
+        assert_eq!(feed.position(Some(&format!("{other}.9.1800000000"))).unwrap(), None);
         assert!(feed.position(Some("9")).is_err());
     }
 
     #[test]
-    fn only_a_reader_that_was_behind_misses_the_stowed_results() {
-        let before = Feed::new(StartId { nonce: [1; 6], ..StartId::default() }, 0, 1.0);
-        let feed = Feed::new(StartId::default(), 40, 1.0);
-        let missed = |cursor: String| {
-            let asked = feed.position(Some(&cursor)).unwrap();
-            feed.recent.borrow().since(asked).0 - asked
-        };
-        assert_eq!(missed(before.cursor(9, true)), 0);
-        assert_eq!(missed(before.cursor(9, false)), 40);
-        assert_eq!(missed(format!("{}.9.{}", before.start, unix_seconds() - 3 * 3_600)), 40);
+    fn a_reader_that_begins_misses_the_stowed_results() {
+        assert_eq!(Feed::new(StartId::default(), 40).recent.borrow().since(0).0, 40);
     }
 }

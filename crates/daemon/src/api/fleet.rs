@@ -93,8 +93,8 @@ pub async fn nodes(
 }
 
 /// List the nodes that this one has been in contact with since it started, the most recent first
-#[utoipa::path(get, path = "/v1/contacts", responses((status = 200, body = View<Vec<Contact>>)))]
-pub async fn contacts(State(api): State<Api>) -> Answer<Vec<Contact>> {
+#[utoipa::path(get, path = "/v1/contacts", params(ViewQuery), responses((status = 200, body = View<Vec<Contact>>)))]
+pub async fn contacts(State(api): State<Api>, Query(_): Query<ViewQuery>) -> Answer<Vec<Contact>> {
     // It is this start's own experience, which no old disk can spoil.
     api.view(true, |node| {
         let contacts = node.neighbours().into_iter().map(|neighbour| Contact {

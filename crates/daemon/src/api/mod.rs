@@ -7,6 +7,7 @@ mod auth;
 mod console;
 mod datasets;
 mod decrees;
+mod door;
 mod extract;
 mod feed;
 mod fleet;
@@ -23,7 +24,9 @@ mod put;
 mod read;
 mod refusal;
 mod repeats;
+mod staging;
 mod submit;
+mod surplus;
 mod usage;
 mod view;
 mod why;
@@ -31,7 +34,6 @@ mod why;
 use std::io;
 use std::sync::Arc;
 
-use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware, routing};
 use corvid_api::{Code, Done, VERSION};
 use corvid_core::io::Command;
@@ -46,10 +48,12 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::auth::Credential;
+use self::door::{Caller, Door};
 use self::feed::Feed;
 use self::history::Histories;
 pub use self::outlook::PlanPreview;
 use self::refusal::{Result, refuse};
+use self::staging::Staging;
 use crate::Handle;
 
 /// How many batches and plans are held in memory at once. Further ones wait their turn.
@@ -65,6 +69,7 @@ struct Api {
     histories: Arc<Histories>,
     bulk: Arc<Semaphore>,
     small_plans: Arc<Semaphore>,
+    staging: Arc<Staging>,
     taint: Arc<Mutex<Arc<Taint>>>,
     /// Keeps the parts of two orders from interleaving.
     ordering: Arc<Mutex<()>>,
@@ -91,7 +96,7 @@ pub fn serve(
     async move {
         let credential = Credential::load(&handle.settings().api.credential)?;
         let stowed = handle.store().inventory().items;
-        let feed = Arc::new(Feed::new(handle.start(), stowed, handle.settings().time_scale()));
+        let feed = Arc::new(Feed::new(handle.start(), stowed));
         let histories = Arc::new(Histories::default());
         let sampling = histories.follow(handle.clone());
         let api = Api {
@@ -100,13 +105,13 @@ pub fn serve(
             histories: histories.clone(),
             bulk: Arc::new(Semaphore::new(BULK_CALLS)),
             small_plans: Arc::new(Semaphore::new(SMALL_PLAN_CALLS)),
+            staging: Arc::default(),
             taint: Arc::default(),
             ordering: Arc::default(),
         };
-        // Without this, a body that follows its headers waits for a delayed acknowledgment.
-        let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
+        let calls = router(api, credential).into_make_service_with_connect_info::<Caller>();
         tokio::select! {
-            ended = axum::serve(listener, router(api, credential)) => ended,
+            ended = axum::serve(Door::new(listener), calls) => ended,
             () = feed.follow(notices) => Ok(()),
             () = sampling => Ok(()),
         }
@@ -118,6 +123,7 @@ fn router(api: Api, credential: Credential) -> Router {
     let wrong_method = async || refuse(Code::Invalid, "this call takes another method");
     Router::from(calls())
         .route("/v1/openapi.json", routing::get(async || Json(openapi())))
+        .route_layer(middleware::map_request(surplus::refuse))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong_method)
         .layer(middleware::from_fn_with_state(credential, auth::require))

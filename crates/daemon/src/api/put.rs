@@ -5,48 +5,19 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use corvid_api::{
-    Code, Done, Names, NewDataset, Pin, PutOutcome, PutQuery, Stored, frames, limits,
-};
+use corvid_api::{Done, Names, NewDataset, Pin, PutOutcome, PutQuery, Stored, frames, limits};
 use corvid_core::io::Command;
+use corvid_core::ledger::decrees::Seal;
 use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
-use corvid_formats::values::show_size;
 use corvid_store::StagedBytes;
 use futures_util::{StreamExt, stream};
 
 use super::extract::{self, Binary, Posted, Query};
-use super::refusal::{Refused, Result, invalid, refuse};
+use super::refusal::{Refused, Result, invalid};
+use super::staging::Room;
 use super::{Api, archive};
 use crate::handle::on_disk;
-use crate::{Handle, Put, StageError};
-
-/// A put up to this size is staged without first asking the node for room.
-const UNASKED_BYTES: u64 = 1 << 20;
-
-/// Bytes are on the disk before the node can refuse them, so a body is cut once it cannot fit.
-struct Room {
-    handle: Handle,
-    name: String,
-    known: u64,
-}
-
-impl Room {
-    async fn admit(&mut self, size: u64) -> Result<()> {
-        if size > self.known {
-            let name = self.name.clone();
-            self.known =
-                self.handle.query(move |node, now| node.inspect(now).room_to_put(&name)).await?;
-        }
-        if size > self.known {
-            let (name, room) = (&self.name, show_size(self.known));
-            return Err(refuse(
-                Code::Full,
-                format!("no room for {name}: only {room} can be freed"),
-            ));
-        }
-        Ok(())
-    }
-}
+use crate::{Put, StageError};
 
 /// Store one dataset of any size
 ///
@@ -66,15 +37,14 @@ pub async fn put(
     check(&new)?;
 
     let handle = &api.handle;
-    let mut room = Room { handle: handle.clone(), name: new.name.clone(), known: UNASKED_BYTES };
+    let mut room = Room::new(&api, &new.name);
     room.admit(body.size_hint().lower()).await?;
-    let arriving = (body.into_data_stream(), room, 0);
-    let parts = stream::try_unfold(arriving, async |(mut parts, mut room, size)| {
-        let Some(part) = parts.next().await else { return Ok(None) };
+    let arriving = (body.into_data_stream(), room);
+    let parts = stream::try_unfold(arriving, async |(mut parts, mut room)| {
+        let Some(part) = room.hold_for(parts.next()).await? else { return Ok(None) };
         let part = part.map_err(|error| invalid(format!("the bytes did not arrive: {error}")))?;
-        let size = size + part.len() as u64;
-        room.admit(size).await?;
-        Ok(Some((part, (parts, room, size))))
+        room.take(part.len() as u64).await?;
+        Ok(Some((part, (parts, room))))
     });
     let parts =
         if query.tree { archive::checked(parts).left_stream() } else { parts.right_stream() };
@@ -134,6 +104,9 @@ pub async fn put_batch(State(api): State<Api>, body: Body) -> Result<Json<Vec<Pu
 
 fn check(NewDataset { name, priority, attributes }: &NewDataset) -> Result<()> {
     check_name(name)?;
+    if let Some(prefix) = Seal::prefix_of_list(name) {
+        return Err(invalid(format!("the name {name} is kept for the list of a seal of {prefix}")));
+    }
     if priority.is_some_and(|priority| priority > MAX_PRIORITY) {
         return Err(invalid(format!("the priority of {name} must be from 0 to {MAX_PRIORITY}")));
     }

@@ -151,7 +151,7 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
         ),
         (Unreadable::Absent, None) => refuse(Code::NotHere, format!("{name} is not on this node")),
         (Unreadable::Absent, Some(hash)) => {
-            refuse(Code::Unknown, format!("this node has no copy of {name} with the hash {hash}"))
+            refuse(Code::NotHere, format!("this node has no copy of {name} with the hash {hash}"))
         }
         (Unreadable::Superseded, _) => refuse(
             Code::NotHere,

@@ -1,0 +1,46 @@
+"""A request's body, sent so that a repeat of the call sends the same bytes or raises."""
+
+import io
+from collections.abc import Iterator
+from typing import BinaryIO, Self
+
+CHUNK_BYTES = 1 << 18
+
+
+class Upload:
+    """Leaving it puts a file back at its position, or closes a stream that is spent."""
+
+    def __init__(self, body: bytes | BinaryIO | None) -> None:
+        self.headers: dict[str, str] = {}
+        self.sent = 0
+        # An error that is raised meanwhile is the source's, and not the connection's.
+        self.is_reading = False
+        self._file: BinaryIO
+        if body is None or isinstance(body, bytes | bytearray | memoryview):
+            data = bytes(body or b"")
+            self._file = io.BytesIO(data)
+            self.headers["Content-Length"] = str(len(data))
+        else:
+            self._file = body
+        self._start = self._file.tell() if self._file.seekable() else None
+
+    def chunks(self) -> Iterator[bytes]:
+        while True:
+            self.is_reading = True
+            chunk = self._file.read(CHUNK_BYTES)
+            if not isinstance(chunk, bytes):
+                raise TypeError("the file must be binary, and its reads must block")
+            self.is_reading = False
+            if not chunk:
+                return
+            self.sent += len(chunk)
+            yield chunk
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if self._start is not None:
+            self._file.seek(self._start)
+        elif failure and (self.sent or self.is_reading):
+            self._file.close()

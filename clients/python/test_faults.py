@@ -1,0 +1,106 @@
+"""Nodes that die or go silent in a call. It needs what test_client does."""
+
+import contextlib
+import http.client
+import io
+import os
+import socket
+import subprocess
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from corvid import Client, client
+
+FRAME = os.urandom(3_000_000)
+
+
+class Stream(io.BytesIO):
+    def seekable(self):
+        return False
+
+
+class Broken(Stream):
+    def read(self, size=-1):
+        raise ConnectionResetError("the camera")
+
+
+class FaultTest(unittest.TestCase):
+    def setUp(self):
+        self.node = Client.of_node(os.environ["CORVID_NODE"])
+        self.server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.faulty = Client(f"127.0.0.1:{self.server.getsockname()[1]}", "secret")
+
+    def fail_midway(self, file):
+        def die():
+            with self.server.accept()[0] as connection:
+                connection.recv(100_000, socket.MSG_WAITALL)
+
+        threading.Thread(target=die).start()
+        with self.assertRaises((OSError, http.client.HTTPException)):
+            self.faulty.put("never", file)
+
+    def test_a_repeated_put_of_a_file_stores_the_same_bytes(self):
+        file = io.BytesIO(FRAME)
+        file.seek(7)
+        self.fail_midway(file)
+        for _ in range(2):
+            self.assertEqual(self.node.put("again/file", file)["size"], len(FRAME) - 7)
+
+    def test_a_stream_is_put_again_only_if_none_of_it_was_read(self):
+        spent, whole = Stream(FRAME), Stream(FRAME)
+        self.fail_midway(spent)
+        with self.assertRaisesRegex(ValueError, "closed"):
+            self.node.put("again/stream", spent)
+        self.server.close()
+        with self.assertRaises(ConnectionRefusedError):
+            self.faulty.put("again/stream", whole)
+        self.assertEqual(self.node.put("again/stream", whole)["size"], len(FRAME))
+
+    def test_a_source_that_fails_or_is_text_binds_nothing(self):
+        with self.assertRaises(TypeError):
+            self.node.put("unbound", "frame.img")
+        with self.assertRaisesRegex(ConnectionResetError, "the camera"):
+            self.node.put("unbound", Broken())
+        self.assertEqual(list(self.node.datasets("unbound")), [])
+
+    def test_each_call_gives_up_on_a_silent_node(self):
+        node, stored = self.faulty, {"name": "a", "hash": "0", "size": 0}
+        hurried = [
+            lambda: node.wait("p", timeout=0),
+            lambda: node.get("a", timeout=0),
+            lambda: node.wait_saved(stored, timeout=0),
+        ]
+        patient = [
+            lambda: node.wait("p"),
+            lambda: node.put("a", b"frame"),
+            lambda: next(node.feed()),
+        ]
+        for calls, most in [(hurried, 1e6), (patient, 0.1)]:
+            limits = {"LEAST_SILENCE_S": 0.1, "MOST_SILENCE_S": most}
+            for call in calls:
+                with mock.patch.multiple(client, **limits):
+                    self.assertRaises(TimeoutError, call)
+
+    def test_the_feed_tells_of_a_gap_before_its_first_page(self):
+        page = {"missed": 30, "events": ["event"], "cursor": "c"}
+        with mock.patch.object(Client, "call", return_value=page):
+            self.assertRaises(RuntimeError, next, self.node.feed())
+            missed = mock.Mock()
+            self.assertEqual(next(self.node.feed(missed)), "event")
+            missed.assert_called_once()
+
+    def test_long_names_get_the_hash_that_the_command_gives_them(self):
+        ends = [b"/.hidden", b"/..x", b"/plain", b"\xe9/file", "é/file".encode()]
+        names = [b"n" * length + end for length in range(96, 102) for end in ends]
+        starts = [b"\xe9", b"a\xe9b/c/", b"d/.\xe9/e/", b".\xe9", b"f/\xe9"]
+        names += [start + b"n" * 106 for start in starts]
+        with tempfile.TemporaryDirectory() as place, contextlib.chdir(place):
+            for name in map(Path, map(os.fsdecode, names)):
+                name.parent.mkdir(parents=True, exist_ok=True)
+                name.touch()
+            self.node.put("long", Path(place))
+            put = [os.environ["CORVID"], "put", "long", place]
+            subprocess.run(put, check=True, capture_output=True)

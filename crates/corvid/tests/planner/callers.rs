@@ -1,0 +1,85 @@
+//! Callers that say more than a call takes, go silent, or come back after a restart.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::http::calls;
+use crate::support::Basin;
+
+impl Basin {
+    fn connect(&self) -> TcpStream {
+        let socket = TcpStream::connect(self.fleet.node("r1").settings().api_address().unwrap());
+        let socket = socket.unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket
+    }
+
+    fn ask(&self, call: &str, body: &str) -> (u16, String) {
+        self.http(call, Some(&self.credential("r1")), body.as_bytes())
+    }
+}
+
+#[test]
+fn no_call_ignores_a_parameter() {
+    let basin = Basin::of(2);
+    let mut calls = calls(&basin.ask("GET /v1/openapi.json", "").1);
+    calls.push("GET /v1/openapi.json".into());
+    for call in calls {
+        let (status, answer) = basin.ask(&format!("{call}?dry_run=true"), "");
+        assert!(status == 400 && answer.contains("dry_run"), "{call}: {answer}");
+    }
+    for call in ["POST /v1/takeovers?plan=p", "POST /v1/data/flush", "GET /v1/datasets"] {
+        assert_eq!(basin.ask(call, r#"{"dry_run": true}"#).0, 400, "{call}");
+    }
+    assert_eq!(basin.ask("POST /v1/data/flush?", "{}").0, 200);
+}
+
+#[test]
+fn a_cursor_from_before_a_restart_is_told_that_it_may_have_missed_events() {
+    let basin = Basin::of(2);
+    let page = |call: &str| serde_json::from_str::<Value>(&basin.ask(call, "").1).unwrap();
+    let after =
+        |last: &Value| page(&format!("GET /v1/feed?cursor={}", last["cursor"].as_str().unwrap()));
+    let first = page("GET /v1/feed");
+    assert_eq!(after(&first)["missed"], 0);
+    basin.restart("r1");
+    let second = after(&first);
+    assert_ne!(second["missed"], 0);
+    assert_eq!(after(&second)["missed"], 0);
+}
+
+#[test]
+fn idle_strangers_make_way_and_those_with_the_credential_stay() {
+    let basin = Basin::of(2);
+    let (mut known, credential) = (basin.connect(), basin.credential("r1"));
+    let mut health = || {
+        write!(known, "GET /v1/health HTTP/1.1\r\nauthorization: {credential}\r\n\r\n").unwrap();
+        let mut bytes = std::io::BufReader::new(&known).bytes();
+        assert!(bytes.any(|byte| byte.unwrap() == b'}'));
+    };
+    health();
+    let idle = Vec::from_iter((0..300).map(|_| basin.connect()));
+    basin.put("r1", "raw", "frame");
+    for mut stranger in &idle[..150] {
+        assert_eq!(stranger.read(&mut [0]).unwrap(), 0);
+    }
+    health();
+}
+
+#[test]
+fn a_put_that_has_gone_silent_gives_its_room_to_the_next() {
+    const SIZE: usize = 120_000_000;
+    let basin = Basin::of(2);
+    let (mut silent, credential) = (basin.connect(), basin.credential("r1"));
+    let head = "PUT /v1/data?name=raw HTTP/1.1\r\nconnection: close\r\nauthorization";
+    write!(silent, "{head}: {credential}\r\ncontent-length: {SIZE}\r\n\r\n").unwrap();
+    silent.write_all(&vec![7; SIZE - 1]).unwrap();
+    basin.write("frame", vec![7; SIZE]);
+    basin.until("r1", "put raw frame", |ran| ran.code == 0);
+    let mut answer = String::new();
+    silent.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains("stopped arriving"), "{answer}");
+}
