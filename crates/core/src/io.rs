@@ -84,7 +84,7 @@ pub enum Event {
     /// The job ended with no verdict, because it could not be carried out or its output be stored.
     Lost(JobId),
     /// An item that still verifies, copied out of a pack that is about to be reported rotten and
-    /// for which [`Node::is_last_copy`](crate::Node::is_last_copy) holds.
+    /// for which [`Node::needs_salvage`](crate::Node::needs_salvage) holds.
     Salvaged {
         pack: PackId,
         index: u32,
@@ -221,6 +221,8 @@ pub enum Refusal {
     UnknownPlan(PlanId),
     #[error("cannot seal {prefix} yet: {cause}")]
     Incomplete { prefix: String, cause: String },
+    #[error("this node's copy of {0} cannot be read or replaced just now; try again later")]
+    Unreadable(String),
     #[error("{0}")]
     Invalid(String),
 }

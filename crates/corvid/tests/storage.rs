@@ -271,6 +271,90 @@ async fn rot_in_the_only_copy_of_a_pack_loses_just_that_item() {
     until_it_has(fleet.node("lander-1"), &[sealed, open].concat(), 5000).await;
 }
 
+/// The rover and its one lander both keep a pack of these names, and are then parted.
+async fn saved_and_parted(fleet: &LocalFleet, names: &[String], size: u64) -> Client {
+    let client = fleet.node("rover").client().await.unwrap();
+    assert_eq!(put_all(&client, names, size).await, names);
+    until_it_has(fleet.node("lander-1"), names, size).await;
+    // Tokens travel ahead of data, so the rover then knows of the lander's.
+    put(&fleet.node("lander-1").client().await.unwrap(), "raw/later", 10).await.unwrap();
+    until_it_has(fleet.node("rover"), &["raw/later".into()], 10).await;
+    fleet.isolate("rover");
+    fleet.node("lander-1").kill();
+    client
+}
+
+#[tokio::test]
+async fn rot_in_one_of_two_copies_spares_its_neighbours() {
+    let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
+    let (rover, mut all) = (fleet.node("rover"), names("a", 5));
+    let client = saved_and_parted(&fleet, &all, 5000).await;
+    let rotten = all.remove(2);
+    flip_a_bit_of(rover, &rotten);
+    assert!(!reads(&client, &rotten, 5000).await);
+    until("the pack is deleted", async || log(rover).contains("deleting a pack")).await;
+    for name in &all {
+        assert!(reads(&client, name, 5000).await, "{name} went with its neighbour");
+    }
+}
+
+/// Makes reads of a large dataset fail with EIO, until the returned file is moved back.
+fn make_unreadable(node: &LocalNode, name: &str) -> [std::path::PathBuf; 2] {
+    let store = Inspection::open(&node.settings().data).unwrap();
+    let (_, extent) = store.items().find(|(item, _)| &*item.name == name).unwrap();
+    let (path, _) = store.place(extent.pack, extent.offset).unwrap();
+    let aside = node.dir().join("aside");
+    std::fs::hard_link(&path, &aside).unwrap();
+    // No process has memory at address 0.
+    std::os::unix::fs::symlink("/proc/self/mem", node.dir().join("link")).unwrap();
+    std::fs::rename(node.dir().join("link"), &path).unwrap();
+    [aside, path]
+}
+
+#[tokio::test]
+async fn an_unreadable_last_copy_is_kept_and_its_neighbours_travel() {
+    let options = Options { time_scale: 1000.0, ..Options::new(CORVID) };
+    let Basin { fleet, _dir } = basin("1 GB", 1, options).await;
+    let rover = fleet.node("rover");
+    fleet.isolate("rover");
+    rover.kill();
+    let client = rover.start().await.unwrap();
+    put(&client, "raw/large", MB).await.unwrap();
+    put(&client, "raw/small", 100).await.unwrap();
+    let [aside, path] = make_unreadable(rover, "raw/large");
+    assert!(!reads(&client, "raw/large", MB).await);
+    assert_eq!(put(&client, "raw/large", MB).await, Err(Some(Code::Damaged)));
+    fleet.rejoin("rover");
+    until_it_has(fleet.node("lander-1"), &["raw/small".into()], 100).await;
+    std::fs::rename(aside, path).unwrap();
+    until_it_has(fleet.node("lander-1"), &["raw/large".into()], MB).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_stays_unreadable_is_fetched_again() {
+    let options = Options { time_scale: 1000.0, ..Options::new(CORVID) };
+    let Basin { fleet, _dir } = basin("1 GB", 1, options).await;
+    let (lander, name) = (fleet.node("lander-1"), ["raw/large".to_owned()]);
+    put(&fleet.node("rover").client().await.unwrap(), &name[0], 2 * MB).await.unwrap();
+    until_it_has(lander, &name, 2 * MB).await;
+    make_unreadable(lander, &name[0]);
+    until_it_has(lander, &name, 2 * MB).await;
+}
+
+#[tokio::test]
+async fn a_put_replaces_a_copy_that_has_rotted() {
+    let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
+    let rover = fleet.node("rover");
+    fleet.isolate("rover");
+    let (client, all) = (rover.client().await.unwrap(), names("a", 3));
+    put_all(&client, &all, 5000).await;
+    flip_a_bit_of(rover, &all[1]);
+    assert_eq!(put_all(&client, &all, 5000).await, all);
+    for name in &all {
+        assert!(reads(&client, name, 5000).await, "{name} was not stored");
+    }
+}
+
 #[tokio::test]
 async fn the_scrub_finds_rot_that_nobody_reads_and_the_copy_is_replaced() {
     let options = Options { time_scale: 20_000.0, ..Options::new(CORVID) };

@@ -54,6 +54,6 @@ counters! {
     counter scrubbed_bytes: "Stored bytes checked in the background.",
     counter rotten_packs: "Times that a pack's bytes were found missing or wrong.",
     gauge damage_found: "Faults that this start found in the store.",
-    gauge metadata_bytes: "The size of the store's database and reserve.",
+    gauge metadata_bytes: "The size of all in the store that is not datasets.",
     gauge free_bytes: "What the file system has left for packs.",
 }

@@ -14,6 +14,7 @@ use crate::event_log;
 use crate::handle::{Answer, Handle, Input, Query};
 use crate::holding::{Held, Holding};
 use crate::jobs::Jobs;
+use crate::rot::{Doubts, Ruling};
 use crate::session::Link;
 use crate::shortage::ShortageLog;
 
@@ -35,11 +36,12 @@ pub struct Engine {
     queries: Vec<Query>,
     wake_at: Millis,
     shortage_log: ShortageLog,
+    doubts: Doubts,
 }
 
 impl Engine {
     pub fn new(node: Node, handle: Handle, jobs: Jobs, holding: Arc<Holding>) -> Self {
-        let (links, answers, checkpoints, queries, shortage_log) = Default::default();
+        let (links, answers, checkpoints, queries, shortage_log, doubts) = Default::default();
         Self {
             node,
             handle,
@@ -51,6 +53,7 @@ impl Engine {
             queries,
             wake_at: 0,
             shortage_log,
+            doubts,
         }
     }
 
@@ -59,6 +62,9 @@ impl Engine {
         // The first step announces every result again, and a put in it could evict none of them.
         self.step();
         loop {
+            for pack in self.doubts.due(&self.node, self.handle.now()) {
+                self.handle.send(Input::Rotten(pack));
+            }
             let wait = self.handle.0.clock.until(self.wake_at).min(LONGEST_WAIT);
             let mut next = match inputs.recv_timeout(wait) {
                 Ok(input) => Some(input),
@@ -126,24 +132,18 @@ impl Engine {
         self.node.handle(self.handle.now(), event);
     }
 
-    /// The node deletes a rotten pack whole, so if no other node has it, its good items are moved
-    /// out first. The engine waits for the disk meanwhile, since an open pack must not take more
-    /// items in between.
+    /// The engine waits for the disk meanwhile, since an open pack must not take more items
+    /// between its reading and its deletion.
     fn rotten(&mut self, pack: PackId) {
-        if self.node.is_last_copy(pack) {
-            self.step();
-            match self.handle.store().copy_intact_items(pack) {
-                Ok(Some(copies)) => {
-                    for (index, copy) in copies {
-                        let bytes = self.handle.store().hold(copy);
-                        self.event(Event::Salvaged { pack, index, bytes });
-                    }
-                }
-                Ok(None) => return,
-                Err(corvid_store::Error::NotStored(_)) => {}
-                // The next read, or the next scrub, brings it up again.
-                Err(error) => return tracing::error!(%pack, %error, "cannot salvage a rotten pack"),
-            }
+        self.step();
+        let Ruling { copies, delete } =
+            self.doubts.judge(pack, &self.node, self.handle.store(), self.handle.now());
+        for (index, copy) in copies {
+            let bytes = self.handle.store().hold(copy);
+            self.event(Event::Salvaged { pack, index, bytes });
+        }
+        if !delete {
+            return;
         }
         tracing::error!(%pack, "deleting a pack whose bytes are missing or wrong");
         self.handle.counters().rotten_packs.add(1);

@@ -10,7 +10,7 @@ use corvid_core::ids::{NodeId, PackId, StartId};
 use corvid_core::io::{Command, Event, Notice, Refusal, Reply};
 use corvid_core::pack::Extent;
 use corvid_core::time::Millis;
-use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Store};
+use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Store, Written};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
@@ -52,7 +52,7 @@ pub(crate) struct Shared {
 pub(crate) struct Places {
     calls: Arc<Semaphore>,
     /// Fewer, so that puts are held back first, and never crowd out questions and orders.
-    puts: Semaphore,
+    pub puts: Semaphore,
 }
 
 impl Default for Places {
@@ -98,14 +98,6 @@ pub enum StageError<E> {
     Store(#[from] corvid_store::Error),
 }
 
-/// A [`Command::Put`] whose bytes are freed if it never reaches the node.
-pub struct Put {
-    pub name: String,
-    pub bytes: StagedBytes,
-    pub priority: u8,
-    pub attributes: Vec<(String, String)>,
-}
-
 impl Handle {
     pub fn settings(&self) -> &Settings {
         &self.0.settings
@@ -142,7 +134,7 @@ impl Handle {
         &self.0.store
     }
 
-    /// Writes a stream to the disk, in flat memory, for a [`Put`].
+    /// Writes a stream to the disk, in flat memory, for a [`Put`](crate::Put).
     pub async fn stage<E>(
         &self,
         body: impl Stream<Item = Result<Bytes, E>>,
@@ -160,18 +152,12 @@ impl Handle {
         Ok(on_disk(total, move || stager.finish(tree)).await?)
     }
 
-    /// Gives each put's outcome, in order, once those that were taken are durable.
-    pub async fn put(&self, puts: Vec<Put>) -> Result<Vec<Result<Reply, Refusal>>, Stopped> {
-        let _place = self.0.places.puts.acquire().await.expect("it is never closed");
-        let written: Vec<_> = puts.iter().map(|put| put.bytes.written()).collect();
-        let store = self.store().clone();
-        let change = move |node: &mut Node, now| {
-            let put = |Put { name, bytes, priority, attributes }| {
-                let (blob, bytes) = (bytes.blob, store.hold(bytes));
-                node.command(now, Command::Put { name, bytes, blob, priority, attributes })
-            };
-            puts.into_iter().map(put).collect()
-        };
+    /// As [`Self::change`], once these bytes are durable.
+    pub(crate) async fn change_once_synced<T: Send + 'static>(
+        &self,
+        written: Vec<Written>,
+        change: impl FnOnce(&mut Node, Millis) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
         let (reply, answer) = self.call().await;
         let input = Input::Change(Box::new(|node, now| held(reply, change(node, now))));
         self.send_once_synced(written, input).await.map_err(|_| Stopped)?;

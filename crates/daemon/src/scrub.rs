@@ -2,11 +2,14 @@
 //!
 //! The store's readers tell the node of what they find, so this only has to read.
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use corvid_core::ids::{NodeId, PackId, StartId};
+use corvid_core::ids::PackId;
 use corvid_core::time::{HOUR, MINUTE, Millis};
-use corvid_store::{CHUNK_BYTES, Reader, Store};
+use corvid_store::{CHUNK_BYTES, Reader, SCRUB_PLACE, Store};
 
 use crate::handle::{Handle, on_disk};
 
@@ -24,49 +27,118 @@ pub async fn run(handle: Handle) {
     let time_scale = handle.settings().time_scale();
     let gap = Duration::from_millis(GAP).div_f64(time_scale).max(SHORTEST_GAP);
     let pass = Duration::from_millis(PASS).div_f64(time_scale);
-    // A node that restarts often would never get far from a fixed beginning.
-    let node = NodeId(rand::random_range(0..handle.fleet().nodes.len() as u16));
-    let pack = PackId { start: StartId { node, nonce: rand::random() }, seq: 0 };
-    let mut scrub = Scrub { store: handle.store().clone(), pack: Some(pack), reader: None };
+    let mut scrub = Scrub::resume(handle.store().clone(), handle.settings().data.join(SCRUB_PLACE));
+    // What the pace allows, less what has been read. A pack is finished on credit, since a node that
+    // restarts often would otherwise never get through a large one.
+    let mut credit = 0.0;
     loop {
         tokio::time::sleep(gap).await;
         let (packs, stored) = handle.store().totals();
         let pass = pass.as_secs_f64().max(packs as f64 / MAX_PACKS_PER_SECOND);
-        let share = stored as f64 * (gap.as_secs_f64() / pass).min(1.0);
-        let mut budget = share.min(MAX_BYTES_PER_SECOND * gap.as_secs_f64()).ceil() as u64;
-        while budget > 0 {
-            let trip = budget.min(TRIP_BYTES);
-            let read;
-            (read, scrub) = on_disk(trip, move || (scrub.read(trip), scrub)).await;
+        let most = MAX_BYTES_PER_SECOND * gap.as_secs_f64();
+        credit = most.min(credit + stored as f64 * (gap.as_secs_f64() / pass).min(1.0));
+        let mut left = most as u64;
+        while left > 0 && (credit > 0.0 || scrub.reader.is_some()) {
+            let (trip, allowed, read);
+            (trip, allowed) = (left.min(TRIP_BYTES), credit.ceil() as u64);
+            (read, scrub) = on_disk(u64::MAX, move || (scrub.read(trip, allowed), scrub)).await;
             handle.counters().scrubbed_bytes.add(read);
-            budget -= trip;
+            // A pass that finds nothing to read uses up the turn.
+            credit = if read == 0 { credit.min(0.0) } else { credit - read as f64 };
+            left -= read;
         }
     }
 }
 
 struct Scrub {
     store: Store,
+    /// The file that names the last pack that was finished.
+    place: PathBuf,
     /// The pack being read, or the last one.
     pack: Option<PackId>,
     reader: Option<Reader>,
 }
 
 impl Scrub {
-    /// Reads up to `budget` bytes or the end of the pass, and says how many.
-    fn read(&mut self, budget: u64) -> u64 {
-        let mut read = 0;
-        while read < budget {
+    /// A place that is lost or damaged only changes where the pass begins.
+    fn resume(store: Store, place: PathBuf) -> Self {
+        let pack = std::fs::read(&place).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        Self { store, place, pack, reader: None }
+    }
+
+    /// Reads up to `most` bytes, and says how many. It begins no pack after `allowed` bytes.
+    fn read(&mut self, most: u64, allowed: u64) -> u64 {
+        let (mut read, mut finished, mut began_anew) = (0, None, false);
+        while read < most && (read < allowed || self.reader.is_some()) {
             let Some(mut reader) = self.reader.take() else {
                 self.pack = self.store.pack_after(self.pack).map(|manifest| manifest.id);
-                let Some(pack) = self.pack else { break };
-                self.reader = self.store.read_pack(pack, 0).ok();
+                match self.pack {
+                    Some(pack) => self.reader = self.store.read_pack(pack, 0).ok(),
+                    None if std::mem::replace(&mut began_anew, true) => break,
+                    None => {}
+                }
                 continue;
             };
-            if let Ok(chunk) = reader.chunk(CHUNK_BYTES.min((budget - read) as usize)) {
-                read += chunk.len() as u64;
-                self.reader = (reader.remaining() > 0).then_some(reader);
+            let len = reader.remaining().min(most - read).min(CHUNK_BYTES as u64);
+            read += len;
+            if reader.chunk(len as usize).is_ok() && reader.remaining() > 0 {
+                self.reader = Some(reader);
+            } else {
+                finished = self.pack;
             }
         }
+        if let Some(Err(error)) = finished.map(|pack| self.keep_place(pack)) {
+            tracing::warn!(%error, "cannot keep the scrub's place");
+        }
         read
+    }
+
+    /// Writes over the old place, which needs no room on a full disk.
+    fn keep_place(&self, pack: PackId) -> io::Result<()> {
+        let mut file =
+            File::options().write(true).create(true).truncate(false).open(&self.place)?;
+        file.write_all(&postcard::to_stdvec(&pack).expect("an id always encodes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use corvid_core::io::Write;
+    use corvid_core::pack::{Item, Label, Manifest, Origin};
+    use corvid_core::record::Record;
+
+    use super::*;
+
+    #[test]
+    fn each_start_goes_on_from_the_last_and_finishes_the_pack_that_it_begins() {
+        let dir = tempfile::tempdir().unwrap();
+        let (report, rotten) = mpsc::channel();
+        let on_rot = Box::new(move |pack: PackId| report.send(pack.seq).unwrap());
+        let options = corvid_store::Options {
+            owner: "r".into(),
+            reserve_bytes: 0,
+            log_bytes: 1 << 20,
+            on_rot,
+        };
+        let store = corvid_store::open(dir.path(), options).unwrap().store;
+        for seq in 0..4 {
+            let (pack, staged) =
+                (PackId { seq, ..PackId::default() }, store.stage(&[1; 100], false));
+            let (staged, origin) = (staged.unwrap(), Origin::Raw { attributes: Box::default() });
+            // Every pack is rotten, so each that is read to its end is reported.
+            let blob =
+                corvid_core::pack::Blob { hash: corvid_core::ids::Hash::of(b""), ..staged.blob };
+            let label = Label { to: Vec::new(), priority: 5, due: None };
+            let manifest =
+                Manifest { id: pack, label, items: vec![Item { name: "a".into(), blob, origin }] };
+            let append = Write::Append { pack, offset: 0, bytes: store.hold(staged), blob };
+            store.apply(vec![append, Write::Put(Record::Pack(Arc::new(manifest)))]);
+        }
+        for _ in 0..6 {
+            Scrub::resume(store.clone(), dir.path().join(SCRUB_PLACE)).read(TRIP_BYTES, 1);
+        }
+        assert_eq!(Vec::from_iter(rotten.try_iter()), [0, 1, 2, 3, 0, 1]);
     }
 }

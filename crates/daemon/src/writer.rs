@@ -92,6 +92,7 @@ impl Writer {
         if let Err(error) = collected {
             tracing::warn!(%error, "cannot give freed room back");
         }
+        self.committer.catch_up()?;
         let Usage { metadata_bytes, free_bytes } = self.committer.usage()?;
         let data = self.handle.settings().data.display();
         match (std::mem::replace(&mut self.full, free_bytes == 0), self.full) {

@@ -90,7 +90,7 @@ fn write(heap: &Arc<Heap>, kind: u8, body: &[u8]) -> Result<(Span, Written)> {
     let mut region = heap.allocate(Some((HEADER_BYTES + body.len()) as u64))?;
     let place = region.claim();
     let (len, sum) = ((body.len() as u32).to_le_bytes(), checksum(body, place.file, place.offset));
-    region.write(&[&MAGIC[..], &[kind], &len, &sum, body].concat())?;
+    region.write_into_headroom(&[&MAGIC[..], &[kind], &len, &sum, body].concat())?;
     Ok((region.claim(), region.bytes.clone()))
 }
 

@@ -21,6 +21,11 @@ pub struct Census {
     indexed: PackSet,
     pub stowed: Stowed,
     pub spans: Vec<Span>,
+    /// The size of the stowed packs' backups, and the packs that lack one.
+    pub backup_bytes: u64,
+    pub unbacked: Vec<PackId>,
+    /// It only checks the rows, and takes none.
+    pub leaves_rows: bool,
     /// The length of each heap file.
     files: BTreeMap<u64, u64>,
     /// The sum of the hashes of the index's rows, less that of the rows that it should have.
@@ -42,6 +47,10 @@ impl Census {
     }
 
     fn read_index(&mut self, connection: &Connection) -> rusqlite::Result<()> {
+        let tables = "SELECT 1 FROM sqlite_schema WHERE name = 'stowed'";
+        if !connection.prepare(tables)?.exists([])? {
+            return Ok(());
+        }
         let mut statement = connection.prepare(ALL)?;
         let mut rows = statement.query([])?;
         while let Some(row) = rows.next()? {
@@ -67,7 +76,7 @@ impl Census {
                 self.surplus = self.surplus.wrapping_sub(hash);
             }
         }
-        is_stowed
+        is_stowed && !self.leaves_rows
     }
 
     /// Tells whether the layout is of a stowed pack.
@@ -76,8 +85,10 @@ impl Census {
         if is_stowed && layout.covers(0..layout.end(), &self.files) {
             self.bytes += layout.end();
             self.spans.extend(layout.spans());
+            self.backup_bytes += layout.backup_bytes();
+            self.unbacked.extend((!layout.has_backup(&self.files)).then_some(pack));
         }
-        is_stowed
+        is_stowed && !self.leaves_rows
     }
 
     /// Whether the index is right, and the files hold every stowed byte.

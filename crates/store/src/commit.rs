@@ -11,11 +11,13 @@ use crate::heap::Span;
 use crate::reserve::Reserve;
 use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
+use crate::tally::Tally;
 
 /// The only part of a store that waits for the disk on a step's behalf.
 pub struct Committer {
     table: Table,
     reserve: Reserve,
+    tally: Tally,
     /// Spans that no durable record claims, each with the readers that may still use them.
     retired: Vec<(Arc<()>, Vec<Span>)>,
     poisoned: bool,
@@ -26,15 +28,16 @@ pub struct Committer {
 /// In real bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Usage {
-    /// All that is not packs: the database and the reserve.
+    /// All that is not packs: the database, the reserve, the backups, and what is free of blocks
+    /// that are in use.
     pub metadata_bytes: u64,
     /// What the file system has left for packs.
     pub free_bytes: u64,
 }
 
 impl Committer {
-    pub(crate) fn new(store: Store, table: Table, reserve: Reserve) -> Self {
-        Self { table, reserve, retired: Vec::new(), poisoned: false, store }
+    pub(crate) fn new(store: Store, table: Table, reserve: Reserve, tally: Tally) -> Self {
+        Self { table, reserve, tally, retired: Vec::new(), poisoned: false, store }
     }
 
     /// Makes everything applied so far durable, all of it or none, and says if there was anything.
@@ -63,7 +66,7 @@ impl Committer {
     fn commit_pending(&mut self, all_bytes: bool) -> Result<bool> {
         let mut changes = Changes::default();
         let mut need_backups = Vec::new();
-        let pending = {
+        let mut pending = {
             let mut state = self.store.0.state.lock();
             let ends = state.claim_arrivals(all_bytes);
             let pending = std::mem::take(&mut state.pending);
@@ -87,36 +90,44 @@ impl Committer {
             return Ok(false);
         }
         for manifest in need_backups {
-            self.add_backup(&manifest, &mut changes);
+            pending.retired.push((Arc::default(), self.add_backup(&manifest, &mut changes)));
         }
         self.add_open_backups(&changes);
         durable::sync(&self.store.0.heap.dir, pending.files.values())?;
+        changes.commits = (!changes.layouts.is_empty()).then_some(self.tally.commits + 1);
         let table = &mut self.table;
         self.reserve.spend_on(|| match table.write(&changes) {
             // Starting the log over usually makes room without touching the reserve.
             Err(Error::Full(_)) => table.checkpoint().and_then(|()| table.write(&changes)),
             outcome => outcome,
         })?;
+        if let Some(commits) = changes.commits {
+            self.reserve.spend_on(|| self.tally.write(commits))?;
+        }
         self.retired.extend(pending.retired);
+        self.store.0.heap.erase(pending.obsolete);
         self.store.0.state.lock().note_stowed(changes.stowed);
         Ok(true)
     }
 
-    /// A pack does without its backup manifest if the disk is full.
-    fn add_backup(&self, manifest: &SharedManifest, changes: &mut Changes) {
+    /// Gives the backups that this one replaces. If the disk is full, it is left for
+    /// [`Self::catch_up`].
+    fn add_backup(&self, manifest: &SharedManifest, changes: &mut Changes) -> Vec<Span> {
         let id = manifest.id;
-        let Some(Some(layout)) = changes.layouts.get_mut(&id) else { return };
-        let Ok((span, _)) = backup::write_whole(&self.store.0.heap, manifest, layout) else {
-            return;
-        };
-        let mut state = self.store.0.state.lock();
-        match state.packs.get_mut(&id).filter(|pack| pack.layout == *layout) {
-            Some(pack) => {
-                layout.backup = Some(span);
-                pack.layout.backup = Some(span);
+        let Some(Some(layout)) = changes.layouts.get_mut(&id) else { return Vec::new() };
+        let backup = backup::write_whole(&self.store.0.heap, manifest, layout);
+        let state = &mut *self.store.0.state.lock();
+        match (backup, state.packs.get_mut(&id).filter(|pack| pack.layout == *layout)) {
+            (Ok((span, written)), Some(pack)) => {
+                (layout.backup, pack.layout.backup) = (Some(span), Some(span));
+                state.unbacked.remove(&id);
+                state.unsynced_backups = Some(written);
+                return std::mem::take(&mut pack.open_backups);
             }
-            None => self.store.0.heap.free([span]),
+            (Ok((span, _)), None) => self.store.0.heap.free([span]),
+            (Err(_), _) => _ = state.unbacked.insert(id),
         }
+        Vec::new()
     }
 
     /// The next sync of the shared file takes these backups along. No record claims them:
@@ -138,6 +149,16 @@ impl Committer {
         }
     }
 
+    /// Does what guards against later damage, and no commit waits for: it writes the backups that
+    /// are missing, if there is room, and syncs the tally. An error is that of a commit.
+    pub fn catch_up(&mut self) -> Result<()> {
+        let shared = &self.store.0;
+        if shared.heap.room()? > 0 && shared.state.lock().ask_for_backups(&shared.lookups) {
+            self.commit_records()?;
+        }
+        self.tally.sync()
+    }
+
     /// Gives freed room back to the file system, and to the reserve first. An error loses nothing.
     pub fn collect(&mut self) -> Result<()> {
         self.retire();
@@ -157,7 +178,11 @@ impl Committer {
     }
 
     pub fn usage(&self) -> Result<Usage> {
-        let metadata_bytes = self.table.bytes() + self.reserve.held();
+        let backup_bytes = self.store.0.state.lock().backup_bytes();
+        let metadata_bytes = self.table.bytes()
+            + self.reserve.held()
+            + backup_bytes
+            + self.store.0.heap.slack_bytes();
         Ok(Usage { metadata_bytes, free_bytes: self.store.0.heap.room()? })
     }
 }

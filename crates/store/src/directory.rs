@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use corvid_core::record::DISK_VERSION;
 use rustix::fs::Advice;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{At, Error, Result};
 
@@ -17,6 +18,11 @@ pub const FORMAT: &str = "FORMAT";
 pub const DATABASE: &str = "records.db";
 pub const HEAP: &str = "bytes";
 pub const RESERVE: &str = "reserve";
+pub const TALLY: &str = "commits";
+/// A file in which the scrub may keep its place.
+pub const SCRUB_PLACE: &str = "scrubbed";
+/// The first `DISK_VERSION` whose `FORMAT` ends in a checksum.
+const CHECKSUM_SINCE: u32 = 5;
 
 /// A killed process keeps its lock until its last disk write returns.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -102,20 +108,38 @@ pub fn read_owner(dir: &Path) -> Result<Option<Owner>> {
         other => other.at(&path)?,
     };
     let (text, expected) = (String::from_utf8_lossy(&bytes), version(DISK_VERSION));
-    match text.strip_prefix("corvid store ").and_then(|rest| rest.split_once('\n')) {
-        Some((found, name)) if (1..=DISK_VERSION).any(|known| found == version(known)) => {
-            Ok(Some(Owner { name: name.trim_end().into(), is_old: found != expected }))
-        }
-        Some((found, _)) => Err(Error::Version { path: dir.into(), found: found.into(), expected }),
-        None => Ok(None),
+    let Some((found, name)) = parse_format(&text) else { return Ok(None) };
+    if (1..=DISK_VERSION).any(|known| found == version(known)) {
+        Ok(Some(Owner { name: name.into(), is_old: found != expected }))
+    } else {
+        Err(Error::Version { path: dir.into(), found: found.into(), expected })
     }
+}
+
+/// Every release reads the first line first, and so refuses a later store.
+fn format_text(version: &str, owner: &str) -> String {
+    let text = format!("corvid store {version}\n{owner}\n");
+    format!("{text}{:016x}\n", xxh3_64(text.as_bytes()))
+}
+
+/// The version and the owner, unless the text is damaged.
+fn parse_format(text: &str) -> Option<(&str, &str)> {
+    let (found, rest) = text.strip_prefix("corvid store ")?.split_once('\n')?;
+    let (name, checksum) = rest.split_once('\n')?;
+    let is_sound = if checksum.is_empty() {
+        found.chars().all(|c| c.is_ascii_digit() || c == '.')
+            && (CHECKSUM_SINCE..=DISK_VERSION).all(|checked| found != version(checked))
+    } else {
+        text == format_text(found, name)
+    };
+    is_sound.then_some((found, name))
 }
 
 pub fn write_owner(dir: &Path, owner: &str) -> Result<()> {
     let path = dir.join(FORMAT);
     let draft = with_suffix(&path, ".new");
     let mut file = File::create(&draft).at(&draft)?;
-    write!(file, "corvid store {}\n{owner}\n", version(DISK_VERSION)).at(&draft)?;
+    file.write_all(format_text(&version(DISK_VERSION), owner).as_bytes()).at(&draft)?;
     file.sync_all().at(&draft)?;
     fs::rename(&draft, &path).at(&path)?;
     sync(dir)
@@ -127,7 +151,7 @@ pub fn has_foreign_files(dir: &Path) -> Result<bool> {
     for entry in fs::read_dir(dir).at(dir)? {
         let name = entry.at(dir)?.file_name();
         let name = name.to_string_lossy();
-        let ours = [FORMAT, DATABASE, HEAP, RESERVE, "lost+found"];
+        let ours = [FORMAT, DATABASE, HEAP, RESERVE, TALLY, SCRUB_PLACE, "lost+found"];
         if !ours.iter().any(|known| name.starts_with(known)) {
             return Ok(true);
         }

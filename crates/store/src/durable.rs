@@ -1,7 +1,8 @@
 //! Syncing the heap's files, from any thread, and knowing which writes a sync has covered.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,11 +22,25 @@ pub struct OpenFile {
     is_shared: bool,
     /// Its directory entry is not yet known to be durable.
     new: AtomicBool,
+    /// All of it has been freed, so the heap may have deleted it.
+    pub is_freed: AtomicBool,
     /// How many writes have ended, and how many of them a sync has covered.
     writes: AtomicU64,
     synced: AtomicU64,
     /// Linux tells only one fsync of a failure, so they take turns, and this tells the later ones.
     has_failed: Mutex<bool>,
+}
+
+impl OpenFile {
+    /// Writes and syncs go on succeeding in a file that has been deleted, moved or replaced.
+    fn require_name(&self) -> io::Result<()> {
+        let (named, open) = (self.path.metadata(), self.file.metadata()?);
+        if self.is_freed.load(SeqCst) || named?.ino() == open.ino() {
+            Ok(())
+        } else {
+            Err(io::Error::other("the file was replaced while it was being written"))
+        }
+    }
 }
 
 /// Bytes that are written, and may not be durable yet.
@@ -39,8 +54,9 @@ pub struct Written {
 impl Written {
     pub(crate) fn create(number: u64, path: PathBuf, is_shared: bool) -> Result<Self> {
         let file = File::create_new(&path).at(&path)?;
-        let (new, (writes, synced, has_failed)) = (AtomicBool::new(true), Default::default());
-        let file = OpenFile { number, path, file, is_shared, new, writes, synced, has_failed };
+        let (new, (is_freed, writes, synced, has_failed)) = (true.into(), Default::default());
+        let file =
+            OpenFile { number, path, file, is_shared, new, is_freed, writes, synced, has_failed };
         Ok(Self { file: Arc::new(file), writes: 0 })
     }
 
@@ -78,7 +94,8 @@ impl Written {
             return Err(Error::Poisoned);
         }
         let covered = writes.load(SeqCst);
-        file.sync_data().at(path).inspect_err(|_| *has_failed = true)?;
+        let outcome = file.sync_data().and_then(|()| self.file.require_name());
+        outcome.at(path).inspect_err(|_| *has_failed = true)?;
         synced.store(covered, SeqCst);
         Ok(())
     }

@@ -32,7 +32,7 @@ pub enum Error {
     UnknownRecord(PathBuf),
     #[error("pack {0} is not stored here")]
     NotStored(PackId),
-    #[error("the item at byte {offset} of pack {pack} is missing or does not match its hash")]
+    #[error("the item at byte {offset} of pack {pack} cannot be read or does not match its hash")]
     Mismatch { pack: PackId, offset: u64 },
     #[error("pack {0} has fewer bytes than were sent for it")]
     TooLong(PackId),
@@ -66,6 +66,10 @@ pub enum Damage {
     Database(String),
     #[error("records.db-wal is damaged at byte {0}, and the commits after it are lost")]
     Log(u64),
+    #[error("records.db lacks its last {0} commits of data")]
+    LostCommits(u64),
+    #[error("the count of commits is missing or unreadable")]
+    Tally,
     #[error("{0} records do not match their checksums")]
     Checksums(usize),
     #[error("some or all bytes of pack {0} are missing")]

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -16,7 +17,7 @@ use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::directory;
-use crate::durable::Written;
+use crate::durable::{OpenFile, Written};
 use crate::error::{At, Error, Result};
 
 /// A region up to this size goes in the shared file.
@@ -45,6 +46,11 @@ impl Span {
 
     pub fn places(&self) -> Range<Place> {
         (self.file, self.offset)..(self.file, self.end())
+    }
+
+    /// Whether files of these lengths hold it.
+    pub fn is_in(&self, files: &BTreeMap<u64, u64>) -> bool {
+        files.get(&self.file).is_some_and(|&len| len >= self.end())
     }
 
     fn of(file: u64, range: Range<u64>) -> Self {
@@ -95,6 +101,32 @@ struct State {
     garbage: Vec<Span>,
     /// What has been swept, in the files that are still there.
     free: RangeSet<Place>,
+    /// How much of that shares a block with bytes in use, and so still takes room.
+    slack_bytes: u64,
+    /// The backups of deleted packs, which are zeroed even where they share a block.
+    obsolete: Vec<Span>,
+    /// The files that may still be written or synced.
+    open: BTreeMap<u64, Weak<OpenFile>>,
+}
+
+impl State {
+    /// Gives the span widened to its free neighbours.
+    fn note_free(&mut self, span: Span) -> Range<Place> {
+        let slack = |hole: &Range<Place>| {
+            let blocks = whole_blocks(hole.start.1..hole.end.1);
+            hole.end.1 - hole.start.1 - blocks.end.saturating_sub(blocks.start)
+        };
+        let around = (span.file, span.offset.saturating_sub(1))..(span.file, span.end() + 1);
+        self.slack_bytes -= self.free.overlapping(&around).map(slack).sum::<u64>();
+        self.free.insert(span.places());
+        let hole = self.free.get(&span.places().start).expect("just inserted").clone();
+        self.slack_bytes += slack(&hole);
+        hole
+    }
+}
+
+fn whole_blocks(range: Range<u64>) -> Range<u64> {
+    range.start.next_multiple_of(BLOCK_BYTES)..range.end / BLOCK_BYTES * BLOCK_BYTES
 }
 
 impl Heap {
@@ -114,7 +146,7 @@ impl Heap {
         for gap in gaps {
             // Most gaps lie past the end of a full file, and need no visit to it.
             if gap.offset > 0 && gap.offset >= files[&gap.file] {
-                state.free.insert(gap.places());
+                state.note_free(gap);
             } else {
                 state.garbage.push(gap);
             }
@@ -157,7 +189,10 @@ impl Heap {
     fn create(&self, state: &mut State, is_shared: bool) -> Result<Written> {
         let number = state.next_file;
         state.next_file += 1;
-        Written::create(number, file_path(&self.dir, number), is_shared)
+        let written = Written::create(number, file_path(&self.dir, number), is_shared)?;
+        state.open.retain(|_, file| file.strong_count() > 0);
+        state.open.insert(number, Arc::downgrade(&written.file));
+        Ok(written)
     }
 
     /// Gives up spans that no durable record claims and no reader uses.
@@ -165,8 +200,18 @@ impl Heap {
         self.state.lock().garbage.extend(spans.into_iter().filter(|span| span.len > 0));
     }
 
+    /// Has these backups zeroed, so that no repair brings their packs back.
+    pub fn erase(&self, backups: Vec<Span>) {
+        self.state.lock().obsolete.extend(backups);
+    }
+
+    pub fn slack_bytes(&self) -> u64 {
+        self.state.lock().slack_bytes
+    }
+
     pub fn has_garbage(&self) -> bool {
-        !self.state.lock().garbage.is_empty()
+        let state = self.state.lock();
+        !state.garbage.is_empty() || !state.obsolete.is_empty()
     }
 
     /// Returns freed spans to the file system. What fails here is tried again by the next start.
@@ -175,13 +220,21 @@ impl Heap {
         {
             let mut state = self.state.lock();
             for span in std::mem::take(&mut state.garbage) {
-                state.free.insert(span.places());
-                // Widened to its free neighbours, since only whole blocks can be given back.
-                let hole = state.free.get(&span.places().start).expect("just inserted").clone();
-                holes.entry(span.file).or_default().insert(hole.start.1..hole.end.1);
-                if (hole.start.1, hole.end.1) == (0, ENDLESS) {
+                // Only whole blocks can be given back.
+                let hole = state.note_free(span);
+                let blocks = whole_blocks(hole.start.1..hole.end.1);
+                if blocks == (0..ENDLESS) {
                     state.free.remove(hole);
+                    if let Some(file) = state.open.get(&span.file).and_then(Weak::upgrade) {
+                        file.is_freed.store(true, SeqCst);
+                    }
                 }
+                if !blocks.is_empty() {
+                    holes.entry(span.file).or_default().insert(blocks);
+                }
+            }
+            for span in std::mem::take(&mut state.obsolete) {
+                holes.entry(span.file).or_default().insert(span.offset..span.end());
             }
         }
         let results = holes.iter().map(|(&file, holes)| punch(&file_path(&self.dir, file), holes));
@@ -199,8 +252,7 @@ fn punch(path: &Path, holes: &RangeSet<u64>) -> Result<()> {
     };
     let file_end = file.metadata().at(path)?.len().next_multiple_of(BLOCK_BYTES);
     for hole in holes.iter() {
-        let start = hole.start.next_multiple_of(BLOCK_BYTES);
-        let end = (hole.end / BLOCK_BYTES * BLOCK_BYTES).min(file_end);
+        let (start, end) = (hole.start, hole.end.min(file_end));
         if start < end {
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             match rustix::fs::fallocate(&file, flags, start, end - start) {
@@ -223,9 +275,14 @@ pub struct Region {
 
 impl Region {
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.heap.require_room(bytes.len() as u64)?;
+        self.write_into_headroom(bytes)
+    }
+
+    /// For backups, which have the same right to the last of the disk as records.
+    pub fn write_into_headroom(&mut self, bytes: &[u8]) -> Result<()> {
         let len = bytes.len() as u64;
         assert!(self.written + len <= self.end, "a write past its region would hit a neighbour");
-        self.heap.require_room(len)?;
         self.bytes.write(bytes, self.written)?;
         self.written += len;
         Ok(())

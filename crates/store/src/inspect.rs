@@ -1,5 +1,6 @@
 //! A look at a store that changes none of its records or bytes, for `corvid fsck` and the audit.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
@@ -11,8 +12,9 @@ use crate::census::Census;
 use crate::directory::{self, DATABASE, HEAP};
 use crate::error::{At, Damage, Error, Result};
 use crate::read::Source;
+use crate::survey::Survey;
 use crate::table::{self, Contents};
-use crate::{heap, log, restore, salvage, verify};
+use crate::{heap, restore, verify};
 
 /// The records as of one commit. The store's node may be running, but then a pack that it drops
 /// after [`Inspection::open`] fails to verify.
@@ -27,18 +29,30 @@ pub struct Inspection {
 impl Inspection {
     pub fn open(dir: &Path) -> Result<Self> {
         let (database, heap_dir) = (dir.join(DATABASE), dir.join(HEAP));
-        let owner = directory::read_owner(dir)?.map(|owner| owner.name);
-        if !database.exists() {
+        let owner = directory::read_owner(dir)?;
+        if owner.is_none() && !database.exists() && !heap_dir.is_dir() {
             return Err(Error::NotAStore(dir.into()));
         }
+        let list = || if heap_dir.is_dir() { heap::list(&heap_dir) } else { Ok(BTreeMap::new()) };
+        let mut survey = Survey::begin(dir, owner.as_ref(), !list()?.is_empty())?;
+        let (mut contents, mut missing) = Default::default();
+        if database.metadata().is_ok_and(|file| file.len() > 0) {
+            let connection = table::connect(&database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            connection.execute_batch("BEGIN").at(&database)?;
+            // The first read fixes the commit, and the files are listed after it. If it fails, so
+            // does the survey's.
+            connection.execute_batch("SELECT count(*) FROM sqlite_schema").ok();
+            let files = list()?;
+            let mut census = Census::begin(&connection, &files);
+            census.leaves_rows = true;
+            contents = survey.read(&connection, census)?;
+            missing = restore::missing_packs(&contents, &files);
+        } else {
+            survey.check(&contents);
+        }
         let mut damage = Vec::from_iter(owner.is_none().then_some(Damage::FormatFile));
-        damage.extend(log::check(&database)?);
-        let connection = table::connect(&database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        connection.execute_batch("BEGIN").at(&database)?;
-        let contents = salvage::read(&connection, &database, Census::default(), &mut damage)?;
-        let missing = restore::missing_packs(&contents, &heap::list(&heap_dir)?);
-        damage.extend(missing.into_iter().map(Damage::Missing));
-        Ok(Self { heap_dir, contents, owner, damage })
+        damage.extend(survey.damage.into_iter().chain(missing.into_iter().map(Damage::Missing)));
+        Ok(Self { heap_dir, contents, owner: owner.map(|owner| owner.name), damage })
     }
 
     pub fn records(&self) -> &[Record] {

@@ -72,9 +72,17 @@ impl Layout {
 
     /// Whether files of these lengths hold every byte of the range.
     pub fn covers(&self, range: Range<u64>, files: &BTreeMap<u64, u64>) -> bool {
-        let present = |span: &Span| files.get(&span.file).is_some_and(|&len| len >= span.end());
+        let present = |span: &Span| span.is_in(files);
         let held: u64 = self.slice(range.clone()).spans().filter(present).map(|s| s.len).sum();
         held == range.end - range.start
+    }
+
+    pub fn has_backup(&self, files: &BTreeMap<u64, u64>) -> bool {
+        self.backup.is_some_and(|span| span.is_in(files))
+    }
+
+    pub fn backup_bytes(&self) -> u64 {
+        self.backup.map_or(0, |span| span.len)
     }
 
     /// The index of the first piece that ends after `offset`.

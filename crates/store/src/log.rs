@@ -52,7 +52,7 @@ pub fn rewrite(database: &Path) -> Result<()> {
     }
 }
 
-fn is_unreadable(error: &io::Error) -> bool {
+pub fn is_unreadable(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
 

@@ -17,9 +17,11 @@ use crate::error::{At, Damage, Error, Result};
 use crate::heap::{self, Heap};
 use crate::layout::Layout;
 use crate::reserve::Reserve;
-use crate::restore::{claim, missing_packs, restore_packs};
+use crate::restore::{Restored, claim, missing_packs, restore_packs};
 use crate::store::{Pack, Shared, State, Store};
+use crate::survey::{self, Survey};
 use crate::table::{Contents, Table, undecodable};
+use crate::tally::{self, Tally};
 use crate::vault::Lookups;
 use crate::{log, rebuild, salvage};
 
@@ -60,58 +62,62 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         _ => {}
     }
     let mut reserve = Reserve::open(&dir.join(RESERVE), options.reserve_bytes)?;
-    if owner.is_none_or(|owner| owner.is_old) {
-        reserve.spend_on(|| directory::write_owner(dir, &options.owner))?;
-    }
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let files = heap::list(&heap_dir)?;
 
-    let mut lost = Vec::from_iter(log::check(&database)?);
-    if !files.is_empty() && database.metadata().map_or(0, |file| file.len()) == 0 {
-        lost.push(Damage::Database("the file is missing or empty".into()));
-    }
-    // SQLite wipes out those two signs as it opens, so a repair that is cut short needs another.
-    let repairing = directory::with_suffix(&database, ".repair");
-    if !lost.is_empty() {
+    let mut survey = Survey::begin(dir, owner.as_ref(), !files.is_empty())?;
+    // Opening the database wipes out those signs, so a repair that is cut short needs another.
+    let repairing = survey::repair_marker(dir);
+    if !survey.damage.is_empty() {
         reserve.spend_on(|| File::create(&repairing).at(&repairing))?;
         directory::sync(dir)?;
-    } else if repairing.exists() {
-        lost.push(Damage::Database("an earlier repair did not finish".into()));
+        survey::mend_header(&database)?;
+    }
+    if owner.is_none_or(|owner| owner.is_old) {
+        // A store of this version must have a tally.
+        reserve.spend_on(|| Tally::set(dir, tally::read(dir).unwrap_or(0)))?;
+        directory::sync(dir)?;
+        reserve.spend_on(|| directory::write_owner(dir, &options.owner))?;
     }
     reserve.spend_on(|| log::rewrite(&database))?;
-    let (table, mut contents) = reserve.spend_on(|| load(&database, &files, &mut lost))?;
-    let mut salvaged = Vec::new();
-    let table = match table {
-        Some(table) if lost.is_empty() => table,
-        damaged => {
-            let (old, mut kept) = (damaged.as_ref().map(Table::connection), take(&mut contents));
-            if let Some(old) = old.filter(|_| !kept.census.is_empty()) {
-                drop(kept);
-                kept = rebuild::read(old, &database, &files)?;
-            }
-            salvaged = restore_packs(&heap_dir, &files, &mut kept)?;
-            reserve.spend_on(|| rebuild::draft(old, &database, &kept))?;
-            drop((damaged, kept));
-            rebuild::replace(&database)?;
-            directory::remove_if_present(&repairing)?;
-            let table = reserve.spend_on(|| Table::open(&database))?;
-            let mut again = Vec::new();
-            contents = read(&table, &database, &files, &mut again)?;
-            again.pop().map_or(Ok(table), |harm| Err(undecodable(harm))).at(&database)?
+    let (table, mut contents) = reserve.spend_on(|| load(&database, &files, &mut survey))?;
+    let mut restored = Restored::default();
+    let table = if survey.damage.is_empty() {
+        table
+    } else {
+        let (old, mut kept) = (table.connection(), take(&mut contents));
+        if !kept.census.is_empty() {
+            drop(kept);
+            kept = rebuild::read(old, &database, &files)?;
         }
+        restored = restore_packs(&heap_dir, &files, &mut kept)?;
+        reserve.spend_on(|| rebuild::draft(old, &database, &kept))?;
+        drop((table, kept));
+        rebuild::replace(&database)?;
+        directory::remove_if_present(&repairing)?;
+        let table = reserve.spend_on(|| Table::open(&database))?;
+        let mut again = survey.after_repair();
+        contents = again.read_unstowed(table.connection(), &files)?;
+        again.damage.pop().map_or(Ok(table), |harm| Err(undecodable(harm))).at(&database)?
     };
     table.limit_log(options.log_bytes)?;
     // This writes again the pages of any checkpoint that failed, before anyone hears what they hold.
     reserve.spend_on(|| table.checkpoint())?;
+    let tally = reserve.spend_on(|| Tally::set(dir, contents.commits))?;
     directory::sync(dir)?;
-    damage.append(&mut lost);
-    damage.extend(missing_packs(&contents, &files).into_iter().map(Damage::Missing));
+    damage.append(&mut survey.damage);
+    let Restored { packs: salvaged, mut flawed } = restored;
+    flawed.extend(missing_packs(&contents, &files));
+    damage.extend(flawed.into_iter().map(Damage::Missing));
 
-    let Census { stowed, spans, .. } = contents.census;
+    let Census { stowed, spans, backup_bytes, unbacked, .. } = contents.census;
     let claimed = contents.layouts.values().flat_map(Layout::spans).chain(spans);
     let heap = Arc::new(Heap::new(heap_dir, options.reserve_bytes, &files, claimed));
     let mut state = index(&contents.records, contents.layouts);
-    state.stowed = stowed;
+    (state.stowed, state.stowed_backup_bytes) = (stowed, backup_bytes);
+    let lacks_backup = |pack: &Pack| pack.manifest.is_some() && !pack.layout.has_backup(&files);
+    let in_memory = state.packs.iter().filter(|(_, pack)| lacks_backup(pack)).map(|(&id, _)| id);
+    state.unbacked = in_memory.chain(unbacked).collect();
     let (state, lookups) = (Mutex::new(state), Lookups::new(&database));
     let (failed_sync, on_rot) = (Mutex::default(), options.on_rot);
     let store = Store(Arc::new(Shared { heap, state, lookups, failed_sync, on_rot, _lock: lock }));
@@ -119,41 +125,24 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         Ok(()) | Err(Error::Full(_)) => {}
         Err(error) => return Err(error),
     }
-    let committer = Committer::new(store.clone(), table, reserve);
+    let committer = Committer::new(store.clone(), table, reserve, tally);
     Ok(Opened { store, committer, records: contents.records, damage, salvaged })
 }
 
-/// Gives no table if the database is too damaged to open.
 fn load(
     database: &Path,
     files: &BTreeMap<u64, u64>,
-    damage: &mut Vec<Damage>,
-) -> Result<(Option<Table>, Contents)> {
-    match Table::open(database) {
-        Ok(table) => {
-            let contents = read(&table, database, files, damage)?;
-            Ok((Some(table), contents))
-        }
+    survey: &mut Survey,
+) -> Result<(Table, Contents)> {
+    let table = match Table::open(database) {
         Err(Error::Database { cause, .. }) if salvage::is_damage(&cause) => {
-            damage.push(Damage::Database(cause.to_string()));
-            Ok((None, Contents::default()))
+            survey.damage.push(Damage::Database(cause.to_string()));
+            Table::open_damaged(database)?
         }
-        Err(error) => Err(error),
-    }
-}
-
-fn read(
-    table: &Table,
-    database: &Path,
-    files: &BTreeMap<u64, u64>,
-    damage: &mut Vec<Damage>,
-) -> Result<Contents> {
-    let census = Census::begin(table.connection(), files);
-    let contents = salvage::read(table.connection(), database, census, damage)?;
-    if damage.is_empty() && !contents.census.tallies() {
-        damage.push(Damage::Stowed);
-    }
-    Ok(contents)
+        other => other?,
+    };
+    let contents = survey.read_unstowed(table.connection(), files)?;
+    Ok((table, contents))
 }
 
 /// The packs of which no record speaks are dropped by the first commit.

@@ -11,6 +11,7 @@ use corvid_core::pack::{Extent, Manifest};
 use crate::error::{At, Error, Result};
 use crate::heap;
 use crate::layout::Layout;
+use crate::log::is_unreadable;
 use crate::store::Pin;
 use crate::verify::{self, Verifier};
 
@@ -23,11 +24,23 @@ pub(crate) struct Source {
     pack: PackId,
     layout: Layout,
     open: Option<(u64, File)>,
+    /// The disk refused the last read.
+    was_refused: bool,
+}
+
+/// What a read has shown of an item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Sound,
+    /// Its bytes are gone, or do not match their hash.
+    Wrong,
+    /// The disk gave an I/O error, which may pass.
+    Unreadable,
 }
 
 impl Source {
     pub fn new(heap_dir: PathBuf, pack: PackId, layout: Layout) -> Self {
-        Self { heap_dir, pack, layout, open: None }
+        Self { heap_dir, pack, layout, open: None, was_refused: false }
     }
 
     fn read_exact(&mut self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {
@@ -37,6 +50,10 @@ impl Source {
             let (part, rest) = buffer.split_at_mut(span.len.min(buffer.len() as u64) as usize);
             match self.file(span.file).and_then(|file| file.read_exact_at(part, span.offset)) {
                 Err(error) if means_lost(&error) => return Err(missing),
+                Err(error) if is_unreadable(&error) => {
+                    self.was_refused = true;
+                    return Err(missing);
+                }
                 Err(error) => return Err(error).at(&heap::file_path(&self.heap_dir, span.file)),
                 Ok(()) => (offset, buffer) = (offset + part.len() as u64, rest),
             }
@@ -57,7 +74,21 @@ impl Source {
         self.copy(item, |_| Ok(()))
     }
 
-    pub fn copy(&mut self, item: Extent, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    /// Reads one item into `sink`. Nothing else can justify giving up its bytes.
+    pub fn judge(
+        &mut self,
+        item: Extent,
+        sink: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Verdict> {
+        self.was_refused = false;
+        match self.copy(item, sink) {
+            Err(Error::Mismatch { .. }) if self.was_refused => Ok(Verdict::Unreadable),
+            Err(Error::Mismatch { .. }) => Ok(Verdict::Wrong),
+            other => other.map(|()| Verdict::Sound),
+        }
+    }
+
+    fn copy(&mut self, item: Extent, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         self.feed(item, &mut Verifier::new([item].into_iter(), item.offset), sink)
     }
 
@@ -92,7 +123,6 @@ impl Source {
 /// Tells lost bytes from this process's own trouble, such as too many open files.
 fn means_lost(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 /// A stream of stored bytes that never gives out the last bytes of an item that does not match its

@@ -40,14 +40,14 @@ pub fn read(old: &Connection, path: &Path, files: &BTreeMap<u64, u64>) -> Result
 }
 
 /// Writes the database that is to replace the one at `path`.
-pub fn draft(old: Option<&Connection>, path: &Path, contents: &Contents) -> Result<()> {
+pub fn draft(old: &Connection, path: &Path, contents: &Contents) -> Result<()> {
     let draft = with_suffix(path, ".new");
     for suffix in ["", "-wal", "-shm"] {
         directory::remove_if_present(&with_suffix(&draft, suffix))?;
     }
     let mut table = Table::open(&draft)?;
     table.write(&contents.to_changes())?;
-    if let Some(old) = old.filter(|_| !contents.left_stowed.is_empty()) {
+    if !contents.left_stowed.is_empty() {
         copy_stowed(old, path, contents, &mut table)?;
     }
     table.checkpoint()

@@ -10,11 +10,11 @@ use corvid_core::record::Record;
 use rangemap::RangeSet;
 
 use crate::backup::OpenItem;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::layout::Layout;
-use crate::read::Source;
+use crate::read::{Source, Verdict};
 use crate::table::Contents;
-use crate::{backup, directory, heap};
+use crate::{backup, directory, heap, verify};
 
 /// The pack that a record speaks of, and the bytes of it that the record vouches for.
 pub fn claim(record: &Record) -> Option<(PackId, Range<u64>)> {
@@ -38,12 +38,19 @@ pub fn missing_packs(contents: &Contents, files: &BTreeMap<u64, u64>) -> BTreeSe
     claims.filter(|(pack, range)| !held(pack, range)).map(|(pack, _)| pack).collect()
 }
 
+#[derive(Default)]
+pub struct Restored {
+    pub packs: Vec<PackId>,
+    /// Those of them in which some item does not verify.
+    pub flawed: BTreeSet<PackId>,
+}
+
 /// Puts back what lost its record or its layout, as far as its backup and its bytes verify.
 pub fn restore_packs(
     heap_dir: &Path,
     files: &BTreeMap<u64, u64>,
     contents: &mut Contents,
-) -> Result<Vec<PackId>> {
+) -> Result<Restored> {
     let missing = missing_packs(contents, files);
     let whole: BTreeSet<_> = whole_packs(contents).filter(|pack| !missing.contains(pack)).collect();
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
@@ -52,11 +59,13 @@ pub fn restore_packs(
     let layouts = backups.packs.iter().map(|(_, layout)| layout);
     let spans =
         layouts.chain(backups.items.iter().map(|item| &item.layout)).flat_map(Layout::spans);
-    for file in spans.map(|span| span.file).collect::<BTreeSet<_>>() {
+    let named: BTreeSet<_> = spans.map(|span| span.file).collect();
+    // A backup can outlast the files of its pack.
+    for file in named.into_iter().filter(|file| files.contains_key(file)) {
         directory::settle(&heap::file_path(heap_dir, file))?;
     }
     let mut restored = restore_whole(heap_dir, contents, whole, backups.packs)?;
-    restored.extend(restore_open(heap_dir, contents, backups.items)?);
+    restored.packs.extend(restore_open(heap_dir, contents, backups.items)?);
     directory::sync(heap_dir)?;
     Ok(restored)
 }
@@ -71,19 +80,27 @@ fn restore_whole(
     contents: &mut Contents,
     mut whole: BTreeSet<PackId>,
     backups: Vec<(SharedManifest, Layout)>,
-) -> Result<Vec<PackId>> {
+) -> Result<Restored> {
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
     let mut taken: BTreeSet<_> = intact.filter_map(|(_, layout)| layout.first_byte()).collect();
-    let mut restored = BTreeMap::new();
+    let (mut restored, mut flawed) = (BTreeMap::new(), BTreeSet::new());
     for (manifest, layout) in backups.into_iter().rev() {
         // A renamed pack leaves its old backup behind, and two packs must never share bytes.
         if whole.contains(&manifest.id) || layout.first_byte().is_some_and(|b| taken.contains(&b)) {
             continue;
         }
-        match Source::new(heap_dir.into(), manifest.id, layout.clone()).check_all(&manifest) {
-            Err(Error::Mismatch { .. }) => continue,
-            other => other?,
+        let mut source = Source::new(heap_dir.into(), manifest.id, layout.clone());
+        let (mut is_sound, mut has_bytes) = (true, false);
+        for item in verify::extents(&manifest) {
+            let verdict = source.judge(item, |_| Ok(()))?;
+            is_sound &= verdict == Verdict::Sound;
+            has_bytes |= verdict != Verdict::Wrong && item.blob.size > 0;
         }
+        if !is_sound && !has_bytes {
+            continue;
+        }
+        // The node treats it as any rotten pack, and keeps what is sound.
+        flawed.extend((!is_sound).then_some(manifest.id));
         whole.insert(manifest.id);
         taken.extend(layout.first_byte());
         restored.insert(manifest.id, (manifest, layout));
@@ -104,7 +121,7 @@ fn restore_whole(
         contents.records.push(Record::Pack(manifest));
         contents.layouts.insert(pack, layout);
     }
-    Ok(packs)
+    Ok(Restored { packs, flawed })
 }
 
 /// Rebuilds each open pack of which a backup knows more than the records do. The items that verify
@@ -143,9 +160,9 @@ fn restore_open(
     for (pack, items) in packs {
         let (mut layout, mut index) = (Layout::default(), 0);
         for open in items.into_values() {
-            match Source::new(heap_dir.into(), pack, open.layout.clone()).check(open.extent()) {
-                Err(Error::Mismatch { .. }) => continue,
-                other => other?,
+            let mut source = Source::new(heap_dir.into(), pack, open.layout.clone());
+            if source.judge(open.extent(), |_| Ok(()))? == Verdict::Wrong {
+                continue;
             }
             let (offset, label, item) = (layout.end(), open.label, open.item);
             contents.records.push(Record::OpenItem { pack, index, offset, label, item });

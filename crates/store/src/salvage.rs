@@ -8,7 +8,7 @@ use rusqlite::{Connection, ErrorCode, Row};
 
 use crate::census::Census;
 use crate::error::{At, Damage, Error, Result};
-use crate::table::{Contents, SELECT};
+use crate::table::{self, Contents, SELECT};
 
 /// Bounds the search for readable rows between unreadable ones, to about a second.
 const MAX_PROBES: usize = 50_000;
@@ -35,7 +35,10 @@ pub fn read(
     damage: &mut Vec<Damage>,
 ) -> Result<Contents> {
     let mut contents = Contents { census, ..Contents::default() };
-    let verdict = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0));
+    let verdict = table::has_sound_schema(connection).and_then(|is_sound| match is_sound {
+        true => connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0)),
+        false => Ok("its schema is wrong".into()),
+    });
     let verdict: String = match verdict {
         Err(error) if is_damage(&error) => error.to_string(),
         other => other.at(path)?,
@@ -70,7 +73,7 @@ fn scan(
     take: &mut dyn FnMut(&Row),
 ) -> rusqlite::Result<()> {
     let direction = if let Order::Rising = order { "ASC" } else { "DESC" };
-    let sql = format!("{SELECT} WHERE id >= ?1 AND id < ?2 ORDER BY id {direction}");
+    let sql = format!("{SELECT} WHERE rowid >= ?1 AND rowid < ?2 ORDER BY rowid {direction}");
     let mut statement = connection.prepare_cached(&sql)?;
     let mut rows = statement.query([ids.start, ids.end])?;
     while let Some(row) = rows.next()? {
@@ -87,6 +90,9 @@ fn scan(
 
 /// Closes in on each unreadable stretch of ids from both ends, then tries its middle.
 pub fn probe(connection: &Connection, take: &mut dyn FnMut(&Row)) -> rusqlite::Result<()> {
+    if connection.prepare(SELECT).is_err_and(|error| is_damage(&error)) {
+        return Ok(());
+    }
     let mut unread: VecDeque<_> = (0..48).map(|bit| 1_i64 << bit..2 << bit).collect();
     for _ in 0..MAX_PROBES {
         let Some(mut ids) = unread.pop_front() else { break };

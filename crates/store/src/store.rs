@@ -17,10 +17,24 @@ use crate::error::{Error, Result};
 use crate::heap::{Heap, Region, Span};
 use crate::incoming::Incoming;
 use crate::layout::Layout;
-use crate::read::{Reader, Source};
+use crate::read::{Reader, Source, Verdict};
 use crate::stage::{StagedBytes, Stager};
 use crate::vault::{self, Lookups, Stowed};
 use crate::verify;
+
+/// Bounds the commit that makes up for missing backups.
+const BACKUPS_AT_ONCE: usize = 64;
+
+/// What a second reading has found in a pack that was reported rotten.
+#[derive(Default)]
+pub struct Salvage {
+    /// A copy of each wanted item that verifies, with its index.
+    pub copies: Vec<(u32, StagedBytes)>,
+    /// How many items are gone or do not match their hashes.
+    pub wrong: usize,
+    /// How many the disk refuses to read. Their bytes may be intact.
+    pub unreadable: usize,
+}
 
 /// Cheap to clone. The directory stays locked until the last clone and reader is gone.
 #[derive(Clone)]
@@ -46,8 +60,12 @@ pub(crate) struct State {
     pub pending: Pending,
     /// The stretches of partly fetched packs that no commit has claimed, each with its offset.
     arriving: BTreeMap<PackId, Vec<(u64, Written)>>,
-    /// Backups of open items, which no commit syncs.
+    /// The latest backups, which no commit syncs.
     pub unsynced_backups: Option<Written>,
+    /// Whole packs whose backup found no room, or has been lost.
+    pub unbacked: BTreeSet<PackId>,
+    /// The size of the backups of the stowed packs that are not in `packs`.
+    pub stowed_backup_bytes: u64,
     staged: FxHashMap<Staged, Region>,
     next_staged: u64,
 }
@@ -59,7 +77,7 @@ pub(crate) struct Pack {
     pub manifest: Option<SharedManifest>,
     /// Until then, the items that have records of their own, by index.
     pub open_items: Vec<(u32, Extent)>,
-    /// The backup copies of those records.
+    /// The backup copies of those records. They stay until the whole pack has a backup.
     pub open_backups: Vec<Span>,
     /// Cloned by each user of these bytes. A pack that is dropped and stored again gets a new one.
     pub users: Arc<()>,
@@ -74,6 +92,8 @@ pub(crate) struct Pending {
     pub stowed: vault::Changes,
     /// To be freed once the commit has made them unclaimed, and their users are gone.
     pub retired: Vec<(Arc<()>, Vec<Span>)>,
+    /// The backups of the packs that it drops or renames.
+    pub obsolete: Vec<Span>,
 }
 
 impl Pending {
@@ -140,7 +160,9 @@ impl State {
 
     pub fn drop_pack(&mut self, id: PackId) {
         self.arriving.remove(&id);
+        self.unbacked.remove(&id);
         if let Some(pack) = self.packs.remove(&id) {
+            self.pending.obsolete.extend(pack.layout.backup);
             let spans = pack.layout.spans().chain(pack.open_backups).collect();
             self.pending.retired.push((pack.users, spans));
             self.pending.layouts.insert(id);
@@ -153,11 +175,6 @@ impl State {
             Record::Pack(ref manifest) => {
                 let pack = self.packs.entry(manifest.id).or_default();
                 (pack.manifest, pack.open_items) = (Some(manifest.clone()), Vec::new());
-                if !pack.open_backups.is_empty() {
-                    self.pending
-                        .retired
-                        .push((Arc::default(), std::mem::take(&mut pack.open_backups)));
-                }
             }
             Record::OpenItem { pack, index, offset, ref item, .. } => {
                 let extent = Extent { pack, offset, blob: item.blob };
@@ -181,10 +198,33 @@ impl State {
         let unused = |id: &PackId| {
             self.stowed.inventory.packs.contains(*id)
                 && !self.pending.layouts.contains(id)
+                && !self.unbacked.contains(id)
                 && self.packs.get(id).is_none_or(|pack| Arc::strong_count(&pack.users) == 1)
         };
         let unused: Vec<_> = self.stowing.extract_if(.., unused).collect();
-        unused.iter().for_each(|id| drop(self.packs.remove(id)));
+        let forgotten = unused.iter().filter_map(|id| self.packs.remove(id));
+        self.stowed_backup_bytes += forgotten.map(|pack| pack.layout.backup_bytes()).sum::<u64>();
+    }
+
+    pub fn backup_bytes(&self) -> u64 {
+        let backups =
+            self.packs.values().flat_map(|p| p.open_backups.iter().chain(&p.layout.backup));
+        self.stowed_backup_bytes + backups.map(|span| span.len).sum::<u64>()
+    }
+
+    /// Has the next commit write backups for some of the packs that lack one. Says if any do.
+    pub fn ask_for_backups(&mut self, lookups: &Lookups) -> bool {
+        let packs: Vec<_> = self.unbacked.iter().copied().take(BACKUPS_AT_ONCE).collect();
+        for &id in &packs {
+            self.unbacked.remove(&id);
+            self.wake(id, lookups);
+            if let Some(pack) = self.packs.get_mut(&id) {
+                let lost = Vec::from_iter(pack.layout.backup.take());
+                self.pending.retired.push((Arc::default(), lost));
+                self.pending.layouts.insert(id);
+            }
+        }
+        !packs.is_empty()
     }
 
     /// Brings a pack back into memory, if it is stowed.
@@ -193,6 +233,8 @@ impl State {
             && !self.packs.contains_key(&id)
             && let (manifest @ Some(_), Some(layout)) = (lookups.manifest(id), lookups.layout(id))
         {
+            self.stowed_backup_bytes =
+                self.stowed_backup_bytes.saturating_sub(layout.backup_bytes());
             self.packs.insert(id, Pack { layout, manifest, ..Pack::default() });
             self.stowing.insert(id);
         }
@@ -233,6 +275,7 @@ impl State {
                 let Some(mut moved) = self.packs.remove(&from) else { return };
                 // The manifest and its backup belong to the id, not to the bytes.
                 moved.manifest = self.packs.get(&to).and_then(|pack| pack.manifest.clone());
+                self.pending.obsolete.extend(moved.layout.backup);
                 self.pending
                     .retired
                     .push((Arc::default(), Vec::from_iter(moved.layout.backup.take())));
@@ -341,24 +384,28 @@ impl Store {
         Ok(Reader::new(source, pin, &items, from))
     }
 
-    /// Stages a copy of each item of a rotten pack that still verifies, with its index. Gives
-    /// `None` if they all do, as after a read error that has passed.
-    pub fn copy_intact_items(&self, id: PackId) -> Result<Option<Vec<(u32, StagedBytes)>>> {
+    /// Reads every item of a pack, and stages a copy of each sound one whose index is `wanted`.
+    pub fn salvage(&self, id: PackId, wanted: impl Fn(u32) -> bool) -> Result<Salvage> {
         let items = match self.state_with(id).packs.get(&id).ok_or(Error::NotStored(id))? {
             Pack { manifest: Some(whole), .. } => (0..).zip(verify::extents(whole)).collect(),
             Pack { open_items, .. } => open_items.clone(),
         };
         let (mut source, _pin) = self.source(id, 0..u64::MAX)?;
-        let mut copies = Vec::new();
-        for &(index, item) in &items {
-            let mut stager = self.stager();
-            match source.copy(item, |bytes| stager.write(bytes)) {
-                Ok(()) => copies.push((index, stager.finish(item.blob.tree)?)),
-                Err(Error::Mismatch { .. }) => {}
-                Err(error) => return Err(error),
+        let mut found = Salvage::default();
+        for (index, item) in items {
+            let mut stager = wanted(index).then(|| self.stager());
+            match source
+                .judge(item, |bytes| stager.iter_mut().try_for_each(|it| it.write(bytes)))?
+            {
+                Verdict::Wrong => found.wrong += 1,
+                Verdict::Unreadable => found.unreadable += 1,
+                Verdict::Sound => {
+                    let copy = stager.map(|stager| stager.finish(item.blob.tree)).transpose()?;
+                    found.copies.extend(copy.map(|copy| (index, copy)));
+                }
             }
         }
-        Ok((copies.len() < items.len()).then_some(copies))
+        Ok(found)
     }
 
     pub(crate) fn source(&self, id: PackId, range: Range<u64>) -> Result<(Source, Pin)> {

@@ -31,7 +31,10 @@ const SETUP: &str = "
     );";
 /// SQLite's default.
 const PAGE_BYTES: u64 = 4096;
-pub const SELECT: &str = "SELECT id, key, checksum, value FROM entry";
+/// It names no column, so that it still reads the rows of a table whose definition is damaged.
+pub const SELECT: &str = "SELECT rowid, * FROM entry";
+const SCHEMA: &str =
+    "SELECT CAST(concat_ws(' ', type, name, tbl_name, sql) AS BLOB) FROM sqlite_schema";
 const UPSERT: &str = "INSERT INTO entry (key, checksum, value) VALUES (?1, ?2, ?3)
     ON CONFLICT (key) DO UPDATE SET checksum = ?2, value = ?3";
 const GET: &str = "SELECT checksum, value FROM entry WHERE key = ?1";
@@ -41,6 +44,8 @@ const DELETE: &str = "DELETE FROM entry WHERE key = ?1";
 pub enum Key {
     Record(RecordKey),
     Layout(PackId),
+    /// The database's side of the [tally](crate::tally).
+    Commits,
 }
 
 /// The last word on each key since the previous commit. `None` deletes.
@@ -49,6 +54,7 @@ pub struct Changes {
     pub records: BTreeMap<RecordKey, Option<Record>>,
     pub layouts: BTreeMap<PackId, Option<Layout>>,
     pub stowed: vault::Changes,
+    pub commits: Option<u64>,
 }
 
 /// What was read from a table.
@@ -60,6 +66,7 @@ pub struct Contents {
     pub census: Census,
     /// During a repair, the whole packs whose manifests were not kept in `records`.
     pub left_stowed: PackSet,
+    pub commits: u64,
     pub bad_checksums: usize,
     /// Rows that are intact and yet do not decode, which no damage explains.
     pub unknown: usize,
@@ -69,7 +76,7 @@ impl Contents {
     /// Takes a row of [`SELECT`].
     pub fn add(&mut self, row: &Row) {
         let blob = |column| row.get_ref(column).ok().and_then(|cell| cell.as_blob().ok());
-        match (blob(1), row.get::<_, i64>(2), blob(3)) {
+        match (blob(2), row.get::<_, i64>(3), blob(4)) {
             (Some(key), Ok(sum), Some(value)) if sum == checksum(key, value) => {
                 self.unknown += usize::from(self.decode(key, value).is_err());
             }
@@ -91,6 +98,7 @@ impl Contents {
                     self.layouts.insert(pack, layout);
                 }
             }
+            Key::Commits => self.commits = postcard::from_bytes(value)?,
         }
         Ok(())
     }
@@ -100,6 +108,7 @@ impl Contents {
             records: self.records.iter().map(|r| (r.key(), Some(r.clone()))).collect(),
             layouts: self.layouts.iter().map(|(&pack, l)| (pack, Some(l.clone()))).collect(),
             stowed: vault::Changes::new(),
+            commits: None,
         }
     }
 }
@@ -143,6 +152,14 @@ impl Table {
         Ok(Self { path: path.into(), connection })
     }
 
+    /// For reading what can be read of a database that [`Self::open`] finds damaged.
+    pub fn open_damaged(path: &Path) -> Result<Self> {
+        let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        // SQLite then passes over the parts of the schema that it cannot parse.
+        connection.execute_batch("PRAGMA writable_schema = ON").at(path)?;
+        Ok(Self { path: path.into(), connection })
+    }
+
     /// Starts the log over once it has this size, and cuts it back after a commit that doubled it.
     pub fn limit_log(&self, bytes: u64) -> Result<()> {
         let (pages, limit) = ((bytes / PAGE_BYTES).to_string(), (2 * bytes).to_string());
@@ -156,7 +173,10 @@ impl Table {
 
     /// One durable transaction. After [`Error::Full`] it has been rolled back, and can be retried.
     pub fn write(&mut self, changes: &Changes) -> Result<()> {
-        write(&mut self.connection, changes).at(&self.path)
+        write(&mut self.connection, changes).at(&self.path)?;
+        // SQLite goes on writing to files that have been deleted.
+        let files = ["", "-wal"].map(|suffix| with_suffix(&self.path, suffix));
+        files.iter().try_for_each(|file| file.metadata().map(drop).at(file))
     }
 
     /// Copies the log into the database and syncs both, so that the log's space can be used again.
@@ -173,6 +193,21 @@ impl Table {
         let len = |suffix| with_suffix(&self.path, suffix).metadata().map_or(0, |m| m.len());
         len("") + len("-wal") + len("-shm")
     }
+}
+
+/// Whether the tables are defined as they were made. Early formats have only the first.
+pub fn has_sound_schema(connection: &Connection) -> rusqlite::Result<bool> {
+    let schema = |connection: &Connection| -> rusqlite::Result<Vec<Vec<u8>>> {
+        connection.prepare(SCHEMA)?.query_map([], |row| row.get(0))?.collect()
+    };
+    let (found, model) = (schema(connection)?, Connection::open_in_memory()?);
+    for setup in [SETUP, vault::SETUP] {
+        model.execute_batch(setup)?;
+        if found == schema(&model)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 pub fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
@@ -205,7 +240,8 @@ fn write(connection: &mut Connection, changes: &Changes) -> rusqlite::Result<()>
             changes.records.iter().map(|(&key, r)| (Key::Record(key), r.as_ref().map(encode)));
         let layouts =
             changes.layouts.iter().map(|(&pack, l)| (Key::Layout(pack), l.as_ref().map(encode)));
-        for (key, value) in records.chain(layouts) {
+        let commits = changes.commits.map(|commits| (Key::Commits, Some(encode(&commits))));
+        for (key, value) in records.chain(layouts).chain(commits) {
             let key = encode(&key);
             match value {
                 Some(value) => upsert.execute(params![key, checksum(&key, &value), value])?,

@@ -20,6 +20,7 @@ mod plans;
 mod polling;
 mod recovery;
 mod retirement;
+mod rot;
 mod routing;
 mod sessions;
 mod signals;
@@ -136,13 +137,6 @@ impl Node {
     /// The holders of a pack's live copy tokens, as far as this node knows.
     pub fn keepers(&self, pack: PackId) -> Vec<NodeId> {
         self.cx.ledger.pack(pack).map_or_else(Vec::new, |cell| cell.keepers().collect())
-    }
-
-    /// Whether no other node is known to keep the pack.
-    pub fn is_last_copy(&self, pack: PackId) -> bool {
-        self.keepers(pack)
-            .iter()
-            .all(|&node| node == self.cx.me || self.cx.suspects.is_suspect(node))
     }
 
     /// Whether this start has finished a sync with a peer.

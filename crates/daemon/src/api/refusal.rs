@@ -57,6 +57,7 @@ impl From<Refusal> for Refused {
             Refusal::NameTaken(_) | Refusal::Sealed { .. } => Code::NameTaken,
             Refusal::UnknownPlan(_) => Code::Unknown,
             Refusal::Incomplete { .. } => Code::Incomplete,
+            Refusal::Unreadable(_) => Code::Damaged,
             Refusal::Invalid(_) => Code::Invalid,
         };
         refuse(code, refusal)

@@ -130,7 +130,7 @@ impl World {
     }
 
     pub(super) fn report_rot(&mut self, id: NodeId, pack: PackId) {
-        if self.process(id).node.is_last_copy(pack) {
+        if self.process(id).node.needs_salvage(pack) {
             // An item that has just joined the pack is in no step yet.
             self.poll(id);
             self.sync_now(id);

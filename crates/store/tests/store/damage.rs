@@ -36,7 +36,7 @@ fn stopped_store() -> TempDir {
 fn copy(from: &Path) -> TempDir {
     let to = tempdir().unwrap();
     fs::create_dir(to.path().join("bytes")).unwrap();
-    for file in ["FORMAT", "records.db", "records.db-wal", "bytes/000000000000"] {
+    for file in ["FORMAT", "commits", "records.db", "records.db-wal", "bytes/000000000000"] {
         if from.join(file).exists() {
             fs::copy(from.join(file), to.path().join(file)).unwrap();
         }

@@ -5,6 +5,7 @@ mod damage;
 mod device;
 mod failed_sync;
 mod full_disk;
+mod lived;
 mod open_packs;
 mod packs;
 mod support;

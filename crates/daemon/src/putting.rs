@@ -1,0 +1,81 @@
+//! Giving raw data to the node.
+//!
+//! The node discards a put of bytes that it has already. So its copy is read first: if that has
+//! rotted, the reader has it deleted, and the put is then stored as any other.
+
+use corvid_core::Node;
+use corvid_core::io::{Command, Refusal, Reply};
+use corvid_core::pack::Extent;
+use corvid_core::time::Millis;
+use corvid_store::{StagedBytes, Store};
+use futures_util::TryStreamExt;
+
+use crate::handle::{Handle, Stopped};
+
+/// A [`Command::Put`] whose bytes are freed if it never reaches the node.
+pub struct Put {
+    pub name: String,
+    pub bytes: StagedBytes,
+    pub priority: u8,
+    pub attributes: Vec<(String, String)>,
+}
+
+enum Progress {
+    /// With the stored copy that has been read, and whether it was sound.
+    Ready(Put, Option<(Extent, bool)>),
+    /// The node has a copy there, which has yet to be read.
+    Repeats(Put, Extent),
+    Done(Result<Reply, Refusal>),
+}
+
+impl Progress {
+    fn offer(self, node: &mut Node, store: &Store, now: Millis) -> Self {
+        let Self::Ready(put, read) = self else { return self };
+        let stored = node.locate(&put.name).map(|(_, extent)| extent);
+        match stored.filter(|extent| extent.blob == put.bytes.blob) {
+            Some(extent) if read == Some((extent, false)) => {
+                Self::Done(Err(Refusal::Unreadable(put.name)))
+            }
+            Some(extent) if read != Some((extent, true)) => Self::Repeats(put, extent),
+            _ => {
+                let Put { name, bytes, priority, attributes } = put;
+                let (blob, bytes) = (bytes.blob, store.hold(bytes));
+                Self::Done(
+                    node.command(now, Command::Put { name, bytes, blob, priority, attributes }),
+                )
+            }
+        }
+    }
+}
+
+impl Handle {
+    /// Gives each put's outcome, in order, once those that were taken are durable.
+    pub async fn put(&self, puts: Vec<Put>) -> Result<Vec<Result<Reply, Refusal>>, Stopped> {
+        let _place = self.0.places.puts.acquire().await.expect("it is never closed");
+        let mut written: Vec<_> = puts.iter().map(|put| put.bytes.written()).collect();
+        let mut all: Vec<_> = puts.into_iter().map(|put| Progress::Ready(put, None)).collect();
+        while all.iter().any(|put| matches!(put, Progress::Ready(..))) {
+            let store = self.store().clone();
+            let offer = move |node: &mut Node, now| -> Vec<_> {
+                all.into_iter().map(|put| put.offer(node, &store, now)).collect()
+            };
+            let offered = self.change_once_synced(std::mem::take(&mut written), offer).await?;
+            all = Vec::with_capacity(offered.len());
+            for put in offered {
+                all.push(match put {
+                    Progress::Repeats(put, extent) => {
+                        Progress::Ready(put, Some((extent, self.is_sound(extent).await)))
+                    }
+                    other => other,
+                });
+            }
+        }
+        let outcome = |put| if let Progress::Done(outcome) = put { Some(outcome) } else { None };
+        Ok(all.into_iter().filter_map(outcome).collect())
+    }
+
+    async fn is_sound(&self, extent: Extent) -> bool {
+        let Ok(chunks) = self.read(extent) else { return false };
+        chunks.try_for_each(|_| std::future::ready(Ok(()))).await.is_ok()
+    }
+}

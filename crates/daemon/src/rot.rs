@@ -1,0 +1,96 @@
+//! Deciding what becomes of a pack that a reader could not read whole.
+//!
+//! The node deletes a pack whole, so its sound items are moved out first. Bytes that the disk
+//! refuses to read are not known to be wrong, and are tried again.
+
+use std::collections::BTreeMap;
+
+use corvid_core::Node;
+use corvid_core::ids::PackId;
+use corvid_core::time::{HOUR, MINUTE, Millis};
+use corvid_store::{Error, StagedBytes, Store};
+
+/// A pack that stays unreadable for this long is fetched again, if another node keeps it.
+const PATIENCE: Millis = 10 * MINUTE;
+
+/// The packs that could neither be read nor given up.
+#[derive(Default)]
+pub struct Doubts(BTreeMap<PackId, Doubt>);
+
+#[derive(Clone, Copy)]
+struct Doubt {
+    since: Millis,
+    retry_at: Millis,
+    /// Its sound items have been copied out, so that they can travel without it.
+    is_salvaged: bool,
+}
+
+#[derive(Default)]
+pub struct Ruling {
+    /// Sound items for the node to store again, by their index in the pack.
+    pub copies: Vec<(u32, StagedBytes)>,
+    pub delete: bool,
+}
+
+impl Doubts {
+    /// The packs that are to be tried again now.
+    pub fn due(&mut self, node: &Node, now: Millis) -> Vec<PackId> {
+        self.0.retain(|&pack, _| node.has_pack(pack));
+        self.0.iter().filter(|(_, doubt)| doubt.retry_at <= now).map(|(&pack, _)| pack).collect()
+    }
+
+    /// Waits for the disk. The store must have all the node's writes.
+    pub fn judge(&mut self, pack: PackId, node: &Node, store: &Store, now: Millis) -> Ruling {
+        if !node.needs_salvage(pack) {
+            self.0.remove(&pack);
+            return Ruling { delete: true, ..Ruling::default() };
+        }
+        let first = Doubt { since: now, retry_at: now, is_salvaged: false };
+        let doubt = self.0.entry(pack).or_insert(first);
+        if now < doubt.retry_at {
+            return Ruling::default();
+        }
+        doubt.retry_at = now + (now - doubt.since).clamp(MINUTE, HOUR);
+        let (ruling, is_settled) = match doubt.read(pack, node, store, now) {
+            Ok(outcome) => outcome,
+            Err(Error::NotStored(_)) => (Ruling { delete: true, ..Ruling::default() }, true),
+            Err(error) => {
+                tracing::error!(%pack, %error, "cannot salvage a rotten pack");
+                (Ruling::default(), false)
+            }
+        };
+        if is_settled {
+            self.0.remove(&pack);
+        }
+        ruling
+    }
+}
+
+impl Doubt {
+    /// Also says whether that ends the doubt.
+    fn read(
+        &mut self,
+        pack: PackId,
+        node: &Node,
+        store: &Store,
+        now: Millis,
+    ) -> Result<(Ruling, bool), Error> {
+        let seen = store.salvage(pack, |_| false)?;
+        let is_patient = now < self.since + PATIENCE;
+        if seen.wrong + seen.unreadable == 0 {
+            return Ok((Ruling::default(), true));
+        } else if seen.unreadable == 0 || !is_patient && !node.is_last_copy(pack) {
+            let found = store.salvage(pack, |_| true)?;
+            let delete = found.unreadable <= seen.unreadable;
+            let copies = if delete { found.copies } else { Vec::new() };
+            return Ok((Ruling { copies, delete }, delete));
+        }
+        tracing::error!(%pack, "the disk cannot read a pack; keeping it to try again");
+        let mut ruling = Ruling::default();
+        if !is_patient && !self.is_salvaged {
+            ruling.copies = store.salvage(pack, |index| !node.has_other_copy(pack, index))?.copies;
+            self.is_salvaged = !ruling.copies.is_empty();
+        }
+        Ok((ruling, false))
+    }
+}

@@ -1,0 +1,100 @@
+//! What counts as damage to the records, for a start and for `corvid fsck` alike.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+
+use crate::census::Census;
+use crate::directory::{self, DATABASE, Owner};
+use crate::error::{At, Damage, Result};
+use crate::table::Contents;
+use crate::{log, salvage, tally};
+
+/// How every `records.db` begins: pages of 4 KiB with no spare bytes, and a write-ahead log.
+const HEADER: &[u8; 24] = b"SQLite format 3\0\x10\0\x02\x02\0\x40\x20\x20";
+
+/// A file that is there from when damage is found until it is repaired.
+pub fn repair_marker(dir: &Path) -> PathBuf {
+    directory::with_suffix(&dir.join(DATABASE), ".repair")
+}
+
+pub struct Survey {
+    database: PathBuf,
+    /// How many commits the database must have.
+    commits: u64,
+    pub damage: Vec<Damage>,
+}
+
+impl Survey {
+    /// Looks for the signs that SQLite would wipe out or overlook, so it comes before any connection.
+    pub fn begin(dir: &Path, owner: Option<&Owner>, has_bytes: bool) -> Result<Self> {
+        let database = dir.join(DATABASE);
+        let mut damage = Vec::from_iter(log::check(&database)?);
+        if database.metadata().map_or(0, |file| file.len()) == 0 {
+            let lost = Damage::Database("the file is missing or empty".into());
+            damage.extend(has_bytes.then_some(lost));
+        } else if has_wrong_header(&database)? {
+            damage.push(Damage::Database("its header is wrong".into()));
+        }
+        if damage.is_empty() && repair_marker(dir).exists() {
+            damage.push(Damage::Database("an earlier repair did not finish".into()));
+        }
+        let commits = tally::read(dir);
+        if commits.is_none() && owner.is_some_and(|owner| !owner.is_old) {
+            damage.push(Damage::Tally);
+        }
+        Ok(Self { database, commits: commits.unwrap_or(0), damage })
+    }
+
+    /// Reads every row that can be read.
+    pub fn read(&mut self, connection: &Connection, census: Census) -> Result<Contents> {
+        let contents = salvage::read(connection, &self.database, census, &mut self.damage)?;
+        self.check(&contents);
+        Ok(contents)
+    }
+
+    /// Finds what is missing from contents that are sound in themselves.
+    pub fn check(&mut self, contents: &Contents) {
+        if self.damage.is_empty() && contents.commits < self.commits {
+            self.damage.push(Damage::LostCommits(self.commits - contents.commits));
+        } else if self.damage.is_empty() && !contents.census.tallies() {
+            self.damage.push(Damage::Stowed);
+        }
+    }
+
+    /// As [`Self::read`], leaving out the rows of stowed packs.
+    pub fn read_unstowed(
+        &mut self,
+        connection: &Connection,
+        files: &BTreeMap<u64, u64>,
+    ) -> Result<Contents> {
+        self.read(connection, Census::begin(connection, files))
+    }
+
+    /// Begins again, on the database that a repair has written.
+    pub fn after_repair(&self) -> Self {
+        Self { database: self.database.clone(), commits: 0, damage: Vec::new() }
+    }
+}
+
+/// A header that cannot be read is left for SQLite to judge.
+fn has_wrong_header(database: &Path) -> Result<bool> {
+    let mut header = [0; HEADER.len()];
+    match File::open(database) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        file => Ok(file.at(database)?.read_exact_at(&mut header, 0).is_ok() && header != *HEADER),
+    }
+}
+
+/// Puts a wrong header right, so that the rows behind it can be read.
+pub fn mend_header(database: &Path) -> Result<()> {
+    if has_wrong_header(database)? {
+        let file = File::options().write(true).open(database).at(database)?;
+        file.write_all_at(HEADER, 0).at(database)?;
+    }
+    Ok(())
+}
