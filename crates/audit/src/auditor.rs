@@ -149,6 +149,7 @@ impl Auditor {
                     self.destroyed(node);
                 }
             }
+            Evidence::RottenAlready(pack) => self.copies.restore_rot(node, pack),
             Evidence::Rotted(pack) => {
                 self.copies.rot(node, pack);
                 self.lost(at, node, pack);

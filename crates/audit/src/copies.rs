@@ -159,6 +159,11 @@ impl Copies {
         }
     }
 
+    /// The node has a bad copy again, and does not know it. That counts as no copy.
+    pub fn restore_rot(&mut self, node: NodeId, pack: PackId) {
+        self.packs.entry(pack).and_modify(|copies| copies.rotten.push(node));
+    }
+
     pub fn heard_retired(&mut self, node: NodeId, lost: NodeId) {
         self.retirements.insert((node, lost));
     }

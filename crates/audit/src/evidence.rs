@@ -58,6 +58,8 @@ pub enum Evidence {
     Fault(FaultKind),
     /// A fault flipped a bit of this pack.
     Rotted(PackId),
+    /// The disk that a fault has just put in place holds this pack, with a bit that had flipped on it.
+    RottenAlready(PackId),
     /// Someone read the disk and found exactly these packs whole. One that is missing with no
     /// fault or deletion to explain it counts as deleted now.
     Inspected(Vec<SharedManifest>),

@@ -136,6 +136,9 @@ fn only_rot_that_a_node_has_yet_to_find_excuses_its_word_that_a_result_is_readab
     assert_eq!(readable_after(vec![Evidence::Rotted(pack)]), 0);
     assert_eq!(readable_after(vec![Evidence::Rotted(pack), Evidence::Dropped(pack)]), 1);
     assert_eq!(readable_after(vec![Evidence::DiskReplaced(Vec::new())]), 1);
+    let restored = vec![Evidence::DiskReplaced(Vec::new()), Evidence::RottenAlready(pack)];
+    assert_eq!(readable_after(restored.clone()), 0);
+    assert_eq!(readable_after([restored, vec![Evidence::Dropped(pack)]].concat()), 1);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub enum Record {
     News(u64, Arc<[(ShardKey, Shard)]>),
     /// The tasks that the node is running. A clean stop deletes it.
     Running(Vec<TaskId>),
+    /// The node has lately become a home of this plan, so a start announces its stowed results too.
+    NewHome(PlanId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub enum RecordKey {
     Patterns,
     News(u64),
     Running,
+    NewHome(PlanId),
 }
 
 impl Record {
@@ -95,6 +98,7 @@ impl Record {
             }
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Running(_) => RecordKey::Running,
+            Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,

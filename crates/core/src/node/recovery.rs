@@ -12,7 +12,7 @@ impl Node {
         // An order is finished once the ledger is whole.
         records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
         let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut old_pins, mut had_loss) = (Vec::new(), false);
+        let (mut old_pins, mut taken_over, mut had_loss) = (Vec::new(), Vec::new(), false);
         for record in records {
             match record {
                 Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
@@ -34,6 +34,7 @@ impl Node {
                 Record::Number(_) => {}
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
+                Record::NewHome(plan) => taken_over.push(plan),
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)
@@ -62,6 +63,7 @@ impl Node {
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.storage_mut().stir_all();
         self.cx.ledger.loaded_by = Some(self.cx.start);
+        taken_over.into_iter().for_each(|plan| self.plans_mut().announce_as_new_home(plan));
         // A put may come before the first poll, and must not delete on the word of a lost keeper.
         self.review_absences();
         self.settle();

@@ -74,6 +74,8 @@ impl World {
         self.crash(id, lasting);
         disk.lose_power(&mut self.hosts[id].rng);
         self.observe(id, Evidence::DiskReplaced(disk.good_packs()));
+        let rotten = disk.rotten_packs().into_iter().filter(|&pack| disk.has_whole(pack));
+        rotten.for_each(|pack| self.observe(id, Evidence::RottenAlready(pack)));
         self.hosts[id].disk = disk;
     }
 

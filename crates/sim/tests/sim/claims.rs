@@ -90,3 +90,27 @@ fn a_second_run_goes_to_a_host_that_is_in_reach() -> Outcome {
     }
     Ok(())
 }
+
+/// Every node meets only landers without slots. The holder has made the first run, or has no slots.
+#[test]
+fn a_token_leaves_a_holder_that_cannot_run_it_and_meets_no_node_that_can() -> Outcome {
+    for (maker, verify) in [("rover-1", true), ("archive-1", false)] {
+        let keys =
+            format!("runtime = '10s'\ndeadline = '2h'\ninputs = ['raw/1']\nverify = {verify}");
+        let relay = "storage = '8 TB'\nslots = 0";
+        let script = Script::new().rovers(3, "64 GB").nodes("lander", 2, relay);
+        let mut world = script.nodes("archive", 1, relay).submit("lander-1", &task(&keys)).start();
+        let [maker, relays @ ..] = world.ids([maker, "lander-1", "lander-2"]);
+        for node in Vec::from_iter(world.scenario().fleet.ids()) {
+            relays
+                .into_iter()
+                .filter(|&it| it != node)
+                .for_each(|it| world.connect(node, it, FAST));
+        }
+        world.run_for(MINUTE)?;
+        world.put_now(maker, "raw/1", MB)?;
+        assert!(world.wait_for(HOUR, is_final)?, "verify: {verify}");
+        audited(world);
+    }
+    Ok(())
+}

@@ -2,9 +2,10 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
+use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
-use corvid_sim::{Script, Simulation};
+use corvid_sim::{Options, Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
 
@@ -226,5 +227,49 @@ fn under_a_short_silence_the_second_in_line_still_waits_for_news_of_the_first() 
     world.connect_all(&all, FAST);
     world.run_for(HOUR)?;
     assert_eq!(homes(&world, second), [heir, lost]);
+    Ok(())
+}
+
+/// Each seed cuts the power at another point of the new home's writing.
+#[test]
+fn a_home_that_crashes_as_it_takes_over_still_announces_what_it_had_stowed() -> Outcome {
+    for seed in 0..24 {
+        let plan = "[[tasks]]\nname = 'mesh/{1..6}'\nkind = 'work'\nruntime = '10s'\n\
+                    output_size = '7 MB'\ndeadline = '1 sol'";
+        let script =
+            Script::new().seed(seed).rovers(2, "64 GB").landers(2).submit("lander-1", plan);
+        let mut world = script.start_with(Options { aim_crashes: true, ..Options::default() });
+        world.connect_all(&nodes(&world), FAST);
+        world.run_for(5 * HOUR)?;
+        let [lost, heir] = world.ids(["lander-1", "lander-2"]);
+        assert!(world.disk(heir).stowed_packs().any(|pack| pack.label.is_results()));
+        world.inject(lost, FaultKind::Destroy);
+        world.inject(heir, FaultKind::Crash { lasting: MINUTE });
+        world.command(heir, Command::TakeOver(world.plan_id(0).unwrap()))?;
+        world.run_for(6 * HOUR)?;
+        assert!((1..=6).all(|i| world.audit().is_final(&format!("mesh/{i}"))), "seed {seed}");
+        assert!(!world.disk(heir).records().any(|it| matches!(it, Record::NewHome(_))));
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rollback_may_bring_back_a_result_that_has_rotted_unseen() -> Outcome {
+    let plan = "[[tasks]]\nname = 'mesh'\nkind = 'work'\nruntime = '10s'\noutput_size = '7 MB'\n\
+                deadline = '1 sol'";
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", plan).start();
+    world.connect_all(&nodes(&world), FAST);
+    assert!(world.wait_for(HOUR, |world| world.audit().is_final("mesh"))?);
+    world.run_for(10 * MINUTE)?;
+    let [home] = world.ids(["rover-1"]);
+    world.inject(home, FaultKind::Rot { share: 1.0 });
+    world.keep_disk(home);
+    world.run_for(SOL)?;
+    assert!(world.disk(home).rotten_packs().is_empty());
+    world.inject(home, FaultKind::Rollback { lasting: MINUTE, age: SOL });
+    world.run_for(SOL)?;
+    assert!(world.disk(home).rotten_packs().is_empty());
+    audited(world);
     Ok(())
 }

@@ -8,7 +8,7 @@ use super::Plans;
 use super::known::Known;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
-use crate::io::{Notice, Refusal};
+use crate::io::{Notice, Refusal, Write};
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
@@ -18,7 +18,9 @@ use crate::node::signals::Signal;
 use crate::node::storage::Nodes;
 use crate::pack::Manifest;
 use crate::plan::Block;
+use crate::record::{Record, RecordKey};
 use crate::time::{MINUTE, Millis, SOL};
+use crate::vault::STOWED_AFTER;
 
 /// Each node in line leaves the one before it one part in this many of the fleet's `silence` to take
 /// over, and to be heard of. By default that is two hours.
@@ -40,6 +42,8 @@ pub struct Homes {
     vacant: BTreeMap<PlanId, Millis>,
     /// Since when each plan is known, on the local clock.
     known_since: BTreeMap<PlanId, Millis>,
+    /// The plans of which this node has lately become a home, each with since when it announces them.
+    new: BTreeMap<PlanId, Millis>,
     next_review: Millis,
 }
 
@@ -66,6 +70,10 @@ impl PlansMut<'_> {
         }
         self.plans.homes.next_review =
             self.cx.now + self.cx.fleet.silence / TURNS_A_SILENCE / REVIEWS_A_TURN;
+        let is_over = |_: &PlanId, since: &mut Millis| *since + STOWED_AFTER < self.cx.now;
+        for (plan, _) in Vec::from_iter(self.plans.homes.new.extract_if(.., is_over)) {
+            self.cx.write(Write::Delete(RecordKey::NewHome(plan)));
+        }
         for plan in self.plans.keys().copied().collect::<Vec<_>>() {
             self.plans.homes.known_since.entry(plan).or_insert(self.cx.now);
             self.follow_leader(plan);
@@ -194,8 +202,16 @@ impl PlansMut<'_> {
         let header = Header { homes: smallvec![self.cx.me], ..Header::clone(header) };
         self.cx.ledger.add(ShardKey::Header(plan), Shard::Header(Shared::new(header)));
         self.cx.sync.take_plan(plan);
-        self.adopt_afresh(plan);
+        self.cx.write(Write::Put(Record::NewHome(plan)));
+        self.announce_as_new_home(plan);
         self.homes_joined(plan, &[self.cx.me]);
+    }
+
+    /// A start announces no stowed result, since each was in the feed for long before it was stowed.
+    /// That is not so of those that a new home finds stowed.
+    pub fn announce_as_new_home(&mut self, plan: PlanId) {
+        self.plans.homes.new.insert(plan, self.cx.now);
+        self.adopt_afresh(plan);
     }
 
     pub fn header_changed(&mut self, plan: PlanId) {

@@ -175,22 +175,26 @@ impl WorkMut<'_> {
     fn stranded(&self, overdue: &Overdue<'_>) -> Vec<PlanTasks> {
         let Overdue { plan, known, block, cell, holder, span, .. } = *overdue;
         let demand = block.demand(&self.cx.fleet);
+        // No neighbour has taken it off this node in a whole lease.
+        let is_own =
+            cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
+        let can_run =
+            self.work.can_run(self.cx, block) && !(is_own && self.has_had_turn(demand, cell));
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
-        if is_told || block.input_count == 0 || self.work.can_run(self.cx, block) {
+        if is_told || block.input_count == 0 && !is_own || can_run {
             return Vec::new();
         }
-        // A holder that is in touch mostly gets to a plain task, and a fit keeper is its heir. But
-        // no node knows which programs a distant keeper has.
-        if !demand.is_choosy()
-            && !self.cx.policy.borrow().suspects(&self.summary().view(), holder, span)
-        {
+        // Another holder that is in touch mostly gets to a plain task, and a fit keeper is its heir.
+        // But no node knows which programs a distant keeper has.
+        let may_wait = !is_own && !demand.is_choosy();
+        if may_wait && !self.cx.policy.borrow().suspects(&self.summary().view(), holder, span) {
             return Vec::new();
         }
         let is_heir = |&keeper: &NodeId| {
             keeper != holder && demand.fits(keeper) && !self.cx.suspects.is_suspect(keeper)
         };
         let has_heir = |keepers: &Keepers| {
-            !demand.is_choosy() && !demand.fits(self.cx.me) && keepers.iter().flatten().any(is_heir)
+            may_wait && !demand.fits(self.cx.me) && keepers.iter().flatten().any(is_heir)
         };
         let parts = known.by_inputs(overdue.tasks.clone(), block).into_iter();
         let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);

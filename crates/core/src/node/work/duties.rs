@@ -75,7 +75,7 @@ impl WorkMut<'_> {
                 let is_choosy = demand.is_choosy();
                 let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
                 let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
-                if held && is_choosy && !fits {
+                if held && !fits && (is_choosy || cell.sites.is_stranded()) {
                     let span = urgency.due.saturating_sub(known.header.submitted);
                     strays.extend(
                         self.next_host(block, cell, span).map(|host| (tasks.clone(), host)),
