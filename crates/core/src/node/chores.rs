@@ -41,6 +41,7 @@ impl Node {
         self.transport_mut().publish_profile(is_old);
         self.transport_mut().renew_couriers();
         self.names_mut().review_wants();
+        self.names_mut().forget_lists();
         self.save_clocks();
         self.cx.wake_at(self.cx.pace.next_chores());
     }

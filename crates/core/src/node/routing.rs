@@ -76,6 +76,7 @@ impl Node {
             Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
             Signal::PlanAdopted(plan) => {
                 self.quicken_for(plan);
+                self.names_mut().review_outputs(plan);
                 self.storage_mut().await_results_of(plan);
             }
             Signal::OutputFound(name) => {
@@ -87,7 +88,7 @@ impl Node {
             Signal::InputsLost(plan, tasks) => self.names_mut().forget_missing(plan, tasks),
             Signal::HomesJoined(plan, homes) => self.storage_mut().reroute(plan, &homes),
             Signal::DidWithoutInput => self.names_mut().recheck_late_names(),
-            Signal::AcceptedThoughSkipped(name) => self.names_mut().note_accepted(name),
+            Signal::Unskipped(plan, tasks) => self.names_mut().note_unskipped(plan, tasks),
             Signal::EarlyResult(plan, pack) => self.plans_mut().note_early_result(plan, pack),
             Signal::NameJudged(name) => self.plans_mut().resume_readers(&name),
             Signal::Wanted(name, life) => self.names_mut().request(name, life),

@@ -38,10 +38,10 @@ pub enum Signal {
     /// An input of these tasks has gone, or will never exist.
     InputsLost(PlanId, Range<u32>),
     HomesJoined(PlanId, Nodes),
-    /// A task was skipped, or ran, without an input that may yet turn out to exist.
+    /// A task is skipped, or ran, without an input that may yet turn out to exist.
     DidWithoutInput,
-    /// The task that makes this name was skipped on one side of a cut, and accepted on the other.
-    AcceptedThoughSkipped(String),
+    /// These tasks were skipped once and have since been revived or accepted, and their cells have changed.
+    Unskipped(PlanId, Range<u32>),
 
     // From acceptance.
     /// The pack holds a result of a plan that is not here yet.

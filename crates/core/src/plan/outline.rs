@@ -1,5 +1,7 @@
 //! A few prefixes that between them begin every name which a plan makes, or reads.
 
+mod folders;
+
 use std::collections::BTreeSet;
 
 use super::Plan;

@@ -202,6 +202,14 @@ impl Table {
         }
     }
 
+    pub fn all_names(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().map(|&(_, k)| self.string(k))
+    }
+
+    pub fn all_inputs(&self) -> impl Iterator<Item = &str> {
+        self.inputs.iter().map(|&(_, k)| self.string(k))
+    }
+
     pub fn names_under(&self, prefix: &str) -> impl Iterator<Item = String> {
         self.under(&self.names, prefix)
     }

@@ -1,5 +1,7 @@
 //! Seals by a rover whose disk has lost some of the frames.
 
+mod cost;
+
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};
 use corvid_core::node::inspect::Unreadable;
@@ -269,4 +271,52 @@ fn a_gather_that_is_running_when_a_name_turns_up_gets_no_vote_and_is_run_again()
     assert_eq!(bench.accepted[&map].inputs.len(), 2);
     // It lacks only frames that were never taken.
     assert!(bench.hosts[0].node.inspect(0).choose("map/1", None).unwrap().flagged);
+}
+
+/// A task on `site/vis/2`, and a gather of that and `site/vis/1`, which is all that the rover seals.
+fn read_past_a_seal(bench: &mut Bench) -> [TaskId; 2] {
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "site/vis/1", "one");
+    let map = BlockDef { gather: true, ..block("map", 1, &["site/vis/{1..2}"], false) };
+    let plan = bench.submit(0, &plan(0..4, vec![block("report", 1, &["site/vis/2"], false), map]));
+    rest(bench);
+    seal_prefix(bench, "site/vis/").unwrap();
+    let [report, map] = [0, 1].map(|index| TaskId { plan, index });
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    assert!(bench.hosts[0].node.ledger().task(report).unwrap().skipped());
+    [report, map]
+}
+
+fn assert_the_seal_is_undone(bench: &mut Bench, [report, map]: [TaskId; 2]) {
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&report)));
+    bench.restart(0, bench.hosts[0].disk.clone());
+    assert_eq!(
+        bench.hosts[0].node.inspect(0).choose("map/1", None).map(drop),
+        Err(Unreadable::Short)
+    );
+    assert!(bench.hosts[0].node.inspect(0).is_flagged(map));
+}
+
+#[test]
+fn a_name_that_a_seal_left_out_is_late_if_a_plan_makes_it() {
+    let mut bench = Bench::new();
+    let thumb = BlockDef { name: "site/vis/2".into(), each: vec![], ..block("", 1, &[], false) };
+    bench.submit(4, &plan(0..4, vec![thumb]));
+    let tasks = read_past_a_seal(&mut bench);
+    assert_the_seal_is_undone(&mut bench, tasks);
+}
+
+#[test]
+fn a_name_that_a_seal_left_out_is_late_though_an_outer_seal_lists_it() {
+    let mut bench = Bench::new();
+    bench.link(3, 4);
+    bench.drain();
+    bench.cut(3, 4);
+    bench.put(4, "site/vis/2", "two");
+    let outer = Sealing { prefix: "site/".into(), empty: false, partial: false };
+    bench.command(4, Command::Seal(outer)).unwrap();
+    let tasks = read_past_a_seal(&mut bench);
+    assert_the_seal_is_undone(&mut bench, tasks);
 }

@@ -268,6 +268,19 @@ fn a_name_that_a_rover_has_deleted_takes_no_other_bytes() -> Outcome {
     world.run_for(5 * MINUTE)?;
     assert!(!holders(&world, "raw/0").contains(&rover));
     assert_eq!(world.put_rival(rover, "raw/0", MB), Err(Refusal::NameTaken("raw/0".into())));
+    let plan = corvid_core::plan::PlanDef {
+        name: "maker".into(),
+        blocks: vec![corvid_core::plan::BlockDef {
+            name: "raw/0".into(),
+            kind: "work".into(),
+            runtime: SECOND,
+            deadline: HOUR,
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let refusal = world.command(rover, Command::Submit(plan)).unwrap_err().to_string();
+    assert!(refusal.contains("raw/0 is raw data"), "{refusal}");
     world.put_now(rover, "raw/0", 50 * MB)?;
     Ok(())
 }

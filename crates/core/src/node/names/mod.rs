@@ -13,7 +13,6 @@ mod wants;
 pub use self::departed::EarlierBytes;
 pub use self::lookup::{Unreadable, maker};
 use self::rolls::Rolls;
-pub use self::seals::Lists;
 use self::seals::Seals;
 use self::stems::StemIndex;
 use self::wants::Requests;

@@ -2,12 +2,13 @@
 //!
 //! No node can be sure that its disk has lost nothing, so a list can be short. The tasks that it
 //! skipped run after all, unless another input is void. A result that was gathered without the name is flagged.
-//! The same goes for the output of a skipped task that had run before its input was lost, and is accepted.
+//! The same goes for the output of a skipped task that had run before its input was lost, and is accepted,
+//! and for an output under a prefix that was sealed by a node which had not heard of its plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::lookup::maker;
-use super::seals::Lists;
 use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::ledger::decrees::Seal;
 use crate::ledger::rolls::Roll;
@@ -21,10 +22,14 @@ use crate::planted::Bug;
 #[derive(Debug, Default)]
 pub struct Late {
     names: BTreeSet<Box<str>>,
-    /// The outputs of tasks that were skipped, and accepted all the same.
-    accepted: BTreeSet<Box<str>>,
-    /// Something may have been done without one of them.
+    /// The outputs of tasks that may be made, though their readers may have done without them.
+    outputs: BTreeSet<Box<str>>,
+    /// Anything may have been done without one of them.
     stale: bool,
+    /// The outputs that have yet to be followed to their readers.
+    fresh: Vec<String>,
+    /// Tasks that are no longer skipped, and whose cells have changed.
+    changed: Vec<(PlanId, Range<u32>)>,
 }
 
 impl Late {
@@ -41,11 +46,17 @@ impl Late {
     }
 
     pub fn suspect(&mut self) {
-        self.stale |= !self.is_empty() || !self.accepted.is_empty();
+        self.stale |= self.has_any();
     }
 
-    pub fn add_accepted(&mut self, output: String) {
-        self.stale |= self.accepted.insert(output.into());
+    fn has_any(&self) -> bool {
+        !self.is_empty() || !self.outputs.is_empty()
+    }
+
+    pub fn add_output(&mut self, name: String) {
+        if self.outputs.insert(name.as_str().into()) {
+            self.fresh.push(name);
+        }
     }
 }
 
@@ -58,33 +69,29 @@ impl Lookup<'_> {
     }
 
     pub fn short_lists(self) -> impl Iterator<Item = String> {
-        let seals = self.names.seals.late.names.iter().filter_map(move |name| self.seal_over(name));
+        let seals = self.names.seals.late.names.iter().flat_map(move |name| self.seals_over(name));
         seals.map(|seal| Seal::list_name(&seal.prefix))
     }
 
     /// Whether the run did without an input that is no longer void.
     pub fn is_short(self, run: &Lineage) -> bool {
         let Some(known) = self.plans.plan_of(run.task) else { return false };
-        let mut lists = Lists::default();
         let mut inputs = known.plan.inputs(run.task.index).into_iter().zip(&run.inputs);
-        inputs.any(|(name, hash)| {
-            *hash == Hash::VOID && !self.is_void(run.task.plan, &name, &mut lists)
-        })
+        inputs.any(|(name, hash)| *hash == Hash::VOID && !self.is_void(run.task.plan, &name))
     }
 
-    fn is_void(self, plan: PlanId, name: &str, lists: &mut Lists) -> bool {
+    fn is_void(self, plan: PlanId, name: &str) -> bool {
         match self.plans.producer_of(name) {
             Some(_) => !self.plans.may_yet_be_made(self.cx, plan, name),
-            None => self.is_sealed_out(name, lists),
+            None => self.sealed_out(name).is_some(),
         }
     }
 }
 
 impl NamesMut<'_> {
     pub(super) fn note_late(&mut self, roll: &Roll) {
-        let mut lists = Lists::default();
         for name in roll.names() {
-            if lists.leave_out(self.lookup(), name) {
+            if self.lookup().left_out(name).is_some() {
                 self.names.seals.late.stale |= self.names.seals.late.names.insert(name.into());
             }
         }
@@ -113,40 +120,75 @@ impl NamesMut<'_> {
         }
     }
 
-    pub fn note_accepted(&mut self, name: String) {
-        self.names.seals.late.add_accepted(name);
+    pub fn note_unskipped(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let late = &mut self.names.seals.late;
+        for (tasks, _) in self.cx.ledger.tasks(plan, tasks.clone()).filter(|(_, cell)| cell.closed)
+        {
+            tasks.for_each(|index| late.add_output(self.plans[&plan].plan.name(index)));
+        }
+        if late.has_any() {
+            late.changed.push((plan, tasks));
+        }
     }
 
     pub fn recheck_late_names(&mut self) {
         self.names.seals.late.suspect();
     }
 
-    /// Follows the late names through every plan, if anything may have been done without one. Gives
-    /// the plans whose inputs must then be counted afresh.
+    /// Follows the late names through every plan, as far as anything may have been done without one.
+    /// Gives the plans whose inputs must then be counted afresh.
     pub fn revive(&mut self) -> Option<BTreeSet<PlanId>> {
-        if !std::mem::take(&mut self.names.seals.late.stale) {
+        let late = &mut self.names.seals.late;
+        if std::mem::take(&mut late.stale) {
+            late.fresh = late.names.iter().chain(&late.outputs).map(|it| it.to_string()).collect();
+        }
+        if late.fresh.is_empty() && late.changed.is_empty() {
             return None;
         }
-        let Late { names, accepted, .. } = &self.names.seals.late;
-        let mut names = Vec::from_iter(names.iter().chain(accepted).map(|n| n.to_string()));
-        let (mut followed, mut misled) = (BTreeSet::new(), BTreeSet::new());
-        while let Some(name) = names.pop() {
-            for (task, position) in self.readers_of(&name) {
-                let exists = !self.lookup().is_void(task.plan, &name, &mut Lists::default());
-                let reversed = self.review_skip(task, exists);
+        let mut misled = BTreeSet::new();
+        for (task, inputs) in self.take_readers() {
+            let mut has_input = false;
+            for (position, name) in inputs {
+                let exists = !self.lookup().is_void(task.plan, &name);
                 if exists && self.restore_input(task, position) {
                     misled.insert(task.plan);
                 }
-                // One that was skipped on one side of a cut can be accepted on the other.
-                let came_back = self.cx.ledger.task(task).is_some_and(|cell| {
-                    cell.skip() > if cell.closed { Skip::NEVER } else { Skip::FIRST }
-                });
-                if came_back && (followed.insert(task) || reversed) {
-                    names.push(self.plans[&task.plan].plan.name(task.index));
-                }
+                has_input |= exists;
+            }
+            let reversed = self.review_skip(task, has_input);
+            // One that was skipped on one side of a cut can be accepted on the other.
+            let came_back = self.cx.ledger.task(task).is_some_and(|cell| {
+                cell.skip() > if cell.closed { Skip::NEVER } else { Skip::FIRST }
+            });
+            if came_back {
+                let (name, late) =
+                    (self.plans[&task.plan].plan.name(task.index), &mut self.names.seals.late);
+                late.fresh.extend(reversed.then(|| name.clone()));
+                late.add_output(name);
             }
         }
         Some(misled)
+    }
+
+    /// The tasks to look at again, each with the late names among its inputs, by their positions.
+    fn take_readers(&mut self) -> BTreeMap<TaskId, BTreeMap<u32, String>> {
+        let mut readers = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for name in std::mem::take(&mut self.names.seals.late.fresh) {
+            for (task, position) in self.readers_of(&name) {
+                readers.entry(task).or_default().insert(position, name.clone());
+            }
+        }
+        let late = &mut self.names.seals.late;
+        for (plan, tasks) in std::mem::take(&mut late.changed) {
+            for index in tasks {
+                let inputs = (0..).zip(self.plans[&plan].plan.inputs(index));
+                let is_late = |name: &str| late.names.contains(name) || late.outputs.contains(name);
+                for (position, name) in inputs.filter(|(_, name)| is_late(name)) {
+                    readers.entry(TaskId { plan, index }).or_default().insert(position, name);
+                }
+            }
+        }
+        readers
     }
 
     /// Each with the position of that input. Tasks that are over count too.
@@ -169,8 +211,7 @@ impl NamesMut<'_> {
             return false;
         };
         let plan = &self.plans[&task.plan].plan;
-        let mut lists = Lists::default();
-        let is_void = |name: &String| self.lookup().is_void(task.plan, name, &mut lists);
+        let is_void = |name: &String| self.lookup().is_void(task.plan, name);
         let can_run = match plan.block(task.index).gather {
             true => has_input || !plan.inputs(task.index).iter().all(is_void),
             false => has_input && !plan.inputs(task.index).iter().any(is_void),

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 
 use super::departed::EarlierBytes;
 use super::lookup::maker;
-use super::seals::Lists;
 use crate::ids::{Hash, NameKey, NodeId, PackId};
 use crate::io::Refusal;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
@@ -98,7 +97,8 @@ impl<'a> Lookup<'a> {
             (names.find(|name| plan.producer(name).is_some()).map(String::from))
                 .or_else(|| tasks.into_iter().flatten().flatten().map(name).find(is_raw))
         };
-        taken.map_or(Ok(()), |name| {
+        let departed = || self.names.seals.departed.names().find(|it| plan.producer(it).is_some());
+        taken.or_else(|| departed().map(String::from)).map_or(Ok(()), |name| {
             Err(Refusal::Invalid(format!(
                 "{name} is raw data; a name is bound once, so give this plan's outputs new names"
             )))
@@ -189,7 +189,7 @@ impl NamesMut<'_> {
     }
 
     fn review_packs(&mut self) -> bool {
-        let (mut lists, version) = (Lists::default(), self.cx.ledger.version());
+        let version = self.cx.ledger.version();
         loop {
             self.storage.forget_reads();
             self.search_prefixes();
@@ -201,7 +201,7 @@ impl NamesMut<'_> {
             };
             let manifest = stored.manifest.clone();
             self.add_stems(&manifest);
-            if let Some(audience) = self.audience_of(&manifest, &mut lists) {
+            if let Some(audience) = self.audience_of(&manifest) {
                 self.publish_roll(&manifest, audience);
             }
         }
@@ -228,12 +228,12 @@ impl NamesMut<'_> {
         }
     }
 
-    fn audience_of(&self, pack: &Manifest, lists: &mut Lists) -> Option<Audience> {
+    fn audience_of(&self, pack: &Manifest) -> Option<Audience> {
         let clashes = |item: &Item| {
             self.lookup().has_raw_rival(item) || self.plans.producer_of(&item.name).is_some()
         };
-        let mut is_news = |item: &Item| clashes(item) || lists.leave_out(self.lookup(), &item.name);
-        if self.cx.ledger.is_forgotten(pack.id) || pack.raw().any(&mut is_news) {
+        let is_news = |item: &Item| clashes(item) || self.lookup().left_out(&item.name).is_some();
+        if self.cx.ledger.is_forgotten(pack.id) || pack.raw().any(is_news) {
             return Some(Audience::Fleet);
         }
         let shared = pack.raw().any(|item| self.may_be_shared(&item.name, pack.id.start.node));

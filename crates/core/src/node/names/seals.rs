@@ -1,7 +1,10 @@
 //! Sealed prefixes, and the lists of the raw data under them.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::departed::{Departed, entry};
 use super::revival::Late;
@@ -18,6 +21,8 @@ use crate::plan::{Outline, Plan, check_name, check_prefix};
 pub struct Seals {
     /// Each with the seal that this node last applied.
     prefixes: BTreeMap<Box<[u8]>, Shared<Seal>>,
+    /// The lists that have been unpacked since the last chores, by their seals' digests.
+    lists: RefCell<FxHashMap<u64, Option<FxHashSet<NameKey>>>>,
     pub departed: Departed,
     pub late: Late,
 }
@@ -39,50 +44,42 @@ impl Seals {
         }
         found
     }
-}
 
-/// The lists of seals, each unpacked once.
-#[derive(Default)]
-pub struct Lists(BTreeMap<String, Option<Vec<String>>>);
-
-impl Lists {
-    /// Whether the name lies under a sealed prefix, and is not in its list.
-    pub fn leave_out(&mut self, lookup: Lookup, name: &str) -> bool {
-        let Some(seal) = lookup.seal_over(name) else { return false };
-        let listed = self.0.entry(seal.prefix.clone()).or_insert_with(|| seal.names());
-        listed
-            .as_ref()
-            .is_some_and(|listed| listed.binary_search_by(|n| n.as_str().cmp(name)).is_err())
+    fn leaves_out(&self, seal: &Shared<Seal>, name: &str) -> bool {
+        let unpack = || Some(seal.names()?.iter().map(|name| NameKey::of(name)).collect());
+        let mut lists = self.lists.borrow_mut();
+        let listed = lists.entry(seal.digest()).or_insert_with(unpack).as_ref();
+        listed.is_some_and(|listed| !listed.contains(&NameKey::of(name)))
             && Seal::prefix_of_list(name) != Some(&seal.prefix)
     }
 }
 
 impl<'a> Lookup<'a> {
-    /// The outermost seal that a name lies under.
-    pub fn seal_over(self, name: &str) -> Option<&'a Seal> {
-        if self.names.seals.prefixes.is_empty() {
-            return None;
-        }
-        let seal = |(at, _)| self.cx.ledger.seal(NameKey::of(&name[..=at]));
-        name.match_indices('/').find_map(seal).map(|seal| &**seal)
+    /// The seals that a name lies under, outermost first.
+    pub fn seals_over(self, name: &str) -> impl Iterator<Item = &'a Shared<Seal>> {
+        let ends = name.match_indices('/').take_while(move |_| !self.names.seals.is_empty());
+        ends.filter_map(move |(at, _)| self.cx.ledger.seal(NameKey::of(&name[..=at])))
     }
 
-    /// The sealed prefix whose list leaves this name out, unless it is known to exist.
+    /// A sealed prefix whose list leaves this name out.
+    pub(super) fn left_out(self, name: &str) -> Option<&'a str> {
+        let seal = self.seals_over(name).find(|seal| self.names.seals.leaves_out(seal, name))?;
+        Some(&seal.prefix)
+    }
+
+    /// The same, unless the name is known to exist.
     pub fn sealed_out(self, name: &str) -> Option<&'a str> {
-        let seal = self.seal_over(name)?;
-        self.is_sealed_out(name, &mut Lists::default()).then_some(&seal.prefix)
-    }
-
-    pub fn is_sealed_out(self, name: &str, lists: &mut Lists) -> bool {
-        !self.names.seals.late.contains(name) && lists.leave_out(self, name)
+        self.left_out(name).filter(|_| !self.names.seals.late.contains(name))
     }
 
     fn check_outputs_unsealed(self, plan: &Plan) -> Result<(), Refusal> {
-        let mut prefixes = self.names.seals.around(plan.outputs_outline()).into_iter();
-        match prefixes.find_map(|prefix| Some((plan.output_under(&prefix)?, prefix))) {
-            Some((name, prefix)) => Err(Refusal::Sealed { name, prefix }),
-            None => self.check_outputs_not_raw(plan),
-        }
+        let prefixes = self.names.seals.around(plan.outputs_outline());
+        let sealed = |name: String| {
+            let prefix = self.seals_over(&name).next()?.prefix.clone();
+            Some(Refusal::Sealed { name, prefix })
+        };
+        plan.outputs_in(&prefixes).pop_first().and_then(sealed).map_or(Ok(()), Err)?;
+        self.check_outputs_not_raw(plan)
     }
 
     /// Refuses a plan that would make a name which is spoken for. It is known to share none with
@@ -120,7 +117,7 @@ impl NamesMut<'_> {
         let makers = self.plans.makers_under([prefix.as_bytes()]);
         if let Some(task) = makers.iter().find_map(|id| self.plans[id].plan.output_under(&prefix)) {
             return refuse(format!("the task {task} has its output there"));
-        } else if self.lookup().seal_over(&prefix).is_some() {
+        } else if self.lookup().seals_over(&prefix).next().is_some() {
             return refuse("it lies under a prefix that is sealed".into());
         } else if self.names.seals.departed.may_have_forgotten(&prefix) {
             return refuse("its data left this node too long ago to be listed in full".into());
@@ -192,9 +189,30 @@ impl NamesMut<'_> {
         }
         self.review_under(&seal.prefix);
         self.names.seals.late.suspect();
+        let prefixes = BTreeSet::from([seal.prefix.clone()]);
+        for plan in self.plans.makers_under([seal.prefix.as_bytes()]) {
+            self.note_sealed_outputs(plan, &prefixes);
+        }
         let rolls = self.lookup().public_rolls().map(|(_, roll)| roll);
         let rolls = rolls.filter(|roll| roll.names().any(|name| name.starts_with(&seal.prefix)));
         rolls.cloned().collect::<Vec<_>>().iter().for_each(|roll| self.note_late(roll));
+    }
+
+    /// A plan and a seal that were given apart can both stand.
+    pub fn review_outputs(&mut self, plan: PlanId) {
+        if !self.names.seals.is_empty() {
+            let prefixes = self.names.seals.around(self.plans[&plan].plan.outputs_outline());
+            self.note_sealed_outputs(plan, &prefixes);
+        }
+    }
+
+    fn note_sealed_outputs(&mut self, plan: PlanId, prefixes: &BTreeSet<String>) {
+        let outputs = self.plans[&plan].plan.outputs_in(prefixes);
+        outputs.into_iter().for_each(|name| self.names.seals.late.add_output(name));
+    }
+
+    pub fn forget_lists(&mut self) {
+        self.names.seals.lists.take();
     }
 
     pub fn load_departed(&mut self, number: u32, names: Vec<Box<str>>) {

@@ -4,20 +4,21 @@
 //! with a void input is skipped, unless it gathers: then it runs on the rest. A name that
 //! turns up all the same is *late*, and what was done for want of it is undone.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::ids::{NameKey, PlanId};
 use crate::ledger::task::{Skip, TaskCell};
 use crate::node::access::PlansMut;
-use crate::node::names::Lists;
 use crate::node::signals::Signal;
 
 impl PlansMut<'_> {
     /// Voids the names that a new seal leaves out.
     pub fn apply_new_seal(&mut self, prefix: NameKey) {
         let Some(seal) = self.cx.ledger.seal(prefix) else { return };
+        let prefixes = BTreeSet::from([seal.prefix.clone()]);
         for plan in self.plans.readers_under(&seal.prefix) {
-            self.apply_seal(prefix, plan);
+            self.apply_seals(&prefixes, plan);
         }
     }
 
@@ -26,21 +27,19 @@ impl PlansMut<'_> {
         if self.names.seals().is_empty() || self.plans[&plan].open_batches.is_empty() {
             return;
         }
-        for prefix in self.names.seals().around(self.plans[&plan].plan.inputs_outline()) {
-            self.apply_seal(NameKey::of(&prefix), plan);
-        }
+        let prefixes = self.names.seals().around(self.plans[&plan].plan.inputs_outline());
+        self.apply_seals(&prefixes, plan);
         let suppliers = self.plans.makers_under(self.plans[&plan].plan.inputs_outline().prefixes());
         for other in suppliers.into_iter().filter(|&id| id != plan) {
             self.void_skipped(other, 0..self.plans[&other].plan.task_count(), Some(plan));
         }
     }
 
-    fn apply_seal(&mut self, prefix: NameKey, plan: PlanId) {
+    fn apply_seals(&mut self, prefixes: &BTreeSet<String>, plan: PlanId) {
         let known = self.plans.get(&plan).filter(|known| !known.open_batches.is_empty());
-        let (Some(seal), Some(known)) = (self.cx.ledger.seal(prefix), known) else { return };
-        let (mut inputs, mut lists) = (known.plan.inputs_under(&seal.prefix), Lists::default());
+        let Some(mut inputs) = known.map(|known| known.plan.inputs_in(prefixes)) else { return };
         inputs.retain(|name| {
-            self.lookup().is_sealed_out(name, &mut lists) && self.plans.producer_of(name).is_none()
+            self.lookup().sealed_out(name).is_some() && self.plans.producer_of(name).is_none()
         });
         inputs.iter().for_each(|name| self.void(name, Some(plan)));
     }
@@ -49,21 +48,18 @@ impl PlansMut<'_> {
     pub fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
         let Some(known) = self.plans.get(&plan) else { return };
         let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        let (mut names, mut accepted, mut any) = (Vec::new(), Vec::new(), false);
+        let (mut names, mut unskipped) = (Vec::new(), Vec::new());
         let cells = self.cx.ledger.tasks(plan, tasks);
         for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
-            any = true;
-            let outputs = tasks.map(|task| known.plan.name(task));
-            if cell.closed {
-                accepted.extend(outputs);
-            } else if cell.skipped() {
-                names.extend(outputs);
+            match cell.skipped() && !cell.closed {
+                true => names.extend(tasks.map(|task| known.plan.name(task))),
+                false => unskipped.push(tasks),
             }
         }
-        if any {
+        if !names.is_empty() {
             self.cx.signal(Signal::DidWithoutInput);
         }
-        accepted.into_iter().for_each(|name| self.cx.signal(Signal::AcceptedThoughSkipped(name)));
+        unskipped.into_iter().for_each(|tasks| self.cx.signal(Signal::Unskipped(plan, tasks)));
         names.iter().for_each(|name| self.void(name, only));
     }
 

@@ -1,0 +1,58 @@
+//! A plan's names that lie in any of many folders, found in one pass over the plan.
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, ControlFlow};
+
+use crate::plan::{Plan, Template};
+
+/// Each ends in `/`.
+type Folders = BTreeSet<String>;
+
+impl Plan {
+    pub fn inputs_in(&self, folders: &Folders) -> BTreeSet<String> {
+        match &self.table {
+            Some(table) => texts_in(table.all_inputs(), folders),
+            None => {
+                let inputs = self.templates.iter().flat_map(|block| &block.inputs);
+                names_in(inputs.map(|(_, input)| input), folders)
+            }
+        }
+    }
+
+    pub fn outputs_in(&self, folders: &Folders) -> BTreeSet<String> {
+        match &self.table {
+            Some(table) => texts_in(table.all_names(), folders),
+            None => names_in(self.templates.iter().map(|block| &block.name), folders),
+        }
+    }
+}
+
+fn outermost<'t>(text: &'t str, folders: &Folders) -> Option<&'t str> {
+    text.match_indices('/').map(|(at, _)| &text[..=at]).find(|&it| folders.contains(it))
+}
+
+fn texts_in<'t>(texts: impl Iterator<Item = &'t str>, folders: &Folders) -> BTreeSet<String> {
+    let texts = texts.take_while(|_| !folders.is_empty());
+    texts.filter(|text| outermost(text, folders).is_some()).map(String::from).collect()
+}
+
+fn names_in<'t>(
+    templates: impl Iterator<Item = &'t Template>,
+    folders: &Folders,
+) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for template in templates.take_while(|_| !folders.is_empty()) {
+        let head = template.head.as_str();
+        let above = outermost(head, folders);
+        let after = folders.range::<str, _>((Bound::Excluded(head), Bound::Unbounded));
+        let below =
+            after.map(String::as_str).take_while(|it| above.is_none() && it.starts_with(head));
+        for folder in above.into_iter().chain(below) {
+            let _ = template.starting_with(folder, &mut |name| {
+                names.insert(name.to_owned());
+                ControlFlow::<()>::Continue(())
+            });
+        }
+    }
+    names
+}

@@ -1,0 +1,82 @@
+//! Seals add little to what a plan or a question costs, however long or many they are.
+
+use corvid_core::ids::TaskId;
+use corvid_core::io::{Command, Sealing};
+use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::time::SECOND;
+
+use crate::bench::Bench;
+use crate::{block, plan};
+
+/// In nanoseconds of this thread's processor time, which other tests do not add to.
+fn cost_of(work: impl FnOnce()) -> u64 {
+    let busy = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+        counts.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let before = busy();
+    work();
+    // The count moves only with the scheduler's ticks.
+    (busy() - before).max(20_000_000)
+}
+
+fn seal(bench: &mut Bench, node: usize, prefix: &str) {
+    let sealing = Sealing { prefix: prefix.into(), empty: true, partial: true };
+    bench.command(node, Command::Seal(sealing)).unwrap();
+}
+
+fn put_frames(bench: &mut Bench, count: u64) {
+    (1..=count).for_each(|frame| bench.put(0, &format!("raw/{frame}"), "frame"));
+}
+
+#[test]
+fn a_plan_of_rows_costs_the_same_after_many_seals() {
+    let row = |k: u32| BlockDef {
+        inputs: vec![format!("raw/rover-{}/sol-99/{k}", k % 60)],
+        ..block(&format!("raw/rover-{}/mesh-{k}", k % 60), 1, &[], false)
+    };
+    let rows: PlanDef = plan(0..4, (0..20_000).map(row).collect());
+    let [one, many] = [1, 3_600].map(|seals| {
+        let mut bench = Bench::new();
+        (0..seals)
+            .for_each(|k| seal(&mut bench, 0, &format!("raw/rover-{}/sol-{}/", k % 60, k / 60)));
+        cost_of(|| _ = bench.submit(0, &rows))
+    });
+    assert!(many < 4 * one, "{many} ns against {one}");
+}
+
+#[test]
+fn a_long_list_is_not_unpacked_for_each_name() {
+    let [short, long] = [1, 3_000].map(|listed| {
+        let mut bench = Bench::new();
+        put_frames(&mut bench, listed);
+        seal(&mut bench, 0, "raw/");
+        let view = bench.hosts[0].node.inspect(0);
+        cost_of(|| assert!((5_000..10_000).all(|k| view.is_void(&format!("raw/{k}")))))
+    });
+    assert!(long < 4 * short, "{long} ns against {short}");
+}
+
+#[test]
+fn tasks_that_a_late_name_revives_cost_about_what_others_do() {
+    const TASKS: u64 = 1_500;
+    let [plain, revived] = [false, true].map(|is_sealed| {
+        let mut bench = Bench::new();
+        put_frames(&mut bench, TASKS);
+        bench.put(5, "raw/calibration", "gain");
+        let mesh = block("mesh", TASKS, &["raw/{i}", "raw/calibration"], false);
+        let plan = bench.submit(0, &plan(0..4, vec![mesh]));
+        if is_sealed {
+            seal(&mut bench, 0, "raw/");
+            assert!(
+                bench.hosts[0].node.ledger().task(TaskId { plan, index: 0 }).unwrap().skipped()
+            );
+        }
+        cost_of(|| {
+            bench.link_all();
+            bench.wait(SECOND);
+            assert!(bench.run_until(|bench| bench.finals.len() as u64 == TASKS));
+        })
+    });
+    assert!(revived < 4 * plain, "{revived} ns against {plain}");
+}
