@@ -11,7 +11,12 @@ could not read.
 **Fix.** `Source::judge` tells wrong from unreadable, and `daemon/src/rot.rs` acts on it. Without two
 acknowledgments, an unreadable pack is kept and tried again, after a minute at first. After ten minutes its readable
 items are copied out, so that they can travel. The pack is then deleted only if another keeper is known, so the last
-copy never is. A repair of the database also keeps the items that it cannot read.
+copy never is.
+
+A repair of the database had the same mistake. I first had it restore what it could not read, and the power-cut
+test `a_repair_restores_no_pack_whose_bytes_failed_to_sync` failed: bytes whose write failed are unreadable too,
+and the node would have vouched for them. A pack of which nothing can be read is now neither restored nor freed,
+and each later start tries it again.
 
 **Options that lost, and where else I looked.** Making EIO a plain error lost: a keeper never has two
 acknowledgments, so a sector that stays bad would leave saved data with one readable copy for good. Retracting the

@@ -68,9 +68,12 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let mut survey = Survey::begin(dir, owner.as_ref(), !files.is_empty())?;
     // Opening the database wipes out those signs, so a repair that is cut short needs another.
     let repairing = survey::repair_marker(dir);
-    if !survey.damage.is_empty() {
+    let mark_repair = |reserve: &mut Reserve| {
         reserve.spend_on(|| File::create(&repairing).at(&repairing))?;
-        directory::sync(dir)?;
+        directory::sync(dir)
+    };
+    if !survey.damage.is_empty() {
+        mark_repair(&mut reserve)?;
         survey::mend_header(&database)?;
     }
     if owner.is_none_or(|owner| owner.is_old) {
@@ -91,10 +94,16 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
             kept = rebuild::read(old, &database, &files)?;
         }
         restored = restore_packs(&heap_dir, &files, &mut kept)?;
+        if !restored.unread.is_empty() {
+            // The next start tries those packs again.
+            mark_repair(&mut reserve)?;
+        }
         reserve.spend_on(|| rebuild::draft(old, &database, &kept))?;
         drop((table, kept));
         rebuild::replace(&database)?;
-        directory::remove_if_present(&repairing)?;
+        if restored.unread.is_empty() {
+            directory::remove_if_present(&repairing)?;
+        }
         let table = reserve.spend_on(|| Table::open(&database))?;
         let mut again = survey.after_repair();
         contents = again.read_unstowed(table.connection(), &files)?;
@@ -106,12 +115,12 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let tally = reserve.spend_on(|| Tally::set(dir, contents.commits))?;
     directory::sync(dir)?;
     damage.append(&mut survey.damage);
-    let Restored { packs: salvaged, mut flawed } = restored;
+    let Restored { packs: salvaged, mut flawed, unread } = restored;
     flawed.extend(missing_packs(&contents, &files));
     damage.extend(flawed.into_iter().map(Damage::Missing));
 
     let Census { stowed, spans, backup_bytes, unbacked, .. } = contents.census;
-    let claimed = contents.layouts.values().flat_map(Layout::spans).chain(spans);
+    let claimed = contents.layouts.values().flat_map(Layout::spans).chain(spans).chain(unread);
     let heap = Arc::new(Heap::new(heap_dir, options.reserve_bytes, &files, claimed));
     let mut state = index(&contents.records, contents.layouts);
     (state.stowed, state.stowed_backup_bytes) = (stowed, backup_bytes);

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use crate::backup::OpenItem;
 use crate::error::Result;
+use crate::heap::Span;
 use crate::layout::Layout;
 use crate::read::{Source, Verdict};
 use crate::table::Contents;
@@ -43,6 +44,9 @@ pub struct Restored {
     pub packs: Vec<PackId>,
     /// Those of them in which some item does not verify.
     pub flawed: BTreeSet<PackId>,
+    /// The bytes and backups of packs of which the disk would read nothing. They may be intact, or
+    /// may never have reached it, so they are neither vouched for nor freed.
+    pub unread: Vec<Span>,
 }
 
 /// Puts back what lost its record or its layout, as far as its backup and its bytes verify.
@@ -83,20 +87,22 @@ fn restore_whole(
 ) -> Result<Restored> {
     let intact = contents.layouts.iter().filter(|(pack, _)| whole.contains(pack));
     let mut taken: BTreeSet<_> = intact.filter_map(|(_, layout)| layout.first_byte()).collect();
-    let (mut restored, mut flawed) = (BTreeMap::new(), BTreeSet::new());
+    let (mut restored, mut flawed, mut unread) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     for (manifest, layout) in backups.into_iter().rev() {
         // A renamed pack leaves its old backup behind, and two packs must never share bytes.
         if whole.contains(&manifest.id) || layout.first_byte().is_some_and(|b| taken.contains(&b)) {
             continue;
         }
         let mut source = Source::new(heap_dir.into(), manifest.id, layout.clone());
-        let (mut is_sound, mut has_bytes) = (true, false);
+        let (mut is_sound, mut has_bytes, mut is_unread) = (true, false, false);
         for item in verify::extents(&manifest) {
             let verdict = source.judge(item, |_| Ok(()))?;
             is_sound &= verdict == Verdict::Sound;
-            has_bytes |= verdict != Verdict::Wrong && item.blob.size > 0;
+            has_bytes |= verdict == Verdict::Sound && item.blob.size > 0;
+            is_unread |= verdict == Verdict::Unreadable;
         }
         if !is_sound && !has_bytes {
+            unread.extend(layout.spans().filter(|_| is_unread));
             continue;
         }
         // The node treats it as any rotten pack, and keeps what is sound.
@@ -121,7 +127,7 @@ fn restore_whole(
         contents.records.push(Record::Pack(manifest));
         contents.layouts.insert(pack, layout);
     }
-    Ok(Restored { packs, flawed })
+    Ok(Restored { packs, flawed, unread })
 }
 
 /// Rebuilds each open pack of which a backup knows more than the records do. The items that verify

@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Outcome {
     let findings = check(&Inspection::open(&data_folder(&args.path)?).or_bad_input()?)?;
     let Findings { owner, records, packs, datasets, bytes, damage, bad_datasets } = &findings;
     let sound = damage.is_empty() && bad_datasets.is_empty();
-    let mut out = std::io::stdout().lock();
+    let mut out = crate::print::Stdout;
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&findings)?)?;
     } else {

@@ -82,3 +82,20 @@ fn repair_after_a_failed_sync(evicted: bool) {
         assert!(disk.read(id(seq)).ok().as_ref() == Some(&packs[seq as usize].bytes), "pack {seq}");
     }
 }
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_pack_that_a_repair_cannot_read_is_left_for_the_next_start() {
+    let device = Device::new();
+    let pack = Sample::new(1, &[100 * KB]);
+    let mut disk = Disk::open(&device.data());
+    disk.put(&Sample::new(0, &[100 * KB]));
+    fail_commit(&device, disk, |disk| storing(&disk.store, &pack).unwrap());
+    std::fs::write(device.data().join("records.db"), "").unwrap();
+    let before = heap_bytes(&device.data());
+    let mut disk = Disk::open(&device.data());
+    disk.commit(Vec::new());
+    assert_eq!((disk.packs().len(), heap_bytes(&device.data())), (1, before));
+    drop(disk);
+    assert_ne!(Disk::open(&device.data()).damage, []);
+}
