@@ -1,5 +1,5 @@
 use std::collections::HashSet;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
@@ -13,7 +13,8 @@ use corvid_formats::values::show_size;
 use serde::Serialize;
 
 use crate::exit::{Exit, Outcome};
-use crate::planner::download::{self, Draft};
+use crate::planner::download;
+use crate::planner::drafts::{self, Draft, Drafts};
 use crate::planner::output::{self, Output};
 use crate::planner::patience::Patience;
 use crate::planner::{self, Connection, Freshness};
@@ -105,18 +106,21 @@ async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Ou
         }
         None => download::drain(download, &mut io::stdout().lock()).await?,
         Some(path) => {
-            let mut draft = Draft::new(path)?;
+            let mut drafts = Drafts::default();
+            let mut draft = drafts.begin(path)?;
             if let Some(file) = &args.file {
                 download::drain_file(download, file, &mut draft.file).await?;
                 let mut hasher = blake3::Hasher::new();
-                hasher.update_reader(draft.file.reopen()?)?;
+                draft.file.rewind()?;
+                hasher.update_reader(&draft.file)?;
                 let (hash, size) = (hasher.finalize().to_string(), hasher.count());
                 content = Content { hash, size, tree: false, ..content };
             } else {
                 download::drain(download, &mut draft.file).await?;
             }
-            draft.publish(&content, args.force)?;
-            download::sync(path)?;
+            drafts.finish(draft, &content, args.force)?;
+            drafts.publish()?;
+            drafts::sync(path)?;
             let (size, state) = (show_size(content.size), content.state.as_str());
             output.show(&content, |text| text.row([name, &size, state]))?;
         }
@@ -182,7 +186,8 @@ async fn list(
 
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
     let layout = Layout { taken: HashSet::new(), suffix: ".result".into() };
-    let mut writer = Writer { client, args, folder, layout, report: Report::default() };
+    let (drafts, report) = (Drafts::default(), Report::default());
+    let mut writer = Writer { client, args, folder, layout, drafts, report };
     let bar = output::spinner(String::new());
     // Where a result goes can depend on any other name, so all are listed first.
     let (mut pages, mut after, mut listed) = (Vec::new(), None, 0);
@@ -210,8 +215,14 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
             None => Exit::NotYet.because(anyhow!("no dataset on this node has that prefix")),
         });
     }
+    // What an earlier command wrote at a path that others now need goes first, the outermost first.
+    let is_in_the_way =
+        |name: &mut String| writer.layout.path(name, false).1 && folder.join(name).exists();
+    let mut first = Vec::new();
+    pages.iter_mut().for_each(|names| first.extend(names.extract_if(.., is_in_the_way)));
+    first.sort();
     let mut elsewhere = Vec::new();
-    for names in pages {
+    for names in first.into_iter().map(|name| vec![name]).chain(pages) {
         let absent = writer.write(names).await?;
         if !absent.is_empty() {
             client.fetch(absent.clone()).await?;
@@ -237,9 +248,8 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     drop(bar);
 
     let report = Report { elsewhere: elsewhere.concat().len() as u64, ..writer.report };
-    if report.accepted + report.provisional > 0 {
-        download::sync(folder)?;
-    }
+    // Their owner may release the fleet's copies next.
+    writer.drafts.sync()?;
     let noun = if args.plan.is_some() { "accepted result" } else { "dataset" };
     if report.elsewhere > 0 {
         name_full_disk(client, output).await;
@@ -310,6 +320,7 @@ struct Writer<'a> {
     args: &'a Args,
     folder: &'a Path,
     layout: Layout,
+    drafts: Drafts,
     report: Report,
 }
 
@@ -340,7 +351,11 @@ impl Writer<'_> {
                         names.push(name);
                         continue;
                     }
-                    ReadOutcome::Refused(_) => self.stream(&name).await,
+                    ReadOutcome::Refused(_) => {
+                        let streamed = self.stream(&name).await;
+                        self.drafts.publish()?;
+                        streamed
+                    }
                 };
                 let Err(error) = written else { continue };
                 match error.downcast_ref::<Error>().and_then(Error::code) {
@@ -351,6 +366,7 @@ impl Writer<'_> {
                     _ => self.report.failures.push(format!("{name}: {error:#}")),
                 }
             }
+            self.drafts.publish()?;
         }
         Ok(absent)
     }
@@ -372,9 +388,14 @@ impl Writer<'_> {
         corvid_core::plan::check_name(name)?;
         let (path, moved) = self.layout.path(name, content.provisional);
         let path = self.folder.join(path);
-        let mut draft = Draft::new(&path)?;
+        let mut draft = self.drafts.begin(&path)?;
         fill(&mut draft).await?;
-        draft.publish(content, self.args.force)?;
+        self.drafts.finish(draft, content, self.args.force)?;
+        let former = self.folder.join(name);
+        if moved && !content.provisional && former.exists() {
+            self.drafts.publish()?;
+            drafts::remove_copy(&former, &path)?;
+        }
         self.report.moved += u64::from(moved);
         self.report.flagged += u64::from(content.flagged);
         match content.provisional {

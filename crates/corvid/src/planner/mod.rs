@@ -1,6 +1,7 @@
 //! What the planner's commands share: finding a node, printing its answers, and waiting.
 
 pub mod download;
+pub mod drafts;
 pub mod orders;
 pub mod outlook;
 pub mod output;

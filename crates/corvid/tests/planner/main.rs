@@ -18,3 +18,4 @@ mod standing;
 mod support;
 mod terms;
 mod twins;
+mod writing;

@@ -59,7 +59,7 @@ impl Basin {
         basin
     }
 
-    fn command(&self, words: &str) -> Command {
+    pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_corvid"));
         command.args(words.split(' ')).current_dir(self.path("")).env_clear();
         command.env("CORVID_NODE", self.fleet.node("r1").dir());
