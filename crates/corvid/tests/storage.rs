@@ -414,3 +414,19 @@ async fn a_second_process_is_kept_out_of_a_running_nodes_store() {
     assert_eq!((second.status.code(), rover.settings().api_address().unwrap()), (Some(1), address));
     put(&rover.client().await.unwrap(), "raw/a", 100).await.unwrap();
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "a node's use of its disk leaves out its records")]
+    async fn a_nodes_use_of_its_disk_counts_its_records() {
+        let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
+        let rover = fleet.node("rover");
+        let client = rover.client().await.unwrap();
+        let nodes = client.nodes(&corvid_api::ViewQuery { stale: true }).await.unwrap().answer;
+        let used = nodes.iter().find(|row| row.node == "rover").unwrap().used_bytes.unwrap();
+        let records = rover.settings().data.join("records.db").metadata().unwrap().len();
+        assert!(used >= records, "a node's use of its disk leaves out its records");
+    }
+}
