@@ -80,6 +80,8 @@ pub enum Action {
     DeadlineS(f64),
     /// Marks results, and all that was built on them, as not to be used.
     Withdraw { reason: String, successor: Option<String> },
+    /// A priority and a deadline in one order. A preview takes them as two actions.
+    Amend { priority: u8, deadline_s: f64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

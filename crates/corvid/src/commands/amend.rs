@@ -28,16 +28,18 @@ pub struct Args {
 
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
-        // The deadline goes first: only it can be refused, and then nothing has changed.
-        let deadline = args.deadline.map(|span| Action::DeadlineS(planner::seconds(span)));
-        let actions = deadline.into_iter().chain(args.priority.map(Action::Priority));
+        let deadline_s = args.deadline.map(planner::seconds);
+        let mut actions = deadline_s
+            .map(Action::DeadlineS)
+            .into_iter()
+            .chain(args.priority.map(Action::Priority));
         if args.preview.dry_run {
             return args.preview.show(client, output, &args.tasks, actions.collect()).await;
         }
-        let mut ordered = None;
-        for action in actions {
-            ordered = Some(args.tasks.order(client, action).await?);
-        }
-        orders::show(output, &ordered.expect("clap requires a change"), "amended")
+        let action = match args.priority.zip(deadline_s) {
+            Some((priority, deadline_s)) => Action::Amend { priority, deadline_s },
+            None => actions.next().expect("clap requires a change"),
+        };
+        orders::show(output, &args.tasks.order(client, action).await?, "amended")
     })
 }

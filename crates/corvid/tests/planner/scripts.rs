@@ -67,6 +67,27 @@ impl Basin {
         command
     }
 
+    /// The options that lead through a relay, which ends at the request that holds these words.
+    fn relay(&self, fatal: &'static str) -> String {
+        let node = self.fleet.node("r1").settings();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, far) = (listener.local_addr().unwrap(), node.api_address().unwrap());
+        std::thread::spawn(move || {
+            let (mut near, mut far) = (listener.accept()?.0, TcpStream::connect(far)?);
+            let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            let mut bytes = [0; 4_096];
+            while let length @ 1.. = near.read(&mut bytes)?
+                && !String::from_utf8_lossy(&bytes[..length]).contains(fatal)
+            {
+                far.write_all(&bytes[..length])?;
+            }
+            drop(listener);
+            near.shutdown(std::net::Shutdown::Both)
+        });
+        format!("--json --api {address} --credential {}", node.api.credential.display())
+    }
+
     /// The options that lead to a node which answers `health`, and dies in any other call.
     fn dying_node(&self) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -183,28 +204,8 @@ fn a_node_that_dies_amid_a_listing_or_a_folder_gives_one_error() {
     let basin = Basin::of(2);
     basin.submit("r1", "p", &[("t/{0..10000}", "copy", "inputs = ['never']")]).exits(0);
     basin.put("r1", "big/1", &"b".repeat(9 << 20));
-    let node = basin.fleet.node("r1").settings();
-    // Passes on one connection, and ends it at the request that holds these words.
-    let relay = |fatal: &'static str| {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, far) = (listener.local_addr().unwrap(), node.api_address().unwrap());
-        std::thread::spawn(move || {
-            let (mut near, mut far) = (listener.accept()?.0, TcpStream::connect(far)?);
-            let (mut from, mut to) = (far.try_clone()?, near.try_clone()?);
-            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
-            let mut bytes = [0; 4_096];
-            while let length @ 1.. = near.read(&mut bytes)?
-                && !String::from_utf8_lossy(&bytes[..length]).contains(fatal)
-            {
-                far.write_all(&bytes[..length])?;
-            }
-            drop(listener);
-            near.shutdown(std::net::Shutdown::Both)
-        });
-        format!("--json --api {address} --credential {}", node.api.credential.display())
-    };
     for (words, fatal) in [("tasks p", "after="), ("get --prefix big/ -o out", "GET /v1/data?")] {
-        let ran = basin.run("r1", &format!("{words} {}", relay(fatal))).exits(4);
+        let ran = basin.run("r1", &format!("{words} {}", basin.relay(fatal))).exits(4);
         assert_eq!(ran.json()["error"]["exit"], 4);
     }
 }
@@ -253,4 +254,18 @@ fn a_folder_from_another_tar_is_found_in_place() {
     basin.run("r1", "get t -o out").exits(0);
     fs::write(basin.path("out/a"), "sand").unwrap();
     basin.run("r1", "get t -o out").exits(1).says("in the way");
+}
+
+#[test]
+fn an_amendment_of_priority_and_deadline_is_given_whole_or_not_at_all() {
+    let basin = Basin::cut_off();
+    let changed = || {
+        let task = &basin.run("r1", "tasks p --json").json()["answer"][0];
+        [task["priority"] == 9, task["due_in_s"].as_f64().unwrap() > 3_600.0]
+    };
+    let amend = "amend p --priority 9 --deadline 100h";
+    basin.run("r1", &format!("{amend} {}", basin.relay("priority"))).exits(4);
+    assert_eq!(changed(), [false; 2]);
+    basin.run("r1", amend).exits(0);
+    assert_eq!(changed(), [true; 2]);
 }

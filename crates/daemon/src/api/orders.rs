@@ -36,8 +36,16 @@ pub async fn order(
     Query(query): Query<OrderQuery>,
     Posted(request): Posted<model::Order>,
 ) -> Result<Json<Ordered>> {
-    let order = check(request.action)?;
+    let (order, second) = match request.action {
+        Action::Amend { priority, deadline_s } => {
+            (check(Action::DeadlineS(deadline_s))?, Some(check(Action::Priority(priority))?))
+        }
+        action => (check(action)?, None),
+    };
     if let Some(ordered) = api.order_repeats(&query.plan, &request.tasks, &order).await? {
+        if let Some(second) = &second {
+            api.order_repeats(&query.plan, &request.tasks, second).await?;
+        }
         return Ok(Json(ordered));
     }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
@@ -66,6 +74,15 @@ pub async fn order(
     // On a task of its own, so that a client which hangs up leaves no half of an order.
     let giving = tokio::spawn(async move {
         let _turn = api.ordering.lock().await;
+        if let Some(second) = second {
+            // A start can finish only one order that was begun, so these two share one commit.
+            let both =
+                [order, second].map(|order| Command::Order { plan, tasks: tasks.clone(), order });
+            let given = api.handle.change(move |node, now| {
+                both.into_iter().try_for_each(|command| node.command(now, command).map(drop))
+            });
+            return Ok(given.await??);
+        }
         let part = |tasks| Command::Order { plan, tasks, order: order.clone() };
         let mut commands = Vec::from_iter(slices(plan, tasks.clone()).into_iter().map(part));
         if commands.len() > 1 {
@@ -120,6 +137,9 @@ pub fn check(action: Action) -> Result<Order> {
             return Err(invalid(format!("priority {priority} is not from 0 to {MAX_PRIORITY}")));
         }
         Action::DeadlineS(seconds) => Order::Deadline(extract::millis("the deadline", seconds)?),
+        Action::Amend { .. } => {
+            return Err(invalid("give the priority and the deadline as two actions"));
+        }
         Action::Withdraw { reason, successor } => {
             if reason.trim().is_empty() || reason.len() > limits::REASON_BYTES {
                 return Err(invalid(format!(
