@@ -66,6 +66,16 @@ class FaultTest(unittest.TestCase):
             self.node.put("unbound", Broken())
         self.assertEqual(list(self.node.datasets("unbound")), [])
 
+    def test_data_that_has_left_is_saved_if_the_node_says_so_of_those_bytes(self):
+        def wait(elsewhere):
+            view = {"answer": [{"datasets": [], "elsewhere": elsewhere}]}
+            with mock.patch.object(type(self.node), "call", return_value=view):
+                self.node.wait_saved({"name": "a", "hash": "abcd"}, timeout=0)
+
+        wait({"saved": {"hash": "ab"}})
+        for elsewhere in [None, {"saved": None}, {"saved": {"hash": "ac"}}]:
+            self.assertRaises(TimeoutError, wait, elsewhere)
+
     def test_each_call_gives_up_on_a_silent_node(self):
         node, stored = self.faulty, {"name": "a", "hash": "0", "size": 0}
         hurried = [

@@ -113,10 +113,14 @@ class Client:
             view = node._unless_catching_up(
                 "POST", "datasets/lookup", body={"names": [stored["name"]]}
             )
-            found: list[Dataset] = view["answer"][0]["datasets"] if view else []
-            if any(
-                d["hash"] == stored["hash"] and d["state"] != "local" for d in found
-            ):
+            if not view:
+                continue
+            found: list[Dataset] = view["answer"][0]["datasets"]
+            hashes = [d["hash"] for d in found if d["state"] != "local"]
+            # Of data that has drained and left, the node knows how the hash starts.
+            if left := (view["answer"][0]["elsewhere"] or {}).get("saved"):
+                hashes.append(left["hash"])
+            if stored["hash"].startswith(tuple(hashes)):
                 return
 
     def get(

@@ -57,6 +57,8 @@ pub enum Record {
     Running(Vec<TaskId>),
     /// The node has lately become a home of this plan, so a start announces its stowed results too.
     NewHome(PlanId),
+    /// The packs that had yet to move on at the last start, each with since when in mission time.
+    Waits(Vec<(PackId, Millis)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ pub enum RecordKey {
     News(u64),
     Running,
     NewHome(PlanId),
+    Waits,
 }
 
 impl Record {
@@ -97,6 +100,7 @@ impl Record {
                 RecordKey::Departed(*number)
             }
             Self::Throttle(..) => RecordKey::Throttle,
+            Self::Waits(_) => RecordKey::Waits,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Number(_) => RecordKey::Number,

@@ -294,11 +294,11 @@ pub struct Dataset {
     pub tree: bool,
     pub origin: Origin,
     pub state: State,
-    /// The nodes, two at most, whose duty it is to keep its safest pack. Others may have it in
+    /// The nodes, two at most, whose duty it is to keep its first pack. Others may have it in
     /// their caches.
     pub keepers: Vec<Peer>,
-    /// Each pack on the answering node that has these bytes, the safest first. There are several
-    /// if they were put on two nodes, or made by two runs.
+    /// Each pack on the answering node that has these bytes, the one that gives `state` first. There
+    /// are several if they were put twice, or made by two runs.
     #[serde(default)]
     pub packs: Vec<Pack>,
     pub priority: u8,
@@ -320,6 +320,9 @@ pub struct Pack {
     /// The highest two that the node knows, highest first: by number, then by the keeper's place
     /// in the fleet's file, then retracted before not.
     pub tokens: Vec<CopyToken>,
+    /// Those of their holders that still have it.
+    #[serde(default)]
+    pub keepers: Vec<Peer>,
 }
 
 /// A node's duty to keep a pack.
@@ -342,6 +345,16 @@ pub struct Elsewhere {
     pub destinations: Vec<Peer>,
     /// It may be gone from all nodes.
     pub released: bool,
+    /// Present for raw data that was put on the answering node, and that two others now keep.
+    #[serde(default)]
+    pub saved: Option<SavedElsewhere>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SavedElsewhere {
+    /// The first digits of its hash.
+    pub hash: String,
+    pub keepers: Vec<Peer>,
 }
 
 /// All the bytes on the answering node that a name is bound to.
@@ -349,8 +362,18 @@ pub struct Elsewhere {
 pub struct Binding {
     pub name: String,
     pub datasets: Vec<Dataset>,
-    /// Present if there are no `datasets`, and a plan or a release mentions the name.
+    /// Present if there are no `datasets`, and a plan or a release mentions the name, or it was put on
+    /// this node and is saved on others.
     pub elsewhere: Option<Elsewhere>,
+}
+
+impl Binding {
+    /// Whether the bytes with this hash are saved under the name, on this node or on others.
+    pub fn is_saved(&self, hash: &str) -> bool {
+        let mut left = self.elsewhere.iter().flat_map(|elsewhere| &elsewhere.saved);
+        self.datasets.iter().any(|it| it.hash == hash && it.state >= State::Saved)
+            || left.any(|it| hash.starts_with(&it.hash))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

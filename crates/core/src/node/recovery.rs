@@ -13,6 +13,7 @@ impl Node {
         records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
         let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
         let (mut old_pins, mut taken_over, mut had_loss) = (Vec::new(), Vec::new(), false);
+        let mut waits = Vec::new();
         for record in records {
             match record {
                 Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
@@ -35,6 +36,7 @@ impl Node {
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
                 Record::NewHome(plan) => taken_over.push(plan),
+                Record::Waits(earlier) => waits = earlier,
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)
@@ -66,6 +68,7 @@ impl Node {
         taken_over.into_iter().for_each(|plan| self.plans_mut().announce_as_new_home(plan));
         // A put may come before the first poll, and must not delete on the word of a lost keeper.
         self.review_absences();
+        self.storage_mut().resume_waits(waits);
         self.settle();
     }
 }

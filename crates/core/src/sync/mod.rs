@@ -142,6 +142,12 @@ impl Sync {
         self.sessions.get(&peer).is_some_and(Session::is_pushing)
     }
 
+    /// Whether it has peers, and all that they knew when their sessions began.
+    pub fn is_level(&self) -> bool {
+        let is_level = |it: &Session| it.level.is_some() && it.widenings == 0;
+        !self.sessions.is_empty() && self.sessions.values().all(is_level)
+    }
+
     /// Whether this start has had all the token state of any peer.
     pub fn caught_up(&self) -> bool {
         self.caught_up

@@ -1,6 +1,9 @@
 //! One plan in two encodings, as two versions of the program can give it.
 
-use corvid_core::ids::{Hash, PlanId};
+use std::time::Instant;
+
+use corvid_core::ids::{Hash, NodeId, PlanId};
+use corvid_core::io::Command;
 use corvid_core::ledger::cards::Part;
 use corvid_core::ledger::runs::Shared;
 use corvid_core::ledger::{Header, Shard, ShardKey};
@@ -39,6 +42,45 @@ fn submit_of_old(bench: &mut Bench, node: usize, parts: &[&[u8]]) -> PlanId {
     disk.extend(records.map(|record| (record.key(), record)));
     bench.restart(node, disk);
     id
+}
+
+#[test]
+fn a_plan_that_was_lost_with_its_home_holds_no_release_back() {
+    let mut bench = Bench::new();
+    bench.put(0, "old", "old");
+    bench.link(0, 1);
+    let copies = |bench: &Bench| (0..2).filter_map(|it| bench.hosts[it].node.locate("old")).count();
+    assert!(bench.run_until(|bench| copies(bench) == 2));
+    let id = bench.submit(5, &rows());
+    bench.link(5, 0);
+    while bench.hosts[0].node.ledger().header(id).is_none() {
+        assert!(bench.deliver(5, 0) || bench.deliver(0, 5));
+    }
+    bench.cut(5, 0);
+    bench.drain();
+    bench.command(0, Command::Release { prefixes: Vec::new(), names: vec!["old".into()] }).unwrap();
+    // The definition may yet come, and may read it.
+    let until = bench.now + 60 * MINUTE;
+    bench.run_until(|bench| bench.now > until);
+    assert_eq!(copies(&bench), 2);
+    bench.command(0, Command::Retire(NodeId(5))).unwrap();
+    assert!(bench.run_until(|bench| copies(bench) == 0));
+}
+
+#[test]
+fn the_time_to_submit_does_not_follow_the_number_of_releases() {
+    let row = |k| block(&format!("t{k}"), 1, &[&format!("raw/sol-0/{k}")], false);
+    let rows = plan(0..4, (0..5_000).map(row).collect());
+    let time = |prefixes: u32| {
+        let mut bench = Bench::new();
+        let prefixes = (1..=prefixes).map(|sol| format!("raw/sol-{sol}/")).collect();
+        bench.command(0, Command::Release { prefixes, names: Vec::new() }).unwrap();
+        let began = Instant::now();
+        bench.submit(0, &rows);
+        began.elapsed()
+    };
+    // Asking for each prefix in turn makes it some hundred times slower.
+    assert!((0..5).any(|_| time(30_000) < 10 * time(1)));
 }
 
 fn cut(bytes: &[u8]) -> Vec<&[u8]> {

@@ -173,9 +173,7 @@ async fn until_saved(
                 Ok(view) => {
                     let mut found = view.answer.iter();
                     unsaved.retain(|stored| {
-                        let mut datasets = found.next().into_iter().flat_map(|name| &name.datasets);
-                        let saved =
-                            datasets.any(|d| d.hash == stored.hash && d.state >= State::Saved);
+                        let saved = found.next().is_some_and(|name| name.is_saved(&stored.hash));
                         bar.inc(saved.into());
                         !saved
                     });

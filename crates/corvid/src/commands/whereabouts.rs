@@ -39,8 +39,7 @@ pub fn run(args: Args) -> Outcome {
                     for pack in &dataset.packs {
                         let state =
                             output::standing(&Dataset { state: pack.state, ..dataset.clone() });
-                        let live = pack.tokens.iter().filter(|token| !token.retracted);
-                        let keepers = words::list(live.map(|token| &token.keeper));
+                        let keepers = words::list(&pack.keepers);
                         text.row([name, &dataset.hash[..12], &state, &keepers]);
                     }
                 }
@@ -52,7 +51,10 @@ pub fn run(args: Args) -> Outcome {
 }
 
 /// The columns STATE and KEPT BY.
-fn describe(Elsewhere { state, source, destinations, released }: &Elsewhere) -> [String; 2] {
+fn describe(Elsewhere { state, source, destinations, released, saved }: &Elsewhere) -> [String; 2] {
+    if let Some(saved) = saved {
+        return [output::marks([(true, "saved"), (true, ABSENT)]), words::list(&saved.keepers)];
+    }
     let stage = state.map(TaskState::as_str);
     let marks =
         [(stage.is_some(), stage.unwrap_or_default()), (*released, "released"), (true, ABSENT)];

@@ -1,5 +1,7 @@
 //! A home with too little room says so, wherever a planner looks.
 
+use corvid_core::ids::Hash;
+
 use crate::support::Basin;
 
 #[test]
@@ -51,4 +53,23 @@ fn results_that_outgrow_their_home_are_read_at_once_and_the_announced_ones_stay(
     basin.run("home", "withdraw p --prefix t/9 --reason dust").exits(0);
     let again = basin.run("home", "get --plan p -o again --timeout 40s --json").exits(1).json();
     assert_eq!([&again["accepted"], &again["withdrawn"], &again["elsewhere"]], [89, 11, 0]);
+}
+
+#[test]
+fn data_that_has_drained_and_left_the_rover_counts_as_saved() {
+    let basin = Basin::with(
+        "[[node]]\nname = 'rover'\nrole = 'rover'\nstorage = '20 MB'\nslots = 0\n\
+         [[node]]\nname = 'l{1..2}'\nrole = 'lander'\nstorage = '1 GB'\nslots = 1",
+    );
+    for k in 0..3 {
+        basin.write("frame", k.to_string().repeat(10_000_000));
+        // It fits once the one before may be deleted.
+        basin.until("rover", &format!("put raw/{k} frame --wait"), |ran| ran.mentions("saved"));
+    }
+    basin.run("rover", "where raw/0").exits(3).says("saved").says("l1").says("l2");
+    let client = basin.runtime.block_on(basin.fleet.node("rover").client()).unwrap();
+    let lookup = corvid_api::Lookup { names: vec!["raw/0".into()], stale: false };
+    let binding = basin.runtime.block_on(client.lookup(&lookup)).unwrap().answer.remove(0);
+    let hash_of = |digit: &str| Hash::of(digit.repeat(10_000_000).as_bytes()).to_string();
+    assert_eq!(["0", "1"].map(|digit| binding.is_saved(&hash_of(digit))), [true, false]);
 }

@@ -1,11 +1,13 @@
 //! What is known about the datasets on this node.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{
-    Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SoleKeeper, Unsaved, View, ViewQuery,
+    Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SavedElsewhere, SoleKeeper, Unsaved,
+    View, ViewQuery,
 };
 use corvid_core::node::inspect::{Catalog, Filter, Inspector, Trail};
 
@@ -23,13 +25,14 @@ pub async fn datasets(
     let attributes = extract::attributes(query.attributes.as_deref())?;
     let filter = Filter { prefix: query.prefix, attributes, unsaved: query.unsaved };
     let after = query.after.unwrap_or_default();
-    let search = move |catalog: Catalog, _: &_| catalog.names(&filter, &after, limit);
+    let search = move |catalog: Catalog, _: &_| {
+        let (names, filter) = (catalog.names(&filter, &after, limit), Arc::new(filter));
+        Vec::from_iter(names.into_iter().map(|name| (name, filter.clone())))
+    };
     let names = api.study(query.stale, |node| Ok(node.catalog()), search).await?.answer;
-    let next = names.get(limit - 1).cloned();
-    let rows = move |node: &Inspector, name: String| {
-        let found = node.datasets(&name).into_iter();
-        // The same bytes may also lie in a pack that is saved.
-        let found = found.filter(|dataset| !query.unsaved || dataset.unsaved);
+    let next = names.get(limit - 1).map(|(name, _)| name.clone());
+    let rows = |node: &Inspector, (name, filter): (String, Arc<Filter>)| {
+        let found = node.datasets_in(&name, &filter).into_iter();
         Vec::from_iter(found.map(|dataset| view::dataset(node, &dataset)))
     };
     Ok(Json(api.rows(query.stale, names, rows).await?.into_page(next)))
@@ -54,11 +57,11 @@ pub async fn lookup(
 }
 
 fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
-    let released = node.is_released(name);
+    let (released, saved) = (node.is_released(name), node.saved_elsewhere(name));
     let (stage, source, destinations) = match node.trail(name) {
         Some(Trail::Result { stage, maker, destinations }) => (Some(stage), maker, destinations),
         Some(Trail::Raw { expected_on }) => (None, expected_on, Vec::new()),
-        None if released => Default::default(),
+        None if released || saved.is_some() => Default::default(),
         None => return None,
     };
     Some(Elsewhere {
@@ -66,6 +69,10 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
         source: source.map(|id| view::peer(node, id)),
         destinations: destinations.into_iter().map(|id| view::peer(node, id)).collect(),
         released,
+        saved: saved.map(|(hash, keepers)| SavedElsewhere {
+            hash,
+            keepers: keepers.into_iter().map(|id| view::peer(node, id)).collect(),
+        }),
     })
 }
 

@@ -46,9 +46,11 @@ impl Room {
         let staging = &self.api.staging;
         let all = || staging.bytes.load(Ordering::Relaxed).saturating_add(more);
         while size > UNASKED_BYTES && all() > self.known {
-            let name = self.name.clone();
-            let asked =
-                self.api.handle.query(move |node, now| node.inspect(now).room_to_put(&name));
+            let (name, all_bytes) = (self.name.clone(), all());
+            let asked = self
+                .api
+                .handle
+                .query(move |node, now| node.inspect(now).room_to_put(&name, all_bytes));
             self.known = asked.await?;
             let (name, room) = (&self.name, show_size(self.known));
             if size > self.known {

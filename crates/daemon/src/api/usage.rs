@@ -21,11 +21,12 @@ pub async fn usage(State(api): State<Api>, Query(query): Query<UsageQuery>) -> A
     let add_up = move |catalog: Catalog, _: &_| {
         let (mut usage, mut folders) = (Usage::default(), BTreeMap::<String, (u64, u64)>::new());
         let depth = query.prefix.len();
-        catalog.visit(&BTreeSet::new(), &[query.prefix], |item| {
-            (usage.datasets, usage.bytes) = (usage.datasets + 1, usage.bytes + item.blob.size);
+        catalog.visit(&BTreeSet::new(), &[query.prefix], |item, is_first| {
+            let count = u64::from(is_first);
+            (usage.datasets, usage.bytes) = (usage.datasets + count, usage.bytes + item.blob.size);
             if let Some(at) = item.name[depth..].find('/') {
                 let (datasets, bytes) = folders.entry(item.name[..=depth + at].into()).or_default();
-                (*datasets, *bytes) = (*datasets + 1, *bytes + item.blob.size);
+                (*datasets, *bytes) = (*datasets + count, *bytes + item.blob.size);
             }
         });
         let row = |(prefix, (datasets, bytes))| FolderUsage { prefix, datasets, bytes };
@@ -52,8 +53,8 @@ pub async fn preview_release(
     let preview = api.study(true, take, move |(catalog, plans), _| {
         let (names, mut first) = (BTreeSet::from_iter(names), BTreeSet::new());
         let mut preview = ReleasePreview::default();
-        catalog.visit(&names, &prefixes, |item| {
-            preview.datasets += 1;
+        catalog.visit(&names, &prefixes, |item, is_first| {
+            preview.datasets += u64::from(is_first);
             preview.bytes += item.blob.size;
             first.insert(item.name.to_string());
             if first.len() > EXAMPLES {

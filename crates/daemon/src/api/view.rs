@@ -214,6 +214,7 @@ fn pack(node: &Inspector, copy: &Dataset) -> model::Pack {
         state: state(copy.firmness),
         released: copy.released,
         tokens: copy.tokens.iter().map(token).collect(),
+        keepers: copy.keepers.iter().map(|&keeper| peer(node, keeper)).collect(),
     }
 }
 

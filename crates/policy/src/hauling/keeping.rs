@@ -117,7 +117,8 @@ pub fn duty(
     }
     let has_no_way_up = || {
         let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
-        is_stuck(view, cargo) && met.all(|&(node, _)| view.role(node) <= mine)
+        let is_dead_end = |node| cargo.cell.kept_by(node) && usual_time(view, node, node) == 0;
+        is_stuck(view, cargo) && met.all(|&(node, _)| view.role(node) <= mine || is_dead_end(node))
     };
     let is_equal = keeper && !cargo.leaving && theirs == mine;
     if is_equal && has_no_way_up() && is_way_out(routes, view, peer, cargo) {
@@ -131,20 +132,24 @@ pub fn duty(
 /// A pack that has `landed` needs one more copy of that role. If every holder sent one, it would get
 /// several. So rovers leave that to the node where it landed, until it has evidently not happened.
 fn sends_last_copy(view: &View<'_>, landed: NodeId, peer: NodeId, cargo: &Cargo<'_>) -> bool {
-    let its_usual_time = || {
-        let met = view.profile(landed).into_iter().flat_map(|profile| &profile.neighbours);
-        let equals = met.filter(|&&(node, _)| {
-            view.role(node) >= view.role(peer) && !view.absences.is_overdue(node)
-        });
-        let wait = equals.map(|&(_, minutes)| (Millis::from(minutes) + 1) * MINUTE).min();
-        wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / PATIENCE_SHARE))
-    };
+    let its_usual_time = || usual_time(view, landed, peer);
     let is_waiting = cargo.cell.kept_by(view.me) || is_stuck(view, cargo) && its_usual_time() == 0;
     !cargo.leaving
         && (view.role(view.me) > Role::Rover
             || is_nearly_full(view)
             || view.absences.is_overdue(landed)
             || is_waiting && cargo.waited >= its_usual_time())
+}
+
+/// The time that `landed` is given to pass a pack to a node of at least the role of `like`. It is 0
+/// if it meets none.
+fn usual_time(view: &View<'_>, landed: NodeId, like: NodeId) -> Millis {
+    let met = view.profile(landed).into_iter().flat_map(|profile| &profile.neighbours);
+    let equals = met.filter(|&&(node, _)| {
+        view.role(node) >= view.role(like) && !view.absences.is_overdue(node)
+    });
+    let wait = equals.map(|&(_, minutes)| (Millis::from(minutes) + 1) * MINUTE).min();
+    wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / PATIENCE_SHARE))
 }
 
 fn is_nearly_full(view: &View<'_>) -> bool {

@@ -1,5 +1,7 @@
 //! A release deletes only what nobody has since asked for, raw data finds room, and "saved" is true.
 
+use std::collections::BTreeSet;
+
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order, Refusal};
 use corvid_core::node::inspect::{Filter, Firmness, Inspector};
@@ -191,4 +193,180 @@ fn all_that_a_retired_lander_kept_is_unsaved_also_if_it_is_stowed_or_accepted() 
         assert_eq!((dataset.firmness, &dataset.keepers[..]), (Firmness::Local, &[left][..]));
     }
     Ok(())
+}
+
+#[test]
+fn data_that_has_drained_and_left_is_known_to_be_saved_until_a_keeper_is_lost() -> Outcome {
+    let (mut world, [rover, first, second]) = drained_and_cut_off("")?;
+    world.put_now(rover, "raw/1", 900 * MB)?;
+    world.run_for(MINUTE)?;
+    world.inject(rover, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(HOUR)?;
+    assert_eq!(holders(&world, "raw/0"), 2);
+    let keepers = |world: &Simulation, name| {
+        inspect(world, rover).saved_elsewhere(name).map(|(_, keepers)| BTreeSet::from_iter(keepers))
+    };
+    assert_eq!(keepers(&world, "raw/0"), Some([first, second].into()));
+    world.command(rover, Command::Retire(first))?;
+    assert_eq!([keepers(&world, "raw/0"), keepers(&world, "raw/1")], [None, None]);
+    Ok(())
+}
+
+#[test]
+fn a_name_that_is_stored_twice_is_one_dataset_in_memory_and_stowed() -> Outcome {
+    let (mut world, nodes @ [rover, lander, _]) = drained_and_cut_off("")?;
+    world.put_now(rover, "raw/0", 200 * MB)?;
+    world.connect_all(&nodes, FAST);
+    for in_memory in [2, 0] {
+        assert!(world.wait_for(9 * HOUR, |it| inspect(it, lander).items_in_memory() == in_memory)?);
+        let mut firsts = Vec::new();
+        let catalog = inspect(&world, lander).catalog();
+        catalog.visit(&BTreeSet::new(), &["raw/".into()], |_, is_first| firsts.push(is_first));
+        assert_eq!(firsts, [true, false]);
+        assert_eq!(catalog.count(&BTreeSet::new(), &["raw/".into()]), 1);
+        assert_eq!(catalog.count(&["raw/0".into()].into(), &[]), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn stowed_cache_is_room_for_a_put() -> Outcome {
+    let script = Script::new().rovers(1, "1 GB").nodes("lander", 1, "storage = '1 GB'\nslots = 1");
+    let mut world = script.nodes("archive", 2, "storage = '100 GB'").start();
+    let nodes @ [lander, ..] = world.ids(["lander-1", "archive-1", "archive-2"]);
+    world.connect_all(&nodes, FAST);
+    (0..8).try_for_each(|k| world.put_now(lander, &format!("old/{k}"), 100 * MB))?;
+    world.run_for(4 * HOUR)?;
+    let node = inspect(&world, lander);
+    assert_eq!((node.items_in_memory(), holders(&world, "old/0")), (0, 3));
+    let fits = |size| node.room_to_put("new", size) >= size;
+    assert_eq!([300 * MB, 900 * MB, 1_000 * MB].map(fits), [true, true, false]);
+    world.put_now(lander, "new", 900 * MB)?;
+    audited(world);
+    Ok(())
+}
+
+fn chain<const N: usize>(names: [&str; N]) -> (Simulation, [NodeId; N]) {
+    let mut world = Script::new().rovers(3, "1 GB").landers(2).start();
+    let nodes = world.ids(names);
+    nodes.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    (world, nodes)
+}
+
+#[test]
+fn data_drains_along_a_chain_of_rovers_that_restart_all_the_time() -> Outcome {
+    let (mut world, [rovers @ .., lander]) = chain(["rover-1", "rover-2", "rover-3", "lander-1"]);
+    world.put_now(rovers[0], "raw/0", MB)?;
+    for _ in 0..12 {
+        world.run_for(90 * MINUTE)?;
+        rovers.iter().for_each(|&it| world.inject(it, FaultKind::Crash { lasting: MINUTE }));
+    }
+    assert_eq!(inspect(&world, lander).datasets("raw/0").len(), 1);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn data_that_is_put_on_a_lander_crosses_rovers_to_the_other() -> Outcome {
+    let (mut world, [first, .., second]) =
+        chain(["lander-1", "rover-1", "rover-2", "rover-3", "lander-2"]);
+    world.put_now(first, "raw/0", MB)?;
+    world.run_for(12 * HOUR)?;
+    let keepers = BTreeSet::from_iter(inspect(&world, first).datasets("raw/0")[0].keepers.clone());
+    assert_eq!(keepers, [first, second].into());
+    audited(world);
+    Ok(())
+}
+
+/// A cut-off rover is given a plan that reads `raw/0`, which the landers have released and deleted.
+fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>> {
+    let plan = "name = 'late'\n[[tasks]]\nname = 'out/0'\nkind = 'work'\ninputs = ['raw/0']\n\
+        runtime = '10s'\noutput_size = '1 kB'\ndeadline = '9h'\nnear = 'rover-1'";
+    let mut world = (Script::new().rovers(2, "1 GB").landers(2).file("late.toml", plan))
+        .with("[[submit]]\nat = '40m'\nnode = 'rover-1'\nplan = 'late.toml'")
+        .with(&release("1h", "lander-1", "raw/"))
+        .start();
+    let nodes @ [home, _, first, second] =
+        world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    let [holder] = world.ids([holder]);
+    world.connect_all(&[first, second], FAST);
+    if holder != first {
+        world.connect(holder, first, FAST);
+    }
+    world.put_now(holder, "raw/0", MB)?;
+    world.run_until(HOUR / 2)?;
+    world.cut_all(&nodes);
+    world.connect(first, second, FAST);
+    world.run_until(2 * HOUR)?;
+    assert_eq!(holders(&world, "raw/0"), usize::from(holder != first));
+    world.connect(home, first, FAST);
+    world.run_for(MINUTE)?;
+    world.connect_all(&nodes, FAST);
+    world.run_for(9 * HOUR)?;
+    Ok(world.audit().is_final("out/0"))
+}
+
+#[test]
+fn a_plan_that_the_keepers_hear_of_too_late_gets_any_copy_that_is_left() -> Outcome {
+    assert!(plan_after_a_release("rover-2")?);
+    Ok(())
+}
+
+/// A lander loses its disk, and the cut-off rover then evicts `raw/0` on its acknowledgment.
+fn evicted_on_a_lost_copy() -> Setup<3> {
+    let (mut world, nodes @ [rover, first, second]) = drained_and_cut_off("")?;
+    world.cut(first, second);
+    world.inject(first, FaultKind::Wipe { lasting: MINUTE });
+    world.run_for(HOUR)?;
+    world.put_now(rover, "raw/1", 900 * MB)?;
+    world.run_for(HOUR)?;
+    Ok((world, nodes))
+}
+
+#[test]
+fn a_copy_that_was_deleted_on_the_word_of_a_wiped_node_is_made_good_at_its_next_contact() -> Outcome
+{
+    let (mut world, [_, first, second]) = evicted_on_a_lost_copy()?;
+    world.connect(first, second, FAST);
+    assert!(world.wait_for(5 * MINUTE, |world| holders(world, "raw/0") == 2)?);
+    audited(world);
+    Ok(())
+}
+
+/// Two rovers that meet no lander take 80% of what their disks hold. Gives the number of puts refused.
+fn refused_in_a_long_cut(are_linked: bool) -> usize {
+    let mut world = Script::new().rovers(2, "1 GB").landers(2).start();
+    let rovers = world.ids(["rover-1", "rover-2"]);
+    world.connect_all(if are_linked { &rovers } else { &[] }, FAST);
+    let refused = (0..40).filter(|k| {
+        world.run_for(4 * HOUR).unwrap();
+        world.put_now(rovers[k % 2], &format!("raw/{k}"), 40 * MB).is_err()
+    });
+    refused.count()
+}
+
+#[test]
+fn rovers_that_meet_nobody_take_all_that_their_disks_hold() {
+    assert_eq!(refused_in_a_long_cut(false), 0);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "second copies took the room")]
+    fn a_team_takes_all_the_raw_data_that_one_copy_would_fit() {
+        assert_eq!(super::refused_in_a_long_cut(true), 0, "second copies took the room");
+    }
+
+    #[test]
+    #[should_panic(expected = "one copy is left")]
+    fn no_copy_is_deleted_on_the_word_of_a_node_that_has_lost_its_disk() {
+        let (world, _) = super::evicted_on_a_lost_copy().unwrap();
+        assert_eq!(super::holders(&world, "raw/0"), 2, "one copy is left");
+    }
+
+    #[test]
+    #[should_panic(expected = "its input is gone")]
+    fn a_plan_that_the_keepers_hear_of_too_late_runs_though_they_had_the_only_copies() {
+        assert!(super::plan_after_a_release("lander-1").unwrap(), "its input is gone");
+    }
 }

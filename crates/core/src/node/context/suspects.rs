@@ -53,6 +53,10 @@ impl Suspects {
         self.silent.contains(&node)
     }
 
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        self.gone.contains(&node)
+    }
+
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.is_overdue(node) || self.is_silent(node)
     }
@@ -69,7 +73,7 @@ impl Suspects {
 
     /// The two acknowledgments on which `me` may delete its copy.
     pub fn acknowledgments(&self, cell: &PackCell, me: NodeId) -> Option<[NodeId; 2]> {
-        cell.acknowledgments(me, |keeper| self.gone.contains(&keeper))
+        cell.acknowledgments(me, |keeper| self.is_gone(keeper))
     }
 
     /// The same if a keeper is gone, but both fell silent together. A team that is cut off takes its

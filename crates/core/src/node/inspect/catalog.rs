@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Inspector;
 use crate::ids::{NameKey, NodeId, PackId};
@@ -172,40 +172,57 @@ impl Catalog {
         matching.contains(&NameKey::of(name))
     }
 
-    /// How many stored copies have one of these names, or a name under one of these prefixes.
+    /// How many datasets have one of these names, or a name under one of these prefixes.
     pub fn count(&self, names: &BTreeSet<String>, prefixes: &[String]) -> u64 {
         let prefix_of = |name: &str| prefixes.iter().position(|prefix| name.starts_with(prefix));
         let items = self.packs.iter().flat_map(|(pack, _)| &pack.items);
         let in_memory = items.filter(|i| names.contains(&*i.name) || prefix_of(&i.name).is_some());
+        let in_memory = FxHashSet::from_iter(in_memory.map(|item| NameKey::of(&item.name)));
         // A stowed copy is counted under the first prefix that covers it.
         let under = prefixes.iter().enumerate().flat_map(|(k, prefix)| {
             self.stowed_under(prefix, "").filter(move |(name, _)| prefix_of(name) == Some(k))
         });
-        let named = names.iter().filter(|name| prefix_of(name).is_none());
-        let named = named.flat_map(|name| self.vault.find(NameKey::of(name)));
-        let named = named.filter(|&pack| self.stowed.contains(pack));
-        (in_memory.count() + under.count() + named.count()) as u64
+        let named = names.iter().filter(|name| prefix_of(name).is_none()).map(|it| NameKey::of(it));
+        let named =
+            named.filter(|&name| self.vault.find(name).iter().any(|&it| self.stowed.contains(it)));
+        let mut last = None;
+        let stowed = under.map(|(name, _)| NameKey::of(&name)).chain(named);
+        let stowed = stowed.filter(|&it| last.replace(it) != Some(it) && !in_memory.contains(&it));
+        (in_memory.len() + stowed.count()) as u64
     }
 
-    /// Visits the copies that [`Self::count`] counts. It reads the manifest of each stowed pack.
+    /// Visits the copies of what [`Self::count`] counts. It reads the manifest of each stowed pack.
+    /// Each comes with whether it is the first of its name.
     pub fn visit(
         &self,
         names: &BTreeSet<String>,
         prefixes: &[String],
-        mut visit: impl FnMut(&Item),
+        mut visit: impl FnMut(&Item, bool),
     ) {
+        // Of the stowed names, which may be millions, only those that can come again are remembered.
+        let mut repeated = FxHashSet::from_iter(names.iter().map(|name| NameKey::of(name)));
+        let mut last = None;
         let under = prefixes.iter().flat_map(|prefix| self.stowed_under(prefix, ""));
+        let under = under.inspect(|(name, _)| {
+            let key = NameKey::of(name);
+            repeated.extend(last.replace(key).filter(|&last| last == key));
+        });
         let named = names.iter().flat_map(|name| self.vault.find(NameKey::of(name)));
         let named = named.filter(|&pack| self.stowed.contains(pack));
         let stowed = BTreeSet::from_iter(under.map(|(_, pack)| pack).chain(named));
         let matches = |item: &&Item| {
             names.contains(&*item.name) || prefixes.iter().any(|it| item.name.starts_with(it))
         };
-        for (manifest, _) in &self.packs {
-            manifest.items.iter().filter(matches).for_each(&mut visit);
+        let mut seen = FxHashSet::default();
+        for item in self.packs.iter().flat_map(|(pack, _)| &pack.items).filter(matches) {
+            visit(item, seen.insert(NameKey::of(&item.name)));
         }
         for manifest in stowed.into_iter().filter_map(|pack| self.vault.manifest(pack)) {
-            manifest.items.iter().filter(matches).for_each(&mut visit);
+            for item in manifest.items.iter().filter(matches) {
+                let key = NameKey::of(&item.name);
+                visit(item, !seen.contains(&key));
+                seen.extend(repeated.get(&key));
+            }
         }
     }
 

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 
 use smallvec::SmallVec;
 
-use super::Inspector;
+use super::{Filter, Inspector};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::copies::CopyToken;
 use crate::ledger::task::{Marks, Withdrawal};
 use crate::node::names::Unreadable;
-use crate::node::storage::{Place, Tenant};
+use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +113,20 @@ impl<'a> Inspector<'a> {
         distinct
     }
 
+    /// Those of them that the filter admits. Copies that were put on two nodes can differ in their
+    /// attributes, and each dataset then has those that fit.
+    pub fn datasets_in(&self, name: &str, filter: &Filter) -> SmallVec<[Dataset<'a>; 1]> {
+        let fitting = |dataset: Dataset<'a>| {
+            let twin = || {
+                let mut items = self.copies(name).into_iter().map(|copy| copy.item);
+                items.find(|item| item.blob == dataset.item.blob && filter.admits(item))
+            };
+            let item = Some(dataset.item).filter(|item| filter.admits(item)).or_else(twin)?;
+            (dataset.unsaved || !filter.unsaved).then_some(Dataset { item, ..dataset })
+        };
+        self.datasets(name).into_iter().filter_map(fitting).collect()
+    }
+
     /// What a reader gets for a bare name, or for a name and the start of a hash in hex.
     pub fn choose(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
         let chosen = self.choose_side(name, hash)?;
@@ -176,11 +190,11 @@ impl<'a> Inspector<'a> {
         }
     }
 
-    /// The most bytes, as stored, that a put of this name could now succeed with. Putting again
-    /// what is here takes no room.
-    pub fn room_to_put(&self, name: &str) -> u64 {
-        let free =
-            self.node.storage.room_for(&self.node.cx, Tenant::Instrument) / self.node.cx.data_scale;
+    /// Room for a put of this name, in bytes as stored. It is under `size` only if such a put cannot
+    /// succeed. Putting again what is here may take no room.
+    pub fn room_to_put(&self, name: &str, size: u64) -> u64 {
+        let cx = &self.node.cx;
+        let free = self.node.storage.room_for_raw(cx, cx.full_size(size)) / cx.data_scale;
         self.copies(name).iter().map(|copy| copy.item.blob.size).fold(free, u64::max)
     }
 

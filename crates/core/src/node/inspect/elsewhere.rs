@@ -27,6 +27,16 @@ impl Inspector<'_> {
         Some(Trail::Result { stage: self.stage(self.cell(task)), maker, destinations })
     }
 
+    /// For raw data that was put here and has left: the start of its hash, and its keepers, if it is
+    /// saved. That it left proves nothing, since a rotten pack leaves too.
+    pub fn saved_elsewhere(&self, name: &str) -> Option<(String, Vec<NodeId>)> {
+        let (cx, releases) = (&self.node.cx, self.node.storage.releases());
+        let mut departures = self.node.names.seals().departed.packs_of(name).into_iter();
+        let (hash, pack) = departures.rfind(|&(_, pack)| !releases.dooms(cx, name, pack))?;
+        let cell = cx.ledger.pack(pack).filter(|cell| cx.is_saved(cell))?;
+        Some((hash, cx.live_keepers(cell).collect()))
+    }
+
     fn trail_of_input(&self, name: &str) -> Option<Trail> {
         let (mut read, mut expected_on) = (false, None);
         for (&id, known) in self.node.plans.iter() {

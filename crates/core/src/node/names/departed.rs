@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ids::Hash;
+use crate::ids::{Hash, NodeId, PackId, StartId};
 use crate::io::Write;
 use crate::ledger::decrees::SEALED_NAMES;
 use crate::packed;
@@ -22,7 +22,7 @@ const BUNDLE_NAMES: usize = 1_000;
 /// No name can hold it.
 const SEPARATOR: char = '\0';
 
-/// Each is an [`entry`], or up to disk format 1.2 a bare name.
+/// Each is an [`entry`], or up to disk format 1.4 one without a pack, or up to 1.2 a bare name.
 type Entries = Vec<Box<str>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,9 +32,26 @@ pub enum EarlierBytes {
     Unknown,
 }
 
-/// A name, and enough of its hash to tell other bytes from it.
-pub fn entry(name: &str, Hash([a, b, c, d, ..]): Hash) -> Box<str> {
-    format!("{name}{SEPARATOR}{:08x}", u32::from_be_bytes([a, b, c, d])).into()
+/// A name, enough of its hash to tell other bytes from it, and the pack that it left in.
+pub fn entry(name: &str, hash: Hash, PackId { start, seq }: PackId) -> Box<str> {
+    let nonce = start.nonce.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+    let (hash, node) = (digits(hash), start.node.0);
+    format!("{name}{SEPARATOR}{hash}{SEPARATOR}{node:x} {nonce:x} {seq:x}").into()
+}
+
+fn digits(Hash([a, b, c, d, ..]): Hash) -> String {
+    format!("{:08x}", u32::from_be_bytes([a, b, c, d]))
+}
+
+fn hash_in(entry: &str) -> Option<&str> {
+    entry.split(SEPARATOR).nth(1)
+}
+
+fn pack_in(entry: &str) -> Option<PackId> {
+    let mut numbers = entry.split(SEPARATOR).nth(2)?.split(' ');
+    let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
+    let (node, [_, _, nonce @ ..], seq) = (next()?, next()?.to_be_bytes(), next()?);
+    Some(PackId { start: StartId { node: NodeId(node as u16), nonce }, seq: seq as u32 })
 }
 
 fn name_in(entry: &str) -> &str {
@@ -73,17 +90,26 @@ impl Departed {
 
     /// Whether the name was used for these bytes. `None` if it is not known to have been used.
     pub fn had(&self, name: &str, hash: Hash) -> Option<EarlierBytes> {
+        Some(match hash_in(self.entries_of(name).first()?) {
+            Some(known) if known == digits(hash) => EarlierBytes::Same,
+            Some(_) => EarlierBytes::Other,
+            None => EarlierBytes::Unknown,
+        })
+    }
+
+    /// The packs in which the name has left, oldest first, each with the start of its hash.
+    pub fn packs_of(&self, name: &str) -> Vec<(String, PackId)> {
+        let entries = self.entries_of(name);
+        entries.iter().filter_map(|it| Some((hash_in(it)?.into(), pack_in(it)?))).collect()
+    }
+
+    fn entries_of(&self, name: &str) -> Entries {
         let hint = hint(name);
         let hinted = self.hints.iter().filter(|(_, hints)| hints.binary_search(&hint).is_ok());
         let bundled: Entries =
             hinted.flat_map(|(number, _)| unpack(&self.bundles[number].1)).collect();
-        let mut entries = bundled.iter().chain(self.loose.values().flatten());
-        let found = entries.find(|entry| entry.starts_with(name) && name_in(entry) == name)?;
-        Some(match found.contains(SEPARATOR) {
-            true if *found == entry(name, hash) => EarlierBytes::Same,
-            true => EarlierBytes::Other,
-            false => EarlierBytes::Unknown,
-        })
+        let entries = bundled.iter().chain(self.loose.values().flatten());
+        entries.filter(|entry| entry.starts_with(name) && name_in(entry) == name).cloned().collect()
     }
 
     /// Oldest first.
@@ -143,11 +169,15 @@ mod tests {
     fn the_latest_names_survive_a_restart_in_a_few_bytes_each() {
         let name = |k: usize| format!("raw/rover-7/sol-{}/{}/{}", k / 2_000, k / 10 % 200, k % 10);
         let hash = |k: usize| Hash::of(&k.to_le_bytes());
+        let start = StartId { node: NodeId(700), nonce: [0, 201, 3, 44, 5, 66] };
+        let pack = |k: usize| PackId { start, seq: k as u32 / 8 };
         let (mut departed, mut writes) = (Departed::default(), Vec::new());
         for first in (0..60_000).step_by(8) {
             assert_eq!(departed.may_have_forgotten("raw/"), first >= KEPT_NAMES + BUNDLE_NAMES);
-            departed
-                .add((first..first + 8).map(|k| entry(&name(k), hash(k))).collect(), &mut writes);
+            departed.add(
+                (first..first + 8).map(|k| entry(&name(k), hash(k), pack(k))).collect(),
+                &mut writes,
+            );
         }
         let mut disk = BTreeMap::new();
         for write in writes {
@@ -172,7 +202,10 @@ mod tests {
         let uses = [(20_000, 20_000), (20_000, 1), (19_999, 19_999)];
         let uses = uses.map(|(k, bytes)| restarted.had(&name(k), hash(bytes)));
         assert_eq!(uses, [Some(EarlierBytes::Same), Some(EarlierBytes::Other), None]);
-        restarted.load(u32::MAX, vec!["of-1.2".into()]);
+        assert_eq!(restarted.packs_of(&name(20_000)), [(digits(hash(20_000)), pack(20_000))]);
+        let of_1_4 = format!("of-1.4\0{}", digits(hash(0)));
+        restarted.load(u32::MAX, vec!["of-1.2".into(), of_1_4.into()]);
+        assert_eq!(restarted.had("of-1.4", hash(0)), Some(EarlierBytes::Same));
         assert_eq!(restarted.had("of-1.2", hash(0)), Some(EarlierBytes::Unknown));
         assert!(!restarted.may_have_forgotten("raw/rover-7/sol-29/"));
     }

@@ -174,7 +174,8 @@ impl NamesMut<'_> {
     }
 
     pub fn note_departure(&mut self, pack: &Manifest) {
-        let names: Vec<_> = pack.raw().map(|item| entry(&item.name, item.blob.hash)).collect();
+        let names: Vec<_> =
+            pack.raw().map(|item| entry(&item.name, item.blob.hash, pack.id)).collect();
         if pack.id.start.node == self.cx.me && !names.is_empty() {
             self.names.seals.departed.add(names, &mut self.cx.step.writes);
         }

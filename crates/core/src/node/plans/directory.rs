@@ -106,9 +106,9 @@ impl Directory {
         namesakes.map(|&(_, id)| id)
     }
 
-    /// Whether the definition of every plan that this node has heard of is here.
-    pub fn is_complete(&self) -> bool {
-        self.undefined.is_empty()
+    /// The plans that this node has heard of, and whose definitions are not here.
+    pub fn undefined(&self) -> impl Iterator<Item = PlanId> {
+        self.undefined.iter().copied()
     }
 
     /// Every plan that makes the name is among these.

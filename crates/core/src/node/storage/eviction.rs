@@ -5,7 +5,7 @@ use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId};
 use crate::io::{Effect, Notice};
-use crate::ledger::copies::Arrived;
+use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::StorageMut;
 use crate::node::inspect::Chances;
@@ -342,14 +342,11 @@ impl StorageMut<'_> {
         if self.storage.shelf.stowed.inventory.packs.is_empty() || !short(self) {
             return;
         }
-        let spare = |pack| {
-            let cell = self.cx.ledger.pack(pack)?;
-            self.cx.suspects.acknowledgments(cell, self.cx.me)?;
-            // A pack's number is the best sign of its age that is at hand.
-            Some((cell.arrival(self.cx.me).is_some(), pack.seq, pack))
+        // A pack's number is the best sign of its age that is at hand.
+        let rank = |(pack, cell): (PackId, &PackCell)| {
+            (cell.arrival(self.cx.me).is_some(), pack.seq, pack)
         };
-        let mut packs: Vec<_> =
-            self.storage.shelf.stowed.inventory.packs.iter().filter_map(spare).collect();
+        let mut packs: Vec<_> = self.storage.stowed_spares(self.cx).map(rank).collect();
         packs.sort_unstable();
         // Some more, so that the next search is not soon.
         let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };

@@ -19,6 +19,7 @@ mod shortage;
 mod stowed;
 mod stowing;
 mod upkeep;
+mod waits;
 
 use std::collections::BTreeMap;
 

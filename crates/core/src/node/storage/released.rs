@@ -18,6 +18,7 @@ const ADDED_SHARE: usize = 3;
 #[derive(Debug, Default)]
 pub struct Released {
     by_prefix: FxHashMap<String, SmallVec<[Entry; 1]>>,
+    prefixes: BTreeSet<String>,
     prefix_lengths: BTreeSet<usize>,
     by_name: FxHashMap<NameKey, SmallVec<[Entry; 1]>>,
     /// The releases with a whole horizon.
@@ -89,6 +90,7 @@ impl Released {
             whole.map(|own| Entry { base: own.base.map(|id| bases[&id].clone()), own }).collect();
         for entry in &entries {
             for prefix in &entry.release().prefixes {
+                self.prefixes.insert(prefix.clone());
                 self.prefix_lengths.insert(prefix.len());
                 self.by_prefix.entry(prefix.clone()).or_default().push(entry.clone());
             }
@@ -112,8 +114,8 @@ impl Released {
         Shard::ExactRelease(Shared::new(exact))
     }
 
-    pub fn prefixes(&self) -> impl Iterator<Item = &String> {
-        self.by_prefix.keys()
+    pub fn prefixes(&self) -> &BTreeSet<String> {
+        &self.prefixes
     }
 
     /// Whether a release matches the name, whichever packs it covers.

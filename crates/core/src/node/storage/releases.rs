@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PackId};
+use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::Refusal;
 use crate::ledger::ShardKey;
 use crate::ledger::copies::PackCell;
@@ -54,8 +54,8 @@ pub struct Releases {
 impl Releases {
     /// Warns of a plan that reads under a released prefix.
     pub fn warning(&self, plan: &Plan) -> Option<String> {
-        let read = self.known.prefixes().filter(|prefix| plan.input_under(prefix).is_some());
-        read.min().map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
+        let read = plan.folder_read(self.known.prefixes());
+        read.map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
     }
 
     /// Whether this copy of the name is known to be due for deletion.
@@ -249,10 +249,10 @@ impl StorageMut<'_> {
         if !cell.released || self.work.slots().reads(pack) {
             return;
         }
-        if manifest.items.iter().any(|item| self.is_last_of_pin(item)) {
-            // The marking node had not heard of the pin. A released pack is never sent or kept
-            // again, so the bytes go on as a new one, which no release covers.
-            if self.cx.caught_up() {
+        if manifest.items.iter().any(|item| self.is_wanted_after_all(item)) {
+            // Either the marking node had not heard of the need, or this one has yet to hear of its
+            // end. A released pack is never sent or kept again, so the bytes go on as a new one.
+            if self.cx.sync.is_level() {
                 self.forget_pack(pack);
                 self.reissue(Manifest::clone(&manifest));
             }
@@ -261,14 +261,15 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Whether the item is pinned on any node, and its copies here are all in marked packs.
-    fn is_last_of_pin(&self, item: &Item) -> bool {
+    /// Whether a pin or a task needs the item, and its copies here are all in marked packs.
+    fn is_wanted_after_all(&self, item: &Item) -> bool {
         let (name, shelf) = (NameKey::of(&item.name), &self.storage.shelf);
         let is_marked = |place| {
             self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
         };
         let mut nodes = self.cx.fleet.ids();
-        nodes.any(|node| self.cx.ledger.is_pinned(node, name) && !self.cx.is_retired(node))
+        (nodes.any(|node| self.cx.ledger.is_pinned(node, name) && !self.cx.is_retired(node))
+            || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
             && shelf.usable(name).all(is_marked)
     }
 
@@ -288,7 +289,11 @@ impl StorageMut<'_> {
     /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
     /// yet, or an old disk, could hide a need for a pack.
     fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
-        if !self.cx.caught_up() || !self.plans.is_complete() {
+        // A definition that was lost with its homes will never come.
+        let may_come = |plan| {
+            self.plans.homes_of(self.cx, plan).iter().any(|&it| !self.cx.suspects.is_gone(it))
+        };
+        if !self.cx.caught_up() || self.plans.undefined().any(may_come) {
             return None;
         }
         let nodes = self.cx.fleet.ids().filter(|&node| !self.cx.is_retired(node));
@@ -307,7 +312,9 @@ impl StorageMut<'_> {
                     .task(made.task)
                     .is_some_and(|cell| cell.is_over() || cell.cancelled())
             });
-            judged && !pinned.contains(&NameKey::of(&item.name)) && !self.is_open_input(&item.name)
+            judged
+                && !pinned.contains(&NameKey::of(&item.name))
+                && !self.is_open_input(&item.name, |_| true)
         };
         cell.saved()
             && !(on_rover && has_raw(pack))
@@ -315,18 +322,18 @@ impl StorageMut<'_> {
             && pack.items.iter().all(unwanted)
     }
 
-    /// The marking node may not have known of a use that this one has for the pack.
+    /// Promise 2 holds for released data too.
     fn may_delete_released(&self, pack: &Manifest, cell: &PackCell) -> bool {
         let bound = self.cx.spec().role == Role::Rover && has_raw(pack);
-        let in_use = |item: &Item| self.work.is_input_of_duty(self.plans, &item.name);
-        (!bound || cell.acknowledgments(self.cx.me, |_| false).is_some())
-            && !pack.items.iter().any(in_use)
+        !bound || cell.acknowledgments(self.cx.me, |_| false).is_some()
     }
 
-    /// Whether a task that may yet run reads this name. A cancelled one holds nothing back.
-    fn is_open_input(&self, name: &str) -> bool {
+    /// Whether a task that may yet run, of a plan that `counts`, reads this name. A cancelled one
+    /// holds nothing back.
+    fn is_open_input(&self, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
         self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
-            !self.cx.ledger.all_tasks(plan, tasks, |cell| cell.is_over() || cell.cancelled())
+            counts(plan)
+                && !self.cx.ledger.all_tasks(plan, tasks, |cell| cell.is_over() || cell.cancelled())
         }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
     }
 }

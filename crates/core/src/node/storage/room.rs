@@ -7,6 +7,7 @@ use super::shortage::{Shortage, Shortages};
 use crate::fleet::Role;
 use crate::ids::{PackId, PlanId};
 use crate::ledger::BatchId;
+use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 
@@ -134,6 +135,33 @@ impl Storage {
         };
         // Arriving cache soon gives its room back, so it borrows up to half of what is kept free.
         free.saturating_sub(kept_free + caching.saturating_sub(kept_free / 2))
+    }
+
+    /// The stowed packs that may be deleted. No room counts them until they are woken.
+    pub(super) fn stowed_spares<'a>(
+        &self,
+        cx: &'a Context,
+    ) -> impl Iterator<Item = (PackId, &'a PackCell)> {
+        let packs = self.shelf.stowed.inventory.packs.iter();
+        let cells = packs.filter_map(|pack| Some((pack, &**cx.ledger.pack(pack)?)));
+        cells.filter(|(_, cell)| cx.suspects.acknowledgments(cell, cx.me).is_some())
+    }
+
+    /// Room for raw data, which is under `wanted` only if that cannot be had. Stowed packs are read
+    /// only as far as it takes to tell.
+    pub fn room_for_raw(&self, cx: &Context, wanted: u64) -> u64 {
+        let (mut room, mut spares) =
+            (self.room_for(cx, Tenant::Instrument), self.stowed_spares(cx));
+        let most = room.saturating_add(self.shelf.stowed.bytes());
+        if wanted > most {
+            return if spares.next().is_some() { most } else { room };
+        }
+        while room < wanted
+            && let Some((pack, _)) = spares.next()
+        {
+            room += self.shelf.stowed.load(pack).map_or(0, |stored| stored.usage.bytes);
+        }
+        room
     }
 
     /// Why results or inputs that this node waits for are not coming, if its disk is the reason.

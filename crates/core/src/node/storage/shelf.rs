@@ -47,6 +47,8 @@ pub struct Stored {
     /// As [`Manifest::plans`], which is asked for far more often than the items are read.
     pub plans: PlanIds,
     pub usage: Usage,
+    /// How long it had been here when this start began.
+    pub waited_before: Millis,
     /// It is still being filled, and no peer knows of it.
     pub open: bool,
     pub saved: bool,
@@ -81,6 +83,7 @@ impl Stored {
             plans: manifest.plans(),
             manifest,
             usage,
+            waited_before: 0,
             open,
             saved: false,
             token: None,
@@ -90,6 +93,11 @@ impl Stored {
             announced: None,
             stuck_result: false,
         }
+    }
+
+    /// How long it has been here, over all starts.
+    pub fn waited(&self, now: Millis) -> Millis {
+        (now - self.usage.arrived).saturating_add(self.waited_before)
     }
 }
 

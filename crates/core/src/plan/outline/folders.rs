@@ -19,6 +19,15 @@ impl Plan {
         }
     }
 
+    /// One of the folders that holds an input.
+    pub fn folder_read<'a>(&'a self, folders: &'a Folders) -> Option<&'a str> {
+        if let Some(table) = self.table.as_ref().filter(|_| !folders.is_empty()) {
+            return table.all_inputs().find_map(|input| outermost(input, folders));
+        }
+        let mut inputs = self.templates.iter().flat_map(|block| &block.inputs);
+        inputs.find_map(|(_, it)| around(it, folders).find(|dir| it.first_under(dir).is_some()))
+    }
+
     pub fn outputs_in(&self, folders: &Folders) -> BTreeSet<String> {
         match &self.table {
             Some(table) => texts_in(table.all_names(), folders),
@@ -29,6 +38,15 @@ impl Plan {
 
 fn outermost<'t>(text: &'t str, folders: &Folders) -> Option<&'t str> {
     text.match_indices('/').map(|(at, _)| &text[..=at]).find(|&it| folders.contains(it))
+}
+
+/// The folders in which the template may have names.
+fn around<'a>(template: &'a Template, folders: &'a Folders) -> impl Iterator<Item = &'a str> {
+    let head = template.head.as_str();
+    let above = outermost(head, folders);
+    let after = folders.range::<str, _>((Bound::Excluded(head), Bound::Unbounded));
+    let is_below = move |folder: &&str| above.is_none() && folder.starts_with(head);
+    above.into_iter().chain(after.map(String::as_str).take_while(is_below))
 }
 
 fn texts_in<'t>(texts: impl Iterator<Item = &'t str>, folders: &Folders) -> BTreeSet<String> {
@@ -42,12 +60,7 @@ fn names_in<'t>(
 ) -> BTreeSet<String> {
     let mut names = BTreeSet::new();
     for template in templates.take_while(|_| !folders.is_empty()) {
-        let head = template.head.as_str();
-        let above = outermost(head, folders);
-        let after = folders.range::<str, _>((Bound::Excluded(head), Bound::Unbounded));
-        let below =
-            after.map(String::as_str).take_while(|it| above.is_none() && it.starts_with(head));
-        for folder in above.into_iter().chain(below) {
+        for folder in around(template, folders) {
             let _ = template.starting_with(folder, &mut |name| {
                 names.insert(name.to_owned());
                 ControlFlow::<()>::Continue(())

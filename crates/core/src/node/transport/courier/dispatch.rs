@@ -193,7 +193,7 @@ impl TransportMut<'_> {
             pack,
             label,
             items: stored.manifest.items.len(),
-            waited: self.cx.now - stored.usage.arrived,
+            waited: stored.waited(self.cx.now),
             bytes,
             cell,
             sound: self.cx.suspects.is_sound(cell),
@@ -224,7 +224,7 @@ impl TransportMut<'_> {
         // A keeper that was lost before its receipt came left no token here, so time counts too.
         let patience = if drains { fleet.silence / ONE_COPY_SHARE } else { fleet.silence };
         let is_in_danger = !self.cx.suspects.is_sound(cell)
-            && (cell.was_saved() || self.cx.now - stored.usage.arrived > patience);
+            && (cell.was_saved() || stored.waited(self.cx.now) > patience);
         is_in_danger
             || drains
                 && cell.kept_by(self.cx.me)

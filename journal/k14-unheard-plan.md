@@ -1,0 +1,14 @@
+# A release deletes the inputs of a plan that the keepers have not heard of (K14)
+
+It was a stated limit of the manual. It is fixed where any copy is left, and open where none is.
+
+**Cause.** A keeper can spare only what it knows to be needed. A copy that survived elsewhere, as in a rover's cache, was of no use either: a released pack is never sent, and its holder deleted it unless it held the task itself.
+
+**Fix.** The rule for [pins](pinned-last-copy-evicted.md) now covers tasks. A holder that is level with its peers, and knows of an open task that reads an item of a marked pack, makes a new pack of it.
+
+**What is left.** If every holder deletes before any hears of the plan, the bytes are gone. To rule that out, a keeper would have to hear from every node after the release, since any could have taken a plan. One absent
+rover would then stop all deletion, against promise 4, and landers would fill up and refuse raw data. Nor could it help a plan that is submitted just afterwards. The tasks wait, since the data can be put again, and `why` says that it was released.
+
+**Cost.** The new pack stays until it is released again.
+
+**Tests.** `keeping::a_plan_that_the_keepers_hear_of_too_late_gets_any_copy_that_is_left`, and what is left in `keeping::known_issues`.
