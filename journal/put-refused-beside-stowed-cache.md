@@ -1,6 +1,6 @@
 # A put was refused beside stowed cache
 
-Found by a tester, a model that attacked custody. It may be the put "refused beside a spare copy" of K27.
+Found by a tester, a model that attacked custody.
 
 **How it showed.** A lander of 100 MB with 80 MB of stowed cache refused a put of 30 MB.
 

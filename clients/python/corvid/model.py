@@ -204,6 +204,7 @@ class Pack(TypedDict):
     state: State
     released: bool
     tokens: list[CopyToken]
+    keepers: list[Peer]
 
 
 class Dataset(TypedDict):

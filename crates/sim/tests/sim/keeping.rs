@@ -280,7 +280,7 @@ fn data_that_is_put_on_a_lander_crosses_rovers_to_the_other() -> Outcome {
 
 /// A cut-off rover is given a plan that reads `raw/0`, which the landers have released and deleted.
 fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>> {
-    let plan = "name = 'late'\n[[tasks]]\nname = 'out/0'\nkind = 'work'\ninputs = ['raw/0']\n\
+    let plan = "name = 'late'\n[[tasks]]\nname = 'out/0'\nkind = 'work'\ninputs = ['raw/0', 'last']\n\
         runtime = '10s'\noutput_size = '1 kB'\ndeadline = '9h'\nnear = 'rover-1'";
     let mut world = (Script::new().rovers(2, "1 GB").landers(2).file("late.toml", plan))
         .with("[[submit]]\nat = '40m'\nnode = 'rover-1'\nplan = 'late.toml'")
@@ -302,6 +302,9 @@ fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>
     world.connect(home, first, FAST);
     world.run_for(MINUTE)?;
     world.connect_all(&nodes, FAST);
+    // Or the task could run before the copy is deleted.
+    world.run_for(HOUR)?;
+    world.put_now(home, "last", MB)?;
     world.run_for(9 * HOUR)?;
     Ok(world.audit().is_final("out/0"))
 }
