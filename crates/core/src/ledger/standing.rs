@@ -1,8 +1,10 @@
 //! Orders for the repeats of a standing plan, also for those that have yet to be made.
 
 use std::collections::BTreeSet;
+use std::mem::discriminant;
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::runs::Lattice;
@@ -58,6 +60,17 @@ impl StandingOrder {
 impl StandingOrders {
     pub fn of(&self, number: u32) -> impl DoubleEndedIterator<Item = &StandingOrder> {
         self.0.iter().filter(move |order| (order.repeats.0..=order.repeats.1).contains(&number))
+    }
+
+    /// The revision of the last order that says otherwise, or the same, of any of the same tasks.
+    pub fn last_against(&self, order: &StandingOrder) -> Option<u32> {
+        let tasks: RangeSet<u32> = order.ranges().filter(|tasks| !tasks.is_empty()).collect();
+        let meets = |other: &&StandingOrder| {
+            discriminant(&other.setting) == discriminant(&order.setting)
+                && other.repeats.0.max(order.repeats.0) <= other.repeats.1.min(order.repeats.1)
+                && other.ranges().any(|theirs| tasks.overlaps(&theirs))
+        };
+        self.0.iter().rfind(meets).map(|other| other.revision)
     }
 
     pub fn range_count(&self) -> usize {

@@ -48,6 +48,7 @@ impl Node {
                 }
             }
         }
+        self.cx.recall_time();
         self.refile_parts(old_parts);
         old_pins.into_iter().for_each(|(node, pins)| self.refile_pins(node, &pins));
         for manifest in packs {

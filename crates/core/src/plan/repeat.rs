@@ -67,6 +67,7 @@ impl Repeat {
                 (_, Some((first, last))) => (number(first)?, number(last)?),
             },
         };
+        let first = first.max(self.first);
         (self.has(first) && first <= last).then_some(first..=last)
     }
 

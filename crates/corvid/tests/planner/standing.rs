@@ -75,3 +75,33 @@ fn a_rover_that_was_cut_off_before_a_repeat_began_runs_it() {
     basin.put("r4", "raw/1", "frame 1");
     basin.until("r4", "get copy/1 --timeout 0s", |ran| ran.out == "frame 1");
 }
+
+#[test]
+fn an_order_goes_to_the_standing_plan_that_is_going_or_is_refused() {
+    let basin = Basin::of(2);
+    let submit = |first: u32, start: &str| {
+        let repeat = format!("every = '1 sol', first = {first}, start = '{start}'");
+        basin.write("survey.toml", plan(&repeat, &format!("copy-{first}/{{sol}}"), "1h"));
+        let id = basin.run("r1", "submit survey.toml --json").exits(0).json()["plan"].clone();
+        id.as_str().unwrap().to_owned()
+    };
+    let state = |id: &str| {
+        basin.run("r1", &format!("tasks {id} --json")).json()["answer"][0]["state"].clone()
+    };
+    let old = submit(12, "06:00");
+    basin.run("r1", "cancel survey").exits(0);
+    let new = submit(20, "05:00");
+    basin.run("r1", "cancel survey-15..").exits(0);
+    assert_eq!(state(&new), "cancelled");
+    basin.run("r1", "retry survey").exits(2).says(&format!("{old}..")).says(&format!("{new}.."));
+    basin.run("r1", &format!("retry {new}..")).exits(0);
+    assert_eq!([state(&old), state(&new)], ["cancelled", "waiting"]);
+
+    basin.write(
+        "once.toml",
+        plan("", "once", "1h").replace("repeat = {  }", "").replace("{sol}", "0"),
+    );
+    basin.run("r1", "submit once.toml").exits(0);
+    basin.run("r1", "cancel survey").exits(2).says(&format!("{new}.."));
+    assert_eq!(state(&new), "waiting");
+}

@@ -7,7 +7,7 @@ use corvid_core::io::Command;
 
 use super::extract::Query;
 use super::refusal::Result;
-use super::{Api, view};
+use super::{Api, repeats, view};
 
 /// Make this node a plan's leading home
 ///
@@ -21,7 +21,7 @@ pub async fn take_over(
 ) -> Result<Json<TakenOver>> {
     let found = api
         .view(true, move |node| {
-            let first_named = view::find_repeats(node, &plan).and_then(|repeats| {
+            let first_named = repeats::find(node, &plan)?.and_then(|repeats| {
                 let (current, definition) = repeats.current;
                 let is_whole = definition.def().repeat().is_some_and(|it| it.name == plan);
                 repeats.made.first().copied().or(is_whole.then_some(current))

@@ -19,7 +19,7 @@ use corvid_core::policy::Limit;
 use super::extract::{Posted, Query};
 use super::refusal::{Refused, Result, invalid, refuse};
 use super::view::{self, Answer, Peers};
-use super::{Api, orders};
+use super::{Api, orders, repeats};
 
 const BLOCKS_LISTED: usize = 100;
 const NODES_LISTED: usize = 5;
@@ -54,7 +54,7 @@ pub async fn preview_orders(
     }
     let orders = actions.into_iter().map(orders::check).collect::<Result<Vec<_>>>()?;
     let take = move |node: &Inspector| {
-        let Some(repeats) = view::find_repeats(node, &plan) else {
+        let Some(repeats) = repeats::find(node, &plan)? else {
             return view::defined_plan(node, &plan);
         };
         let unmade =

@@ -1,11 +1,38 @@
 //! Orders for several repeats of a standing plan, or for one that has yet to be made.
 
-use corvid_api::{Ordered, Selection};
+use corvid_api::{Ordered, Selection, words};
 use corvid_core::io::{Command, Order};
-use corvid_core::node::inspect::Inspector;
+use corvid_core::node::inspect::{Inspector, NamedRepeats};
 
 use super::refusal::{Result, invalid};
-use super::{Api, orders, view};
+use super::{Api, orders};
+
+/// The repeats of a standing plan that a key stands for, unless it names one plan. A standing plan
+/// that has been stopped gives way to one that is going, and any other doubt is refused.
+pub fn find(node: &Inspector, key: &str) -> Result<Option<NamedRepeats>> {
+    let mut standing = node.named_repeats(key);
+    if standing.iter().any(|it| it.is_going) {
+        standing.retain(|it| it.is_going);
+    }
+    let plans = node.plans_named(key);
+    let is_made = |it: &NamedRepeats| plans.iter().any(|plan| it.made.contains(plan));
+    match &standing[..] {
+        [] => Ok(None),
+        [_] if plans.is_empty() => Ok(standing.pop()),
+        all if all.iter().all(is_made) || all.iter().any(|it| !it.is_going && is_made(it)) => {
+            Ok(None)
+        }
+        all => {
+            let onwards =
+                all.iter().map(|it| format!("{}..", it.made.first().unwrap_or(&it.current.0)));
+            let ids = words::list(plans.iter().map(|plan| plan.to_string()).chain(onwards));
+            Err(invalid(format!(
+                "{key:?} can mean each of {ids}; give one of those, where an id with `..` means \
+                 that repeat and all later ones"
+            )))
+        }
+    }
+}
 
 impl Api {
     /// Gives `None`, and does nothing, unless `name` stands for such repeats. The selection names
@@ -18,7 +45,7 @@ impl Api {
     ) -> Result<Option<Ordered>> {
         let (key, selection, fleet) =
             (name.to_owned(), selection.clone(), self.handle.fleet().clone());
-        let take = move |node: &Inspector| Ok(view::find_repeats(node, &key));
+        let take = move |node: &Inspector| find(node, &key);
         let chosen = self.study(true, take, move |repeats, _| {
             let Some(repeats) = repeats else { return Ok(None) };
             let (id, current) = repeats.current;

@@ -6,7 +6,6 @@ use axum::Json;
 use corvid_api::{self as model, AsOf, Code, Peer, State, TaskState, View};
 use corvid_core::ids::PlanId;
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::ledger::Header;
 use corvid_core::ledger::copies::CopyToken;
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::ledger::task::{Marks, Token, Withdrawal};
@@ -52,12 +51,6 @@ pub fn defined_plan(node: &Inspector, key: &str) -> Result<(PlanState, Arc<Plan>
     Ok((state, definition))
 }
 
-/// The repeats of a standing plan that a key stands for, unless it is the id or name of one plan.
-pub fn find_repeats(node: &Inspector, key: &str) -> Option<NamedRepeats> {
-    let is_it = |(id, header): &(PlanId, &Header)| header.name == key || id.to_string() == key;
-    node.named_repeats(key).filter(|_| !node.headers().iter().any(is_it))
-}
-
 /// The plan with this id, or else the one plan with this name.
 pub fn find_plan(node: &Inspector, key: &str) -> Result<PlanState> {
     let state = |id| node.plan_state(id).inspect(|_| node.ask_about(id));
@@ -68,7 +61,9 @@ pub fn find_plan(node: &Inspector, key: &str) -> Result<PlanState> {
     match plans[..] {
         [id] => Ok(state(id).expect("it has a header")),
         [] if !node.caught_up() => Err(catching_up()),
-        [] if let Some(NamedRepeats { current: (_, current), .. }) = node.named_repeats(key) => {
+        [] if let Some(NamedRepeats { current: (_, current), .. }) =
+            node.named_repeats(key).pop() =>
+        {
             let example = &current.def().name;
             let advice = format!("name one repeat that has been made, such as {example}");
             Err(refuse(Code::Unknown, format!("{key:?} is of a standing plan; {advice}")))

@@ -1,5 +1,7 @@
 //! Plans that repeat, and whose tokens are out before their frames are taken.
 
+mod timing;
+
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order};

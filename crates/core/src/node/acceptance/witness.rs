@@ -17,7 +17,9 @@ impl AcceptanceMut<'_> {
         else {
             return;
         };
-        let voter = terms.seat_of(self.cx.start).map(|term| Voter { node: self.cx.me, term });
+        // A repeat that has not begun can have been run only by a wrong clock.
+        let seat = terms.seat_of(self.cx.start).filter(|_| !self.plans.standing().is_pending(plan));
+        let voter = seat.map(|term| Voter { node: self.cx.me, term });
         if voter.is_none() && !known.header.homes.contains(&self.cx.me) {
             return;
         }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use self::pace::Pace;
 pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
 pub use self::suspects::Suspects;
+pub use self::wall::ALONE;
 use self::wall::WallClock;
 use super::signals::Signal;
 use crate::absence::Absences;
@@ -22,7 +23,7 @@ use crate::ledger::Ledger;
 use crate::ledger::clocks::Clocks;
 use crate::policy::{Habits, Policy};
 use crate::sync::{Sync, is_scoped};
-use crate::time::Millis;
+use crate::time::{MINUTE, Millis};
 use crate::wire::Message;
 
 pub struct Context {
@@ -78,6 +79,17 @@ impl Context {
 
     pub fn mission_time(&self) -> Millis {
         self.wall.mission_time(self.now)
+    }
+
+    pub fn sure_time(&self) -> Millis {
+        self.wall.sure_time(self.now)
+    }
+
+    /// Call once the ledger is loaded, and before this start has published a profile.
+    pub fn recall_time(&mut self) {
+        if let Some(profile) = self.ledger.profile(self.me) {
+            self.wall.recall(Millis::from(profile.value.written_min) * MINUTE);
+        }
     }
 
     pub fn has_recovered(&self) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::Inspector;
 use crate::ids::PlanId;
+use crate::node::plans::Chain;
 use crate::plan::Plan;
 
 /// The repeats that a name stands for. They may not have been made yet.
@@ -14,6 +15,8 @@ pub struct NamedRepeats {
     pub current: (PlanId, Arc<Plan>),
     /// Those of the named repeats that have been made.
     pub made: Vec<PlanId>,
+    /// The standing plan has neither ended nor been stopped.
+    pub is_going: bool,
 }
 
 impl Inspector<'_> {
@@ -25,14 +28,20 @@ impl Inspector<'_> {
         readers.map(|repeat| repeat.name.clone()).collect()
     }
 
-    /// Of two standing plans with one name, the later is meant.
-    pub fn named_repeats(&self, name: &str) -> Option<NamedRepeats> {
+    /// What a name stands for in each standing plan that it fits. The id of a repeat and `..` mean
+    /// that repeat and all later ones.
+    pub fn named_repeats(&self, name: &str) -> Vec<NamedRepeats> {
+        let by_id = name.strip_suffix("..").and_then(PlanId::parse);
         let now = self.node.cx.mission_time();
-        self.node.plans.standing().chains().into_iter().find_map(|chain| {
-            let numbers = chain.latest.1.numbers_named(name, chain.number_at(now))?;
+        let named = |chain: &Chain| {
+            let from_id = || chain.plans(0..=u32::MAX).find(|&(_, plan)| Some(plan) == by_id);
+            let numbers = chain.latest.1.numbers_named(name, chain.number_at(now));
+            let numbers = numbers.or_else(|| Some(from_id()?.0..=u32::MAX))?;
             let made = chain.plans(numbers.clone()).map(|(_, plan)| plan).collect();
-            let current = chain.current(now);
-            Some(NamedRepeats { numbers, current: (current, self.plan(current)?.clone()), made })
-        })
+            let (current, is_going) = (chain.current(now), chain.is_going(&self.node.cx));
+            let current = (current, self.plan(current)?.clone());
+            Some(NamedRepeats { numbers, current, made, is_going })
+        };
+        self.node.plans.standing().chains().filter_map(named).collect()
     }
 }

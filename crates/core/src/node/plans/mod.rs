@@ -24,6 +24,7 @@ pub use self::known::{Inputs, Known};
 pub use self::lateness::due;
 pub use self::minting::LOT_TASKS;
 pub use self::orders::{check_priority, fact_of};
+pub use self::standing::Chain;
 use self::standing::Standing;
 
 #[derive(Default)]

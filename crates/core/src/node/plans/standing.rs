@@ -16,7 +16,7 @@ use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::access::PlansMut;
-use crate::node::context::Context;
+use crate::node::context::{ALONE, Context};
 use crate::node::signals::Signal;
 use crate::node::submit::plan_id;
 use crate::plan::{NextRepeat, Plan, Repeat, StandingId};
@@ -25,10 +25,10 @@ use crate::time::{MINUTE, Millis, SECOND};
 /// Repeats are made as far ahead as the fleet's `silence`, which outlasts any usual cut, but no more
 /// than this many.
 const MOST_AHEAD: u64 = 48;
+/// Another home makes a repeat once only one part in this many of that time is left.
+const STAND_IN_SHARE: u64 = 4;
 /// A standing plan is looked at this often, in case its lead has moved.
 const REVIEW_GAP: Millis = 10 * MINUTE;
-/// A start that meets nobody waits this long before it trusts its disk to show the latest repeat.
-const ALONE: Millis = 30 * MINUTE;
 /// The most ranges of tasks in all the orders for one standing plan, which travel as one message.
 const MOST_RANGES: usize = 10_000;
 
@@ -79,18 +79,42 @@ impl Chain {
         (i128::from(number) + since).min(last.unwrap_or(u32::MAX).into()).max(first.into()) as u32
     }
 
-    /// The number of the next repeat to make, from this one on. It lies below the latest if a planner
-    /// has called one off, and has asked for it again before its time was over.
+    /// Below this, only the repeats are made that a planner asked for again before their time was over.
+    fn first_open(&self, now: Millis) -> u32 {
+        self.number_at(now).min(self.latest.1.number)
+    }
+
+    /// The number of the next repeat to make, from this one on.
     pub fn next_to_make(&self, cx: &Context, from: u32) -> Option<u32> {
         let (plan, repeat) = &self.latest;
         let orders = cx.ledger.standing_orders(repeat.standing);
         let tasks = cx.ledger.header(*plan)?.tasks;
-        let mut number = self.number_at(cx.mission_time()).min(repeat.number).max(from);
-        loop {
-            number = orders.next_wanted(number, tasks).filter(|&number| repeat.has(number))?;
+        let first_unmade = |mut number: u32, last: u32| loop {
+            let is_meant = |&number: &u32| number <= last && repeat.has(number);
+            number = orders.next_wanted(number, tasks).filter(is_meant)?;
             let Some(numbers) = self.dealt_with.get(&number) else { return Some(number) };
             number = numbers.end().checked_add(1)?;
-        }
+        };
+        let open = self.first_open(cx.mission_time());
+        let retries = orders.0.iter().filter(|it| it.setting == Setting::Cancelled(false));
+        let asked_in_time = retries.filter_map(|StandingOrder { revision, repeats, .. }| {
+            let first = self.number_at(Millis::from(*revision) * SECOND).max(repeats.0).max(from);
+            let numbers = first..=repeats.1.min(open.checked_sub(1)?);
+            let gap = (!numbers.is_empty()).then(|| self.dealt_with.gaps(&numbers).next())??;
+            first_unmade(*gap.start(), *numbers.end())
+        });
+        asked_in_time.min().or_else(|| first_unmade(open.max(from), u32::MAX))
+    }
+
+    /// Whether a repeat that is under way or to come is not called off.
+    pub fn is_going(&self, cx: &Context) -> bool {
+        let ((plan, repeat), now) = (&self.latest, cx.mission_time());
+        let tasks = cx.ledger.header(*plan).map_or(0, |header| header.tasks);
+        let next =
+            cx.ledger.standing_orders(repeat.standing).next_wanted(self.number_at(now), tasks);
+        next.is_some_and(|it| {
+            repeat.has(it) && now < self.beginning_of(it).saturating_add(repeat.period)
+        })
     }
 
     /// The repeat that is under way, or the last before it that was made.
@@ -109,11 +133,8 @@ impl Standing {
         self.chains.get(&standing)
     }
 
-    /// The one that began last comes first.
-    pub fn chains(&self) -> Vec<&Chain> {
-        let mut chains = Vec::from_iter(self.chains.values());
-        chains.sort_by_key(|chain| std::cmp::Reverse(chain.beginning_of(chain.latest.1.first)));
-        chains
+    pub fn chains(&self) -> impl Iterator<Item = &Chain> {
+        self.chains.values()
     }
 
     pub fn review_soon(&mut self) {
@@ -165,7 +186,7 @@ impl PlansMut<'_> {
         let Some(known) = self.plans.directory.get(&plan) else { return };
         let Some(repeat) = known.plan.def().repeat() else { return };
         let (standing, number) = (repeat.standing, repeat.number);
-        self.plans.standing.add(plan, repeat, known.header.submitted, self.cx.mission_time());
+        self.plans.standing.add(plan, repeat, known.header.submitted, self.cx.sure_time());
         self.cx.notice(Notice::Repeat { plan, standing, number });
         self.follow_orders(standing, number..=number);
     }
@@ -183,10 +204,10 @@ impl PlansMut<'_> {
                 next = next.min(self.make_repeats(standing).unwrap_or(Millis::MAX));
             }
         }
-        let now = self.cx.mission_time();
-        let begun = self.plans.standing.pending.extract_if(.., |_, begins| *begins <= now);
+        let (now, sure) = (self.cx.mission_time(), self.cx.sure_time());
+        let begun = self.plans.standing.pending.extract_if(.., |_, begins| *begins <= sure);
         for (plan, _) in Vec::from_iter(begun) {
-            self.cx.signal(Signal::DutiesStale(plan, 0..self.plans[&plan].header.tasks));
+            self.cx.signal(Signal::TasksChanged(plan, 0..self.plans[&plan].header.tasks));
         }
         let next = self.plans.standing.pending.values().copied().fold(next, Millis::min);
         self.plans.standing.next_review =
@@ -207,15 +228,27 @@ impl PlansMut<'_> {
         for _ in 0..=MOST_AHEAD {
             let chain = self.plans.standing.chain(standing)?;
             let (latest, Repeat { period, .. }) = chain.latest;
-            let known = self.plans.get(&latest).filter(|known| known.home == self.cx.me)?;
-            let number = chain.next_to_make(self.cx, 0)?;
+            let known = self.plans.get(&latest)?;
             let ahead = self.cx.fleet.silence.min(period.saturating_mul(MOST_AHEAD)).max(period);
+            // A rover goes on leading through a cut, which may outlast the repeats that it has made.
+            let stands_in = known.header.homes.contains(&self.cx.me)
+                && self.cx.absences.missed_for(known.home) > ahead / STAND_IN_SHARE;
+            let ahead = if known.home == self.cx.me {
+                ahead
+            } else {
+                stands_in.then_some(ahead / STAND_IN_SHARE)?
+            };
+            let number = chain.next_to_make(self.cx, 0)?;
             let begins = chain.beginning_of(number);
-            if begins.saturating_sub(ahead) > self.cx.mission_time() {
+            if begins.saturating_sub(ahead) > self.cx.sure_time() {
                 return Some(begins - ahead);
             }
+            // An old repeat may have been made, and its definition not be here.
+            let is_old = number < chain.first_open(self.cx.mission_time());
+            let is_new =
+                |plan: &Plan| !is_old || self.plans.named(&plan.def().name).next().is_none();
             // A plan that a planner gave these names already stands in for the repeat.
-            let plan = known.plan.repeated(number, &self.cx.fleet)?.ok();
+            let plan = known.plan.repeated(number, &self.cx.fleet)?.ok().filter(is_new);
             if let Some(plan) =
                 plan.filter(|plan| self.lookup().check_names(plan, &BTreeSet::new()).is_ok())
             {
@@ -293,13 +326,21 @@ impl PlansMut<'_> {
             return Err(Refusal::Invalid(cause));
         }
         let now = self.cx.mission_time();
-
-        let fact = StandingOrder {
-            revision: dated_revision(earlier.0.last().map(|last| last.revision), now),
+        let is_past = |chain: &Chain| {
+            *numbers.end() < chain.first_open(now) && chain.plans(numbers.clone()).next().is_none()
+        };
+        if *order == Order::Retry && self.plans.standing.chain(standing).is_some_and(is_past) {
+            return Err(invalid(
+                "no such repeat was made, and its period is over; submit its tasks as a plan",
+            ));
+        }
+        let mut fact = StandingOrder {
+            revision: 0,
             repeats: (*numbers.start(), *numbers.end()),
             tasks: tasks.iter().map(|tasks| (tasks.start, tasks.end)).collect(),
             setting,
         };
+        fact.revision = dated_revision(earlier.last_against(&fact), now);
         // This also outranks what was said of single repeats, and gives failed tasks new attempts.
         let made =
             self.plans.standing.chain(standing).map(|chain| Vec::from_iter(chain.plans(numbers)));

@@ -121,7 +121,11 @@ impl WorkMut<'_> {
     }
 
     pub fn resume_throttle(&mut self, slots: u32, until: Millis) {
-        self.work.slots.throttle = Some((slots, until.saturating_sub(self.cx.mission_time())));
+        // The wall clock may have been set back, but no more can be left than the whole length.
+        let known = self.cx.ledger.throttles(self.cx.me).into_iter().flat_map(|known| &known.0);
+        let began = known.filter(|it| it.until == until).map(|it| it.from).min().unwrap_or(0);
+        let left = until.saturating_sub(self.cx.mission_time().max(began));
+        self.work.slots.throttle = Some((slots, left));
     }
 
     /// Brings the slots and the agenda up to date, before jobs are started.
