@@ -71,15 +71,18 @@ impl Node {
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
                 self.recall_acceptance(place);
+                self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
             }
             Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
             Signal::PlanAdopted(plan) => {
+                self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);
                 self.names_mut().review_outputs(plan);
                 self.storage_mut().await_results_of(plan);
             }
             Signal::OutputFound(name) => {
+                self.plans_mut().follow_rivals(name);
                 self.names_mut().review_raw_copies(name);
                 self.acceptance_mut().file_copies(name);
             }
@@ -114,7 +117,10 @@ impl Node {
             ShardKey::StandingOrders(standing) => {
                 self.plans_mut().follow_orders(standing, 0..=u32::MAX)
             }
-            ShardKey::Tasks(batch) => self.tasks_changed(batch.plan, range.clone()),
+            ShardKey::Tasks(batch) => {
+                self.plans_mut().follow_suppliers(batch.plan);
+                self.tasks_changed(batch.plan, range.clone());
+            }
             ShardKey::Packs(series) => self.storage_mut().packs_changed(series, range.clone()),
             ShardKey::Terms(panel) => self.acceptance_mut().terms_changed(panel),
             ShardKey::Answer(panel, by) => self.acceptance_mut().answer_heard(panel, by),

@@ -7,6 +7,9 @@ use super::overlap::may_overlap;
 use super::template::{Hole, Source, Template};
 use super::{Block, Plan};
 
+/// Comparing more pairs of blocks than this would cost more than it could save.
+const MOST_PAIRS: usize = 1_000_000;
+
 /// The names that neighbouring tasks of one block read through one entry of `inputs`, or through all
 /// of them if the plan is a table.
 pub struct Reads<'p> {
@@ -27,6 +30,19 @@ impl Plan {
     /// templates to compare, and one pass over their indexes is far quicker than a search a name.
     pub fn is_table_apart_from(&self, maker: &Self) -> bool {
         self.table.as_ref().zip(maker.table.as_ref()).is_some_and(|(own, it)| !own.reads_from(it))
+    }
+
+    /// Whether it may read what the other makes. `false` is certain.
+    pub fn may_read_from(&self, maker: &Self) -> bool {
+        let blocks = self.blocks.iter().filter(|block| block.input_count > 0);
+        let has_maker = |reads: Reads| {
+            let (Makers::Exactly(all) | Makers::Among(all)) = reads.makers_in(maker, |_| true);
+            !all.is_empty()
+        };
+        self.inputs_outline().meets(maker.outputs_outline())
+            && !self.is_table_apart_from(maker)
+            && (self.blocks.len() * maker.blocks.len() > MOST_PAIRS
+                || blocks.flat_map(|block| self.reads(block.tasks.clone())).any(has_maker))
     }
 
     /// The tasks must be of one block.

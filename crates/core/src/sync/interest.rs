@@ -46,6 +46,13 @@ struct Carrier {
     asked_about: RefCell<BTreeSet<PlanId>>,
 }
 
+impl super::Sync {
+    /// Whether there can be plans that this node does not take.
+    pub fn is_scoped(&self) -> bool {
+        self.interest.is_some()
+    }
+}
+
 impl Interest {
     pub fn new(me: NodeId) -> Self {
         let (scope, steps, foreign) = Default::default();

@@ -1,7 +1,8 @@
 //! Which shards a node of a large fleet takes, so that its state follows the size of its basin.
 //!
-//! A scope only withholds facts, so no promise but liveness rests on it. It covers every token
-//! that its node already knows, and it only grows. [`super::interest`] says when.
+//! A scope withholds nothing that would make its node refuse a name: every node has every plan's
+//! definition, and hears of every withdrawal and flag. It covers every token that its node already
+//! knows, and it only grows. [`super::interest`] says when.
 
 use std::collections::BTreeSet;
 
@@ -74,8 +75,6 @@ impl Scope {
     pub fn names(&self, key: ShardKey) -> bool {
         match key {
             ShardKey::Tasks(batch) => self.plans.contains(&batch.plan),
-            // A carrier must see if a distant plan uses or makes a name that it has.
-            ShardKey::Part(of, _) => self.crossing.is_some() || self.plans.contains(&of.plan),
             ShardKey::Packs(series) => self.around.contains(series.start.node),
             // Carriers need these to find any dataset, and a way to any node.
             ShardKey::Wants(node)
@@ -89,15 +88,18 @@ impl Scope {
         }
     }
 
-    /// Tokens that the node or a neighbour holds are sent unasked. It then takes their whole plan.
+    /// Tokens that the node or a neighbour holds are sent unasked. So are those with a withdrawal
+    /// or a flag, since any node may come by what was built on them. It then takes their whole plan.
     pub fn covers(&self, key: ShardKey, shard: &Shard) -> bool {
         let is_near = |holder| self.near.contains(holder);
         let is_around = |&node: &NodeId| self.around.contains(node);
         self.names(key)
             || match shard {
-                Shard::Tasks(runs) => {
-                    runs.iter().any(|(_, cell)| cell.holder().is_some_and(is_near))
-                }
+                Shard::Tasks(runs) => runs.iter().any(|(_, cell)| {
+                    cell.holder().is_some_and(is_near)
+                        || cell.flagged()
+                        || cell.withdrawn().is_some()
+                }),
                 Shard::Terms(terms) => {
                     terms.witnesses.iter().chain(&terms.parties()).any(is_around)
                 }

@@ -368,7 +368,8 @@ fn a_scoped_node_takes_a_plan_once_a_neighbour_holds_one_of_its_tokens() {
     world.link(0, 1);
     world.link(1, 2);
     world.settle();
-    assert_eq!(world.digests(1), []);
+    let keys = world.digests(1).into_iter().map(|(key, _)| key);
+    assert_eq!(Vec::from_iter(keys), [part_key(PLAN, 0)]);
 
     let first = 5 * BATCH_TASKS;
     world.change(0, |ledger| ledger.add_to_tasks(PLAN, first..first + 1, token_for(2)));

@@ -1,7 +1,7 @@
 //! In a large fleet a lander takes only its region's tokens, and yet all that crosses gets through.
 
-use corvid_core::ids::NodeId;
-use corvid_core::io::Command;
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::inspect::{Unreadable, flagged_names};
 use corvid_core::time::{HOUR, MINUTE};
@@ -251,5 +251,111 @@ fn names_that_tell_their_rover_cost_no_roll() -> Outcome {
     assert_eq!(count(landers[8], |key| matches!(key, ShardKey::Stems(_))), 2);
     assert_eq!(count(landers[0], |key| matches!(key, ShardKey::Roll(..))), 0);
     assert_eq!(count(rovers[0], |key| matches!(key, ShardKey::Stems(_))), 0);
+    Ok(())
+}
+
+fn read(world: &Simulation, node: NodeId, name: &str) -> Result<(), Unreadable> {
+    world.node(node).unwrap().inspect(0).choose(name, None).map(drop)
+}
+
+#[test]
+fn far_nodes_know_of_a_withdrawal_before_they_have_what_was_built_on_it() -> Outcome {
+    let mut chain = Chain::with_tasks(&[LOCAL, (1, "name = 'u'\ninputs = ['t']")]);
+    chain.world.put_now(chain.rovers[0], "raw/a", MB)?;
+    chain.world.run_for(2 * HOUR)?;
+    chain.finishes("u")?;
+    let [t, u] = [0, 1].map(|k| TaskId { plan: chain.world.plan_id(k).unwrap(), index: 0 });
+    let order = Order::Withdraw { reason: "bad calibration".into(), successor: None };
+    let tasks = Vec::from([t.alone()]);
+    chain.world.command(chain.landers[0], Command::Order { plan: t.plan, tasks, order })?;
+    chain.world.run_for(HOUR)?;
+    for node in [chain.landers[8], chain.rovers[8]] {
+        let view = chain.world.node(node).unwrap().inspect(0);
+        assert_eq!(view.withdrawal(u).map(|(cause, _)| cause), Some(t));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_far_rover_knows_what_was_built_on_raw_data_that_clashes() -> Outcome {
+    let mut chain = Chain::with_tasks(&[LOCAL, (1, "name = 'u'\ninputs = ['t']")]);
+    chain.world.put_now(chain.rovers[0], "raw/a", MB)?;
+    chain.world.run_for(2 * HOUR)?;
+    chain.finishes("u")?;
+    chain.world.put_rival(chain.rovers[3], "raw/a", MB)?;
+    chain.world.run_for(HOUR)?;
+    let u = TaskId { plan: chain.world.plan_id(1).unwrap(), index: 0 };
+    let view = chain.world.node(chain.rovers[8]).unwrap().inspect(0);
+    assert_eq!(view.flagged_input(u), Some("raw/a"));
+    Ok(())
+}
+
+#[test]
+fn a_far_rover_refuses_its_raw_data_under_a_task_s_name() -> Outcome {
+    let mut chain = Chain::with_tasks(&[LOCAL]);
+    chain.world.put_now(chain.rovers[0], "raw/a", MB)?;
+    chain.world.cut(chain.landers[4], chain.landers[5]);
+    chain.world.run_for(2 * HOUR)?;
+    chain.finishes("t")?;
+    chain.world.put_rival(chain.rovers[8], "t", MB)?;
+    // The other side's bytes are out of reach, and only its tokens can tell of the clash.
+    chain.world.cut(chain.landers[2], chain.landers[3]);
+    chain.world.connect(chain.landers[4], chain.landers[5], FAST);
+    chain.world.run_for(HOUR)?;
+    assert_eq!(read(&chain.world, chain.rovers[8], "t"), Err(Unreadable::Superseded));
+    Ok(())
+}
+
+#[test]
+fn far_rovers_refuse_a_name_that_their_plans_made_with_other_bytes() -> Outcome {
+    let task =
+        |name: &str, k| format!("name = '{name}'\ninputs = ['raw/{k}']\ndeliver = ['rover-{k}']");
+    let mut chain = Chain::with_tasks(&[(1, &task("t", 1)), (9, &task("u", 9))]);
+    chain.world.cut(chain.landers[4], chain.landers[5]);
+    let mut rival = chain.world.scenario().submissions[1].plan.def().clone();
+    rival.blocks[0].name = "t".into();
+    chain.world.command(chain.rovers[8], Command::Submit(rival))?;
+    chain.world.put_now(chain.rovers[0], "raw/1", MB)?;
+    chain.world.put_now(chain.rovers[8], "raw/9", MB)?;
+    chain.world.run_for(2 * HOUR)?;
+    let ends = [chain.rovers[0], chain.rovers[8]];
+    assert_eq!(ends.map(|rover| read(&chain.world, rover, "t")), [Ok(()); 2]);
+    chain.world.connect(chain.landers[4], chain.landers[5], FAST);
+    chain.world.run_for(2 * HOUR)?;
+    assert_eq!(ends.map(|rover| read(&chain.world, rover, "t")), [Err(Unreadable::Ambiguous); 2]);
+    Ok(())
+}
+
+fn seal(prefix: &str) -> Command {
+    Command::Seal(Sealing { prefix: prefix.into(), empty: false, partial: false })
+}
+
+#[test]
+fn a_far_rover_refuses_to_seal_a_folder_of_results() -> Outcome {
+    let mut chain = Chain::with_tasks(&[(1, "name = 'site/mesh'\ninputs = []")]);
+    chain.world.put_now(chain.rovers[8], "site/frame", MB)?;
+    chain.world.run_for(2 * HOUR)?;
+    let refusal = chain.world.command(chain.rovers[8], seal("site/")).unwrap_err();
+    assert!(refusal.to_string().contains("site/mesh has its output there"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_skip_spreads_to_a_far_basin_s_plan_whichever_is_heard_of_first() -> Outcome {
+    for is_cut in [false, true] {
+        let mut chain = Chain::with_tasks(&[LOCAL, (9, "name = 'u'\ninputs = ['t']")]);
+        if is_cut {
+            chain.world.cut(chain.landers[4], chain.landers[5]);
+        }
+        chain.world.put_now(chain.rovers[0], "raw/other", MB)?;
+        chain.world.run_for(2 * HOUR)?;
+        chain.world.command(chain.rovers[0], seal("raw/"))?;
+        if is_cut {
+            chain.world.connect(chain.landers[4], chain.landers[5], FAST);
+        }
+        chain.world.run_for(HOUR)?;
+        let u = TaskId { plan: chain.world.plan_id(1).unwrap(), index: 0 };
+        assert!(chain.world.node(chain.landers[8]).unwrap().ledger().task(u).unwrap().skipped());
+    }
     Ok(())
 }

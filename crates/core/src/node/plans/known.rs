@@ -42,6 +42,8 @@ pub struct Known {
     /// While this node leads the plan, the accepted tasks that it has found late or on time.
     pub judged: Option<rangemap::RangeSet<u32>>,
     pub loans: Loans,
+    /// This node has taken the plans that it knew then to make this one's inputs.
+    pub follows_suppliers: bool,
     round_deadlines: bool,
     /// It came when many other plans were open.
     pub shares_lanes: bool,
@@ -129,6 +131,7 @@ impl Known {
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
             loans: Loans::new(),
+            follows_suppliers: false,
             is_claimable_bare: plan
                 .blocks()
                 .iter()

@@ -247,17 +247,8 @@ impl Pass<'_> {
                 (0..maker.task_count()).flat_map(|it| self.plans.uses_of(&maker.name(it), None));
             return { uses }.any(|(reader, ..)| is_older(reader));
         }
-        self.plans.readers_of(maker).filter(|&other| is_older(other)).any(|other| {
-            let known = &self.plans[&other];
-            let blocks = known.plan.blocks().iter().filter(|block| block.input_count > 0);
-            // Comparing many blocks with many would cost more than the pass that it could save.
-            known.plan.blocks().len() * maker.blocks().len() > MOST_NAMES as usize
-                || blocks.flat_map(|block| known.plan.reads(block.tasks.clone())).any(|reads| {
-                    let (Makers::Exactly(all) | Makers::Among(all)) =
-                        reads.makers_in(maker, |_| true);
-                    !all.is_empty()
-                })
-        })
+        let mut older = self.plans.readers_of(maker).filter(|&other| is_older(other));
+        older.any(|other| self.plans[&other].plan.may_read_from(maker))
     }
 }
 
