@@ -1,7 +1,6 @@
 //! What the evidence shows so far, for tests that wait on it.
 
 use corvid_core::ids::{NameKey, NodeId, PackId};
-use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
 
@@ -63,17 +62,6 @@ impl Auditor {
     /// Whether any node has accepted a result of this task.
     pub fn was_accepted(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.accepted.accepted(task).is_some())
-    }
-
-    /// Whether a release had had every copy of the task's accepted run deleted by then.
-    pub fn was_accepted_run_deleted_before(&self, name: &str, time: Millis) -> bool {
-        let packs =
-            self.tasks.named(name).into_iter().flat_map(|it| self.accepted.accepted_packs(it));
-        let copies = Vec::from_iter(packs.filter_map(|pack| self.copies.of(pack)));
-        copies.iter().any(|it| !it.discharged.is_empty())
-            && copies
-                .iter()
-                .all(|it| it.holders.is_empty() && it.last_drop.is_some_and(|(_, at)| at < time))
     }
 
     pub fn was_flagged(&self, name: &str) -> bool {

@@ -11,6 +11,7 @@ use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
+use crate::node::{Prints, PrintsKey};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
 
@@ -59,6 +60,8 @@ pub enum Record {
     NewHome(PlanId),
     /// The packs that had yet to move on at the last start, each with since when in mission time.
     Waits(Vec<(PackId, Millis)>),
+    /// What is left of accepted results that were deleted here.
+    Prints(PrintsKey, Prints),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,6 +82,7 @@ pub enum RecordKey {
     Running,
     NewHome(PlanId),
     Waits,
+    Prints(PrintsKey),
 }
 
 impl Record {
@@ -103,6 +107,7 @@ impl Record {
             Self::Waits(_) => RecordKey::Waits,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
+            Self::Prints(key, _) => RecordKey::Prints(*key),
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,

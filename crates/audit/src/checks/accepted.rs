@@ -137,13 +137,6 @@ impl AcceptedCheck {
         results.accepted.map(|place| results.stored[usize::from(place)].hash)
     }
 
-    /// The packs that hold the very run that was first accepted.
-    pub fn accepted_packs(&self, task: Task) -> impl Iterator<Item = PackId> {
-        let results = &self.tasks[task];
-        let accepted = results.accepted.map(|place| results.stored[usize::from(place)].run);
-        self.outputs(task).filter(move |it| Some(it.0) == accepted).map(|(.., pack)| pack)
-    }
-
     pub fn outputs(&self, task: Task) -> impl Iterator<Item = (RunId, Hash, PackId)> {
         self.tasks[task].stored.iter().map(|stored| (stored.run, stored.hash, stored.pack))
     }

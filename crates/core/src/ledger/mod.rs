@@ -28,7 +28,9 @@ pub mod takeovers;
 pub mod task;
 pub mod terms;
 pub mod throttles;
+pub mod twins;
 pub mod voting;
+mod withdrawal;
 mod writing;
 
 use std::borrow::Cow;

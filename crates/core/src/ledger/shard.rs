@@ -20,6 +20,7 @@ use super::takeovers::Takeovers;
 use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use super::throttles::Throttles;
+use super::twins::Twins;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 use crate::plan::StandingId;
 
@@ -115,6 +116,8 @@ pub enum ShardKey {
     Throttles(NodeId),
     /// By the node that is to keep the datasets.
     PinPage(NodeId, u32),
+    /// With the plan that their results are compared with.
+    Twins(BatchId, PlanId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -145,6 +148,7 @@ pub enum Shard {
     StandingOrders(Shared<StandingOrders>),
     Throttles(Shared<Throttles>),
     PinPage(Shared<PinPage>),
+    Twins(Shared<Twins>),
 }
 
 impl Shard {
@@ -169,6 +173,7 @@ impl Shard {
             | (ShardKey::Estimates, Self::Estimates(_))
             | (ShardKey::Throttles(_), Self::Throttles(_))
             | (ShardKey::Late(_), Self::Late(_))
+            | (ShardKey::Twins(..), Self::Twins(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
             | (ShardKey::Stems(..), Self::Stems(_))
@@ -202,6 +207,7 @@ impl Shard {
             Self::Estimates(value) => value.digest(),
             Self::Throttles(value) => value.digest(),
             Self::Late(value) => value.digest(),
+            Self::Twins(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
             Self::Stems(value) => value.digest(),
@@ -233,6 +239,7 @@ impl Shard {
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Estimates(a), Self::Estimates(b)) => a.joined(b).map(Self::Estimates),
             (Self::Throttles(a), Self::Throttles(b)) => a.joined(b).map(Self::Throttles),
+            (Self::Twins(a), Self::Twins(b)) => a.joined(b).map(Self::Twins),
             (Self::Late(a), Self::Late(b)) => a.joined(b).map(Self::Late),
             (Self::StandingOrders(a), Self::StandingOrders(b)) => {
                 a.joined(b).map(Self::StandingOrders)

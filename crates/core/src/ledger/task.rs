@@ -10,6 +10,7 @@ use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use super::sites::{Site, Sites};
 use super::terms::TermId;
+pub use super::withdrawal::Withdrawal;
 use crate::ids::{NodeId, RunId, StartId};
 use crate::io::Lease;
 use crate::time::Millis;
@@ -71,7 +72,7 @@ impl Marks {
     pub const FAILED: Self = Self(1);
     /// Two nodes took copy tokens for its output.
     pub const SAVED: Self = Self(2);
-    /// Its inputs are all raw or accepted.
+    /// Its inputs are all raw or accepted. On a failed run: they were when it began.
     pub const GROUNDED: Self = Self(4);
     /// It can never be accepted: it, or one of its inputs, differs from an accepted result. On a
     /// failed run: a planner asked for a retry, so it no longer counts.
@@ -82,6 +83,8 @@ impl Marks {
     pub const LOST: Self = Self(32);
     /// On a failed run: its node had no room for the output.
     pub const NO_ROOM: Self = Self(64);
+    /// It was gathered without an input that exists.
+    pub const SHORT: Self = Self(128);
 
     pub fn has(self, marks: Self) -> bool {
         self.0 & marks.0 != 0
@@ -111,6 +114,7 @@ pub struct Orders {
     pub priority: Option<(u32, u8)>,
     /// From the plan's submission.
     pub deadline: Option<(u32, Millis)>,
+    #[serde(with = "super::withdrawal")]
     pub withdrawn: Option<Withdrawal>,
     pub skip: Skip,
 }
@@ -127,12 +131,6 @@ impl Skip {
     pub fn reversed(self) -> Self {
         Self(self.0.saturating_add(1))
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Withdrawal {
-    pub reason: String,
-    pub successor: Option<String>,
 }
 
 /// How far a task has come. Accepted overrides all else.
@@ -197,9 +195,10 @@ impl TaskCell {
         self.sites = Sites::default();
         self.leases = SmallVec::new();
         self.votes = ThinVec::new();
-        self.runs.retain(|run| run.marks.has(Marks::REFUSED));
+        let lasting = Marks::REFUSED | Marks::SHORT;
+        self.runs.retain(|run| run.marks.has(lasting));
         for run in &mut self.runs {
-            *run = Run { id: run.id, epoch: 0, marks: Marks::REFUSED };
+            *run = Run { id: run.id, epoch: 0, marks: Marks(run.marks.0 & lasting.0) };
         }
     }
 
@@ -266,6 +265,19 @@ impl TaskCell {
 
     pub fn flagged(&self) -> bool {
         self.mismatches > 1
+    }
+
+    /// Whether the accepted result was gathered without an input that exists.
+    pub fn is_short(&self) -> bool {
+        let stands =
+            |run: &Run| self.accepts(run.id) || self.abridged && !run.marks.has(Marks::REFUSED);
+        self.runs.iter().any(|run| run.marks.has(Marks::SHORT) && stands(run))
+    }
+
+    /// The saved runs of a task that needs two to agree, while no two are known to.
+    pub fn unconfirmed_runs(&self) -> impl Iterator<Item = RunId> {
+        let is_open = !self.closed && !self.results().any(|run| self.confirmed(run.id));
+        self.results().filter(move |run| is_open && run.marks.has(Marks::SAVED)).map(|run| run.id)
     }
 
     pub fn cancelled(&self) -> bool {

@@ -37,6 +37,7 @@ impl Node {
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
+                Record::Prints(key, prints) => self.names_mut().load_prints(key, prints),
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)

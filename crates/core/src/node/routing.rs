@@ -67,7 +67,10 @@ impl Node {
                 self.transport_mut().note_new_pack(manifest.id);
             }
             Signal::PackChanged(pack) => self.transport_mut().reconsider(pack),
-            Signal::PackLeft(manifest) => self.names_mut().note_departure(&manifest),
+            Signal::PackLeft(manifest) => {
+                self.names_mut().note_departure(&manifest);
+                self.names_mut().keep_prints(&manifest);
+            }
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
                 self.recall_acceptance(place);
@@ -133,6 +136,7 @@ impl Node {
                 self.set_tempo();
             }
             ShardKey::Late(_) | ShardKey::Throttles(_) => {}
+            ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Release(id) => self.storage_mut().release_heard(id),
             ShardKey::Seal(prefix) => {
@@ -164,6 +168,7 @@ impl Node {
         self.plans_mut().review_bids(plan, tasks.clone());
         self.plans_mut().note_stranded(plan, tasks.clone());
         self.work_mut().weigh_failures(plan, tasks.clone());
+        self.work_mut().pardon_failures(plan, tasks.clone());
         self.work_mut().review_duties(plan, tasks);
     }
 }

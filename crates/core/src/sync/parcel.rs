@@ -45,6 +45,7 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::ExactRelease(release) => OTHER_SHARD_BYTES + release.most_bytes(),
         Shard::Sequel(sequel) => OTHER_SHARD_BYTES + sequel.release.most_bytes(),
         Shard::PinPage(page) => page.most_bytes(),
+        Shard::Twins(twins) => OTHER_SHARD_BYTES + twins.0.len() * CELL_BYTES,
         Shard::Terms(terms) => OTHER_SHARD_BYTES + terms.most_bytes(),
         Shard::Answer(answer) => OTHER_SHARD_BYTES + answer.most_bytes(),
         Shard::StandingOrders(orders) => OTHER_SHARD_BYTES + orders.range_count() * CELL_BYTES,

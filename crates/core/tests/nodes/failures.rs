@@ -153,3 +153,38 @@ fn a_clean_stop_or_a_crash_now_and_then_costs_a_task_nothing() {
     let cell = bench.hosts[0].node.ledger().task(TaskId { plan: id, index: 0 }).unwrap();
     assert_eq!((cell.runs.len(), cell.failures().count()), (2, 0));
 }
+
+#[test]
+fn failures_on_an_input_that_is_then_refused_do_not_count() {
+    let (mut bench, id) =
+        linked(vec![block("mesh", 1, &[], true), block("map", 1, &["mesh/1"], false)]);
+    let has_job = |bench: &Bench, name: &str| {
+        (0..NODES).find(|&node| bench.hosts[node].jobs.first().is_some_and(|job| job.name == name))
+    };
+    assert!(bench.run_until(|bench| has_job(bench, "mesh/1").is_some()));
+    bench.finish(has_job(&bench, "mesh/1").unwrap(), true);
+    let garbage = bench.runs.values().next().unwrap().hash;
+    let is_fed_garbage = |job: &Job| job.inputs.iter().any(|(_, at)| at.blob.hash == garbage);
+    // The second run of the mesh takes until the map has failed for good.
+    let has_failed = |bench: &Bench| count(bench, id, Stage::Failed) == 1;
+    for _ in 0..200 {
+        for node in 0..NODES {
+            let waits = |job: &mut Job| job.name == "mesh/1" && !has_failed(&bench);
+            let mut jobs = bench.hosts[node].jobs.clone();
+            for job in Vec::from_iter(jobs.extract_if(.., |job| !waits(job))) {
+                bench.hosts[node].jobs.retain(|other| other.id != job.id);
+                if is_fed_garbage(&job) {
+                    let blob = Blob { hash: garbage, size: 100, tree: false };
+                    bench.handle(node, Event::Failed { job: job.id, log: Staged(0), blob });
+                } else {
+                    bench.hosts[node].jobs.insert(0, job);
+                    bench.finish(node, false);
+                }
+            }
+        }
+        bench.wait(20 * SECOND);
+        bench.drain();
+    }
+    assert!(bench.finals.contains(&TaskId { plan: id, index: 0 }));
+    assert!(bench.finals.contains(&TaskId { plan: id, index: 1 }));
+}

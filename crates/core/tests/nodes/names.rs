@@ -1,5 +1,7 @@
 //! Names that get a second source while nodes are out of touch.
 
+mod verdicts;
+
 use std::sync::Arc;
 
 use corvid_core::Node;

@@ -13,6 +13,7 @@ use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
 use corvid_core::ledger::task::{Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
+use corvid_core::ledger::twins::Twins;
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -72,7 +73,11 @@ fn vote() -> impl Strategy<Value = Vote> {
 }
 
 fn orders() -> impl Strategy<Value = Orders> {
-    let withdrawal = "[ab]".prop_map(|reason| Withdrawal { reason, successor: None });
+    let withdrawal = (0..2u32, "[ab]").prop_map(|(revision, reason)| Withdrawal {
+        revision,
+        reason,
+        successor: None,
+    });
     (
         option::of((0..2u32, any::<bool>())),
         option::of((0..2u32, 0..2u8)),
@@ -100,6 +105,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),
         1 => Just(TaskCell { sites: Sites::STRANDED, ..none() }),
         4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
+        1 => run().prop_map(|id| TaskCell::run(id, 0, Marks::SHORT)),
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: [(a, b)].into(), mismatches, ..none() }),
         4 => vote().prop_map(move |vote| TaskCell { votes: [vote].into(), ..none() }),
@@ -167,6 +173,10 @@ fn terms() {
 fn cards() {
     is_lattice(header());
     is_lattice(vec(0..2u8, 0..3).prop_map(Part));
+    is_lattice(
+        (0..6u32, 1..3u32)
+            .prop_map(|(first, count)| Twins(Vec::from_iter(Some(first..first + count)))),
+    );
     is_lattice(("[ab]", 0..3u32, any::<bool>()).prop_map(|(name, revision, keep)| {
         PinPage([(NameKey::of(&name), Pin { revision, keep })].into())
     }));

@@ -164,8 +164,6 @@ impl Group<'_> {
             && home.is_some_and(|home| self.nodes.contains(&home))
             && !is_gone
             && inputs.iter().all(is_settled)
-            // A plan that does not exist yet holds no input back, and a duplicate cannot stand in for it.
-            && !inputs.iter().any(|it| audit.was_accepted_run_deleted_before(it, submission.at))
             && !(may_fail && block.verify)
             && !(block.verify && demand.is_choosy() && hosts < 2)
             && !audit.was_flagged(&name);

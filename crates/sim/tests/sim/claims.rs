@@ -2,7 +2,7 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Sealing};
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -112,5 +112,24 @@ fn a_token_leaves_a_holder_that_cannot_run_it_and_meets_no_node_that_can() -> Ou
         assert!(world.wait_for(HOUR, is_final)?, "verify: {verify}");
         audited(world);
     }
+    Ok(())
+}
+
+#[test]
+fn two_runs_are_compared_without_the_home() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/{r}/{i}'\neach = { r = '1..7', i = '1..6' }\nkind = 'work'\n\
+                inputs = ['raw/rover-{r}/{i}']\nruntime = '10s'\noutput_size = '1 MB'\n\
+                deadline = '24h'\nverify = true";
+    let mut world = Script::new().rovers(8, "64 GB").submit("rover-8", plan).start();
+    let all = connect_fleet(&mut world);
+    world.run_for(5 * MINUTE)?;
+    all[..7].iter().for_each(|&node| world.cut(node, all[7]));
+    let tasks = || (1..=6).flat_map(|i| (1..=7).map(move |r| (r, i)));
+    for (r, i) in tasks() {
+        world.put_now(all[r - 1], &format!("raw/rover-{r}/{i}"), 100)?;
+        world.run_for(3 * SECOND)?;
+    }
+    world.run_for(30 * MINUTE)?;
+    assert_eq!(tasks().find(|(r, i)| !world.audit().was_accepted(&format!("t/{r}/{i}"))), None);
     Ok(())
 }

@@ -136,10 +136,9 @@ fn build_on_a_duplicate(
 }
 
 #[test]
-fn work_on_a_duplicate_is_accepted_only_once_that_is_compared_with_the_accepted_run() -> Outcome {
-    assert_eq!(build_on_a_duplicate(false, "2h")?, [true, true]);
-    assert_eq!(build_on_a_duplicate(true, "4h")?, [false, true]);
-    // The check excuses only a plan that was submitted after the deletion.
-    assert_eq!(build_on_a_duplicate(true, "2h")?, [false, false]);
+fn work_on_a_duplicate_is_accepted_though_the_accepted_run_has_been_released() -> Outcome {
+    for (release, submitted) in [(false, "2h"), (true, "4h"), (true, "2h")] {
+        assert_eq!(build_on_a_duplicate(release, submitted)?, [true, true]);
+    }
     Ok(())
 }

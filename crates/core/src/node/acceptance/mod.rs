@@ -7,12 +7,17 @@ mod seating;
 mod selection;
 mod witness;
 
+use std::collections::BTreeSet;
+
 use self::panels::Panels;
 use self::results::Watch;
 pub use self::selection::Choice;
+use crate::ids::TaskId;
 
 #[derive(Default)]
 pub struct Acceptance {
     watch: Watch,
+    /// The results that are for this node, and of whose arrival it has yet to tell.
+    undelivered: BTreeSet<TaskId>,
     panels: Panels,
 }

@@ -2,7 +2,8 @@
 //! on, and telling clients when one is final.
 //!
 //! Token state names runs and holds no hashes. Whoever has two runs' manifests compares them and
-//! publishes the outcome. All results flow to their plan's home, so some node always does.
+//! publishes the outcome. All results flow to their plan's home and drain to the landers, which keep
+//! a fingerprint of what they delete, so some node always does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,10 +14,12 @@ use super::Acceptance;
 use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
+use crate::ledger::BatchId;
+use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
 use crate::node::context::Context;
-use crate::node::names::{REQUEST_LIFE, maker};
+use crate::node::names::{Print, REQUEST_LIFE, Unreadable, maker};
 use crate::node::plans::Plans;
 use crate::node::signals::Signal;
 use crate::node::storage::Place;
@@ -95,7 +98,7 @@ impl AcceptanceMut<'_> {
             task,
             &self.storage.shelf().pack_at(place).manifest,
         ) {
-            self.storage.announce(self.cx, place, Notice::Delivered { task, hash });
+            self.acceptance.undelivered.insert(task);
         }
         self.compare(name, task);
         self.judge(name);
@@ -169,8 +172,16 @@ impl AcceptanceMut<'_> {
             self.cx.sync.take_plan(rival.plan);
             if !self.cx.is_closed(rival) {
                 self.acceptance.watch.add(rival, name);
-            } else if self.lookup().accepted_hash(name, rival).is_none() {
-                self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
+                continue;
+            }
+            match self.lookup().are_equal(name, task, rival) {
+                Some(true) => self.cx.ledger.add_twins(task, rival),
+                Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
+                None => {
+                    // Another node may be the first to compare them.
+                    self.acceptance.watch.add(task.min(rival), name);
+                    self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
+                }
             }
         }
     }
@@ -202,23 +213,29 @@ impl AcceptanceMut<'_> {
             if self.plans.len() > 1 && (awaited_here || self.cx.spec().role > Role::Rover) {
                 self.call_for_rivals(name, place, task);
             }
-            let Some(lineage) = self.storage.shelf().item(place).lineage() else { continue };
-            let (cell, accepted) =
-                (self.cx.ledger.task(task), self.lookup().accepted_hash(name, task));
-            if cell.is_some_and(|cell| cell.marked(run, Marks::REFUSED))
-                || accepted.is_some_and(|a| a != hash)
-            {
+            let Some(lineage) = self.storage.shelf().item(place).lineage().cloned() else {
+                continue;
+            };
+            let accepted = self.lookup().accepted_print(name, task);
+            accepted
+                .into_iter()
+                .for_each(|print| self.compare_with_accepted(print, hash, &lineage));
+            let cell = self.cx.ledger.task(task);
+            let is_wrong = accepted.is_some_and(|it| it.bytes != Fingerprint::of(hash));
+            if is_wrong || cell.is_some_and(|cell| cell.marked(run, Marks::REFUSED)) {
                 self.refuse(name, place, task, run);
-            } else if accepted.is_some() {
-                if awaited_here && !told.contains(&task) {
-                    told.push(task);
-                    self.storage.announce(self.cx, place, Notice::Final { task, hash });
-                }
-            } else {
-                let settled =
-                    cell.is_some_and(|cell| cell.closed || cell.marked(run, Marks::GROUNDED));
+                continue;
+            }
+            let settled = cell.is_some_and(|cell| cell.closed || cell.marked(run, Marks::GROUNDED));
+            if awaited_here
+                && !told.contains(&task)
+                && self.tell_of(place, task, accepted.is_some())
+            {
+                told.push(task);
+            }
+            if accepted.is_none() {
                 if !settled {
-                    self.ground(name, lineage.clone(), awaited_here);
+                    self.ground(name, lineage, awaited_here);
                 }
                 if awaited_here || places.len() > 1 {
                     self.acceptance.watch.add(task, name);
@@ -230,6 +247,45 @@ impl AcceptanceMut<'_> {
         }
         if let Some(&place) = places.first().filter(|_| self.plans.has_held_back) {
             self.cx.signal(Signal::NameJudged(self.storage.shelf().item(place).name.clone()));
+        }
+    }
+
+    /// Publishes whether a run agrees with the accepted one, whose bytes may be gone.
+    fn compare_with_accepted(&mut self, accepted: Print, hash: Hash, made: &Lineage) {
+        let cell = self.cx.ledger.task(made.task).filter(|cell| !cell.accepts(made.run));
+        let Some(&first) = cell.and_then(|cell| cell.accepted.first()) else { return };
+        let own = Print::of(hash, made);
+        if own == accepted {
+            let same = [(first.min(made.run), first.max(made.run))].into();
+            self.cx.publish_comparison(made.task, TaskCell { same, ..TaskCell::default() });
+        } else if own.bytes != accepted.bytes && own.inputs == accepted.inputs {
+            self.cx.flag(made.task);
+        }
+    }
+
+    /// Tells clients of a result once a read of its name would give it, or say why not. Returns
+    /// whether it has told them that the result is final.
+    fn tell_of(&mut self, place: Place, task: TaskId, is_decided: bool) -> bool {
+        let item = self.storage.shelf().item(place);
+        let hash = item.blob.hash;
+        let is_accepted = is_decided && item.lineage().is_some_and(|it| self.cx.is_accepted(it));
+        let can_be_read = match self.lookup().decider(&item.name) {
+            Ok(None) => true,
+            Ok(Some(_)) | Err(Unreadable::Ambiguous) => is_accepted,
+            Err(_) => false,
+        };
+        if can_be_read && self.acceptance.undelivered.remove(&task) {
+            self.storage.announce(self.cx, place, Notice::Delivered { task, hash });
+        }
+        if can_be_read && is_accepted {
+            self.storage.announce(self.cx, place, Notice::Final { task, hash });
+        }
+        can_be_read && is_accepted
+    }
+
+    pub fn twins_changed(&mut self, batch: BatchId, other: PlanId) {
+        for tasks in self.cx.ledger.twins(batch, other).to_vec() {
+            self.wake_watchers(batch.plan, tasks);
         }
     }
 
@@ -253,8 +309,9 @@ impl AcceptanceMut<'_> {
             }
             // Another run of the input was accepted, and may have made the same bytes.
             let input = cell.and_then(|_| self.output_of(task));
-            match input.and_then(|input| self.lookup().accepted_hash(input, task)) {
-                Some(hash) if lineage.inputs.get(position as usize) == Some(&hash) => {}
+            let read = lineage.inputs.get(position as usize).copied().map(Fingerprint::of);
+            match input.and_then(|input| self.lookup().accepted_print(input, task)) {
+                Some(accepted) if read == Some(accepted.bytes) => {}
                 Some(_) => {
                     self.mark(task, run, Marks::REFUSED);
                     return self.mark(lineage.task, lineage.run, Marks::REFUSED);
@@ -273,7 +330,7 @@ impl AcceptanceMut<'_> {
 
     pub fn review_results(&mut self, plan: PlanId, tasks: Range<u32>) {
         let (mut accepted, mut refused): (SmallVec<[_; 2]>, Vec<_>) = Default::default();
-        let mut made_before = Vec::new();
+        let (mut made_before, mut rivals) = (Vec::new(), Vec::new());
         let is_earlier = |run: &RunId| run.start.node == self.cx.me && run.start != self.cx.start;
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             if cell.accepted.iter().any(is_earlier) && self.cx.has_recovered() {
@@ -281,6 +338,10 @@ impl AcceptanceMut<'_> {
             }
             if cell.runs.iter().any(|run| run.marks.has(Marks::REFUSED)) {
                 refused.push(tasks.clone());
+            }
+            let is_mine = |run: RunId| run.start.node == self.cx.me;
+            if cell.runs.len() > 1 && cell.unconfirmed_runs().any(is_mine) {
+                rivals.push(tasks.clone());
             }
             if !cell.accepted.is_empty() && !self.acceptance.watch.0.is_empty() {
                 accepted.push(tasks);
@@ -294,6 +355,12 @@ impl AcceptanceMut<'_> {
         accepted.into_iter().for_each(|tasks| self.wake_watchers(plan, tasks));
         for index in made_before.into_iter().flatten() {
             self.ask_for_own_delivery(TaskId { plan, index });
+        }
+        // Only the way home would bring the runs together, and the home may be away.
+        for task in rivals.into_iter().flatten().map(|index| TaskId { plan, index }) {
+            let name =
+                self.output_of(task).filter(|_| !self.lookup().runs_to_compare(task).is_empty());
+            name.into_iter().for_each(|name| self.cx.signal(Signal::Wanted(name, REQUEST_LIFE)));
         }
     }
 

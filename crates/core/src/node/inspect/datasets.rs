@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{Filter, Inspector};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::copies::CopyToken;
-use crate::ledger::task::{Marks, Withdrawal};
+use crate::ledger::task::{Marks, TaskCell, Withdrawal};
 use crate::node::names::Unreadable;
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
@@ -152,9 +152,14 @@ impl<'a> Inspector<'a> {
     fn is_refused(&self, name: &str) -> bool {
         self.node.names.rolls().bindings(NameKey::of(name)).next().is_some()
             || self.node.lookup().is_short_list(name)
+            || self
+                .node
+                .plans
+                .producers(name)
+                .any(|it| self.cell(it).is_some_and(TaskCell::is_short))
             || matches!(
                 self.choose_side(name, None),
-                Err(Unreadable::Ambiguous | Unreadable::Short)
+                Err(Unreadable::Ambiguous | Unreadable::Short | Unreadable::Uncompared)
             )
     }
 

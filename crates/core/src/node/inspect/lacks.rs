@@ -4,7 +4,7 @@ use rustc_hash::FxHashSet;
 
 use super::why::SEARCHED_INPUTS;
 use super::{Inspector, Stage, Trail};
-use crate::ids::{NodeId, TaskId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::TaskCell;
 
 /// An input that is not on this node. The task's holder may have it all the same.
@@ -28,7 +28,7 @@ impl Inspector<'_> {
             .inputs(task)
             .filter(|(_, it)| self.node.lookup().input_copy(task.plan, it).is_err());
         let mut lacks = Vec::from_iter(absent.map(|(position, name)| {
-            let Some(maker) = self.node.plans.supplier(task.plan, &name) else {
+            let Some(maker) = self.supplier(task.plan, &name) else {
                 let place = seen_on.filter(|_| position == lead);
                 return Lack { name, stage: None, exists: place.is_some(), place };
             };
@@ -55,7 +55,7 @@ impl Inspector<'_> {
         while let Some(task) = pending.pop() {
             for (_, name) in self.inputs(task) {
                 left = left.checked_sub(1)?;
-                let Some(maker) = self.node.plans.supplier(task.plan, &name) else { continue };
+                let Some(maker) = self.supplier(task.plan, &name) else { continue };
                 match self.stage(self.cell(maker)) {
                     stage if stage.is_stopped() => return Some((name, stage)),
                     Stage::Waiting if seen.insert(maker) => pending.push(maker),
@@ -64,6 +64,16 @@ impl Inspector<'_> {
             }
         }
         None
+    }
+
+    /// The task that makes an input of that plan. Of other plans' tasks, the one that has come furthest.
+    pub(super) fn supplier(&self, plan: PlanId, name: &str) -> Option<TaskId> {
+        let progress = |&task: &TaskId| {
+            let stage = self.stage(self.cell(task));
+            (!stage.is_stopped() && stage != Stage::Skipped, stage)
+        };
+        let others = || self.node.plans.producers(name).max_by_key(progress);
+        self.node.plans.own_producer(plan, name).or_else(others)
     }
 
     /// A task's inputs with their positions, leaving out those that will never exist.

@@ -11,9 +11,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rangemap::RangeMap;
+use rustc_hash::FxHashMap;
 
 use super::Inspector;
-use crate::ids::{PlanId, TaskId};
+use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::runs::{Runs, ranges_of};
 use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::ledger::{BatchId, Shard, ShardKey};
@@ -30,15 +31,21 @@ pub struct Taint {
     /// How many plans and disputes over raw data it covers. A start only ever learns of more.
     plans: usize,
     disputes: usize,
+    has_causes: bool,
     /// The ledger's version up to which it is known to hold.
     checked: AtomicU64,
 }
 
-/// The tasks of one batch that are causes themselves.
+/// The tasks of one batch that are causes themselves, or that end a cause's reach.
 #[derive(Clone, Default, PartialEq)]
 struct Marked {
     withdrawn: Vec<Range<u32>>,
     flagged: Vec<Range<u32>>,
+    /// Those of the flagged that are accepted, and those of these that are short.
+    decided: Vec<Range<u32>>,
+    short: Vec<Range<u32>>,
+    /// Nothing stands on these, so they pass no cause on.
+    skipped: Vec<Range<u32>>,
 }
 
 /// All that a [`Taint`] is worked out from. Cheap to take.
@@ -47,6 +54,8 @@ pub struct Untraced {
     /// The batches whose marks differ from the earlier ones.
     batches: Vec<(BatchId, Arc<Runs<TaskCell>>)>,
     disputed: Vec<String>,
+    /// The names under which raw data is known to have been put, sorted.
+    bound: Box<[NameKey]>,
     disputes: usize,
     plans: BTreeMap<PlanId, Arc<Plan>>,
     version: u64,
@@ -58,7 +67,17 @@ impl Marked {
             let marked = runs.within(batch.tasks()).filter(|(_, cell)| test(cell));
             ranges_of(marked.flat_map(|(tasks, _)| tasks))
         };
-        Self { withdrawn: those(|c| c.withdrawn().is_some()), flagged: those(TaskCell::flagged) }
+        Self {
+            withdrawn: those(|c| c.withdrawn().is_some()),
+            flagged: those(TaskCell::flagged),
+            decided: those(|c| c.flagged() && c.closed),
+            short: those(TaskCell::is_short),
+            skipped: those(|c| c.skipped() && c.results().next().is_none()),
+        }
+    }
+
+    fn has_causes(&self) -> bool {
+        !self.withdrawn.is_empty() || !self.flagged.is_empty()
     }
 }
 
@@ -98,7 +117,9 @@ impl<'a> Inspector<'a> {
         };
         let batches: Vec<_> = changed.into_iter().flatten().filter_map(batch).collect();
         let disputes = node.names.rolls().clashes.len() + node.names.seals().late.count();
-        let has_causes = !taint.marked.is_empty() || disputes > 0;
+        let has_causes = disputes > 0
+            || taint.has_causes
+            || batches.iter().any(|(batch, runs)| Marked::of(*batch, runs).has_causes());
         let new_plan = has_causes && node.plans.len() != taint.plans;
         if batches.is_empty() && disputes == taint.disputes && !new_plan {
             taint.checked.store(ledger.version(), Relaxed);
@@ -108,8 +129,14 @@ impl<'a> Inspector<'a> {
             earlier: taint.clone(),
             batches,
             disputed: self.disputed_names(),
+            bound: node.names.rolls().bound_names().take_while(|_| has_causes).collect(),
             disputes,
-            plans: self.definitions().into_iter().collect(),
+            // Skips alone are no reason to wake the plans that doze.
+            plans: if has_causes {
+                self.definitions().into_iter().collect()
+            } else {
+                BTreeMap::new()
+            },
             version: ledger.version(),
         })
     }
@@ -143,31 +170,39 @@ impl Untraced {
         let mut marked = self.earlier.marked.clone();
         marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
-        // Readers are refused these names, so they go first: the first cause found is the one kept.
-        for name in &self.disputed {
-            self.spread(None, name, Arc::from(&**name), &mut on_flagged);
+        let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
+            marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
+                let indices = those(marks).iter().cloned().flatten();
+                indices.filter_map(move |index| {
+                    let definition = self.plans.get(&plan).filter(|it| index < it.task_count())?;
+                    Some((TaskId { plan, index }, definition.name(index)))
+                })
+            })
+        };
+        for (task, name) in named(|it| &it.withdrawn) {
+            self.spread(&marked, Some(task.plan), &name, task, &mut on_withdrawn);
         }
-        for (&BatchId { plan, .. }, Marked { withdrawn, flagged }) in &marked {
-            let Some(definition) = self.plans.get(&plan) else { continue };
-            let named = |tasks: Vec<Range<u32>>| {
-                let indices = tasks.into_iter().flatten();
-                let indices = indices.filter(|&index| index < definition.task_count());
-                indices.map(|index| (TaskId { plan, index }, definition.name(index)))
-            };
-            for (task, name) in named(withdrawn.clone()) {
-                self.spread(Some(plan), &name, task, &mut on_withdrawn);
-            }
-            for (_, name) in named(flagged.clone()) {
-                self.spread(Some(plan), &name, Arc::from(&*name), &mut on_flagged);
-            }
+        // The first cause found is the one kept, so the names that readers are refused go first.
+        let mut acceptances = FxHashMap::<_, u32>::default();
+        named(|it| &it.decided).for_each(|(_, name)| *acceptances.entry(name).or_default() += 1);
+        let has_two_sources = |name: &String| {
+            acceptances.get(name) > Some(&1) || self.bound.binary_search(&NameKey::of(name)).is_ok()
+        };
+        let contested = named(|it| &it.flagged).filter(|(_, name)| has_two_sources(name));
+        let flagged = named(|it| &it.short).chain(contested).chain(named(|it| &it.flagged));
+        let disputed = self.disputed.iter().map(|name| (None, name.clone()));
+        for (maker, name) in disputed.chain(flagged.map(|(task, name)| (Some(task.plan), name))) {
+            self.spread(&marked, maker, &name, Arc::from(&*name), &mut on_flagged);
         }
         let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
-        Taint { marked, on_withdrawn, on_flagged, plans, disputes, checked }
+        let has_causes = marked.values().any(Marked::has_causes);
+        Taint { marked, on_withdrawn, on_flagged, plans, disputes, has_causes, checked }
     }
 
     /// Gives `cause` to every task that has none, and stands on this name as that plan made it.
     fn spread<C: Clone + Eq>(
         &self,
+        marked: &BTreeMap<BatchId, Marked>,
         maker: Option<PlanId>,
         name: &str,
         cause: C,
@@ -186,11 +221,18 @@ impl Untraced {
                     }
                 });
             }
-            let Some(mut tasks) = unfollowed.pop() else { return };
-            (maker, name) =
-                (Some(tasks.start.plan), self.plans[&tasks.start.plan].name(tasks.start.index));
-            tasks.start.index += 1;
-            unfollowed.extend((!tasks.is_empty()).then_some(tasks));
+            let task = loop {
+                let Some(mut tasks) = unfollowed.pop() else { return };
+                let task = tasks.start;
+                tasks.start.index += 1;
+                unfollowed.extend((!tasks.is_empty()).then_some(tasks));
+                let mut skipped =
+                    marked.get(&BatchId::of(task)).into_iter().flat_map(|it| &it.skipped);
+                if !skipped.any(|tasks| tasks.contains(&task.index)) {
+                    break task;
+                }
+            };
+            (maker, name) = (Some(task.plan), self.plans[&task.plan].name(task.index));
         }
     }
 }

@@ -104,7 +104,7 @@ impl Inspector<'_> {
             return Wait::Flagged(name);
         }
         let unmade = absent.clone().filter_map(|name| {
-            let stage = self.stage(self.cell(self.node.plans.supplier(task.plan, &name)?));
+            let stage = self.stage(self.cell(self.supplier(task.plan, &name)?));
             matches!(stage, Stage::Waiting | Stage::Failed | Stage::Cancelled)
                 .then_some((name, stage))
         });

@@ -7,7 +7,8 @@
 
 use smallvec::SmallVec;
 
-use crate::ids::{Hash, NameKey, PlanId, TaskId};
+use super::Print;
+use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::node::access::Lookup;
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
@@ -70,25 +71,31 @@ impl<'a> Lookup<'a> {
             .is_some_and(|lineage| self.cx.is_accepted(lineage))
     }
 
-    /// The task's accepted hash, if that result is here.
-    pub fn accepted_hash(self, name: NameKey, task: TaskId) -> Option<Hash> {
-        let place = self.best_copy_by(name, Some(task))?;
-        self.is_accepted_copy(place).then(|| self.storage.shelf().item(place).blob.hash)
+    /// That of the task's accepted result, if that is here or has been.
+    pub fn accepted_print(self, name: NameKey, task: TaskId) -> Option<Print> {
+        let place = self.best_copy_by(name, Some(task)).filter(|&it| self.is_accepted_copy(it));
+        let item = place.map(|place| self.storage.shelf().item(place));
+        let here = item.and_then(|item| Some(Print::of(item.blob.hash, item.lineage()?)));
+        here.or_else(|| self.kept_print(task))
+    }
+
+    /// Whether two plans' accepted results of the name are equal, if that is known.
+    pub fn are_equal(self, name: NameKey, a: TaskId, b: TaskId) -> Option<bool> {
+        let bytes = |task| self.accepted_print(name, task).map(|print| print.bytes);
+        if self.cx.ledger.are_twins(a, b) { Some(true) } else { Some(bytes(a)? == bytes(b)?) }
     }
 
     /// A task that has accepted a result for the name, provided that all such tasks agree.
     pub fn decider(self, name: &str) -> Result<Option<TaskId>, Unreadable> {
-        let closed: SmallVec<[_; 2]> =
+        let mut closed: SmallVec<[_; 2]> =
             self.plans.producers(name).filter(|&t| self.cx.is_closed(t)).collect();
         if closed.len() > 1 {
             let key = NameKey::of(name);
-            let mut hashes: Vec<_> =
-                closed.iter().filter_map(|&task| self.accepted_hash(key, task)).collect();
-            let all_here = hashes.len() == closed.len();
-            hashes.dedup();
-            if hashes.len() > 1 {
+            closed.sort_by_key(|&task| self.best_copy_by(key, Some(task)).is_none());
+            let verdicts = closed[1..].iter().map(|&other| self.are_equal(key, closed[0], other));
+            if verdicts.clone().any(|equal| equal == Some(false)) {
                 return Err(Unreadable::Ambiguous);
-            } else if !all_here {
+            } else if verdicts.clone().any(|equal| equal.is_none()) {
                 return Err(Unreadable::Uncompared);
             }
         }
@@ -119,16 +126,40 @@ impl<'a> Lookup<'a> {
         Ok(best)
     }
 
-    /// Whether fetching the name would bring nothing that matters: a copy is here from every task
-    /// that makes it, and none of those has lost or may have lost to an accepted run.
+    /// Whether fetching the name would bring nothing that matters. For each task that has a result,
+    /// that is here or equals one that is, and none is to be compared or may have lost.
     pub(super) fn has_final_copies(self, name: NameKey) -> bool {
         let Some(best) = self.best_copy(name) else { return false };
-        let is_final = |task| {
-            let copy = self.best_copy_by(name, Some(task));
-            copy.is_some_and(|place| !self.cx.is_closed(task) || self.is_accepted_copy(place))
+        let (shelf, item) = (self.storage.shelf(), self.storage.shelf().item(best));
+        let has_run = |task, run| {
+            let mut made = shelf.copies(name).iter().filter_map(|&it| shelf.item(it).lineage());
+            made.any(|made| (made.task, made.run) == (task, run))
         };
-        let item = self.storage.shelf().item(best);
+        let is_final = |task| match self.best_copy_by(name, Some(task)) {
+            Some(place) if self.cx.is_closed(task) => self.is_accepted_copy(place),
+            Some(_) => self.runs_to_compare(task).into_iter().all(|run| has_run(task, run)),
+            None => {
+                let is_twin =
+                    |own| self.is_accepted_copy(best) && self.cx.ledger.are_twins(own, task);
+                !self.cx.has_result(task) || maker(item).is_some_and(is_twin)
+            }
+        };
         maker(item).into_iter().chain(self.plans.producers(&item.name)).all(is_final)
+    }
+
+    /// The saved runs of a task that can be accepted only once they have been compared.
+    pub fn runs_to_compare(self, task: TaskId) -> SmallVec<[RunId; 2]> {
+        let (Some(known), Some(cell)) = (self.plans.plan_of(task), self.cx.ledger.task(task))
+        else {
+            return SmallVec::new();
+        };
+        let runs: SmallVec<_> = cell.unconfirmed_runs().collect();
+        let needs_two = cell.flagged() || known.plan.block(task.index).verify;
+        if needs_two && runs.len() > usize::from(cell.mismatches).max(1) {
+            runs
+        } else {
+            SmallVec::new()
+        }
     }
 
     /// The copy of a dataset that this node would use.

@@ -4,6 +4,7 @@ mod departed;
 mod invariants;
 mod lookup;
 mod pins;
+mod prints;
 mod revival;
 mod rolls;
 mod seals;
@@ -12,18 +13,24 @@ mod wants;
 
 pub use self::departed::EarlierBytes;
 pub use self::lookup::{Unreadable, maker};
+use self::prints::AllPrints;
+pub use self::prints::{Print, Prints, PrintsKey};
 use self::rolls::Rolls;
 use self::seals::Seals;
 use self::stems::StemIndex;
 use self::wants::Requests;
 pub use self::wants::{REQUEST_LIFE, TooLarge};
 use crate::io::Boot;
+use crate::time::Millis;
 
 pub struct Names {
     requests: Requests,
     seals: Seals,
     rolls: Rolls,
     stems: StemIndex,
+    prints: AllPrints,
+    /// Since when no node has been silent for long, in mission time.
+    all_heard_since: Option<Millis>,
 }
 
 impl Names {
@@ -32,6 +39,8 @@ impl Names {
             requests: Requests::default(),
             seals: Seals::default(),
             rolls: Rolls::default(),
+            prints: AllPrints::new(),
+            all_heard_since: None,
             stems: StemIndex::new(&boot.fleet, boot.start.node),
         }
     }

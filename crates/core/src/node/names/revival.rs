@@ -8,12 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::lookup::maker;
-use crate::ids::{Hash, NameKey, PlanId, TaskId};
+use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::decrees::Seal;
 use crate::ledger::rolls::Roll;
 use crate::ledger::runs::Shared;
-use crate::ledger::task::{Skip, TaskCell};
+use crate::ledger::task::{Marks, Skip, TaskCell};
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
 use crate::pack::Lineage;
@@ -224,9 +223,8 @@ impl NamesMut<'_> {
 
     /// Tells whether this node's count of the plan's inputs has left that one out.
     fn restore_input(&mut self, task: TaskId, position: u32) -> bool {
-        let plan = &self.plans[&task.plan].plan;
-        let gathers = plan.block(task.index).gather;
-        if gathers && self.has_result_without(&plan.name(task.index), task, position) {
+        for run in self.runs_without(task, position) {
+            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::SHORT));
             self.cx.flag(task);
         }
         let known = &self.plans[&task.plan];
@@ -235,13 +233,24 @@ impl NamesMut<'_> {
                 || !known.open_batches.contains(&BatchId::of(task).number))
     }
 
-    fn has_result_without(&self, output: &str, task: TaskId, position: u32) -> bool {
-        let items = self
-            .storage
-            .shelf()
-            .usable(NameKey::of(output))
-            .map(|place| self.storage.shelf().item(place));
-        let mut runs = items.filter(|item| maker(item) == Some(task)).filter_map(|i| i.lineage());
-        runs.any(|run| run.inputs.get(position as usize) == Some(&Hash::VOID))
+    /// The runs that did without this input, among those that are here and the one that was accepted.
+    fn runs_without(&self, task: TaskId, position: u32) -> Vec<RunId> {
+        let (plan, shelf) = (&self.plans[&task.plan].plan, self.storage.shelf());
+        if !plan.block(task.index).gather {
+            return Vec::new();
+        }
+        let here = shelf.usable(NameKey::of(&plan.name(task.index)));
+        let here =
+            here.filter_map(|place| shelf.item(place).lineage()).filter(|run| run.task == task);
+        let short = here.filter(|run| run.inputs.get(position as usize) == Some(&Hash::VOID));
+        let cell = self
+            .cx
+            .ledger
+            .task(task)
+            .filter(|_| self.lookup().deleted_result_lacked(task, position));
+        short
+            .map(|made| made.run)
+            .chain(cell.and_then(|cell| cell.accepted.first().copied()))
+            .collect()
     }
 }

@@ -45,6 +45,11 @@ impl Rolls {
         from.take_while(move |binding| binding.0 == name).map(|&(_, bytes, node)| (bytes, node))
     }
 
+    /// Every name under which something is known to have been put, in order.
+    pub fn bound_names(&self) -> impl Iterator<Item = NameKey> {
+        self.bindings.iter().map(|binding| binding.0)
+    }
+
     /// Whether other bytes than these have been put under the name.
     pub fn contradict(&self, name: NameKey, hash: Hash) -> bool {
         self.bindings(name).any(|(bytes, _)| bytes != Fingerprint::of(hash))

@@ -13,8 +13,10 @@ use super::Names;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::ledger::cards::{Wants, next_revision};
 use crate::ledger::runs::Shared;
+use crate::ledger::task::TaskCell;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
+use crate::node::context::Context;
 use crate::node::plans::Plans;
 use crate::node::storage::Place;
 use crate::node::work::Work;
@@ -84,7 +86,6 @@ impl Requests {
     }
 
     pub fn arrived(&mut self, name: NameKey, pack: PackId) {
-        self.fetches.remove(&name);
         self.too_large.remove(&name);
         for node in self.by_name.get(&name).cloned().unwrap_or_default() {
             self.stale = true;
@@ -116,6 +117,12 @@ impl Requests {
             }
         }
     }
+}
+
+/// The name of a task that has been stopped can still be made by another plan.
+fn is_made_or_stopped(cx: &Context, task: TaskId) -> bool {
+    let is_stopped = |cell: &TaskCell| cell.cancelled() || cell.failures().count() >= cx.attempts();
+    cx.has_result(task) || cx.ledger.task(task).is_some_and(|cell| is_stopped(cell))
 }
 
 impl Names {
@@ -204,7 +211,9 @@ impl NamesMut<'_> {
 
     fn current_wants(&mut self) -> Vec<NameKey> {
         self.note_missing_inputs();
-        self.names.requests.fetches.retain(|_, until| self.cx.now < *until);
+        let mut fetches = std::mem::take(&mut self.names.requests.fetches);
+        fetches.retain(|&name, until| self.cx.now < *until && !self.is_met(name));
+        self.names.requests.fetches = fetches;
         let turn = self.cx.now / (TURN_BEATS * self.cx.pace.tempo());
         let mut missing = std::mem::take(&mut self.names.requests.missing);
         let inputs = missing.pick(WANTS, turn, |name, reader| {
@@ -219,8 +228,12 @@ impl NamesMut<'_> {
             .fetches
             .keys()
             .filter(|&&name| !self.lookup().has_final_copies(name));
-        let lacking =
-            self.names.requests.pinned.iter().filter(|&&name| !self.storage.shelf().holds(name));
+        let lacking = self
+            .names
+            .requests
+            .pinned
+            .iter()
+            .filter(|&&name| !self.lookup().has_final_copies(name));
         let mut names: Vec<NameKey> = lacking.chain(unmet).chain(&inputs).copied().collect();
         names.sort_unstable();
         names.dedup();
@@ -246,7 +259,11 @@ impl NamesMut<'_> {
             for (name, position) in known.real_inputs(task.index) {
                 if self.lookup().input_copy(task.plan, &name).is_err() {
                     let maker = self.plans.supplier(task.plan, &name);
-                    let maker = maker.filter(|&maker| !self.cx.has_result(maker));
+                    // Of several other plans that make it, any may be the one to finish.
+                    let is_sole = |maker: TaskId| {
+                        maker.plan == task.plan || self.plans.producers(&name).nth(1).is_none()
+                    };
+                    let maker = maker.filter(|&it| is_sole(it) && !is_made_or_stopped(self.cx, it));
                     self.names.requests.missing.add(
                         NameKey::of(&name),
                         Reader { task, position },
@@ -260,8 +277,13 @@ impl NamesMut<'_> {
 
     /// Asks for those of these tasks' results that short tasks have been waiting to exist.
     pub fn ask_for_new_results(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let is_made = |task| self.cx.has_result(task);
-        if self.names.requests.missing.made(TaskId::range(plan, tasks), is_made) {
+        let cx = &*self.cx;
+        if self
+            .names
+            .requests
+            .missing
+            .made(TaskId::range(plan, tasks), |it| is_made_or_stopped(cx, it))
+        {
             (self.names.requests.stale, self.names.requests.newly_made) = (true, true);
         }
     }
@@ -271,7 +293,20 @@ impl NamesMut<'_> {
         self.names.requests.stale = true;
     }
 
+    /// A fetch stands until what has come is raw or accepted, since any other result may yet lose.
+    fn is_met(&self, name: NameKey) -> bool {
+        let lookup = self.lookup();
+        let made = |place| self.storage.shelf().item(place).lineage();
+        lookup
+            .best_copy(name)
+            .is_some_and(|it| made(it).is_none_or(|made| self.cx.is_accepted(made)))
+            && lookup.has_final_copies(name)
+    }
+
     pub fn note_arrival(&mut self, name: NameKey, place: Place) {
+        if self.names.requests.fetches.contains_key(&name) && self.is_met(name) {
+            self.names.requests.fetches.remove(&name);
+        }
         self.names.requests.arrived(name, self.storage.shelf().pack_at(place).manifest.id);
     }
 

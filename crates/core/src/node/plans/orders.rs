@@ -80,8 +80,9 @@ pub fn fact_of(order: &Order, cell: &TaskCell, at: Millis) -> Option<TaskCell> {
     let (mut orders, mut fact) = (Orders::default(), TaskCell::default());
     match order {
         Order::Withdraw { reason, successor } => {
-            orders.withdrawn =
-                Some(Withdrawal { reason: reason.clone(), successor: successor.clone() });
+            let revision = dated_revision(known.withdrawn.map(|it| it.revision), at);
+            let (reason, successor) = (reason.clone(), successor.clone());
+            orders.withdrawn = Some(Withdrawal { revision, reason, successor });
         }
         _ if cell.closed => return None,
         Order::Cancel => orders.cancelled = next(known.cancelled, at, true),

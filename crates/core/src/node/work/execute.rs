@@ -314,11 +314,11 @@ impl WorkMut<'_> {
         };
         self.work.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);
+        let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
         let (name, origin) = if failed {
-            self.run_failed(task, run, Marks::NONE, 0);
+            self.run_failed(task, run, marks, 0);
             (log_name(&name, run), Origin::Log { task, run })
         } else {
-            let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
             self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
