@@ -117,11 +117,25 @@ impl Node {
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
         self.lookup().check_names(plan, apart)?;
         self.check_inputs_outside(plan)?;
-        let Choice { witnesses, mut warnings } = self.selection().choose_witnesses(plan.def());
+        let Choice { witnesses, mut warnings } = match self.witnesses_in_header(plan) {
+            Some(witnesses) => Choice { witnesses, warnings: Vec::new() },
+            None => self.selection().choose_witnesses(plan.def())?,
+        };
         warnings.extend(self.storage.releases().warning(plan));
         warnings
             .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
         Ok(Choice { witnesses, warnings })
+    }
+
+    /// The first witnesses of a plan of which only the header is here. They need not be the fleet's
+    /// standing panel, if the plan was stored under disk format 1.4 or before nodes were added.
+    fn witnesses_in_header(&self, plan: &Plan) -> Option<Vec<NodeId>> {
+        let undefined =
+            self.plans.named(&plan.def().name).filter(|id| !self.plans.contains_key(id));
+        let mut headers = undefined.filter_map(|id| Some((id, self.cx.ledger.header(id)?)));
+        let (_, header) =
+            headers.find(|(id, it)| plan_id(plan.content_hash(), &it.witnesses) == *id)?;
+        Some(header.witnesses.clone())
     }
 
     /// Refuses an input inside the output of another plan's task. It runs on the node's thread, so it

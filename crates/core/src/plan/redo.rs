@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use super::template::{escape_argument, escape_name};
 use super::{BlockDef, Draft, Plan, PlanError};
 use crate::fleet::Fleet;
+use crate::ids::NodeId;
 
 /// A redo is spelled out task by task, so this bounds its tasks and inputs together.
 const MOST_NAMES: u64 = 2_000_000;
@@ -17,6 +18,7 @@ impl Plan {
         &self,
         tasks: impl Iterator<Item = u32>,
         name: &str,
+        witnesses: Vec<NodeId>,
         fleet: &Fleet,
     ) -> Result<Self, PlanError> {
         let tasks = self.with_dependents(tasks)?;
@@ -48,7 +50,7 @@ impl Plan {
             }
         };
         let draft: Draft = tasks.iter().map(block).collect();
-        draft.into_compact(name.into(), self.def.witnesses.clone(), fleet)
+        draft.into_compact(name.into(), witnesses, fleet)
     }
 
     fn with_dependents(

@@ -113,9 +113,13 @@ pub async fn redo(
     check_name(&name)?;
     let _turn = api.bulk_turn().await;
     let fleet = api.handle.fleet().clone();
-    let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
-    let new = api.study(true, take, move |(_, old), _| {
-        old.redo(select(&old, &tasks)?.into_iter().flatten(), &name, &fleet).map_err(invalid)
+    let take = move |node: &Inspector| {
+        let (_, old) = view::defined_plan(node, &query.plan)?;
+        Ok((node.witnesses_of_redo(&old.def().witnesses), old))
+    };
+    let new = api.study(true, take, move |(witnesses, old), _| {
+        let tasks = select(&old, &tasks)?.into_iter().flatten();
+        old.redo(tasks, &name, witnesses, &fleet).map_err(invalid)
     });
     api.submit(new.await?.answer?).await
 }

@@ -1,7 +1,7 @@
 //! In a large fleet a lander takes only its region's tokens, and yet all that crosses gets through.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::io::{Command, Order, Reply, Sealing};
 use corvid_core::ledger::ShardKey;
 use corvid_core::node::inspect::{Unreadable, flagged_names};
 use corvid_core::time::{HOUR, MINUTE};
@@ -356,6 +356,28 @@ fn a_skip_spreads_to_a_far_basin_s_plan_whichever_is_heard_of_first() -> Outcome
         chain.world.run_for(HOUR)?;
         let u = TaskId { plan: chain.world.plan_id(1).unwrap(), index: 0 };
         assert!(chain.world.node(chain.landers[8]).unwrap().ledger().task(u).unwrap().skipped());
+    }
+    Ok(())
+}
+
+#[test]
+fn one_file_is_one_plan_at_both_ends_whether_or_not_they_are_in_touch() -> Outcome {
+    for is_cut in [false, true] {
+        let mut chain = Chain::with_tasks(&[LOCAL]);
+        let mut file = chain.world.scenario().submissions[0].plan.def().clone();
+        (file.witnesses, file.blocks[0].name) = (Vec::new(), "v".into());
+        if is_cut {
+            chain.world.cut(chain.landers[4], chain.landers[5]);
+        }
+        let mut plans = Vec::new();
+        for rover in [chain.rovers[0], chain.rovers[8]] {
+            chain.world.run_for(2 * HOUR)?;
+            match chain.world.command(rover, Command::Submit(file.clone()))? {
+                Reply::Submitted { plan, .. } => plans.push(plan),
+                other => panic!("{other:?}"),
+            }
+        }
+        assert_eq!(plans[0], plans[1]);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ mod collapse;
 mod decrees;
 mod draining;
 mod estimates;
+mod first_witnesses;
 mod full;
 mod hauling;
 mod homes;

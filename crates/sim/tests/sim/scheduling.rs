@@ -91,7 +91,10 @@ fn a_cut_off_team_of_three_accepts_its_own_plan() -> Outcome {
         .rovers(3, "64 GB")
         .landers(3)
         .with("[[submit]]\nat = \"8h\"\nnode = \"rover-1\"\nplan = \"team.toml\"")
-        .file("team.toml", &format!("name = \"team\"\n{plan}"))
+        .file(
+            "team.toml",
+            &format!("name = 'team'\nwitnesses = ['rover-{{1..3}}', 'lander-1']\n{plan}"),
+        )
         .start();
     let nodes = everyone(&world);
     world.connect_all(&nodes[..3], FAST);

@@ -7,6 +7,7 @@ use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Options, Script, Simulation};
 
+use crate::first_witnesses::advised;
 use crate::{FAST, Outcome, audited};
 
 const RESTART: FaultKind = FaultKind::Crash { lasting: SECOND };
@@ -129,9 +130,12 @@ fn two_first_witnesses_may_be_lost_in_turn_before_there_is_any_plan() -> Outcome
 #[test]
 fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
     let script = Script::new().rovers(10, "1 GB").landers(3);
-    let mut world = script.submit("rover-8", &plan(1).replace("lander-1", "rover-8")).start();
+    let plan =
+        format!("witnesses = ['rover-{{6..9}}']\n{}", plan(1).replace("lander-1", "rover-8"));
+    let mut world = script.submit("rover-8", &plan).start();
     let team = world.ids(["rover-6", "rover-7", "rover-8", "rover-9", "rover-10"]);
     world.run_for(MINUTE).unwrap();
+    assert_eq!(advised(&world, team[2]), team[..4]);
     world.connect_all(&team, FAST);
     assert!(accepts(&mut world, team[2], 1, HOUR));
     audited(world);
@@ -236,7 +240,7 @@ fn two_homes_of_like_plans_do_not_pass_the_lead_back_and_forth() -> Outcome {
 }
 
 #[test]
-fn a_rover_that_chooses_its_own_witnesses_leaves_out_one_that_is_overdue() -> Outcome {
+fn a_rover_that_advises_its_own_witnesses_leaves_out_one_that_is_overdue() -> Outcome {
     // By the forecast it never meets rover-8, and meets the lander too seldom to rely on it.
     let row = |peer| format!("0,864000,rover-4,{peer},{FAST}\n");
     let rows = ["rover-5", "rover-6", "rover-7"].map(row).concat();
@@ -250,8 +254,8 @@ fn a_rover_that_chooses_its_own_witnesses_leaves_out_one_that_is_overdue() -> Ou
     world.run_for(HOUR)?;
     world.inject(lost, FaultKind::Destroy);
     world.run_for(60 * HOUR)?;
-    let header = world.node(home).unwrap().ledger().header(world.plan_id(0).unwrap()).unwrap();
-    assert!(header.witnesses.contains(&home) && !header.witnesses.contains(&lost), "{header:?}");
+    let witnesses = advised(&world, home);
+    assert!(witnesses.contains(&home) && !witnesses.contains(&lost), "{witnesses:?}");
     Ok(())
 }
 

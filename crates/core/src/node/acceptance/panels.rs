@@ -138,9 +138,9 @@ impl AcceptanceMut<'_> {
         // Only a panel that has a term can replace a lost witness, so this one waits for no plan.
         if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_standing, true)
         {
-            self.selection()
-                .own_standing_panel()
-                .map(|witnesses| self.acceptance.panels.add(witnesses));
+            for witnesses in self.selection().own_standing_panels() {
+                self.acceptance.panels.add(witnesses);
+            }
         }
         let version = self.cx.ledger.version();
         let due = self.acceptance.panels.due.extract_if(.., |_, at| *at <= self.cx.now);

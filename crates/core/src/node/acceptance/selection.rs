@@ -1,8 +1,8 @@
 //! Choosing a plan's witnesses.
 //!
-//! A plan's id covers its witnesses. If two nodes that have not heard from each other are given the
-//! same plan, it is one plan only if they choose alike. So a node chooses a standing panel, the
-//! fleet's or its basin's, unless that would leave the plan waiting on nodes that it rarely reaches.
+//! A plan's id covers its witnesses, so they follow from the plan and the fleet file alone: those
+//! that the plan names, or else the fleet's standing panel. What a node has seen only makes it advise
+//! others, or refuse the plan.
 //! The witnesses open a panel's first term, and later terms replace any that are lost.
 
 use std::cmp::Reverse;
@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use super::seating::{LEAST_MEMBERS, ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
+use crate::io::Refusal;
 use crate::ledger::terms::{PanelId, Terms};
 use crate::node::access::Selection;
 use crate::plan::PlanDef;
@@ -31,24 +32,34 @@ pub struct Choice {
     pub warnings: Vec<String>,
 }
 
+fn sorted(mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+    nodes.sort_unstable();
+    nodes
+}
+
 impl Selection<'_> {
-    pub fn choose_witnesses(&self, def: &PlanDef) -> Choice {
-        let (mut witnesses, mut warnings) = (def.witnesses.clone(), Vec::new());
-        if witnesses.is_empty() {
-            let waits = self.expected_waits();
-            let standing = self.standing_panel(&waits);
-            witnesses = match &standing {
-                Some(panel) if self.can_rely_on(panel, &waits) => panel.clone(),
-                _ => self.own_panel(&waits).unwrap_or_else(|| self.nearest(&waits)),
-            };
-            if standing.is_none_or(|panel| witnesses.iter().any(|node| !panel.contains(node))) {
-                warnings.push(
-                    "this node chose witnesses among its own neighbours; a node that is given this \
-                     plan before it hears of it would start a second one, unless the plan names its \
-                     witnesses"
-                        .into(),
-                );
-            }
+    pub fn choose_witnesses(&self, def: &PlanDef) -> Result<Choice, Refusal> {
+        let (witnesses, mut warnings) = (self.first_witnesses(&def.witnesses), Vec::new());
+        if !self.can_open_term(&witnesses) {
+            let retired = witnesses.iter().filter(|&&node| self.cx.is_retired(node));
+            return Err(Refusal::Invalid(format!(
+                "too many of the plan's first witnesses are retired to accept anything: {:?}; \
+                 name others at the top of the plan, such as: witnesses = {:?}",
+                self.names_of(retired),
+                self.names_of(&self.advised_panel()),
+            )));
+        }
+        if def.witnesses.is_empty()
+            && let advised = self.advised_panel()
+            && advised != witnesses
+        {
+            warnings.push(format!(
+                "results are accepted only in touch with the fleet's witnesses, {:?}, which may be \
+                 far from this node; for its neighbours to accept them alone, put this line at the \
+                 top of a plan before it is submitted anywhere: witnesses = {:?}",
+                self.names_of(&witnesses),
+                self.names_of(&advised),
+            ));
         }
         if witnesses.len() < WITNESSES {
             warnings.push(format!(
@@ -57,18 +68,44 @@ impl Selection<'_> {
                 witnesses.len()
             ));
         }
-        witnesses.sort_unstable();
-        Choice { witnesses, warnings }
+        Ok(Choice { witnesses, warnings })
     }
 
-    /// The standing panel, sorted, if this node is one of its witnesses. In a fleet with landers
-    /// those see to it, which spares every rover a search of the forecast.
-    pub(super) fn own_standing_panel(&self) -> Option<Vec<NodeId>> {
-        let is_left_to_others =
-            !self.is_lander(self.cx.me) && self.cx.fleet.ids().any(|node| self.is_lander(node));
-        let mut panel = (!is_left_to_others).then(|| self.standing_panel(&BTreeMap::new()))??;
-        panel.sort_unstable();
-        (panel.len() > 1 && panel.contains(&self.cx.me)).then_some(panel)
+    /// The witnesses for the redo of a plan that named these. They stay if they can accept anything.
+    pub fn witnesses_of_redo(&self, named: &[NodeId]) -> Vec<NodeId> {
+        let mut choices = [named, &[]].into_iter();
+        let usable = choices.find(|named| self.can_open_term(&self.first_witnesses(named)));
+        usable.map_or_else(|| self.advised_panel(), Vec::from)
+    }
+
+    fn first_witnesses(&self, named: &[NodeId]) -> Vec<NodeId> {
+        sorted(if named.is_empty() { self.fleet_panel() } else { named.into() })
+    }
+
+    fn names_of<'n>(&self, nodes: impl IntoIterator<Item = &'n NodeId>) -> Vec<&str> {
+        nodes.into_iter().map(|&node| &*self.cx.fleet.node(node).name).collect()
+    }
+
+    /// The witnesses that would serve a plan of this node's best, sorted: a standing panel, the
+    /// fleet's or its basin's, unless that would leave the plan waiting on nodes that it rarely reaches.
+    fn advised_panel(&self) -> Vec<NodeId> {
+        let waits = self.expected_waits();
+        let standing = self.standing_panel(&waits);
+        let standing = standing.filter(|it| self.can_open_term(it) && self.can_rely_on(it, &waits));
+        sorted(standing.or_else(|| self.own_panel(&waits)).unwrap_or_else(|| self.nearest(&waits)))
+    }
+
+    /// The standing panels, each sorted, of which this node is a witness. In a fleet with landers
+    /// those see to them, which spares every rover a search of the forecast.
+    pub(super) fn own_standing_panels(&self) -> Vec<Vec<NodeId>> {
+        if !self.is_lander(self.cx.me) && self.cx.fleet.ids().any(|node| self.is_lander(node)) {
+            return Vec::new();
+        }
+        let panels = self.standing_panel(&BTreeMap::new()).into_iter().chain([self.fleet_panel()]);
+        let own = panels.filter(|panel| panel.len() > 1 && panel.contains(&self.cx.me));
+        let mut own: Vec<_> = own.map(sorted).collect();
+        own.dedup();
+        own
     }
 
     /// More landers than one panel takes serve several basins, and the first may be far from here.
@@ -97,7 +134,7 @@ impl Selection<'_> {
         let mut others = Vec::from_iter(self.time_with(first));
         others.sort_by_key(|other| (!linked(other), Reverse(other.1)));
         let panel = [first].into_iter().chain(others.into_iter().map(|(node, _)| node));
-        let panel = self.first_panel(panel.collect());
+        let panel: Vec<_> = panel.take(WITNESSES).collect();
         (panel.len() == WITNESSES).then_some(panel)
     }
 
@@ -129,29 +166,22 @@ impl Selection<'_> {
             Role::Archive => 1,
             Role::Rover => 2,
         });
-        self.first_panel(nodes)
-    }
-
-    /// The first of these nodes. A panel replaces its own retired members, so it stays the same for
-    /// nodes that have heard of a retirement and for those that have not, unless too few are left
-    /// to open its first term.
-    fn first_panel(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let first = &nodes[..nodes.len().min(WITNESSES)];
-        let is_retired = |node| self.cx.is_retired(node);
-        let answer = |node| (!is_retired(node)).then(|| Sighting::unknown_start(node));
-        let can_open = || Terms::of(first.to_vec()).are_settled_by(answer, is_retired);
-        if self.voters_of(first).is_none() && !can_open() {
-            nodes.retain(|&node| !self.cx.is_retired(node));
-        }
         nodes.truncate(WITNESSES);
         nodes
     }
 
+    /// Whether they have opened a term, which replaces retired members, or enough are left to.
+    fn can_open_term(&self, witnesses: &[NodeId]) -> bool {
+        let is_retired = |node| self.cx.is_retired(node);
+        let answer = |node| (!is_retired(node)).then(|| Sighting::unknown_start(node));
+        !witnesses.iter().copied().any(is_retired)
+            || self.voters_of(witnesses).is_some()
+            || Terms::of(witnesses.to_vec()).are_settled_by(answer, is_retired)
+    }
+
     /// Who votes for these witnesses now, if they have opened a term.
     fn voters_of(&self, witnesses: &[NodeId]) -> Option<Vec<NodeId>> {
-        let mut witnesses = witnesses.to_vec();
-        witnesses.sort_unstable();
-        let terms = self.cx.ledger.terms(PanelId::of(&witnesses))?;
+        let terms = self.cx.ledger.terms(PanelId::of(&sorted(witnesses.into())))?;
         terms.opened().map(|_| terms.voters())
     }
 

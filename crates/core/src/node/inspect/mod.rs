@@ -79,6 +79,11 @@ impl<'a> Inspector<'a> {
         self.node.cx.sync.ask_about(plan);
     }
 
+    /// The `witnesses` for the redo of a plan that named these.
+    pub fn witnesses_of_redo(&self, named: &[NodeId]) -> Vec<NodeId> {
+        self.node.selection().witnesses_of_redo(named)
+    }
+
     /// Whether it is another node, and out of contact.
     pub fn is_away(&self, node: NodeId) -> bool {
         node != self.node.cx.me && !self.node.transport.peers().contains_key(&node)
