@@ -44,7 +44,7 @@ impl PlansMut<'_> {
         // Data that is older than the plan may have left its maker, so its keepers speak up too.
         let kept = || self.cx.ledger.pack(extent.pack).is_some_and(|cell| cell.kept_by(self.cx.me));
         let kept_before_plan = only.is_some() && !made_here && kept();
-        let (mut sharers, is_raw) = (0, item.lineage().is_none());
+        let (mut sharers, made_by) = (0, item.lineage().map(|lineage| lineage.task.plan));
         let uses = self.plans.uses_of(&item.name, only);
         let readers = uses.iter().map(|(_, tasks, _)| tasks.len() as u64).sum();
         for (plan, tasks, position) in uses {
@@ -63,7 +63,7 @@ impl PlansMut<'_> {
             if is_lead && only.is_none() {
                 self.review_bids(plan, tasks.clone());
             }
-            if is_lead && is_raw {
+            if is_lead && made_by != Some(plan) {
                 self.announce_from_afar(plan, tasks.clone(), place);
             }
             if only.is_none() && (is_lead || tasks.len() == 1) {

@@ -26,8 +26,8 @@ impl PlansMut<'_> {
         }
     }
 
-    /// Says that a raw lead input is here, though neither this node nor its maker may know the
-    /// tasks' tokens. That fact alone brings their plan into this node's scope.
+    /// Says that a lead input from outside the plan is here, though neither this node nor its maker
+    /// may know the tasks' tokens. That fact alone brings their plan into this node's scope.
     pub(super) fn announce_from_afar(&mut self, id: PlanId, tasks: Range<u32>, input: Place) {
         if !self.cx.sync.is_carrier() || self.cx.habits.flood {
             return;
