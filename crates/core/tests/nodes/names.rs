@@ -264,7 +264,7 @@ fn a_finished_task_does_not_wait_again_when_it_is_claimed() {
 }
 
 #[test]
-fn the_landers_of_a_basin_make_one_plan_of_one_file() {
+fn all_basins_make_one_plan_of_one_file_and_each_is_advised_its_own_witnesses() {
     // Two basins of three landers, and a rover beside each lander.
     let small = Bench::new().fleet;
     let spec = |index: u16| NodeSpec {
@@ -301,12 +301,16 @@ fn the_landers_of_a_basin_make_one_plan_of_one_file() {
         let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
         let file = PlanDef { witnesses: Vec::new(), ..plan(0..0, vec![map("")]) };
         match Node::start(boot, policy, Vec::new()).command(0, Command::Submit(file)) {
-            Ok(Reply::Submitted { plan, warnings, .. }) if warnings.is_empty() => plan,
+            Ok(Reply::Submitted { plan, warnings, .. }) => (plan, warnings),
             other => panic!("node {node}: {other:?}"),
         }
     };
-    assert_eq!([4, 5, 10].map(submit_at), [submit_at(3); 3]);
-    assert_ne!(submit_at(0), submit_at(3));
+    let (plan, warnings) = submit_at(3);
+    for node in [4, 5, 10] {
+        assert_eq!(submit_at(node), (plan, warnings.clone()));
+    }
+    assert!(warnings[0].ends_with(r#"witnesses = ["node-3", "node-4", "node-5", "node-9"]"#));
+    assert_eq!(submit_at(0).0, plan);
 }
 
 #[test]

@@ -384,7 +384,8 @@ fn one_file_is_one_plan_at_both_ends_whether_or_not_they_are_in_touch() -> Outco
 
 #[test]
 fn a_far_basin_s_result_calls_the_token_of_a_task_whose_lead_input_it_is() -> Outcome {
-    let mut chain = Chain::with_tasks(&[LOCAL, (9, "name = 'u'\ninputs = ['t']\nnear = 'rover-9'")]);
+    let mut chain =
+        Chain::with_tasks(&[LOCAL, (9, "name = 'u'\ninputs = ['t']\nnear = 'rover-9'")]);
     chain.world.put_now(chain.rovers[0], "raw/a", MB)?;
     chain.world.run_for(HOUR)?;
     chain.finishes("u")?;
