@@ -113,6 +113,8 @@ pub enum Error {
     Warden(io::Error),
     #[error("cannot run the task here: {0}")]
     Host(String),
+    #[error("the disk has no room for the archive of an output of {0} bytes")]
+    NoRoom(u64),
 }
 
 /// Runs any number of jobs at once; the caller counts the slots.
@@ -218,6 +220,7 @@ fn outcome(verdict: Verdict, spool: PathBuf) -> Outcome {
         },
         Verdict::Failed(text) => Outcome::Failed(text),
         Verdict::Aborted(cause) => Outcome::Aborted(Error::Host(cause)),
+        Verdict::NoRoom(bytes) => Outcome::Aborted(Error::NoRoom(bytes)),
     }
 }
 

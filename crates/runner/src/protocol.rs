@@ -102,6 +102,7 @@ pub enum Verdict {
     Spooled(Blob),
     Failed(String),
     Aborted(String),
+    NoRoom(u64),
 }
 
 pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {

@@ -5,7 +5,7 @@
 //! children. Only children are killed: their ids cannot be reused until the warden reaps them.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::io::Errno;
@@ -16,6 +16,20 @@ use rustix::process::{
 pub struct Process {
     pub pid: Pid,
     pub parent: Pid,
+}
+
+impl Process {
+    /// Where `/proc` shows its memory and files. If its first thread has ended, only the folders of
+    /// the others do.
+    pub fn folder(&self) -> PathBuf {
+        let first = PathBuf::from(format!("/proc/{}", self.pid));
+        let is_live = |thread: &PathBuf| fs::read_link(thread.join("exe")).is_ok();
+        if is_live(&first) {
+            return first;
+        }
+        let threads = fs::read_dir(first.join("task")).into_iter().flatten().flatten();
+        threads.map(|thread| thread.path()).find(is_live).unwrap_or(first)
+    }
 }
 
 /// All that descend from the warden, parents first.

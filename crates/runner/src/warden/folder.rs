@@ -1,4 +1,5 @@
-//! A slot's files: `in`, which tasks can only read, and `work`, in which they run.
+//! A slot's files: `in`, which tasks can only read, `work`, in which they run, and `output`, which
+//! the warden writes.
 //!
 //! The warden's own working directory is `work`, so it names files as its tasks do.
 
@@ -18,7 +19,9 @@ use crate::protocol::{INPUTS, InputFile, InputForm, OUTPUT, OutputForm, Verdict}
 const SMALL_BYTES: u64 = 64 << 10;
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 const ENTRY_BYTES: u64 = 512;
-/// With less than this free, a program's failure is put down to the disk.
+/// The task's standard output, or the archive of its folder.
+const WRITTEN: &str = "../output";
+/// With less than this free, a program's writes may have failed.
 const FULL_BYTES: u64 = 1 << 20;
 
 pub struct Folder {
@@ -42,7 +45,7 @@ impl Folder {
         for input in inputs {
             let path = Path::new(INPUTS).join(&input.name);
             let mut bytes = bytes.take(input.size);
-            let failure = |error| Fault::Task(format!("input {}: {error}", input.name));
+            let failure = |error| blame(&format!("input {}", input.name), error);
             match &input.form {
                 InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
                 InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
@@ -68,22 +71,26 @@ impl Folder {
         match form {
             OutputForm::Path => Ok(None),
             OutputForm::Folder => fs::create_dir(OUTPUT).map(|()| None),
-            OutputForm::Stdout => File::create_new(OUTPUT).map(Some),
+            OutputForm::Stdout => File::create_new(WRITTEN).map(Some),
         }
     }
 
     /// Takes the output. No process of the task is left to swap it for a link meanwhile.
-    pub fn collect(&self, spool: &Path) -> Result<Verdict, Fault> {
-        unlock(&self.work())?;
-        let metadata = fs::symlink_metadata(OUTPUT)
+    pub fn collect(&self, form: OutputForm, spool: &Path) -> Result<Verdict, Fault> {
+        self.unlock()?;
+        let mut path = Path::new(if form == OutputForm::Stdout { WRITTEN } else { OUTPUT });
+        let metadata = fs::symlink_metadata(path)
             .map_err(|_| Fault::Task("the program ended well but wrote no output".to_owned()))?;
         let tree = metadata.is_dir();
-        let mut path = Path::new(OUTPUT);
         if tree {
-            path = Path::new("../output.tar");
-            corvid_tree::pack(Path::new(OUTPUT), BufWriter::new(File::create(path)?))
-                .map_err(|error| Fault::Task(format!("bad output: {error}")))
-                .inspect_err(|_| drop(fs::remove_file(path)))?;
+            path = Path::new(WRITTEN);
+            let packed = corvid_tree::pack(Path::new(OUTPUT), BufWriter::new(File::create(path)?));
+            packed.map_err(|error| match blame("bad output", error) {
+                Fault::Host(error) if error.kind() == ErrorKind::StorageFull => {
+                    Fault::NoRoom(walk(Path::new(OUTPUT)).flatten().sum())
+                }
+                fault => fault,
+            })?;
         } else if !metadata.is_file() {
             return Err(Fault::Task("bad output: it is a link or a special file".to_owned()));
         } else if metadata.permissions().mode() & 0o600 != 0o600 {
@@ -103,16 +110,42 @@ impl Folder {
         Ok(Verdict::Spooled(Blob { hash, size, tree }))
     }
 
-    /// Leaves nothing for the next task to find.
-    pub fn clear(&self, inputs: &[InputFile]) -> io::Result<()> {
-        unlock(&self.work())?;
-        empty(&self.work())?;
-        if inputs.is_empty() { Ok(()) } else { empty(Path::new(INPUTS)) }
+    /// A task can change the mode of its working folder, its slot's and the runner's.
+    fn unlock(&self) -> io::Result<()> {
+        let work = self.work();
+        let folders: Vec<_> = work.ancestors().take(3).collect();
+        folders.into_iter().rev().try_for_each(unlock)
     }
 
-    pub fn disk_is_full(&self) -> bool {
-        rustix::fs::statvfs(&self.root).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FULL_BYTES)
+    /// Leaves nothing for the next task to find.
+    pub fn clear(&self) -> io::Result<()> {
+        self.unlock()?;
+        fs::remove_file(self.root.join("output")).or_else(ignore_missing)?;
+        empty(&self.work())?;
+        empty(Path::new(INPUTS))
     }
+}
+
+pub fn disk_is_full() -> bool {
+    let disk = rustix::fs::statvfs("/proc/self/cwd");
+    disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FULL_BYTES)
+}
+
+/// Names and modes are the task's doing. Any other error of the file system is this machine's.
+fn blame(what: &str, error: corvid_tree::Error) -> Fault {
+    use ErrorKind::{AlreadyExists, InvalidFilename, IsADirectory, NotADirectory, NotFound};
+    use ErrorKind::{InvalidData, InvalidInput, PermissionDenied, UnexpectedEof};
+    let reason = format!("{what}: {error}");
+    let corvid_tree::Error::Io { cause, .. } = error else { return Fault::Task(reason) };
+    match cause.kind() {
+        AlreadyExists | InvalidData | InvalidFilename | InvalidInput | IsADirectory
+        | NotADirectory | NotFound | PermissionDenied | UnexpectedEof => Fault::Task(reason),
+        kind => Fault::Host(io::Error::new(kind, reason)),
+    }
+}
+
+fn ignore_missing(error: io::Error) -> io::Result<()> {
+    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
 }
 
 impl Drop for Folder {
@@ -122,60 +155,90 @@ impl Drop for Folder {
     }
 }
 
-/// Whether the task's output and scratch files together exceed `limit_bytes`.
-pub fn exceeds(limit_bytes: u64) -> bool {
-    let mut sizes = walk(Path::new("."), |_| ()).map(|size| size.saturating_add(ENTRY_BYTES));
+/// Whether the files in the working folder, and others of these sizes, together exceed `limit_bytes`.
+pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
     let mut used: u64 = 0;
-    sizes.any(|size| {
-        used = used.saturating_add(size);
-        used - ENTRY_BYTES > limit_bytes
-    })
+    for size in others.map(Some).chain(walk(Path::new("."))) {
+        let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
+        used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
+        if used - ENTRY_BYTES > limit_bytes {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
-/// The size of each entry under `root`, without following links. `enter` sees each folder before
-/// it is listed. Entries that vanish or cannot be read are skipped.
-fn walk(root: &Path, enter: impl Fn(&Path)) -> impl Iterator<Item = u64> {
+/// The size of each entry under `root`, without following links, and `None` for a folder whose path
+/// is too long to list it. Entries that vanish or cannot be read are skipped.
+fn walk(root: &Path) -> impl Iterator<Item = Option<u64>> {
     let mut pending = vec![root.to_owned()];
     let mut listing: Option<fs::ReadDir> = None;
     iter::from_fn(move || {
         loop {
             let Some(Ok(entry)) = listing.as_mut().and_then(Iterator::next) else {
-                let folder = pending.pop()?;
-                enter(&folder);
-                listing = fs::read_dir(folder).ok();
+                match fs::read_dir(pending.pop()?) {
+                    Err(error) if error.kind() == ErrorKind::InvalidFilename => return Some(None),
+                    listed => listing = listed.ok(),
+                }
                 continue;
             };
             match entry.metadata() {
                 Ok(metadata) if metadata.is_dir() => {
                     pending.push(entry.path());
-                    return Some(0);
+                    return Some(Some(0));
                 }
-                Ok(metadata) => return Some(metadata.len()),
+                Ok(metadata) => return Some(Some(metadata.len())),
                 Err(_) => {}
             }
         }
     })
 }
 
-/// Removes everything in a folder, even what a task has made unreadable or read-only.
+/// Removes everything in a folder, even what a task has made unreadable or read-only, or nested
+/// without end. It goes on after an error, and gives the first.
 pub fn empty(folder: &Path) -> io::Result<()> {
-    let remove_entries = || {
-        fs::read_dir(folder)?.try_for_each(|entry| {
-            let entry = entry?;
-            if entry.file_type()?.is_dir() {
-                fs::remove_dir_all(entry.path())
-            } else {
-                fs::remove_file(entry.path())
-            }
-        })
-    };
-    match remove_entries() {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-            walk(folder, |path| drop(unlock(path))).for_each(drop);
-            remove_entries()
+    unlock(folder)?;
+    let remove = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        let path = entry.path();
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(&path).or_else(|_| dismantle(&path))
+        } else {
+            fs::remove_file(path)
         }
-        result => result,
+    };
+    fs::read_dir(folder)?
+        .map(|entry| remove(entry).or_else(ignore_missing))
+        .fold(Ok(()), Result::and)
+}
+
+/// Moves each folder's subfolders up into `top` before it removes that folder, so that depth costs
+/// neither descriptors nor length of path.
+fn dismantle(top: &Path) -> io::Result<()> {
+    unlock(top)?;
+    let mut spare_names =
+        (0u64..).map(|k| top.join(k.to_string())).filter(|it| it.symlink_metadata().is_err());
+    let mut pending = vec![top.to_owned()];
+    while let Some(folder) = pending.pop() {
+        for entry in fs::read_dir(&folder)? {
+            let entry = entry?;
+            let mut path = entry.path();
+            if !entry.file_type()?.is_dir() {
+                fs::remove_file(path)?;
+                continue;
+            }
+            unlock(&path)?;
+            if folder != top {
+                path = spare_names.next().expect("there are more numbers than files");
+                fs::rename(entry.path(), &path)?;
+            }
+            pending.push(path);
+        }
+        if folder != top {
+            fs::remove_dir(folder)?;
+        }
     }
+    fs::remove_dir(top)
 }
 
 /// Gives the owner back any right to a folder that a task took away.

@@ -6,22 +6,28 @@
 //! the kernel can drop. No limit that an unprivileged process can set counts like this.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use super::family::Process;
+use super::open;
 use super::shared::SharedMemory;
 
 /// The use in bytes. It is exact if it is over `limit_bytes`, and may otherwise be too high.
 pub fn used_bytes(family: &[Process], shared: &SharedMemory, limit_bytes: u64) -> u64 {
     // The kernel keeps these counters, while shares take it a walk through every page.
     let (own, mapped) = sum(family, "status", ["RssAnon:", "VmSwap:", "RssShmem:"]);
-    let most = own + mapped + shared.used_bytes();
+    let files = || {
+        let unnamed = open::unnamed(family, b"/memfd:").map(|file| file.blocks() * 512);
+        shared.used_bytes() + unnamed.sum::<u64>()
+    };
+    let most = own + mapped + files();
     if most <= limit_bytes {
         return most;
     }
     let exact = || {
         let (own, mapped) = sum(family, "smaps_rollup", ["Pss_Anon:", "SwapPss:", "Pss_Shmem:"]);
         // A file in /dev/shm counts whether or not it is mapped, and only once.
-        own + mapped.max(shared.used_bytes())
+        own + mapped.max(files())
     };
     // The shares of processes rise when one ends, which can make a single pass count a page twice.
     match exact() {
@@ -34,7 +40,7 @@ pub fn used_bytes(family: &[Process], shared: &SharedMemory, limit_bytes: u64) -
 fn sum(family: &[Process], file: &str, keys: [&str; 3]) -> (u64, u64) {
     let read = |process: &Process| {
         // One that has ended since uses nothing.
-        let bytes = fs::read(format!("/proc/{}/{file}", process.pid)).unwrap_or_default();
+        let bytes = fs::read(process.folder().join(file)).unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes);
         keys.map(|key| {
             let value = text.lines().find_map(|line| line.strip_prefix(key)).unwrap_or_default();

@@ -4,9 +4,12 @@ mod family;
 mod folder;
 mod log;
 mod memory;
+mod open;
 mod program;
+mod read_only;
 mod sandbox;
 mod shared;
+mod stdout;
 mod sys;
 mod watch;
 
@@ -21,9 +24,11 @@ use self::folder::Folder;
 pub use self::folder::empty as empty_folder;
 use self::log::Log;
 pub use self::program::find as find_program;
+use self::read_only::ReadOnly;
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
 use self::shared::SharedMemory;
+use self::stdout::Stdout;
 use self::sys::Launch;
 use self::watch::Watch;
 use crate::protocol::{self, GO, ORDER, Order, Program, Verdict};
@@ -34,6 +39,8 @@ enum Fault {
     Task(String),
     /// This machine is to blame.
     Host(io::Error),
+    /// The disk cannot hold the archive of an output of this size.
+    NoRoom(u64),
     /// The node closed the socket.
     Dismissed,
 }
@@ -55,17 +62,21 @@ struct Warden {
     folder: Folder,
     sandbox: Sandbox,
     shared: SharedMemory,
+    read_only: ReadOnly,
     null: File,
 }
 
 /// Takes orders on standard input until the node closes it.
 pub fn serve(folder: PathBuf) -> io::Result<()> {
     sys::become_warden()?;
+    // A machine without seccomp can still run tasks, with the sandbox off.
+    let _ = stdout::keep_blocking();
     let mut warden = Warden {
         node: BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
         folder: Folder::enter(folder)?,
         sandbox: Sandbox::default(),
         shared: SharedMemory::default(),
+        read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
     };
     loop {
@@ -102,7 +113,8 @@ impl Warden {
             Ok(verdict) => verdict,
             Err(Fault::Dismissed) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
-            Err(Fault::Task(reason)) if self.folder.disk_is_full() => {
+            Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
+            Err(Fault::Task(reason)) if folder::disk_is_full() => {
                 Verdict::Aborted(format!("the disk is full: {reason}"))
             }
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
@@ -110,7 +122,7 @@ impl Warden {
         // Answering first lets the node store this output while the folder is cleared.
         self.node.get_mut().write_all(&protocol::encode(&verdict)?)?;
         self.shared.clear()?;
-        self.folder.clear(&order.inputs)
+        self.folder.clear()
     }
 
     fn receive<const N: usize>(&mut self) -> io::Result<[u8; N]> {
@@ -125,12 +137,12 @@ impl Warden {
             Program::Synthetic(_) => "corvid",
         };
         let search_path = &order.search_path;
+        self.arrange_mounts(order, name)?;
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        self.provide_shared_memory(order, name)?;
         match self.supervise(order, &program, log) {
-            Ok(()) => self.folder.collect(&order.spool),
+            Ok(()) => self.folder.collect(order.output, &order.spool),
             Err(Fault::Task(reason)) => {
                 let cause =
                     program::interpreter_fault(&program, search_path, order.access.as_ref());
@@ -142,17 +154,25 @@ impl Warden {
         }
     }
 
-    /// The synthetic program needs none, and a private folder would hide whatever the node or the
-    /// task keeps in the machine's own.
-    fn provide_shared_memory(&mut self, order: &Order, program: &str) -> io::Result<()> {
-        let (Some(access), Program::Command(_)) = (&order.access, &order.program) else {
-            return self.shared.provide(None);
-        };
-        let paths = access.readable.iter().chain(&access.writable).map(PathBuf::as_path);
-        let hidden = paths
-            .chain([program.as_ref(), &*self.folder.work()])
-            .any(|it| it.starts_with(shared::FOLDER));
-        self.shared.provide((!hidden).then_some(order.limits.memory_bytes))
+    /// The synthetic program needs no mounts of its own, but may follow a program that did.
+    fn arrange_mounts(&mut self, order: &Order, program: &str) -> io::Result<()> {
+        let Some(access) = &order.access else { return Ok(()) };
+        let is_command = matches!(order.program, Program::Command(_));
+        if is_command {
+            self.shared.enter_namespace();
+        } else {
+            self.shared.provide(None, Vec::new())?;
+        }
+        if self.shared.has_namespace() {
+            self.read_only.all_but(&self.folder.work(), &access.writable)?;
+        }
+        if !is_command {
+            return Ok(());
+        }
+        let paths = access.readable.iter().chain(&access.writable).cloned();
+        let searched = order.search_path.split(':').map(PathBuf::from);
+        let needed = paths.chain(searched).chain([program.into(), self.folder.work()]);
+        self.shared.provide(Some(order.limits.memory_bytes), needed.collect())
     }
 
     fn supervise(&mut self, order: &Order, program: &Path, log: &mut Log) -> Result<(), Fault> {
@@ -163,18 +183,22 @@ impl Warden {
             None => None,
         };
         let (printed, printer) = io::pipe()?;
-        let redirected = self.folder.prepare_output(order.output)?;
+        let redirected = self.folder.prepare_output(order.output)?.map(Stdout::into_file);
+        let (stdout, redirected) = redirected.transpose()?.unzip();
         let work = self.folder.work();
         let mut environment = order.environment.clone();
         environment.extend(["HOME", "TMPDIR"].map(|key| format!("{key}={}", work.display())));
 
+        let (limits, work) = (&order.limits, work.canonicalize()?);
         let launch = Launch {
             environment: &environment,
             stdin: self.null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
-            // One byte over, so that a program that ignores the failed write is still found out.
-            file_bytes: order.limits.patrol.then(|| order.limits.output_bytes.saturating_add(1)),
+            // One byte over, so that a program that ignores the failed write is still found out. The
+            // kernel holds files in shared memory to the same size.
+            file_bytes: (limits.patrol)
+                .then(|| limits.output_bytes.max(limits.memory_bytes).saturating_add(1)),
             ruleset,
         };
         let started = match &order.program {
@@ -187,7 +211,8 @@ impl Warden {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
-        let (node, limits, shared) = (&mut self.node, &order.limits, &self.shared);
-        Watch { leader, printed, node, limits, shared, log }.until_over()
+        drop(redirected);
+        let (node, shared) = (&mut self.node, &self.shared);
+        Watch { leader, printed, stdout, work: &work, node, limits, shared, log }.until_over()
     }
 }

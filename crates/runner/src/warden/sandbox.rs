@@ -35,12 +35,19 @@ const SYSTEM: &[&str] = &[
     "/lib",
     "/lib64",
     "/nix/store",
+    "/etc/group",
+    "/etc/mime.types",
+    "/etc/nsswitch.conf",
+    "/etc/os-release",
+    "/etc/passwd",
     "/etc/ssl/openssl.cnf",
     "/dev/random",
     "/dev/urandom",
     "/dev/zero",
-    "/proc/cpuinfo",
-    "/proc/meminfo",
+    // Each process reads its own folder there, which no rule can name beforehand. Landlock keeps
+    // the memory, environment and files of processes outside the task closed.
+    "/proc",
+    "/sys/fs/cgroup",
     "/sys/devices/system/cpu",
 ];
 

@@ -1,4 +1,5 @@
-//! A `/dev/shm` that only one run can see.
+//! A `/dev/shm` that only one run can see. It also shows as `/tmp`, which Java uses whatever
+//! `TMPDIR` says.
 //!
 //! POSIX semaphores and shared memory, on which process pools are built, are files in that folder.
 //! The machine's own would show a task the files of others, and keep what it left behind. So the
@@ -6,8 +7,8 @@
 //! run that used it. A run that did not pays one system call.
 
 use std::ffi::CString;
-use std::path::Path;
-use std::{fs, io};
+use std::path::{Path, PathBuf};
+use std::{fs, io, mem};
 
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid};
@@ -16,6 +17,7 @@ use rustix::thread::UnshareFlags;
 use super::{folder, sys};
 
 pub const FOLDER: &str = "/dev/shm";
+const TEMPORARY: &str = "/tmp";
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 #[derive(Default)]
@@ -24,13 +26,32 @@ pub struct SharedMemory {
     allowed: Option<bool>,
     /// The size of the tmpfs, while it is mounted.
     mounted: Option<u64>,
+    covers_temporary: bool,
+    /// What the last call of [`Self::provide`] asked for.
+    provided: (Option<u64>, Vec<PathBuf>),
 }
 
 impl SharedMemory {
     /// Gives the next run a folder that holds just over `limit_bytes`, so that filling it is seen to
     /// pass the limit. With `None`, or where the machine forbids it, the machine's folder shows.
-    pub fn provide(&mut self, limit_bytes: Option<u64>) -> io::Result<()> {
-        let size = limit_bytes.filter(|_| *self.allowed.get_or_insert_with(enter_namespace));
+    /// So it does if it holds one of the `needed` paths.
+    pub fn provide(&mut self, limit_bytes: Option<u64>, needed: Vec<PathBuf>) -> io::Result<()> {
+        let wanted = (limit_bytes, needed);
+        if self.provided == wanted {
+            return Ok(());
+        }
+        self.provided = Default::default();
+        if mem::take(&mut self.covers_temporary) {
+            mount::unmount(TEMPORARY, UnmountFlags::DETACH)?;
+        }
+        let is_needed = |folder| {
+            let Ok(real) = fs::canonicalize(folder) else { return true };
+            let leads_there =
+                |path: &PathBuf| path.canonicalize().is_ok_and(|it| it.starts_with(&real));
+            wanted.1.iter().any(|path| path.starts_with(folder) || leads_there(path))
+        };
+        let size = limit_bytes.filter(|_| !is_needed(FOLDER));
+        let size = size.filter(|_| self.has_namespace());
         let options = |size: u64| CString::new(format!("size={},mode=700", size.saturating_add(1)));
         match (self.mounted, size) {
             (None, Some(size)) => mount::mount("tmpfs", FOLDER, "tmpfs", FLAGS, &*options(size)?)?,
@@ -41,7 +62,20 @@ impl SharedMemory {
             _ => {}
         }
         self.mounted = size;
+        if size.is_some() && !is_needed(TEMPORARY) {
+            mount::mount_bind(FOLDER, TEMPORARY)?;
+            self.covers_temporary = true;
+        }
+        self.provided = wanted;
         Ok(())
+    }
+
+    pub fn enter_namespace(&mut self) {
+        self.allowed.get_or_insert_with(enter_namespace);
+    }
+
+    pub fn has_namespace(&self) -> bool {
+        self.allowed == Some(true)
     }
 
     pub fn is_private(&self) -> bool {

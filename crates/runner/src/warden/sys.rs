@@ -124,6 +124,27 @@ pub fn unshare(flags: UnshareFlags) -> io::Result<()> {
     Ok(unsafe { thread::unshare_unsafe(flags) }?)
 }
 
+/// Changes one flag of the mount at `path` and of those below it, and leaves their others alone.
+pub fn set_read_only(path: &Path, read_only: bool) -> io::Result<()> {
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    let flag = |wanted| if wanted { libc::MOUNT_ATTR_RDONLY } else { 0 };
+    let (attr_set, attr_clr) = (flag(read_only), flag(!read_only));
+    let change = libc::mount_attr { attr_set, attr_clr, propagation: 0, userns_fd: 0 };
+    // SAFETY: the call only reads the path and `change`, whose size it is given.
+    let result = unsafe {
+        let (call, size) = (libc::SYS_mount_setattr, size_of_val(&change));
+        libc::syscall(
+            call,
+            libc::AT_FDCWD,
+            path.as_ptr(),
+            libc::AT_RECURSIVE,
+            &raw const change,
+            size,
+        )
+    };
+    check(result as c_int).map(drop)
+}
+
 struct Child<'a> {
     launch: &'a Launch<'a>,
     program: &'a CStr,

@@ -2,18 +2,21 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, PipeReader, Read};
+use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
 use super::log::Log;
 use super::shared::SharedMemory;
-use super::{Fault, family, folder, memory};
-use crate::protocol::{Limits, RESUME, SUSPEND};
+use super::stdout::Stdout;
+use super::{Fault, family, folder, memory, open};
+use crate::protocol::{Limits, OUTPUT, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
 /// Memory is checked sooner if a task that fills this many bytes a second could pass its limit by then.
@@ -21,6 +24,9 @@ const FILL_RATE: f64 = 2e9;
 const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
 /// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
+/// Processes that outlive the first are killed once none has had the output open for this long.
+const GRACE: Duration = Duration::from_secs(1);
+const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
@@ -28,6 +34,9 @@ const MAX_PRINTED_BYTES: u64 = 256_000_000;
 pub struct Watch<'a> {
     pub leader: Pid,
     pub printed: PipeReader,
+    pub stdout: Option<Stdout>,
+    /// The working folder, as `/proc` names it.
+    pub work: &'a Path,
     pub node: &'a mut BufReader<File>,
     pub limits: &'a Limits,
     pub shared: &'a SharedMemory,
@@ -41,7 +50,7 @@ impl Watch<'_> {
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         watched?;
         while self.read_log()? {}
-        self.check_folder()?;
+        self.check_folder(&[])?;
         if !status.success() {
             self.check_memory(self.shared.used_bytes())?;
         }
@@ -54,23 +63,61 @@ impl Watch<'_> {
         let (limits, mut started) = (self.limits, Instant::now());
         let first = |gap| if limits.patrol { gap } else { Duration::MAX };
         let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0)));
+        // Once the first process has ended well: when the task was last seen to write its output.
+        let (mut wrote_at, mut leftovers_at) = (None, Duration::MAX);
         loop {
             let told = !self.node.buffer().is_empty();
-            let next =
-                if told { Duration::ZERO } else { limits.time.min(folder_at).min(memory_at) };
+            let due = limits.time.min(folder_at).min(memory_at).min(leftovers_at);
+            let next = if told { Duration::ZERO } else { due };
             let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
-            let mut events = [
-                PollFd::new(self.node.get_ref(), PollFlags::IN),
-                PollFd::new(&exit, PollFlags::IN),
-                PollFd::new(&self.printed, PollFlags::IN),
+            let sources = [
+                Some(self.node.get_ref().as_fd()),
+                wrote_at.is_none().then(|| exit.as_fd()),
+                Some(self.printed.as_fd()),
+                self.stdout.as_ref().and_then(Stdout::pipe).map(AsFd::as_fd),
             ];
+            let mut events: Vec<_> =
+                sources.iter().flatten().map(|it| PollFd::new(it, PollFlags::IN)).collect();
             match poll(&mut events, timeout.as_ref()) {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(errno) => return Err(errno.into()),
             }
-            let [spoke, exited, has_printed] = events.map(|event| !event.revents().is_empty());
+            let mut ready = events.iter().map(|event| !event.revents().is_empty());
+            let [spoke, exited, has_printed, has_output] =
+                sources.map(|source| source.is_some() && ready.next() == Some(true));
+            if let Some(stdout) = self.stdout.as_mut().filter(|_| has_output) {
+                stdout.copy_some()?;
+                let bytes = stdout.bytes();
+                self.check_output(bytes > limits.output_bytes)?;
+            }
             if exited {
-                return Ok(());
+                let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                let status = waitid(WaitId::Pid(self.leader), peek)?;
+                if !limits.patrol || status.and_then(|it| it.exit_status()) != Some(0) {
+                    return Ok(());
+                }
+                wrote_at = Some(started.elapsed());
+            }
+            let is_late = started.elapsed() >= limits.time;
+            if let Some(wrote_at) = &mut wrote_at {
+                let now = started.elapsed();
+                if let Some(stdout) = &self.stdout {
+                    if stdout.pipe().is_none() {
+                        return Ok(());
+                    }
+                } else if exited || is_late || now >= leftovers_at {
+                    let family = family::descendants()?;
+                    if family.len() == 1 {
+                        return Ok(());
+                    } else if open::has_writer(&family, &self.work.join(OUTPUT)) {
+                        *wrote_at = now;
+                    } else if is_late || now >= *wrote_at + GRACE {
+                        return Ok(());
+                    }
+                    family::reap_orphans(&family, self.leader);
+                    leftovers_at =
+                        now + LEFTOVER_GAP.max((started.elapsed() - now) * 10).min(PATROL_GAP);
+                }
             }
             if told || spoke {
                 started += self.obey()?;
@@ -80,11 +127,14 @@ impl Watch<'_> {
                 let printed = self.log.printed_bytes();
                 refuse_if(printed > most, || format!("printed more than {most} bytes"))?;
             }
-            let time = limits.time;
-            refuse_if(started.elapsed() >= time, || {
-                format!("exceeded the time limit of {time:?}")
+            refuse_if(is_late, || {
+                let cause = ": the program ended, but left a process that has its output open";
+                let cause = wrote_at.map_or("", |_| cause);
+                format!("exceeded the time limit of {:?}{cause}", limits.time)
             })?;
-            when_due(started, &mut folder_at, || self.check_folder().map(|()| PATROL_GAP))?;
+            when_due(started, &mut folder_at, || {
+                self.check_folder(&family::descendants()?).map(|()| PATROL_GAP)
+            })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
         }
     }
@@ -135,10 +185,20 @@ impl Watch<'_> {
         Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
     }
 
-    /// The kernel limits each file. This checks their sum.
-    fn check_folder(&self) -> Result<(), Fault> {
+    /// A program need not notice a failed write, so no run counts during which the disk was full.
+    fn check_folder(&self, family: &[family::Process]) -> Result<(), Fault> {
+        let unnamed = open::unnamed(family, self.work.as_os_str().as_encoded_bytes());
+        let others = unnamed.map(|file| file.len()).chain(self.stdout.as_ref().map(Stdout::bytes));
+        self.check_output(folder::exceeds(self.limits.output_bytes, others)?)?;
+        if self.limits.patrol && folder::disk_is_full() {
+            return Err(io::Error::new(ErrorKind::StorageFull, "the disk is full").into());
+        }
+        Ok(())
+    }
+
+    fn check_output(&self, is_exceeded: bool) -> Result<(), Fault> {
         let most = self.limits.output_bytes;
-        refuse_if(folder::exceeds(most), || format!("exceeded the output limit of {most} bytes"))
+        refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 }
 

@@ -122,3 +122,37 @@ pub async fn a_suspended_task_stands_still_and_so_does_its_time_limit() {
     };
     bytes(tokio::join!(run, steer).0);
 }
+
+fn python(code: &str, limits: Limits) -> Kind {
+    let code = format!("import ctypes, os, tempfile, threading, time\n{code}");
+    Kind { limits: Limits { time: Some(30_000), ..limits }, ..kind(&["python3", "-c", &code]) }
+}
+
+pub async fn memory_counts_without_a_first_thread_or_a_mapping() {
+    let threaded = "def work(): time.sleep(0.5); table = b'1' * 99_000_000; time.sleep(600)
+threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(0)";
+    let unmapped = "for _ in range(99): os.write(os.memfd_create('m'), bytes(1_000_000))
+time.sleep(600)";
+    for code in [threaded, unmapped] {
+        fails(Rig::new().run(&python(code, memory_limit(50_000_000)), &[]).await, "memory limit");
+    }
+}
+
+pub async fn scratch_files_without_a_name_count() {
+    let code = "files = [tempfile.TemporaryFile() for _ in range(9)]
+[file.truncate(500_000) for file in files]; time.sleep(600)";
+    fails(Rig::new().run(&python(code, output_limit(1_000_000)), &[]).await, "output limit");
+}
+
+pub async fn shared_memory_is_not_held_to_the_output_limit() {
+    let script = "head -c 9000 /dev/zero > /dev/shm/table && touch $0";
+    bytes(Rig::new().run(&limited(script, output_limit(1_000)), &[]).await);
+}
+
+pub async fn endless_nesting_fails_and_is_removed() {
+    let rig = Rig::with(|_, settings| settings.sandbox = false);
+    let code = "os.system('prlimit --nofile=64 --pid %d' % os.getppid())
+for _ in range(3000): os.mkdir('d'); os.chdir('d')";
+    fails(rig.run(&python(code, Limits::default()), &[]).await, "nested folders deeper");
+    assert_eq!(text(rig.sh("echo $(ls -A) > $0").await), "\n");
+}

@@ -4,7 +4,9 @@
 mod commands;
 mod descendants;
 mod job;
+mod known_issues;
 mod limits;
+mod outputs;
 mod rig;
 mod sandbox;
 mod synthetic;
@@ -27,7 +29,8 @@ fn block_on(test: impl Future<Output = ()>) {
 }
 
 fn main() -> ExitCode {
-    let role = corvid_runner::intercept().or_else(corvid_kinds::intercept);
+    let role =
+        corvid_runner::intercept().or_else(corvid_kinds::intercept).or_else(outputs::intercept);
     if let Some(code) = role.or_else(sandbox::intercept).or_else(descendants::intercept) {
         return code;
     }
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
             none_survives_the_time_limit,
             none_survives_the_node,
         ],
+        known_issues: [descendants_outlive_a_warden_that_is_killed],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
             many_files_count_together,
@@ -55,6 +59,18 @@ fn main() -> ExitCode {
             memory_is_limited_for_one_process_and_for_all,
             only_memory_that_is_really_used_counts,
             a_suspended_task_stands_still_and_so_does_its_time_limit,
+            memory_counts_without_a_first_thread_or_a_mapping,
+            scratch_files_without_a_name_count,
+            shared_memory_is_not_held_to_the_output_limit,
+            endless_nesting_fails_and_is_removed,
+        ],
+        outputs: [
+            a_writer_that_outlives_the_program_is_awaited,
+            a_writer_that_must_be_killed_fails_the_run,
+            standard_output_is_no_file_of_the_program,
+            a_program_that_would_not_wait_for_its_pipe_loses_nothing,
+            a_run_on_a_full_disk_gives_no_result,
+            ordinary_programs_print_what_they_do_by_hand,
         ],
         sandbox: [
             only_inputs_and_programs_are_readable,

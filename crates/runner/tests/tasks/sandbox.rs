@@ -52,15 +52,17 @@ pub async fn only_the_work_folder_is_writable() {
     let (rig, unconfined) = (node(), unconfined());
     let root = rig.root.path().display();
     let attempts = [
-        "echo x > $1".to_owned(),
-        "touch ../x".to_owned(),
-        format!("truncate -s 0 {root}/store"),
-        format!("mv {root}/store ."),
-        format!("touch {root}/programs/new"),
+        ("echo x > $1".to_owned(), "Permission denied"),
+        ("touch ../x".to_owned(), "Permission denied"),
+        (format!("truncate -s 0 {root}/store"), "Read-only file system"),
+        (format!("chmod 644 {root}/programs/node/key"), "Read-only file system"),
+        (format!("chmod 755 {root}"), "Read-only file system"),
+        (format!("mv {root}/store ."), "Permission denied"),
+        (format!("touch {root}/programs/new"), "Read-only file system"),
     ];
-    for attempt in attempts {
+    for (attempt, refusal) in attempts {
         let kind = sh(&format!("{attempt} && touch $0"));
-        fails(rig.run(&kind, &[("input", b"1")]).await, "Permission denied");
+        fails(rig.run(&kind, &[("input", b"1")]).await, refusal);
         bytes(unconfined.run(&kind, &[("input", b"1")]).await);
     }
 }

@@ -1,0 +1,93 @@
+//! An output is all that the program wrote, and nothing else.
+
+use std::process::Command;
+
+use corvid_core::fleet::{Kind, Limits};
+use corvid_runner::{Runner, Settings};
+
+use crate::rig::{Rig, fails, kind, text};
+
+fn bash(script: &str) -> Kind {
+    kind(&["bash", "-c", script])
+}
+
+pub async fn a_writer_that_outlives_the_program_is_awaited() {
+    let rig = Rig::new();
+    let late = bash("exec > >(sleep 1.5; sort); echo b; echo a");
+    assert_eq!(text(rig.run(&late, &[]).await), "a\nb\n");
+    let late = kind(&["bash", "-c", "exec > $0; echo a; (sleep 1.5; echo b) &", "{output}"]);
+    assert_eq!(text(rig.run(&late, &[]).await), "a\nb\n");
+}
+
+pub async fn a_writer_that_must_be_killed_fails_the_run() {
+    let (rig, limits) = (Rig::new(), Limits { time: Some(2_000), ..Limits::default() });
+    for program in
+        [bash("sleep 600 &"), kind(&["bash", "-c", "exec > $0; sleep 600 &", "{output}"])]
+    {
+        fails(rig.run(&Kind { limits, ..program }, &[]).await, "exceeded the time limit");
+    }
+}
+
+pub async fn standard_output_is_no_file_of_the_program() {
+    let script =
+        "ls -A; echo 1 > /dev/stdout; echo 2 > /dev/stdout; seq 9 > output; rm -f *; echo 3";
+    assert_eq!(text(Rig::new().run(&bash(script), &[]).await), "1\n2\n3\n");
+}
+
+/// This is what Node.js does with `console.log` and `process.exit`.
+pub async fn a_program_that_would_not_wait_for_its_pipe_loses_nothing() {
+    let code = "import fcntl, os, termios
+fcntl.ioctl(1, termios.FIONBIO, b'1111'); os.write(1, b'x' * 5_000_000)";
+    for rig in [Rig::new(), Rig::with(|_, settings| settings.sandbox = false)] {
+        assert_eq!(text(rig.run(&kind(&["python3", "-c", code]), &[]).await).len(), 5_000_000);
+    }
+}
+
+pub async fn a_run_on_a_full_disk_gives_no_result() {
+    let script = "mount -t tmpfs -o size=4m tmpfs $1 && exec $0 full-disk $1";
+    let disk = tempfile::tempdir().unwrap();
+    let mut node = Command::new("unshare");
+    node.args(["-rm", "sh", "-c", script]).arg(std::env::current_exe().unwrap()).arg(disk.path());
+    assert!(node.status().unwrap().success());
+}
+
+/// The node of the test above, on a disk of 4 MB.
+pub fn intercept() -> Option<std::process::ExitCode> {
+    use corvid_runner::{Error, Outcome};
+    std::env::args().nth(1).filter(|role| role == "full-disk")?;
+    let runner = Runner::new(Settings::new(std::env::args().nth(2)?)).unwrap();
+    let rig = Rig { runner, root: tempfile::tempdir().unwrap() };
+    crate::block_on(async {
+        let flood = "head -c 9000000 /dev/zero";
+        for outcome in [
+            rig.run(&bash(&format!("{flood}; true")), &[]).await,
+            rig.sh(&format!("{flood} > $0; true")).await,
+        ] {
+            assert!(matches!(outcome, Outcome::Aborted(Error::Host(_))), "{outcome:?}");
+        }
+        let outcome = rig.sh("mkdir $0; head -c 2500000 /dev/zero > $0/mesh").await;
+        assert!(matches!(outcome, Outcome::Aborted(Error::NoRoom(2_500_000))), "{outcome:?}");
+    });
+    Some(std::process::ExitCode::SUCCESS)
+}
+
+pub async fn ordinary_programs_print_what_they_do_by_hand() {
+    // A node that works under `/tmp` cannot give its tasks one of their own.
+    let root = tempfile::tempdir_in("/var/tmp").unwrap();
+    let rig = Rig { runner: Runner::new(Settings::new(root.path())).unwrap(), root };
+    for script in [
+        "python3 -c 'import mimetypes as m, getpass as g; print(m.guess_type(\"a.png\"), g.getuser())'",
+        "grep -c ^cpu /proc/stat; cut -d ' ' -f 2 /proc/self/stat",
+        "f=$(mktemp -p /tmp); echo kept > $f; cat $f; rm $f",
+    ] {
+        let by_hand = Command::new("bash")
+            .args(["-c", script])
+            .env_clear()
+            .env("PATH", "/usr/local/bin:/usr/bin:/bin")
+            .output();
+        assert_eq!(text(rig.run(&bash(script), &[]).await).as_bytes(), by_hand.unwrap().stdout);
+    }
+    for closed in ["environ", "mem", "fd/0"] {
+        fails(rig.run(&bash(&format!("cat /proc/$PPID/{closed}")), &[]).await, "Permission denied");
+    }
+}
