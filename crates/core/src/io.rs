@@ -83,6 +83,8 @@ pub enum Event {
     Aborted(JobId),
     /// The job ended with no verdict, because it could not be carried out or its output be stored.
     Lost(JobId),
+    /// The job ended well, but storing its output takes this many bytes, which the disk lacked.
+    NoRoom(JobId, u64),
     /// An item that still verifies, copied out of a pack that is about to be reported rotten and
     /// for which [`Node::needs_salvage`](crate::Node::needs_salvage) holds.
     Salvaged {

@@ -20,6 +20,8 @@ const TERM: &str = "#signed ";
 const SIGNATURE: &str = "#signature ";
 /// Starts each line of [`Charter::outdated`].
 const OUTDATED: &str = "#outdated ";
+/// Starts each line of [`Charter::notes`].
+const NOTED: &str = "#noted ";
 
 /// What the authority says beyond the fleet file's own keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +41,27 @@ pub struct Terms {
     pub programs: BTreeMap<String, String>,
 }
 
+/// What a node knows of its own programs. It is not signed and does not travel.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    /// The hash of each program without a version that the node was set up with in place of the
+    /// signed one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub own_builds: BTreeMap<String, String>,
+    /// The kinds that earlier fleet files had, since one may come back with another version.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub removed: BTreeMap<String, Removed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removed {
+    /// `None` if the node's program was outdated even then.
+    pub version: Option<String>,
+    pub command: Option<Vec<String>>,
+    pub stamp: i64,
+}
+
 /// Any fleet file reads as one, but only one that [verifies](Self::verifies) may travel.
 #[derive(Clone, Debug)]
 pub struct Charter {
@@ -47,6 +70,7 @@ pub struct Charter {
     /// One node's own note, which is not signed and does not travel: the kinds whose program it
     /// has only in an earlier version, each with that program's stamp.
     pub outdated: BTreeMap<String, i64>,
+    pub notes: Notes,
     signed: String,
     signature: String,
 }
@@ -54,7 +78,7 @@ pub struct Charter {
 impl Charter {
     pub fn parse(source: &Source) -> Result<Self, corvid_formats::Error> {
         // Inside a string of several lines, an unsigned line would be no comment.
-        let signed = without(source.text(), &[SIGNATURE, OUTDATED]);
+        let signed = without(source.text(), &[SIGNATURE, OUTDATED, NOTED]);
         let mut fleet = parse_fleet(&Source::new(source.path(), &signed))?;
         let terms: Terms = read_marked(source, TERM)?;
         fleet.founders = terms.founders.unwrap_or(fleet.founders);
@@ -62,6 +86,7 @@ impl Charter {
             fleet,
             terms,
             outdated: read_marked(source, OUTDATED)?,
+            notes: read_marked(source, NOTED)?,
             signed,
             signature: marked(source.text(), SIGNATURE).trim().into(),
         })
@@ -73,7 +98,7 @@ impl Charter {
 
     /// The text of a charter, from that of a fleet file or of an earlier charter.
     pub fn sign(text: &str, terms: &Terms, authority: &Authority) -> Result<String, KeyError> {
-        let signed = without(text, &[TERM, SIGNATURE, OUTDATED]) + &mark(TERM, terms);
+        let signed = without(text, &[TERM, SIGNATURE, OUTDATED, NOTED]) + &mark(TERM, terms);
         Ok(format!("{signed}{SIGNATURE}{}\n", authority.sign(&signed)?))
     }
 
@@ -88,7 +113,7 @@ impl Charter {
 
     /// As a node keeps it.
     pub fn local_text(&self) -> String {
-        self.text() + &mark(OUTDATED, &self.outdated)
+        self.text() + &mark(OUTDATED, &self.outdated) + &mark(NOTED, &self.notes)
     }
 
     /// Of two charters, the greater holds. Nodes are only ever added, so this is the order in which

@@ -125,6 +125,7 @@ impl Engine {
         if let Event::Finished { job, .. }
         | Event::Failed { job, .. }
         | Event::Aborted(job)
+        | Event::NoRoom(job, _)
         | Event::Lost(job) = event
         {
             self.jobs.stop(job);

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
+use crate::programs;
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
 /// such as a full disk, does not become a busy loop.
@@ -26,7 +27,7 @@ const SLOT_PATIENCE: Duration = Duration::from_millis(50);
 enum JobError {
     #[error("the fleet file has no kind {0}")]
     UnknownKind(String),
-    #[error("the program of kind {0} was replaced; it waits for its fleet file, or a restart")]
+    #[error("the program of kind {0} was replaced; it waits for its fleet file")]
     Replaced(String),
     #[error(transparent)]
     Store(#[from] corvid_store::Error),
@@ -34,6 +35,8 @@ enum JobError {
     Runner(#[from] corvid_runner::Error),
     #[error("cannot read the output: {0}")]
     Output(#[from] io::Error),
+    #[error("the disk has no room to store an output of {0} bytes")]
+    NoRoom(u64),
 }
 
 impl JobError {
@@ -44,6 +47,10 @@ impl JobError {
             | Self::Replaced(_)
             | Self::Runner(corvid_runner::Error::Input { .. })
             | Self::Store(corvid_store::Error::Mismatch { .. }) => Event::Aborted(job),
+            // An output is on the disk twice while it is packed or stored.
+            Self::NoRoom(bytes) | Self::Runner(corvid_runner::Error::NoRoom(bytes)) => {
+                Event::NoRoom(job, bytes.saturating_mul(2))
+            }
             Self::Store(_) | Self::Runner(_) | Self::Output(_) => Event::Lost(job),
         }
     }
@@ -154,17 +161,25 @@ async fn run(
 ) -> Result<Event, JobError> {
     let kind = handle.fleet().kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
-    if !handle.0.programs.allows(&job.kind, kind) {
+    let program = programs::identity(kind);
+    if !handle.0.programs.allows(&job.kind, program) {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     let store = handle.store();
     let stop = async { drop(stopped.await) };
     let outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
     taken.lock().take();
+    // A shell reads its script as it goes, and any program can be swapped just before it starts.
+    if programs::identity(kind) != program {
+        return Err(JobError::Replaced(job.kind.clone()));
+    }
     match outcome {
         Outcome::Finished(output) => {
-            let stage_in = store.clone();
-            let bytes = on_disk(output.blob.size, move || stage(&stage_in, output)).await?;
+            let (stage_in, size) = (store.clone(), output.blob.size);
+            let bytes = match on_disk(size, move || stage(&stage_in, output)).await {
+                Err(JobError::Store(corvid_store::Error::Full(_))) => Err(JobError::NoRoom(size)),
+                staged => staged,
+            }?;
             handle.output_synced(job, &bytes).await?;
             Ok(Event::Finished { job: job.id, blob: bytes.blob, output: store.hold(bytes) })
         }

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use corvid_core::fleet::Kind;
 pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
 
-use crate::charter::Charter;
+use crate::charter::{Charter, Removed};
 
 /// As a charter gives it.
 fn hash(kind: &Kind) -> Option<String> {
@@ -30,66 +32,124 @@ pub fn stamp(kind: &Kind) -> Option<i64> {
     Some(times.fold(0, i64::wrapping_add))
 }
 
-/// Why this node cannot run the kind, if it cannot.
+/// Why this node cannot run the kind, if it cannot. Where the charter has a hash, only bytes count.
 pub fn lack(charter: &Charter, name: &str) -> Option<&'static str> {
     let kind = charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some())?;
-    match stamp(kind) {
-        None => Some("its program is not installed"),
-        Some(stamp) if charter.outdated.get(name) == Some(&stamp) => {
-            Some("its program is still that of an earlier version")
-        }
-        Some(_) => None,
+    if stamp(kind).is_none() {
+        return Some("its program is not installed");
     }
-}
-
-/// The [`Charter::outdated`] of a node that goes from `old` to `new` with nobody at hand.
-pub fn outdated(old: &Charter, new: &Charter) -> BTreeMap<String, i64> {
-    let is_outdated = |&(name, kind): &(&String, &Kind)| {
-        let was = old.fleet.kinds.get(name);
-        let lacked = old.outdated.contains_key(name) && lack(old, name).is_some();
-        let raised = was.is_none_or(|was| was.version != kind.version);
-        match new.terms.programs.get(name) {
-            // A build for another processor has another hash, and stays until the kind changes.
-            Some(signed) => {
-                (lacked || raised || old.terms.programs.get(name) != Some(signed))
-                    && hash(kind).as_ref() != Some(signed)
-            }
-            None if lacked => was.and_then(stamp) == stamp(kind),
-            // A command that changed with the version is itself the new program.
-            None => raised && was.is_some_and(|was| was.command == kind.command),
-        }
+    let Some(signed) = charter.terms.programs.get(name) else {
+        return is_outdated(charter, name)
+            .then_some("its program is still that of an earlier version");
     };
-    let kinds = new.fleet.kinds.iter().filter(is_outdated);
-    kinds.filter_map(|(name, kind)| Some((name.clone(), stamp(kind)?))).collect()
+    let is_right =
+        |hash: String| hash == *signed || charter.notes.own_builds.get(name) == Some(&hash);
+    (!hash(kind).is_some_and(is_right)).then_some("its program is not the one that was signed")
 }
 
-/// Notices a signed program that is replaced under a running node, as when the next version is
-/// copied ahead of its charter.
-pub struct Guard(BTreeMap<String, Guarded>);
+/// Whether the kind's program is one that an earlier charter left behind.
+pub fn is_outdated(charter: &Charter, name: &str) -> bool {
+    let stamp = || stamp(charter.fleet.kinds.get(name)?);
+    charter.outdated.get(name).is_some_and(|&noted| stamp() == Some(noted))
+}
 
-struct Guarded {
-    signed: String,
-    /// The stamp at the last look, and whether the program could run then.
-    seen: Mutex<(Option<i64>, bool)>,
+/// Notes the programs that a node is set up with at its first start, where no version names them.
+pub fn note_own_builds(charter: &mut Charter) {
+    let own = charter.terms.programs.iter().filter_map(|(name, signed)| {
+        let kind = charter.fleet.kinds.get(name).filter(|kind| kind.version.is_empty())?;
+        let own = hash(kind).filter(|own| own != signed && !charter.outdated.contains_key(name))?;
+        Some((name.clone(), own))
+    });
+    charter.notes.own_builds = own.collect();
+}
+
+/// Gives `new` the notes of a node that comes to it from `old`.
+pub fn carry_over(old: &Charter, new: &mut Charter) {
+    let mut earlier = old.notes.removed.clone();
+    earlier.extend(old.fleet.kinds.iter().filter_map(|(name, kind)| {
+        let version = (!is_outdated(old, name)).then(|| kind.version.clone());
+        Some((
+            name.clone(),
+            Removed { version, command: kind.command.clone(), stamp: stamp(kind)? },
+        ))
+    }));
+    let (mut outdated, mut own_builds) = (BTreeMap::new(), BTreeMap::new());
+    for (name, kind) in &new.fleet.kinds {
+        let was = earlier.remove(name);
+        let Some(stamp) = stamp(kind) else { continue };
+        let is_same = was.as_ref().is_some_and(|was| was.version.as_ref() == Some(&kind.version));
+        let is_old = match new.terms.programs.get(name) {
+            Some(signed) if is_same && old.terms.programs.get(name) == Some(signed) => {
+                own_builds
+                    .extend(old.notes.own_builds.get(name).map(|own| (name.clone(), own.clone())));
+                false
+            }
+            Some(signed) => hash(kind).as_ref() != Some(signed),
+            // A command that changed with the version is itself the new program.
+            None => was.is_some_and(|was| {
+                !is_same
+                    && was.stamp == stamp
+                    && (was.version.is_none() || was.command == kind.command)
+            }),
+        };
+        outdated.extend(is_old.then(|| (name.clone(), stamp)));
+    }
+    (new.outdated, new.notes.own_builds, new.notes.removed) = (outdated, own_builds, earlier);
+}
+
+/// As [`carry_over`], for a file that an operator put in place unsigned. That vouches for the
+/// programs, except those that the node knows to be of another version.
+pub fn carry_over_by_hand(old: &Charter, new: &mut Charter) {
+    carry_over(old, new);
+    new.outdated.retain(|name, _| {
+        let is_signed = |signed| hash(&new.fleet.kinds[name]).as_ref() == Some(signed);
+        is_outdated(old, name) || old.terms.programs.get(name).is_some_and(is_signed)
+    });
+}
+
+/// Tells apart any two states of a program's file, even if one was given the other's times.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Identity {
+    inode: (u64, u64),
+    size: u64,
+    changed: (i64, i64),
+}
+
+pub fn identity(kind: &Kind) -> Option<Identity> {
+    let file = path(kind)?.metadata().ok()?;
+    let changed = (file.ctime(), file.ctime_nsec());
+    Some(Identity { inode: (file.dev(), file.ino()), size: file.len(), changed })
+}
+
+/// Notices a program that is replaced under a running node, as when the next version is copied
+/// ahead of its charter.
+pub struct Guard {
+    charter: Arc<Charter>,
+    /// The file of each signed program, when it was last found to be right.
+    verified: Mutex<BTreeMap<String, Identity>>,
+    refused: AtomicBool,
 }
 
 impl Guard {
-    /// What is installed now may run, signed or not: the operator started the node on it.
-    pub fn new(charter: &Charter) -> Self {
-        let guarded = charter.terms.programs.iter().filter_map(|(name, signed)| {
-            let seen = Mutex::new((stamp(charter.fleet.kinds.get(name)?), true));
-            Some((name.clone(), Guarded { signed: signed.clone(), seen }))
-        });
-        Self(guarded.collect())
+    pub fn new(charter: &Arc<Charter>) -> Self {
+        Self { charter: charter.clone(), verified: Mutex::default(), refused: false.into() }
     }
 
-    pub fn allows(&self, name: &str, kind: &Kind) -> bool {
-        let Some(Guarded { signed, seen }) = self.0.get(name) else { return true };
-        let (stamp, mut seen) = (stamp(kind), seen.lock());
-        if seen.0 != stamp {
-            *seen = (stamp, hash(kind).as_ref() == Some(signed));
+    /// Whether the kind may run, for as long as its program has this identity.
+    pub fn allows(&self, name: &str, identity: Option<Identity>) -> bool {
+        let is_verified = |identity| self.verified.lock().get(name) == Some(&identity);
+        if !self.charter.terms.programs.contains_key(name) || identity.is_some_and(is_verified) {
+            return true;
         }
-        seen.1
+        let right = identity.filter(|_| lack(&self.charter, name).is_none());
+        self.verified.lock().extend(right.map(|identity| (name.to_owned(), identity)));
+        self.refused.fetch_or(right.is_none(), Ordering::Relaxed);
+        right.is_some()
+    }
+
+    /// Whether a job was turned away since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.refused.swap(false, Ordering::Relaxed)
     }
 }
 
@@ -113,7 +173,7 @@ mod tests {
             let mut new = Charter::parse(&source).unwrap();
             let hash = signed.map(|text| ("k".into(), blake3::hash(text.as_bytes()).to_string()));
             new.terms.programs.extend(hash);
-            new.outdated = old.map(|old| outdated(old, &new)).unwrap_or_default();
+            old.inspect(|old| carry_over(old, &mut new));
             new
         };
         let runs = |charter: &Charter| lack(charter, "k").is_none();
@@ -126,14 +186,21 @@ mod tests {
         assert!(runs(&follow(Some(&first), 2, "-a", Some("one"))));
         assert!(!runs(&follow(Some(&first), 2, "-b", Some("two"))));
 
-        let signed = follow(None, 1, "-a", Some("one"));
+        let signed = Arc::new(follow(None, 1, "-a", Some("one")));
         let guard = Guard::new(&signed);
         for (seconds, text) in [(1, "two"), (2, "one")] {
             fs::write(&program, text).unwrap();
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
             File::open(&program).unwrap().set_modified(time).unwrap();
-            assert_eq!(guard.allows("k", &signed.fleet.kinds["k"]), text == "one");
+            assert_eq!(guard.allows("k", identity(&signed.fleet.kinds["k"])), text == "one");
         }
+
+        let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], ""));
+        let mut without = Charter::parse(&source).unwrap();
+        carry_over(&first, &mut without);
+        let without = Charter::parse(&Source::new(source.path(), &without.local_text())).unwrap();
+        assert!(runs(&follow(Some(&without), 1, "-a", None)));
+        assert!(!runs(&follow(Some(&without), 2, "-a", None)));
 
         let raised = follow(Some(&first), 2, "-a", None);
         let later = follow(Some(&raised), 2, "-a", None);

@@ -2,15 +2,17 @@
 
 use corvid_core::Node;
 use corvid_core::io::{Command, Notice};
-use corvid_link::{Roster, RosterHandle};
+use corvid_link::RosterHandle;
 use tokio::sync::broadcast::error::RecvError;
 
+use crate::charter::Charter;
 use crate::handle::{Handle, Input};
 
-/// Passes the nodes that the file of revoked keys names on to the ledger, and so to the fleet.
-pub fn declare(handle: &Handle, roster: &Roster) {
+/// Passes the nodes that the charter revokes on to the ledger, and so to the fleet. Those in the
+/// node's own file of revoked keys are barred only here.
+pub fn declare(handle: &Handle, charter: &Charter) {
     let fleet = handle.fleet();
-    let named = fleet.ids().filter(|&node| roster.revoked.contains(&fleet.node(node).name));
+    let named = fleet.ids().filter(|&node| charter.terms.revoked.contains(&fleet.node(node).name));
     let lost: Vec<_> = named.collect();
     handle.send(Input::Change(Box::new(move |node, now| {
         for lost in lost {

@@ -1,6 +1,7 @@
 //! Everything that a node reads from outside its data folder.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, Forecast};
@@ -40,9 +41,30 @@ pub fn store_owner(fleet: &Fleet, node: &str) -> String {
     format!("{node} of {}", fleet.name)
 }
 
+/// Where a node keeps the charter that it last started on, with its notes. The fleet file itself
+/// can be overwritten at any time, also while the node is down.
+pub(crate) fn held_path(settings: &Settings) -> PathBuf {
+    settings.fleet.with_added_extension("held")
+}
+
 impl Setup {
     pub fn read(settings: Settings) -> Result<Self, Error> {
-        let charter = Charter::read(&settings.fleet)?;
+        let mut charter = Charter::read(&settings.fleet)?;
+        let held = held_path(&settings);
+        if !held.exists() {
+            programs::note_own_builds(&mut charter);
+        } else if let Ok(held) = Charter::read(&held)
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the last fleet file"))
+        {
+            let credentials = Credentials::load(&settings.keys)?;
+            if !charter.verifies(&credentials) {
+                programs::carry_over_by_hand(&held, &mut charter);
+            } else if held.verifies(&credentials) && held.rank() > charter.rank() {
+                charter = held;
+            } else {
+                programs::carry_over(&held, &mut charter);
+            }
+        }
         Self::on(charter, settings)
     }
 

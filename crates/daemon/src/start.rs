@@ -65,7 +65,7 @@ pub fn run(
     let links = runtime.block_on(Links::start(config))?;
     let roster = links.roster_handle();
     runtime.spawn(retirement::enforce(handle.clone(), roster.clone()));
-    retirement::declare(&handle, &setup.links.roster);
+    retirement::declare(&handle, &setup.charter);
     let succession =
         Succession::new(setup.clone(), handle.clone(), roster.clone(), links.introductions());
     // Before the engine's first step, so that the API misses no notice.
@@ -100,7 +100,6 @@ pub fn run(
         setup.refresh();
         handle.0.clock.set_drift(setup.clock_fault.drift_ppm);
         roster.revoke(setup.links.roster.revoked.entries().map(String::from));
-        retirement::declare(&handle, &setup.links.roster);
     });
     handle.send(Input::Stop);
     join(engine);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use corvid_core::ids::Hash;
@@ -22,13 +22,16 @@ use tokio::time::sleep;
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::handle::{Handle, Stopped};
-use crate::programs;
+use crate::programs::{self, Identity};
 use crate::settings::Timestamp;
-use crate::setup::Setup;
+use crate::setup::{Setup, held_path};
 
 /// Between looks at the ledger and the files. It also gives a charter time to be passed on.
 const PERIOD: Duration = Duration::from_secs(1);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(10);
+
+/// An absent program's files at the last look, and whether they were found wrong as they are.
+type Look = ((Option<i64>, Option<Identity>), bool);
 
 pub struct Succession {
     setup: Setup,
@@ -45,7 +48,7 @@ pub struct Succession {
     latest: Option<Timestamp>,
     /// When the fleet file and the absent programs had last changed, as of the last look.
     fleet_stamp: Option<(i64, i64)>,
-    program_stamps: BTreeMap<String, Option<i64>>,
+    program_stamps: BTreeMap<String, Look>,
 }
 
 impl Succession {
@@ -57,6 +60,7 @@ impl Succession {
     ) -> Self {
         let (files, seen, heard, fleet_stamp, program_stamps) = Default::default();
         let latest = remember_latest(&setup);
+        remember_held(&setup);
         Self {
             setup,
             handle,
@@ -146,23 +150,25 @@ impl Succession {
         }
     }
 
-    /// The absent programs that the ledger has, and where each belongs.
+    /// The absent programs that the ledger has, and where each belongs. A file that is neither
+    /// outdated nor a copy cut short stays, as it may be the next version, ahead of its charter.
     async fn fetch_programs(&self) -> Result<Vec<(PathBuf, Vec<u8>)>, Stopped> {
         let (charter, mut fetched) = (&self.setup.charter, Vec::new());
         for (name, hash) in charter.terms.programs.iter().filter(|_| self.setup.is_signed) {
             if let Some(kind) = self.setup.fleet.kinds.get(name).filter(|kind| kind.absent)
-                && programs::lack(charter, name).is_some()
+                && let Some(path) = programs::path(kind)
                 && let Some(&file) = self.files.iter().find(|file| file.hash.to_string() == *hash)
+                && let Some(bytes) = self.handle.peek(move |node, _| node.file(file)).await?
+                && (programs::is_outdated(charter, name) || holds_less_of(&path, &bytes))
             {
-                let bytes = self.handle.query(move |node, _| node.file(file)).await?;
-                fetched.extend(programs::path(kind).zip(bytes));
+                fetched.push((path, bytes));
             }
         }
         Ok(fetched)
     }
 
     fn review(&mut self, fetched: Vec<(PathBuf, Vec<u8>)>) -> Result<Option<Setup>, Error> {
-        if let Some(next) = self.copied_by_hand() {
+        if let Some(next) = self.copied_by_hand()? {
             return Ok(Some(next));
         }
         if let Some(next) = self.take_up_heard()? {
@@ -171,34 +177,42 @@ impl Succession {
         for (path, bytes) in &fetched {
             write_program(path, bytes)?;
         }
-        let installed = self.was_program_installed() || !fetched.is_empty();
-        installed.then(|| self.setup.with(Charter::clone(&self.setup.charter))).transpose()
+        let changed =
+            self.was_program_installed() || self.was_program_lost() || !fetched.is_empty();
+        changed.then(|| self.setup.with(Charter::clone(&self.setup.charter))).transpose()
     }
 
     /// A file that does not verify may be half copied or half edited, so it waits for a restart.
-    fn copied_by_hand(&mut self) -> Option<Setup> {
+    fn copied_by_hand(&mut self) -> Result<Option<Setup>, Error> {
         let path = &self.setup.settings.fleet;
         let stamp = path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()));
-        if std::mem::replace(&mut self.fleet_stamp, stamp) == stamp {
-            return None;
+        if self.fleet_stamp == stamp {
+            return Ok(None);
         }
-        let (old, new) = (&self.setup.charter, Charter::read(path).ok()?);
-        if new.verifies(&self.setup.links.credentials) && new.rank() > old.rank() {
-            return self.prepare(new);
+        let (old, Ok(new)) = (&self.setup.charter, Charter::read(path)) else { return Ok(None) };
+        let (is_signed, mut next) = (new.verifies(&self.setup.links.credentials), None);
+        if is_signed && new.rank() > old.rank() {
+            next = self.prepare(new)?;
+        } else if is_signed && self.setup.is_signed && new.rank() < old.rank() {
+            tracing::warn!("an earlier signed fleet file was copied here; putting the later back");
+            self.roster.revoke(new.terms.revoked.iter().cloned());
+            write_private(path, &old.text())?;
         } else if new.text() != old.text() {
             tracing::warn!(
                 "the fleet file has changed, but is not newly signed; restart to use it"
             );
         }
-        None
+        self.fleet_stamp = stamp;
+        Ok(next)
     }
 
     fn take_up_heard(&mut self) -> Result<Option<Setup>, Error> {
-        let floor = (self.setup.fleet.nodes.len(), self.latest);
+        let (nodes, at) = self.setup.charter.rank();
+        let floor = (nodes, if self.setup.is_signed { at } else { self.latest });
         self.heard.retain(|charter| charter.rank() > floor);
         while let Some(charter) = self.heard.last() {
-            if let Some(next) = self.prepare(charter.clone()) {
-                write_private(&next.settings.fleet, &next.charter.local_text())?;
+            if let Some(next) = self.prepare(charter.clone())? {
+                write_private(&next.settings.fleet, &next.charter.text())?;
                 return Ok(Some(next));
             }
             self.heard.pop();
@@ -206,30 +220,59 @@ impl Succession {
         Ok(None)
     }
 
-    /// `None` if the node could not start on it.
-    fn prepare(&self, mut new: Charter) -> Option<Setup> {
+    /// `None` if the node can never start on it. An error may pass.
+    fn prepare(&self, mut new: Charter) -> Result<Option<Setup>, Error> {
         let old = &self.setup.charter;
-        new.outdated = programs::outdated(old, &new);
-        let signed = new.terms.at.map(|at| at.to_string());
-        let next = match new.conflict_with(&old.fleet) {
-            Some(conflict) => Err(conflict),
-            None => self.setup.with(new).map_err(|error| error.to_string()),
-        };
-        next.inspect_err(|cause| tracing::error!(signed, cause, "refusing a newer fleet file")).ok()
+        if let Some(cause) = new.conflict_with(&old.fleet) {
+            let signed = new.terms.at.map(|at| at.to_string());
+            tracing::error!(signed, cause, "refusing a newer fleet file");
+            return Ok(None);
+        }
+        programs::carry_over(old, &mut new);
+        self.setup.with(new).map(Some)
     }
 
     /// Only once it has stopped changing, as it may be being copied.
     fn was_program_installed(&mut self) -> bool {
-        let absent = self.setup.fleet.kinds.iter().filter(|(_, kind)| kind.absent);
-        let stamps = absent.map(|(name, kind)| (name.clone(), programs::stamp(kind))).collect();
-        let before = std::mem::replace(&mut self.program_stamps, stamps);
-        self.program_stamps.iter().any(|(name, stamp)| {
-            before.get(name) == Some(stamp) && programs::lack(&self.setup.charter, name).is_none()
+        let mut absent = self.setup.fleet.kinds.iter().filter(|(_, kind)| kind.absent);
+        absent.any(|(name, kind)| {
+            let now = (programs::stamp(kind), programs::identity(kind));
+            let (before, is_refused) = self.program_stamps.entry(name.clone()).or_default();
+            if std::mem::replace(before, now) != now {
+                *is_refused = false;
+                return false;
+            }
+            *is_refused = *is_refused || programs::lack(&self.setup.charter, name).is_some();
+            !*is_refused
         })
+    }
+
+    /// The node must then stop offering the kind, or its tasks would keep the slots from all others.
+    fn was_program_lost(&self) -> bool {
+        let mut present = self.setup.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
+        self.handle.0.programs.take_refusal()
+            && present.any(|(name, _)| programs::lack(&self.setup.charter, name).is_some())
     }
 }
 
-/// A fleet file that is put in place by hand, signed or not, holds against every charter that the
+/// Whether the file is missing, or has only the start of these bytes.
+fn holds_less_of(path: &Path, bytes: &[u8]) -> bool {
+    let Ok(file) = path.metadata() else { return true };
+    file.len() < bytes.len() as u64 && fs::read(path).is_ok_and(|start| bytes.starts_with(&start))
+}
+
+/// A node that has never had a signed file has nothing to remember.
+fn remember_held(setup: &Setup) {
+    let (path, text) = (held_path(&setup.settings), setup.charter.local_text());
+    if (setup.is_signed || path.exists())
+        && !fs::read_to_string(&path).is_ok_and(|held| held == text)
+        && let Err(error) = write_private(&path, &text)
+    {
+        tracing::warn!(%error, "cannot keep a copy of the fleet file");
+    }
+}
+
+/// A fleet file that is put in place unsigned holds against every charter that the
 /// node has already run on. So the time of the latest is kept beside it.
 fn remember_latest(setup: &Setup) -> Option<Timestamp> {
     let path = setup.settings.fleet.with_added_extension("latest");

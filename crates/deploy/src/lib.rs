@@ -297,11 +297,10 @@ impl<'a> Deployment<'a> {
                 authority.issue(name)?.save(&folder.join(&settings.keys))?;
             }
             let keyed = equip(authority, &folder, settings)? || rekeyed;
+            add_revoked(&self.revoked, &folder.join(REVOKED))?;
             // A node that runs from this folder acts on the fleet file, so that comes last.
             let programs = self.programs.iter().map(|program| program.path.as_path());
-            for file in
-                programs.chain(record.forecast.as_deref()).chain([REVOKED, FLEET].map(Path::new))
-            {
+            for file in programs.chain(record.forecast.as_deref()).chain([Path::new(FLEET)]) {
                 link_or_copy(&dir.join(file), &folder.join(file))?;
             }
             write_private(&folder.join(settings::FILE_NAME), &to_toml(settings)?)?;
@@ -326,6 +325,15 @@ fn read_if_there(path: &Path) -> Result<Option<Source>, corvid_formats::Error> {
 
 fn to_toml(value: &impl Serialize) -> Result<String, Error> {
     toml::to_string(value).map_err(|cause| Error::Refused(cause.to_string()))
+}
+
+/// Each node's file is its own, so what an operator has written there stays, and only there.
+fn add_revoked(revoked: &Revoked, path: &Path) -> Result<(), Error> {
+    let old = read_if_there(path)?;
+    let mut lines: Vec<_> = old.iter().flat_map(|source| source.text().lines()).collect();
+    let missing: Vec<_> = revoked.entries().filter(|entry| !lines.contains(entry)).collect();
+    lines.extend(missing);
+    Ok(write_private(path, &lines.into_iter().flat_map(|line| [line, "\n"]).collect::<String>())?)
 }
 
 /// Links rather than copies where it can, for a forecast can be megabytes and nodes a thousand.

@@ -171,3 +171,13 @@ fn a_changed_program_needs_a_new_version_or_the_operator_s_word() {
     let vouched = Request { same_output: vec!["k".into()], ..Request::default() };
     assert_eq!(init_with("three", 2, vouched), (Ok(()), "three".into()));
 }
+
+#[test]
+fn a_bar_in_one_node_s_folder_stays_there() {
+    let desk = Desk::new();
+    let file = |node| node_dir(&desk.dir(), node).join("revoked.txt");
+    desk.init(&["a", "b", "c"], Request::default()).unwrap();
+    fs::write(file("a"), "c\n").unwrap();
+    assert!(desk.init(&["a", "b", "c"], Request::default()).unwrap().retired.is_empty());
+    assert_eq!(["a", "b"].map(|node| fs::read_to_string(file(node)).unwrap()), ["c\n", ""]);
+}

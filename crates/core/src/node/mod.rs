@@ -101,6 +101,10 @@ impl Node {
             Event::Failed { job, log, blob } => self.work_mut().job_ended(job, log, blob, true),
             Event::Aborted(job) => self.work_mut().job_aborted(job),
             Event::Lost(job) => self.work_mut().job_lost(job, None),
+            Event::NoRoom(job, bytes) => {
+                let bytes = self.cx.full_size(bytes);
+                self.work_mut().job_lost(job, Some(bytes))
+            }
             Event::Salvaged { pack, index, bytes } => {
                 self.storage_mut().salvage(pack, index, bytes)
             }

@@ -220,3 +220,96 @@ fn added_landers_leave_the_standing_panel_as_it_was() {
     });
     assert!(ids[0].is_string() && ids[0] == ids[1], "{ids:?}");
 }
+
+/// Two nodes that run version 1 of `shout`.
+fn shouting() -> Deployed {
+    let fleet = Deployed::of(2, 2);
+    sign_shout(&fleet, 1);
+    fleet.copy("desk/bin", "r1");
+    fleet.copy("desk/fleet.toml", "r1");
+    ["r1", "r2"].iter().for_each(|node| fleet.until_it_has(node, "desk"));
+    fleet.until("r2", "nodes --stale", |_| fleet.file_of("r2", "bin/shout").contains("echo 1"));
+    fleet.until_settled("r2", 4);
+    fleet
+}
+
+/// The task `held` waits until the file `hold` is taken from its working folder.
+fn sign_shout(fleet: &Deployed, version: u32) {
+    let script =
+        "#!/bin/sh\n[ $CORVID_TASK = held ] && touch hold\nwhile [ -e hold ]; do sleep 0.1; done";
+    fleet.0.write("bin/shout", format!("{script}\necho {version}\n"));
+    let other = "[kind.other]\ncommand = ['echo', 'other']\nnodes = ['r1']\n";
+    fleet.init("desk", 2, &(SHOUT.replace("'1'", &format!("'{version}'")) + other));
+}
+
+/// Whether a start from the node's folder would leave `shout` to others, and with which version.
+fn shout_at_a_start(fleet: &Deployed, node: &str) -> (bool, String) {
+    let settings = Settings::load(fleet.0.fleet.node(node).dir()).unwrap();
+    let kind = corvid_daemon::Setup::read(settings).unwrap().fleet.kinds["shout"].clone();
+    (kind.absent, kind.version)
+}
+
+#[test]
+fn a_start_trusts_neither_an_old_program_nor_half_of_the_new() {
+    let fleet = shouting();
+    fleet.0.fleet.kill_all();
+    sign_shout(&fleet, 2);
+    fleet.copy("desk/fleet.toml", "r1");
+    assert_eq!(shout_at_a_start(&fleet, "r1"), (true, "2".into()));
+    fs::write(fleet.0.fleet.node("r1").dir().join("bin/shout"), "#!/bin/sh\n").unwrap();
+    assert_eq!(shout_at_a_start(&fleet, "r1"), (true, "2".into()));
+    fleet.copy("desk/bin", "r1");
+    assert_eq!(shout_at_a_start(&fleet, "r1"), (false, "2".into()));
+}
+
+#[test]
+fn an_earlier_signed_file_does_not_replace_a_later() {
+    let fleet = shouting();
+    let earlier = fleet.0.read("desk/fleet.toml");
+    sign_shout(&fleet, 2);
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_it_has("r1", "desk");
+    fleet.0.fleet.kill_all();
+    fs::write(fleet.0.fleet.node("r1").dir().join("fleet.toml"), earlier).unwrap();
+    assert_eq!(shout_at_a_start(&fleet, "r1").1, "2");
+    fleet.0.restart("r1");
+    let later = fleet.0.read("desk/fleet.toml");
+    fleet.until("r1", "nodes --stale", |_| fleet.file_of("r1", "fleet.toml") == later);
+}
+
+#[test]
+fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind() {
+    let fleet = shouting();
+    fleet.0.isolate("r1");
+    let keys = "inputs = []\nnear = 'r1'\npriority = 7";
+    fleet.0.submit("r1", "held", &[("held", "shout", keys)]).exits(0);
+    let dir = fleet.0.fleet.node("r1").dir();
+    let hold = || {
+        let slots = fs::read_dir(dir.join("data/work")).ok()?.flatten();
+        slots.map(|slot| slot.path().join("work/hold")).find(|it| it.exists())
+    };
+    fleet.until("r1", "nodes --stale", |_| hold().is_some());
+    let next = fleet.file_of("r1", "bin/shout").replace("echo 1", "echo 2");
+    fs::write(dir.join("bin/shout"), &next).unwrap();
+    fs::remove_file(hold().unwrap()).unwrap();
+    fleet.until_logged("r1", "its program is not the one that was signed");
+    fleet.until("r1", "nodes --stale", |_| {
+        let log = fleet.file_of("r1", "node.log");
+        log.rfind("\"started\"") > log.rfind("not the one that was signed")
+    });
+    assert_eq!(fleet.run_task("r1", "other", "other", "r1").0, "other\n");
+    assert_ne!(fleet.0.run("r1", "get held --stale --timeout 1s").code, 0);
+    assert_eq!(fleet.file_of("r1", "bin/shout"), next, "it may be the next version");
+}
+
+#[test]
+fn a_signed_file_is_taken_up_once_a_passing_fault_is_mended() {
+    let fleet = Deployed::of(2, 2);
+    let key = fleet.0.fleet.node("r1").dir().join("keys/ca.pem");
+    fs::rename(&key, key.with_extension("away")).unwrap();
+    fleet.init("desk", 2, "[kind.added]\ncommand = ['true']");
+    fleet.copy("desk/fleet.toml", "r2");
+    fleet.until_logged("r1", "ca.pem");
+    fs::rename(key.with_extension("away"), &key).unwrap();
+    fleet.until_it_has("r1", "desk");
+}

@@ -43,14 +43,21 @@ fn a_retirement_is_carried_and_bars_the_key_over_restarts() {
 }
 
 #[test]
-fn a_name_in_one_file_of_revoked_keys_is_retired_on_every_node() {
+fn a_name_in_one_file_of_revoked_keys_is_barred_on_that_node_only() {
     let basin = Basin::of(3);
     let dir = basin.fleet.node("r1").dir();
     let settings = fs::read_to_string(dir.join("node.toml")).unwrap();
     fs::write(dir.join("node.toml"), format!("revoked = 'revoked.txt'\n{settings}")).unwrap();
     fs::write(dir.join("revoked.txt"), "r3\n").unwrap();
     basin.restart("r1");
-    basin.until("r2", "nodes --json", |ran| node(&ran.json(), "r3")["retired"] == true);
+    let log = || fs::read_to_string(dir.join("node.log")).unwrap();
+    basin.until("r1", "nodes", |_| log().contains("the key of r3 is revoked"));
+    let seen = basin.run("r1", "nodes --stale --json").exits(0).json();
+    assert_eq!(node(&seen, "r3")["retired"], false);
+
+    fs::write(dir.join("revoked.txt"), "").unwrap();
+    basin.restart("r1");
+    basin.until("r1", "nodes --json", |ran| ran.code == 0 && ran.json()["as_of"]["links"] == 2);
 }
 
 #[test]
