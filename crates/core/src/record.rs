@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Patterns;
-use crate::ids::{NodeId, PackId, PlanId, TaskId};
+use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
@@ -62,6 +62,8 @@ pub enum Record {
     Waits(Vec<(PackId, Millis)>),
     /// What is left of accepted results that were deleted here.
     Prints(PrintsKey, Prints),
+    /// Names that this node is asked to fetch, numbered in order, and until when in mission time.
+    Fetches(u64, Millis, Vec<NameKey>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,6 +85,7 @@ pub enum RecordKey {
     NewHome(PlanId),
     Waits,
     Prints(PrintsKey),
+    Fetches(u64),
 }
 
 impl Record {
@@ -108,6 +111,7 @@ impl Record {
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Prints(key, _) => RecordKey::Prints(*key),
+            Self::Fetches(number, ..) => RecordKey::Fetches(*number),
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use corvid_api::{Action, Order, Selection, TasksQuery, Throttle};
+use corvid_api::{Action, NameQuery, Order, Pin, Selection, TasksQuery, Throttle};
 use corvid_api::{Client, Counts, FeedQuery, GetQuery, NewDataset, PlanQuery, Release, Seal};
 use corvid_core::ledger::Shard;
 use corvid_core::record::{DISK_VERSION, Record};
@@ -29,7 +29,8 @@ fn copy_store(from: &Path, to: &Path) {
     // Git keeps no empty folder, which is what a node without packs has.
     std::fs::create_dir_all(to.join("bytes")).unwrap();
     let files = ["FORMAT", "records.db", "records.db-wal"].map(|name| from.join(name));
-    let files = files.into_iter().chain(Some(from.join("bytes")).filter(|bytes| bytes.exists()));
+    let others = ["bytes", "commits"].map(|name| from.join(name));
+    let files = files.into_iter().chain(others.into_iter().filter(|path| path.exists()));
     assert!(Command::new("cp").arg("-r").args(files).arg(to).status().unwrap().success());
 }
 
@@ -141,6 +142,53 @@ async fn a_store_of_format_1_3_opens_whole() {
 #[tokio::test]
 async fn a_store_of_format_1_4_opens_whole() {
     opens_whole("1.4", "lander").await;
+}
+
+#[tokio::test]
+async fn a_store_of_format_1_5_opens_whole() {
+    opens_whole("1.5", "lander").await;
+}
+
+/// Leaves a lone node's store with one name pinned, one unpinned, and a withdrawal.
+async fn write_ordered(program: &str, kept: &Path) {
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), program, "lander", 10.0).await;
+    let client = fleet.nodes()[0].client().await.unwrap();
+    put_frames(&client, 1..=5).await;
+    client.submit("plan.toml", PLAN.replace("raw/sealed", "raw/{i}")).await.unwrap();
+    await_counts(&client, "sol-0", |counts| counts.accepted == 5).await;
+    for (name, keep) in [("raw/1", true), ("raw/2", true), ("raw/2", false)] {
+        client.pin(&Pin { names: vec![name.into()], node: None, keep }).await.unwrap();
+    }
+    let action = Action::Withdraw { reason: "wrong gain".into(), successor: Some("sol-1".into()) };
+    let tasks = Selection::Names(vec!["mesh/1".into()]);
+    client.order("sol-0", &Order { tasks, action }).await.unwrap();
+    fleet.kill_all();
+    keep_stores(&fleet.nodes()[..1], kept).await;
+}
+
+#[tokio::test]
+async fn the_pins_and_withdrawals_of_release_0_3_0_hold() {
+    let (kept, writer) = kept("1.4-ordered");
+    if let Some(program) = writer {
+        write_ordered(&program, &kept).await;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), PROGRAM, "lander", 10.0).await;
+    fleet.kill_all();
+    restore_stores(&fleet.nodes()[..1], &kept);
+    // The first start converts the pins, and the second reads what that wrote.
+    for _ in 0..2 {
+        let client = fleet.nodes()[0].start().await.unwrap();
+        for (name, is_pinned) in [("raw/1", true), ("raw/2", false)] {
+            let why = client.why(&NameQuery { name: name.into(), stale: true }).await.unwrap();
+            assert_eq!(format!("{why:?}").contains("pinned on"), is_pinned, "{why:?}");
+        }
+        let query = GetQuery { stale: true, ..GetQuery::named("mesh/1") };
+        let refusal = client.get(&query).await.map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("wrong gain") && refusal.contains("sol-1"), "{refusal}");
+        fleet.nodes()[0].kill();
+    }
 }
 
 async fn put_frames(client: &Client, frames: std::ops::RangeInclusive<u32>) {

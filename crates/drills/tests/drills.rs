@@ -69,3 +69,23 @@ fn the_default_cache_misses_least_on_skewed_reads() -> Result<()> {
     assert!(all[0] < all[1] && all[1] < all[2], "{all:?}");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// K17.
+    #[test]
+    #[should_panic(expected = "claimed too late")]
+    fn a_dead_rovers_tasks_are_on_time_with_a_deadline_of_12_hours() {
+        for seed in 1..=12 {
+            let case = DeadRover {
+                seed,
+                rovers: 12,
+                tokens: 5_000,
+                deadline: 12 * HOUR,
+                fate: Fate::Dead,
+            };
+            assert!(case.play("escrow").unwrap().on_time >= 5_000 * 99 / 100, "claimed too late");
+        }
+    }
+}

@@ -38,6 +38,9 @@ impl Node {
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
                 Record::Prints(key, prints) => self.names_mut().load_prints(key, prints),
+                Record::Fetches(number, until, names) => {
+                    self.names_mut().load_fetches(number, until, names)
+                }
                 Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)

@@ -6,6 +6,7 @@
 mod bench;
 mod definitions;
 mod failures;
+mod known_issues;
 mod manifests;
 mod names;
 mod orders;

@@ -1,5 +1,6 @@
 //! Asking the fleet for datasets by name, and noticing what others ask for.
 
+mod fetches;
 mod missing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +9,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use self::fetches::Fetches;
 use self::missing::{Missing, Reader};
 use super::Names;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
@@ -37,8 +39,7 @@ type Nodes = SmallVec<[NodeId; 2]>;
 
 #[derive(Debug, Default)]
 pub struct Requests {
-    /// What this node's clients asked for, and until when.
-    fetches: BTreeMap<NameKey, Millis>,
+    fetches: Fetches,
     pinned: FxHashSet<NameKey>,
     missing: Missing,
     /// An input has been made elsewhere since the wants were published.
@@ -74,7 +75,7 @@ impl Requests {
 
     /// Until when this node is asked to fetch the name, as opposed to needing it for a task or a pin.
     pub fn asked_until(&self, name: NameKey) -> Option<Millis> {
-        self.fetches.get(&name).copied()
+        self.fetches.until(name)
     }
 
     pub fn wanters(&self, pack: PackId) -> &[NodeId] {
@@ -156,9 +157,14 @@ impl Names {
 
 impl NamesMut<'_> {
     pub fn request(&mut self, name: NameKey, life: Millis) {
-        let until = self.names.requests.fetches.entry(name).or_default();
-        self.names.requests.stale |= *until == 0;
-        *until = (self.cx.now + life).max(*until);
+        self.names.requests.stale |= self.names.requests.fetches.add(name, self.cx.now + life);
+    }
+
+    /// `until` is in mission time. However the clock has stepped, they stand for a day more at most.
+    pub fn load_fetches(&mut self, number: u64, until: Millis, names: Vec<NameKey>) {
+        let left = until.saturating_sub(self.cx.mission_time()).min(REQUEST_LIFE);
+        self.names.requests.fetches.load(number, self.cx.now + left, names);
+        self.names.requests.stale = true;
     }
 
     /// One of this node's own pages has changed.
@@ -186,6 +192,7 @@ impl NamesMut<'_> {
     }
 
     pub fn publish_wants(&mut self) {
+        self.names.requests.fetches.write_new(self.cx);
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
         if !self.names.requests.stale || self.transport.peers().is_empty() || !self.cx.caught_up() {
             return;
@@ -211,9 +218,9 @@ impl NamesMut<'_> {
 
     fn current_wants(&mut self) -> Vec<NameKey> {
         self.note_missing_inputs();
-        let mut fetches = std::mem::take(&mut self.names.requests.fetches);
-        fetches.retain(|&name, until| self.cx.now < *until && !self.is_met(name));
-        self.names.requests.fetches = fetches;
+        let met = Vec::from_iter(self.names.requests.fetches.names().filter(|&it| self.is_met(it)));
+        met.into_iter().for_each(|name| self.names.requests.fetches.remove(name));
+        self.names.requests.fetches.expire(self.cx);
         let turn = self.cx.now / (TURN_BEATS * self.cx.pace.tempo());
         let mut missing = std::mem::take(&mut self.names.requests.missing);
         let inputs = missing.pick(WANTS, turn, |name, reader| {
@@ -222,19 +229,10 @@ impl NamesMut<'_> {
                     || self.names.short_readers(self.plans, self.work, reader).next().is_some())
         });
         self.names.requests.missing = missing;
-        let unmet = self
-            .names
-            .requests
-            .fetches
-            .keys()
-            .filter(|&&name| !self.lookup().has_final_copies(name));
-        let lacking = self
-            .names
-            .requests
-            .pinned
-            .iter()
-            .filter(|&&name| !self.lookup().has_final_copies(name));
-        let mut names: Vec<NameKey> = lacking.chain(unmet).chain(&inputs).copied().collect();
+        let Requests { fetches, pinned, .. } = &self.names.requests;
+        let asked = fetches.names().chain(pinned.iter().copied());
+        let unmet = asked.filter(|&name| !self.lookup().has_final_copies(name));
+        let mut names: Vec<NameKey> = unmet.chain(inputs).collect();
         names.sort_unstable();
         names.dedup();
         if names.len() > WANTS {
@@ -304,8 +302,8 @@ impl NamesMut<'_> {
     }
 
     pub fn note_arrival(&mut self, name: NameKey, place: Place) {
-        if self.names.requests.fetches.contains_key(&name) && self.is_met(name) {
-            self.names.requests.fetches.remove(&name);
+        if self.names.requests.fetches.until(name).is_some() && self.is_met(name) {
+            self.names.requests.fetches.remove(name);
         }
         self.names.requests.arrived(name, self.storage.shelf().pack_at(place).manifest.id);
     }

@@ -255,3 +255,19 @@ fn a_fetch_is_not_used_up_by_a_run_that_loses() {
     pass(&mut bench, 1);
     assert_eq!(read(&bench, 5, MAP), Ok(bench.accepted[&task(id, 0)].hash));
 }
+
+#[test]
+fn a_fetch_outlasts_restarts_until_it_is_met() {
+    let mut bench = Bench::new();
+    bench.command(5, Command::Fetch(vec!["raw/1".into()])).unwrap();
+    for _ in 0..2 {
+        bench.restart(5, bench.hosts[5].disk.clone());
+    }
+    bench.link_among(0..3);
+    bench.put(0, "raw/1", "one");
+    pass(&mut bench, 1);
+    bench.link(0, 5);
+    pass(&mut bench, 1);
+    assert!(read(&bench, 5, "raw/1").is_ok());
+    assert!(!format!("{:?}", bench.hosts[5].disk.keys()).contains("Fetches"));
+}

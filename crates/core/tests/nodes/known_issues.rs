@@ -1,0 +1,142 @@
+//! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::{Command, Sealing};
+use corvid_core::plan::BlockDef;
+use corvid_core::time::{HOUR, MINUTE};
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+fn on(node: usize, block: BlockDef) -> BlockDef {
+    BlockDef { near: Some(format!("node-{node}")), ..block }
+}
+
+fn isolate(bench: &mut Bench, node: usize) {
+    (0..NODES).for_each(|peer| bench.cut(node, peer));
+}
+
+/// All nodes know a plan of one task, which waits on node `near` for `raw/go`.
+fn waiting(witnesses: std::ops::Range<u16>, near: usize) -> (Bench, TaskId) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let plan = bench.submit(0, &plan(witnesses, vec![on(near, block("t", 1, &["raw/go"], false))]));
+    bench.run_until(|_| false);
+    (bench, TaskId { plan, index: 0 })
+}
+
+/// K8.
+#[test]
+#[should_panic(expected = "it waits for the witness that is cut off")]
+fn a_group_accepts_though_one_witness_is_lost_another_cut_off_and_the_home_restarts() {
+    let (mut bench, task) = waiting(0..4, 0);
+    bench.restart(0, bench.hosts[0].disk.clone());
+    [4, 5].into_iter().for_each(|node| isolate(&mut bench, node));
+    bench.link_among(0..4);
+    bench.put(0, "raw/go", "go");
+    let is_final = bench.run_until(|bench| bench.finals.contains(&task));
+    assert!(is_final, "it waits for the witness that is cut off");
+}
+
+/// K9.
+#[test]
+#[should_panic(expected = "the votes stay split")]
+fn a_task_is_accepted_though_two_differing_runs_got_votes() {
+    let (mut bench, task) = waiting(0..6, 0);
+    (0..NODES).for_each(|node| isolate(&mut bench, node));
+    bench.slow_jobs = true;
+    for (node, peer) in [(0, 1), (2, 3), (4, 5)] {
+        bench.link(node, peer);
+        bench.put(node, "raw/go", "go");
+    }
+    for _ in 0..4 {
+        bench.run_until(|_| false);
+        (0..NODES).for_each(|node| _ = bench.finish(node, true));
+    }
+    bench.link_all();
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)), "the votes stay split");
+}
+
+/// K12. The bench itself refuses a second acceptance.
+#[test]
+#[should_panic(expected = "has two accepted results")]
+fn retiring_a_living_one_of_three_witnesses_undoes_no_acceptance() {
+    let (mut bench, task) = waiting(0..3, 0);
+    let before: Disk = bench.hosts[1].disk.clone();
+    (2..NODES).for_each(|node| isolate(&mut bench, node));
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    bench.restart(1, before);
+    bench.command(2, Command::Retire(NodeId(0))).unwrap();
+    bench.link_among(1..NODES);
+    bench.slow_jobs = true;
+    bench.put(2, "raw/go", "go");
+    bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty()));
+    (1..NODES).for_each(|node| _ = bench.finish(node, true));
+    bench.run_until(|_| false);
+}
+
+/// K24.
+#[test]
+#[should_panic(expected = "the list is short")]
+fn a_seal_after_a_wipe_lists_what_only_an_absent_node_has() {
+    let mut bench = Bench::new();
+    bench.link(4, 5);
+    bench.put(5, "raw/1", "one");
+    bench.run_until(|_| false);
+    bench.restart(5, Disk::new());
+    bench.link(0, 5);
+    bench.put(5, "raw/2", "two");
+    bench.run_until(|_| false);
+    let seal = Sealing { prefix: "raw/".into(), empty: false, partial: false };
+    let listed = bench.command(5, Command::Seal(seal)).map(|reply| format!("{reply:?}"));
+    assert!(listed.ok().is_none_or(|listed| listed.contains("raw/1")), "the list is short");
+}
+
+#[test]
+#[should_panic(expected = "one message outlasts a contact")]
+fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
+    const INPUTS: u32 = 100_000;
+    let mut bench = Bench::new();
+    (1..=INPUTS).for_each(|k| bench.put(5, &format!("raw/{k}"), &k.to_string()));
+    let wide = on(5, block("wide", 1, &[&format!("raw/{{1..{INPUTS}}}")], false));
+    bench.submit(5, &plan(0..4, vec![wide]));
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
+    let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
+    assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
+}
+
+#[test]
+#[should_panic(expected = "counted as late")]
+fn a_task_that_is_accepted_on_time_without_its_home_is_not_late() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let id = bench.submit(5, &plan(0..4, vec![on(0, block("t", 1, &["raw/go"], false))]));
+    bench.wait(MINUTE);
+    bench.drain();
+    isolate(&mut bench, 5);
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| !bench.accepted.is_empty()) && bench.now < 3 * HOUR);
+    bench.wait(3 * HOUR);
+    bench.link_all();
+    bench.drain();
+    assert_eq!(bench.hosts[5].node.ledger().late_tasks(id), 0, "counted as late");
+}
+
+#[test]
+#[should_panic(expected = "released data is back")]
+fn a_restored_disk_brings_no_released_data_back() {
+    let mut bench = Bench::new();
+    bench.put(5, "raw/1", "one");
+    let backup = bench.hosts[5].disk.clone();
+    bench.link_all();
+    bench.run_until(|_| false);
+    let is_gone =
+        |bench: &Bench| bench.hosts.iter().all(|host| host.node.locate("raw/1").is_none());
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    assert!(bench.run_until(is_gone));
+    bench.restart(5, backup);
+    bench.link_all();
+    assert!(bench.run_until(is_gone), "released data is back");
+}
