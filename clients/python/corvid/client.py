@@ -214,7 +214,9 @@ class Client:
                     break
                 if stopped := counts["failed"] + counts["cancelled"]:
                     stuck = node.call("GET", "stuck", {"plan": plan})["answer"]
-                    if stuck["counts"] == counts and stopped + stuck["stuck"] == left:
+                    results = 0 if until == "saved" else stuck["local"] + stuck["saved"]
+                    barred = stopped + stuck["stuck"] + results
+                    if stuck["counts"] == counts and barred == left:
                         raise RuntimeError(f"plan {plan} cannot finish: {counts}")
         return status
 

@@ -240,6 +240,10 @@ pub struct Repeat {
 pub struct Stuck {
     /// Waiting tasks that cannot run until a failed or cancelled one is retried.
     pub stuck: u32,
+    /// Local results that cannot be accepted until then.
+    pub local: u32,
+    /// Saved results that cannot be accepted until then.
+    pub saved: u32,
     /// The plan at the same moment.
     pub counts: Counts,
 }

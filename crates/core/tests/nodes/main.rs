@@ -4,6 +4,7 @@
 //! another races ahead. `CORVID_DEEP=1` runs many more seeds.
 
 mod bench;
+mod dead_ends;
 mod definitions;
 mod failures;
 mod known_issues;

@@ -41,13 +41,18 @@ impl Goal {
             + counts.skipped
             + if matches!(self, Self::Saved) { counts.saved } else { 0 }
     }
+
+    /// How many of the stuck tasks will never come this far.
+    fn barred(self, stuck: Stuck) -> u32 {
+        stuck.stuck + if matches!(self, Self::Accepted) { stuck.local + stuck.saved } else { 0 }
+    }
 }
 
 pub fn run(args: Args) -> Outcome {
     args.connection.within(args.timeout).run(async |client, output| {
         let query = PlanQuery { plan: args.plan, stale: false };
         let mut patience = Patience::new(args.timeout);
-        let mut stuck = Stuck { stuck: 0, counts: Counts::default() };
+        let mut stuck = Stuck { stuck: 0, local: 0, saved: 0, counts: Counts::default() };
         let bar = output::count_bar(0);
         let (view, exit) = loop {
             let view = match client.status(&query).await {
@@ -69,7 +74,8 @@ pub fn run(args: Args) -> Outcome {
                 break (view, Exit::Done);
             }
             // Counting the stuck tasks is costly, so an old count serves until it says to give up.
-            let hopeless = |stuck: Stuck| reached + stopped(counts) + stuck.stuck >= tasks;
+            let hopeless =
+                |stuck: Stuck| reached + stopped(counts) + args.until.barred(stuck) >= tasks;
             if stopped(counts) != stopped(stuck.counts) || hopeless(stuck) {
                 stuck = client.stuck(&query).await?.answer;
                 if stuck.counts == counts && hopeless(stuck) {
@@ -84,7 +90,7 @@ pub fn run(args: Args) -> Outcome {
         output.view(&view, super::status::describe)?;
         match exit {
             Exit::Failed => output
-                .note("The plan cannot finish unless its failed or cancelled tasks are retried."),
+                .note("The plan cannot finish unless its failed or cancelled tasks are retried or redone."),
             Exit::NotYet => output.note("The time is up, and the plan is not finished."),
             _ => {}
         }

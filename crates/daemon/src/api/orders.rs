@@ -1,5 +1,6 @@
 //! Cancelling, amending, retrying, withdrawing and redoing tasks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use axum::Json;
@@ -51,7 +52,7 @@ pub async fn order(
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
     let retries = matches!(order, Order::Retry);
-    let chosen = api.study(true, take, move |(plan, definition), _| {
+    let chosen = api.study(true, take, move |(mut plan, definition), _| {
         let tasks = select(&definition, &request.tasks)?;
         let counts = plan.count(&tasks);
         let count = |stage| counts.get(&stage).copied().unwrap_or(0);
@@ -64,7 +65,14 @@ pub async fn order(
         }
         let too_late = if withdraws { 0 } else { count(Stage::Accepted) };
         let affected = match retries {
-            true => count(Stage::Failed) + count(Stage::Cancelled),
+            // A retry does nothing for a task whose runs disagree, or whose program is gone.
+            true => {
+                let stopped = |counts: &BTreeMap<Stage, u32>| {
+                    counts.iter().filter(|it| it.0.is_stopped()).map(|it| it.1).sum::<u32>()
+                };
+                plan.suppose(&tasks, &Order::Retry);
+                stopped(&counts).saturating_sub(stopped(&plan.count(&tasks)))
+            }
             false => counts.values().sum::<u32>() - too_late,
         };
         let ordered = Ordered { plan: plan.id.to_string(), tasks: affected, too_late };

@@ -110,15 +110,21 @@ pub fn counts(progress: &Progress) -> Counts {
     }
 }
 
-/// Count the waiting tasks that depend on a failed or cancelled task of the same plan
+/// Count the tasks that depend on a failed or cancelled task of the same plan
 ///
 /// Unlike the status, this takes time for each such task.
 #[utoipa::path(get, path = "/v1/stuck", params(PlanQuery), responses((status = 200, body = View<Stuck>)))]
 pub async fn stuck(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<Stuck> {
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
-    let stuck = api.study(query.stale, take, |(plan, _), _| Stuck {
-        stuck: plan.stuck_tasks().len() as u32,
-        counts: counts(&plan.progress()),
+    let stuck = api.study(query.stale, take, |(plan, _), _| {
+        let stuck = plan.count(&ranges_of(plan.stuck_tasks()));
+        let count = |stage| stuck.get(&stage).copied().unwrap_or(0);
+        Stuck {
+            stuck: count(Stage::Waiting),
+            local: count(Stage::Local),
+            saved: count(Stage::Saved),
+            counts: counts(&plan.progress()),
+        }
     });
     Ok(Json(stuck.await?))
 }

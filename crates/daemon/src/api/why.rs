@@ -5,7 +5,7 @@ use corvid_api::words::{count, list, span};
 use corvid_api::{Code, NameQuery, View, Why};
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::{
-    Dataset, Hold, Inspector, Lack, Stage, TaskReport, Trail, Unreadable, Wait,
+    Dataset, DeadEnd, Hold, Inspector, Lack, Stage, TaskReport, Trail, Unreadable, Wait,
 };
 
 use super::Api;
@@ -25,7 +25,8 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let datasets = node.datasets(&name);
         let waiting = task.as_ref().filter(|task| task.stage == Stage::Waiting).map(|task| task.id);
         let (lacking, lacks) = waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
-        let behind = waiting.and_then(|id| node.stuck_behind(id));
+        let unfinished = task.as_ref().filter(|task| task.stage.is_on_its_way());
+        let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
         let predicate = match (&task, &datasets[..]) {
             (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
             (None, [dataset]) if dataset.flagged => {
@@ -108,7 +109,18 @@ fn about_task(
             let cause = cause.map_or(String::new(), |cause| format!(" ({cause})"));
             format!("failed on {nodes}{cause}, and runs again only if it is retried")
         }
-        Wait::Replacement => {
+        Wait::Replacement(DeadEnd::Version) => {
+            let version = node.plan(task.id.plan).map(|it| &it.block(task.id.index).kind_version);
+            format!(
+                "failed, because the fleet no longer has version {:?} of the kind {}; redo it",
+                version.map_or("", String::as_str),
+                task.kind
+            )
+        }
+        Wait::Replacement(DeadEnd::Hosts) => {
+            "failed, because no node is left that may give it the run that it needs".to_owned()
+        }
+        Wait::Replacement(_) => {
             "failed, because no two of its runs gave the same bytes; fix the program and redo it"
                 .to_owned()
         }
@@ -125,7 +137,8 @@ fn about_task(
         Wait::Producer(input, Stage::Cancelled) => {
             format!("is stuck, because its input {input} is cancelled")
         }
-        Wait::Producer(..) if let Some((name, stage)) = behind => {
+        Wait::Producer(..) | Wait::FinalInputs | Wait::SecondRun | Wait::SecondCopy(_)
+            if let Some((name, stage)) = behind => {
             let fate = if *stage == Stage::Failed { "failed" } else { "is cancelled" };
             format!("is stuck behind {name}, which {fate}")
         }

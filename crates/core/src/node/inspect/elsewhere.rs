@@ -24,7 +24,7 @@ impl Inspector<'_> {
         destinations.sort_unstable();
         destinations.dedup();
         let maker = self.best_run(task).map(|(run, _)| run.start.node);
-        Some(Trail::Result { stage: self.stage(self.cell(task)), maker, destinations })
+        Some(Trail::Result { stage: self.stage(task), maker, destinations })
     }
 
     /// For raw data that was put here and has left: the start of its hash, and its keepers, if it is

@@ -32,7 +32,7 @@ impl Inspector<'_> {
                 let place = seen_on.filter(|_| position == lead);
                 return Lack { name, stage: None, exists: place.is_some(), place };
             };
-            let (cell, stage) = (self.cell(maker), self.stage(self.cell(maker)));
+            let (cell, stage) = (self.cell(maker), self.stage(maker));
             let holder = cell.and_then(TaskCell::holder).filter(|_| stage == Stage::Waiting);
             let place = holder.or_else(|| Some(self.best_run(maker)?.0.start.node));
             Lack { name, stage: Some(stage), exists: stage >= Stage::Local, place }
@@ -56,9 +56,9 @@ impl Inspector<'_> {
             for (_, name) in self.inputs(task) {
                 left = left.checked_sub(1)?;
                 let Some(maker) = self.supplier(task.plan, &name) else { continue };
-                match self.stage(self.cell(maker)) {
+                match self.stage(maker) {
                     stage if stage.is_stopped() => return Some((name, stage)),
-                    Stage::Waiting if seen.insert(maker) => pending.push(maker),
+                    stage if stage.is_on_its_way() && seen.insert(maker) => pending.push(maker),
                     _ => {}
                 }
             }
@@ -69,7 +69,7 @@ impl Inspector<'_> {
     /// The task that makes an input of that plan. Of other plans' tasks, the one that has come furthest.
     pub(super) fn supplier(&self, plan: PlanId, name: &str) -> Option<TaskId> {
         let progress = |&task: &TaskId| {
-            let stage = self.stage(self.cell(task));
+            let stage = self.stage(task);
             (!stage.is_stopped() && stage != Stage::Skipped, stage)
         };
         let others = || self.node.plans.producers(name).max_by_key(progress);

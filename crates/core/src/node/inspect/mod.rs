@@ -34,7 +34,7 @@ pub use self::measured::Sample;
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::plan_state::{PlanState, Progress, TaskFilter};
 pub(super) use self::stage::Chances;
-pub use self::stage::Stage;
+pub use self::stage::{DeadEnd, Stage};
 pub use self::standing::NamedRepeats;
 pub use self::taint::{Taint, Untraced};
 pub use self::tasks::TaskReport;
@@ -55,10 +55,11 @@ pub struct Inspector<'a> {
 
 impl Node {
     pub fn inspect(&self, now: Millis) -> Inspector<'_> {
+        let offered = self.transport.peers().values().flat_map(|peer| &peer.kinds);
         Inspector {
             node: self,
             now: now.max(self.cx.now),
-            chances: Chances::of(&self.cx),
+            chances: Chances::of(&self.cx, offered.copied().collect()),
             taint: OnceCell::new(),
         }
     }

@@ -150,7 +150,7 @@ impl<'a> Inspector<'a> {
                 let amended = cell.orders.as_ref().and_then(|orders| orders.priority);
                 let priority = amended.map_or(block.priority, |(_, priority)| priority);
                 let due = due(&known.header, block, Some(cell));
-                let fate = self.next_step(view, cell, inputs, due).map_or_else(
+                let fate = self.next_step(view, block, cell, inputs, due).map_or_else(
                     |fate| fate,
                     |(node, step)| {
                         let model =
@@ -220,11 +220,12 @@ impl<'a> Inspector<'a> {
     fn next_step(
         &self,
         view: &View<'_>,
+        block: &Block,
         cell: &TaskCell,
         inputs: Inputs,
         due: Millis,
     ) -> Result<(NodeId, NextStep), Fate> {
-        match self.stage(Some(cell)) {
+        match self.chances.stage(Some(block), Some(cell)) {
             Stage::Accepted if view.now <= due => Err(Fate::OnTime),
             Stage::Accepted => Err(Fate::Accepted),
             Stage::Failed | Stage::Cancelled => Err(Fate::Lost(Limit::Stopped)),

@@ -99,7 +99,7 @@ impl Inspector<'_> {
         let (homes, mut submitters) =
             (self.node.plans.homes_of(&self.node.cx, id), header.homes.to_vec());
         submitters.retain(|&home| ledger.takeovers(id).is_submitter(&header, home));
-        let chances = self.chances;
+        let chances = self.chances.clone();
         Some(PlanState {
             id,
             header,
@@ -128,7 +128,21 @@ impl PlanState {
 
     /// These tasks in runs of equal state, with no gaps.
     pub fn stages(&self, tasks: Range<u32>) -> impl Iterator<Item = (Range<u32>, Stage)> {
-        self.runs(tasks).map(|(tasks, cell)| (tasks, self.chances.stage(cell)))
+        self.staged(tasks).map(|(tasks, _, stage)| (tasks, stage))
+    }
+
+    /// The runs, cut where a block ends if that can matter.
+    fn staged(
+        &self,
+        tasks: Range<u32>,
+    ) -> impl Iterator<Item = (Range<u32>, Option<&TaskCell>, Stage)> {
+        self.runs(tasks).flat_map(move |(tasks, cell)| {
+            let plan = self.definition.as_ref().filter(|_| cell.is_some_and(|it| !it.is_over()));
+            let whole = plan.is_none().then(|| (tasks.clone(), None));
+            let parts = plan.into_iter().flat_map(move |plan| plan.by_block(tasks.clone()));
+            let parts = parts.map(|(tasks, block)| (tasks, Some(block))).chain(whole);
+            parts.map(move |(tasks, block)| (tasks, cell, self.chances.stage(block, cell)))
+        })
     }
 
     /// As it would be after an order for these tasks. Nothing is ordered.
@@ -179,8 +193,8 @@ impl PlanState {
 
     pub fn progress(&self) -> Progress {
         let mut progress = Progress::default();
-        for (tasks, cell) in self.runs(self.all()) {
-            let (count, stage) = (tasks.len() as u32, self.chances.stage(cell));
+        for (tasks, cell, stage) in self.staged(self.all()) {
+            let count = tasks.len() as u32;
             *progress.counts.entry(stage).or_default() += count;
             let Some(cell) = cell else { continue };
             progress.flagged += if cell.flagged() { count } else { 0 };
@@ -188,7 +202,7 @@ impl PlanState {
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {
                 *progress.holders.entry(holder).or_default() += count;
             }
-            if let Stage::Waiting | Stage::Local | Stage::Saved = stage {
+            if stage.is_on_its_way() {
                 let dues = self.dues(tasks, Some(cell)).map(|(_, due)| due);
                 progress.due = dues.chain(progress.due).min();
             }
@@ -198,19 +212,17 @@ impl PlanState {
 
     /// How many results were built on a flagged name, leaving out those that are flagged themselves.
     pub fn built_on_flagged(&self, taint: &Taint) -> u32 {
-        let runs = taint.built_on_flagged(self.id, self.all()).flat_map(|tasks| self.runs(tasks));
-        let counts = |cell: Option<&TaskCell>| {
-            self.chances.stage(cell) >= Stage::Local && !cell.is_some_and(TaskCell::flagged)
-        };
-        runs.filter(|&(_, cell)| counts(cell)).map(|(tasks, _)| tasks.len() as u32).sum()
+        let runs = taint.built_on_flagged(self.id, self.all()).flat_map(|tasks| self.staged(tasks));
+        let counted = runs.filter(|&(_, cell, stage)| {
+            stage >= Stage::Local && !cell.is_some_and(TaskCell::flagged)
+        });
+        counted.map(|(tasks, ..)| tasks.len() as u32).sum()
     }
 
     /// How many tasks are due at each mission time, leaving out cancelled ones.
     pub fn deadlines(&self) -> BTreeMap<Millis, u32> {
         let mut deadlines = BTreeMap::new();
-        let runs = self.runs(self.all());
-        for (tasks, cell) in runs.filter(|&(_, cell)| self.chances.stage(cell) != Stage::Cancelled)
-        {
+        for (tasks, cell, _) in self.staged(self.all()).filter(|run| run.2 != Stage::Cancelled) {
             for (count, due) in self.dues(tasks, cell) {
                 *deadlines.entry(due).or_default() += count;
             }
@@ -222,10 +234,10 @@ impl PlanState {
     pub fn search(&self, from: u32, filter: &TaskFilter) -> impl Iterator<Item = u32> {
         let count = self.definition.as_ref().map_or(0, |plan| plan.task_count());
         let stuck = filter.stuck.map(|wanted| (wanted, self.stuck_tasks()));
-        let runs = self.runs(from.min(count)..count).filter(move |&(_, cell)| {
-            filter.admits(self.chances.stage(cell), held(cell).and_then(TaskCell::holder))
+        let runs = self.staged(from.min(count)..count).filter(move |&(_, cell, stage)| {
+            filter.admits(stage, held(cell).and_then(TaskCell::holder))
         });
-        let named = runs.flat_map(move |(tasks, _)| {
+        let named = runs.flat_map(move |(tasks, ..)| {
             let plans = self.definition.iter();
             plans.flat_map(move |plan| plan.named_under(&filter.prefix, tasks.clone()))
         });
@@ -253,16 +265,16 @@ impl PlanState {
         })
     }
 
-    /// The waiting tasks that depend, however indirectly, on one that failed or was cancelled, sorted.
+    /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one, sorted.
     pub fn stuck_tasks(&self) -> Vec<u32> {
         let Some(plan) = &self.definition else { return Vec::new() };
         let mut hopeful = vec![false; plan.task_count() as usize];
         let mut stopped = Vec::new();
         for (tasks, stage) in self.stages(0..plan.task_count()) {
-            match stage {
-                Stage::Waiting => hopeful[tasks.start as usize..tasks.end as usize].fill(true),
-                Stage::Failed | Stage::Cancelled => stopped.extend(tasks),
-                _ => {}
+            if stage.is_on_its_way() {
+                hopeful[tasks.start as usize..tasks.end as usize].fill(true);
+            } else if stage.is_stopped() {
+                stopped.extend(tasks);
             }
         }
         let mut stuck = Vec::new();

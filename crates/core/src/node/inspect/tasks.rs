@@ -73,8 +73,7 @@ impl<'a> Inspector<'a> {
     /// Whether it is flagged itself, or has a result that was built on a flagged name.
     pub fn is_flagged(&self, task: TaskId) -> bool {
         self.cell(task).is_some_and(|cell| {
-            cell.flagged()
-                || self.stage(Some(cell)) >= Stage::Local && self.flagged_input(task).is_some()
+            cell.flagged() || self.stage(task) >= Stage::Local && self.flagged_input(task).is_some()
         })
     }
 
@@ -82,8 +81,11 @@ impl<'a> Inspector<'a> {
         self.node.cx.ledger.task(task).map(|cell| &**cell)
     }
 
-    pub(super) fn stage(&self, cell: Option<&TaskCell>) -> Stage {
-        self.chances.stage(cell)
+    pub(super) fn stage(&self, task: TaskId) -> Stage {
+        // A task that is over needs no block, so a plan that dozes is not woken for it.
+        let cell = self.cell(task);
+        let plan = cell.filter(|cell| !cell.is_over()).and_then(|_| self.plan(task.plan));
+        self.chances.stage(plan.map(|plan| plan.block(task.index)), cell)
     }
 
     pub fn task(&self, id: TaskId) -> Option<TaskReport> {
@@ -96,7 +98,7 @@ impl<'a> Inspector<'a> {
         Some(TaskReport {
             id,
             kind: block.kind.clone(),
-            stage: self.stage(cell),
+            stage: self.stage(id),
             priority: amended.map_or(block.priority, |(_, priority)| priority),
             due: due(&known.header, block, cell),
             holder: held.and_then(TaskCell::holder),

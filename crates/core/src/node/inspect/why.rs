@@ -1,7 +1,7 @@
 //! What a task waits for, and what keeps a copy on this node.
 
 use super::stage::standing_runs;
-use super::{Dataset, Inspector, Stage, Unreadable};
+use super::{Dataset, DeadEnd, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
@@ -18,8 +18,8 @@ pub enum Wait {
     Nothing,
     /// A planner's retry, after it failed on these nodes.
     Retry(Vec<NodeId>),
-    /// A new task in its place, since no two of its runs agree.
-    Replacement,
+    /// A new task in its place, since a retry would not help.
+    Replacement(DeadEnd),
     /// Nothing: it is skipped, for lack of this input if this node can tell.
     Never(Option<String>),
     /// The task that makes this input, which is at that stage.
@@ -71,17 +71,21 @@ impl Inspector<'_> {
         let (Some(known), Some(cell)) = (self.node.plans.get(&task.plan), self.cell(task)) else {
             return Wait::Nothing;
         };
-        let verify = known.plan.block(task.index).verify;
-        match self.stage(Some(cell)) {
+        let block = known.plan.block(task.index);
+        match self.stage(task) {
             Stage::Unknown | Stage::Cancelled | Stage::Accepted => Wait::Nothing,
             Stage::Skipped => Wait::Never(self.void_input(task, &known.plan)),
-            Stage::Failed if self.chances.deadlocked(cell) => Wait::Replacement,
-            Stage::Failed => Wait::Retry(cell.failures().map(|run| run.id.start.node).collect()),
+            Stage::Failed => match self.chances.dead_end(Some(block), cell) {
+                Some(DeadEnd::Attempts) => {
+                    Wait::Retry(cell.failures().map(|run| run.id.start.node).collect())
+                }
+                other => other.map_or(Wait::Nothing, Wait::Replacement),
+            },
             Stage::Waiting => self.wait_to_run(task),
             Stage::Local => standing_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
-            Stage::Saved => self.wait_to_accept(task, cell, verify),
+            Stage::Saved => self.wait_to_accept(task, cell, block.verify),
         }
     }
 
@@ -104,7 +108,7 @@ impl Inspector<'_> {
             return Wait::Flagged(name);
         }
         let unmade = absent.clone().filter_map(|name| {
-            let stage = self.stage(self.cell(self.supplier(task.plan, &name)?));
+            let stage = self.stage(self.supplier(task.plan, &name)?);
             matches!(stage, Stage::Waiting | Stage::Failed | Stage::Cancelled)
                 .then_some((name, stage))
         });

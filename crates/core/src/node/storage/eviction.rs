@@ -262,9 +262,10 @@ impl StorageMut<'_> {
     fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
         manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
             let is_open = |cell: &TaskCell| {
-                !cell.closed
-                    && !cell.marked(run, Marks::REFUSED)
-                    && !Chances::of(self.cx).deadlocked(cell)
+                let is_hopeless = || Chances::of(self.cx, [].into()).dead_end(None, cell).is_some();
+                !(cell.closed
+                    || cell.marked(run, Marks::REFUSED)
+                    || cell.flagged() && is_hopeless())
             };
             // Nothing is announced before its plan is known.
             if !self.plans.contains_key(&task.plan) {

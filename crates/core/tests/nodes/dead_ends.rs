@@ -1,0 +1,111 @@
+//! A task that can never finish says so.
+
+use std::sync::Arc;
+
+use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
+use corvid_core::io::{Command, Event, Order, Staged};
+use corvid_core::node::inspect::{DeadEnd, Stage, Wait};
+use corvid_core::pack::Blob;
+use corvid_core::plan::BlockDef;
+use corvid_core::time::MINUTE;
+
+use crate::bench::{Bench, KIND, NODES};
+use crate::{block, plan};
+
+fn stages(bench: &Bench, plan: PlanId) -> Vec<Stage> {
+    let state = bench.hosts[0].node.inspect(bench.now).plan_state(plan).unwrap();
+    state.stages(state.all()).map(|(_, stage)| stage).collect()
+}
+
+/// A `verify` task that has had one run, which is saved.
+fn half_verified(readers: Vec<BlockDef>) -> (Bench, PlanId) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    let blocks =
+        [vec![BlockDef { near: Some("node-0".into()), ..block("mesh", 1, &[], true) }], readers]
+            .concat();
+    let id = bench.submit(0, &plan(0..4, blocks));
+    assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+    assert!((0..NODES).any(|node| bench.finish(node, true)));
+    bench.drain();
+    assert_eq!(stages(&bench, id)[0], Stage::Saved);
+    (bench, id)
+}
+
+/// Ends all runs for a while, each with other bytes.
+fn disagree(bench: &mut Bench) {
+    for _ in 0..2 * NODES {
+        (0..NODES).for_each(|node| _ = bench.finish(node, true));
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+}
+
+#[test]
+fn a_task_that_is_cancelled_before_its_second_run_is_cancelled() {
+    let (mut bench, id) = half_verified(vec![]);
+    let tasks = std::iter::once(0..1).collect();
+    bench.command(0, Command::Order { plan: id, tasks, order: Order::Cancel }).unwrap();
+    bench.drain();
+    assert_eq!(stages(&bench, id), [Stage::Cancelled], "it is not shown as cancelled");
+}
+
+#[test]
+fn a_task_fails_once_all_nodes_that_are_not_retired_disagree() {
+    let (mut bench, id) = half_verified(vec![]);
+    let idle = |&node: &usize| {
+        bench.hosts[node].jobs.is_empty()
+            && bench.runs.keys().all(|(_, run)| run.start.node != NodeId(node as u16))
+    };
+    let retired: Vec<usize> = (1..NODES).rev().filter(idle).take(NODES - 2).collect();
+    for node in retired {
+        bench.command(0, Command::Retire(NodeId(node as u16))).unwrap();
+    }
+    disagree(&mut bench);
+    assert_eq!(stages(&bench, id), [Stage::Failed], "it has not failed");
+}
+
+#[test]
+fn a_result_that_was_built_on_a_failed_task_is_stuck() {
+    let (mut bench, id) = half_verified(vec![block("hazard", 1, &["mesh/1"], false)]);
+    disagree(&mut bench);
+    assert_eq!(stages(&bench, id), [Stage::Failed, Stage::Saved]);
+    let state = bench.hosts[0].node.inspect(bench.now).plan_state(id).unwrap();
+    assert_eq!(state.stuck_tasks(), [1], "the reader is not stuck");
+}
+
+#[test]
+fn a_task_fails_once_the_fleet_no_longer_has_its_version() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw/go"], false)]));
+    bench.drain();
+    Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().version = "2".into();
+    let upgrade = |bench: &mut Bench, node: usize| {
+        bench.restart(node, bench.hosts[node].disk.clone());
+        bench.link_all();
+        bench.drain();
+    };
+    upgrade(&mut bench, 0);
+    assert_eq!(stages(&bench, id), [Stage::Waiting], "its peers can still run it");
+    (1..NODES).for_each(|node| upgrade(&mut bench, node));
+    assert_eq!(stages(&bench, id), [Stage::Failed]);
+    let wait = bench.hosts[0].node.inspect(bench.now).wait(TaskId { plan: id, index: 0 });
+    assert_eq!(wait, Wait::Replacement(DeadEnd::Version));
+}
+
+#[test]
+fn a_task_fails_if_all_nodes_but_one_fail_to_verify_it() {
+    let (mut bench, id) = half_verified(vec![]);
+    for _ in 0..2 * NODES {
+        for node in 0..NODES {
+            let Some(job) = bench.hosts[node].jobs.pop() else { continue };
+            let blob = Blob { hash: Hash::of(b"log"), size: 3, tree: false };
+            bench.handle(node, Event::Failed { job: job.id, log: Staged(0), blob });
+        }
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    assert_eq!(stages(&bench, id), [Stage::Failed]);
+}
