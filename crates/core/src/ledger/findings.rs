@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Ledger;
 use super::runs::{Lattice, Runs, Shared, join_sorted};
 use super::task::TaskCell;
-use crate::ids::{PlanId, RunId};
+use crate::ids::{PlanId, RunId, TaskId};
 
 /// What is found of one task.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,6 +70,10 @@ impl Findings {
             (!runs.is_empty()).then_some((plan, runs))
         };
         Self(plans.filter_map(of_plan).collect())
+    }
+
+    pub fn of_task(&self, task: TaskId) -> Option<&Finding> {
+        self.0.get(&task.plan)?.get(task.index).map(|finding| &**finding)
     }
 
     /// Cuts tasks into pieces that each have one finding, or none.

@@ -4,8 +4,10 @@
 //! the same count together. A vote for a refused run binds nobody, since that run can never be
 //! accepted: this is what lets work that was built on a refused input be run and voted on again.
 
+use std::collections::BTreeSet;
+
 use super::findings::Finding;
-use super::task::{Marks, TaskCell, Vote};
+use super::task::{Marks, Run, TaskCell, Vote};
 use super::terms::{Term, TermId};
 use crate::ids::{NodeId, RunId};
 use crate::planted::Bug;
@@ -68,6 +70,25 @@ impl TaskCell {
             let is_harmless = |it: &RunId| equals.contains(it) || self.marked(*it, Marks::REFUSED);
             !closed && suspects.iter().all(is_harmless)
         })
+    }
+
+    /// Whether votes for differing runs keep every confirmed result from winning, in this open term
+    /// and so in all later ones.
+    pub fn is_split(&self, term: &Term, finding: Option<&Finding>) -> bool {
+        let class = |run: &Run| self.equals_of(run.id).into_iter().min();
+        let classes = BTreeSet::from_iter(self.results().map(class));
+        let may_win = |run| {
+            let equals = self.equals_of(run);
+            let rivals = || self.standing_votes().filter(|vote| !equals.contains(&vote.run));
+            let is_spent = |node| rivals().any(|vote| vote.voter == node && vote.term == term.id);
+            self.respects(run, finding) && term.has_majority(|seat| !is_spent(seat.node))
+        };
+        let mut confirmed = self.saved_runs().filter(|&run| self.confirmed(run)).peekable();
+        // With more classes than outputs, some have yet to be found the same.
+        classes.len() <= self.mismatches.into()
+            && finding.is_none_or(|finding| !finding.closed)
+            && confirmed.peek().is_some()
+            && !confirmed.any(may_win)
     }
 
     /// The run that is accepted in this open term, given the `finding` of its base. It has a

@@ -109,3 +109,9 @@ fn a_task_fails_if_all_nodes_but_one_fail_to_verify_it() {
     }
     assert_eq!(stages(&bench, id), [Stage::Failed]);
 }
+
+#[test]
+fn a_task_whose_votes_are_split_for_good_has_failed() {
+    let (bench, task) = crate::known_issues::split_votes();
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+}

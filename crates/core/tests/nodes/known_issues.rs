@@ -38,10 +38,8 @@ fn a_group_accepts_though_one_witness_is_lost_another_cut_off_and_the_home_resta
     assert!(is_final, "it waits for the witness that is cut off");
 }
 
-/// K9.
-#[test]
-#[should_panic(expected = "the votes stay split")]
-fn a_task_is_accepted_though_two_differing_runs_got_votes() {
+/// Three pairs each run a task and vote for their own result, and then all meet.
+pub fn split_votes() -> (Bench, TaskId) {
     let (mut bench, task) = waiting(0..6, 0);
     (0..NODES).for_each(|node| isolate(&mut bench, node));
     bench.slow_jobs = true;
@@ -55,7 +53,16 @@ fn a_task_is_accepted_though_two_differing_runs_got_votes() {
     }
     bench.link_all();
     bench.slow_jobs = false;
-    assert!(bench.run_until(|bench| bench.finals.contains(&task)), "the votes stay split");
+    bench.run_until(|bench| bench.finals.contains(&task));
+    (bench, task)
+}
+
+/// K9.
+#[test]
+#[should_panic(expected = "the votes stay split")]
+fn a_task_is_accepted_though_two_differing_runs_got_votes() {
+    let (bench, task) = split_votes();
+    assert!(bench.finals.contains(&task), "the votes stay split");
 }
 
 /// K12. The bench itself refuses a second acceptance.

@@ -20,6 +20,7 @@ use std::thread::Builder;
 
 use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::Command;
+use corvid_core::node::inspect::Stage;
 use corvid_core::plan::{BlockDef, Plan, PlanDef, Values};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
 use rand::rngs::StdRng;
@@ -151,6 +152,10 @@ fn play(seed: u64, twins: bool) -> [usize; 4] {
     let open: Vec<_> = tasks().filter(|task| !bench.finals.contains(task)).collect();
     for &task in &open {
         assert!(is_disputed(&bench, &plan, task), "{task:?} hangs: {:?}", cell(task));
+        let state = bench.hosts[0].node.inspect(bench.now).plan_state(task.plan).unwrap();
+        let says_so = state.stuck_tasks().contains(&task.index)
+            || state.stages(task.index..task.index + 1).all(|(_, stage)| stage == Stage::Failed);
+        assert!(says_so, "{task:?} does not say that it cannot finish: {:?}", cell(task));
     }
     let flagged = tasks().filter(|&task| cell(task).flagged()).count();
     [tasks().count(), bench.runs.len(), flagged, open.len()]

@@ -120,6 +120,9 @@ fn about_task(
         Wait::Replacement(DeadEnd::Hosts) => {
             "failed, because no node is left that may give it the run that it needs".to_owned()
         }
+        Wait::Replacement(DeadEnd::SplitVotes) => {
+            "failed, because its votes are split between runs that differ; fix the program and redo it".to_owned()
+        }
         Wait::Replacement(_) => {
             "failed, because no two of its runs gave the same bytes; fix the program and redo it"
                 .to_owned()

@@ -33,7 +33,7 @@ pub use self::lacks::Lack;
 pub use self::measured::Sample;
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::plan_state::{PlanState, Progress, TaskFilter};
-pub(super) use self::stage::Chances;
+pub(super) use self::stage::{Case, Chances};
 pub use self::stage::{DeadEnd, Stage};
 pub use self::standing::NamedRepeats;
 pub use self::taint::{Taint, Untraced};

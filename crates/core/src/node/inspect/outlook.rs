@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::Case;
 use super::expectations::{Fate, Fates, Inquiry, Outlook};
 use super::stage::standing_runs;
 use super::{Inspector, PlanState, Stage};
-use crate::ids::{NodeId, PlanId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::estimates::Class;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
@@ -129,6 +130,7 @@ impl<'a> Inspector<'a> {
 
     fn fates(&self, view: &View<'_>, subject: &Subject<'_>, sizes: &mut LeadSizes) -> Fates {
         let Subject { known, runs, loans, stuck, .. } = subject;
+        let base = subject.id.and_then(|plan| self.base(plan));
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
         for block in known.plan.blocks() {
             let Range { start, end } = block.tasks;
@@ -150,7 +152,9 @@ impl<'a> Inspector<'a> {
                 let amended = cell.orders.as_ref().and_then(|orders| orders.priority);
                 let priority = amended.map_or(block.priority, |(_, priority)| priority);
                 let due = due(&known.header, block, Some(cell));
-                let fate = self.next_step(view, block, cell, inputs, due).map_or_else(
+                let base = base.zip(subject.id.map(|plan| TaskId { plan, index: tasks.start }));
+                let stage = self.chances.stage(Case { block: Some(block), base }, Some(cell));
+                let fate = self.next_step(view, stage, cell, inputs, due).map_or_else(
                     |fate| fate,
                     |(node, step)| {
                         let model =
@@ -220,12 +224,12 @@ impl<'a> Inspector<'a> {
     fn next_step(
         &self,
         view: &View<'_>,
-        block: &Block,
+        stage: Stage,
         cell: &TaskCell,
         inputs: Inputs,
         due: Millis,
     ) -> Result<(NodeId, NextStep), Fate> {
-        match self.chances.stage(Some(block), Some(cell)) {
+        match stage {
             Stage::Accepted if view.now <= due => Err(Fate::OnTime),
             Stage::Accepted => Err(Fate::Accepted),
             Stage::Failed | Stage::Cancelled => Err(Fate::Lost(Limit::Stopped)),

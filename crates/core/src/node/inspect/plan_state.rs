@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::stage::{Chances, Stage};
+use super::stage::{Case, Chances, Stage};
 use super::{Inspector, Taint};
-use crate::ids::{NodeId, PlanId};
+use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
+use crate::ledger::terms::Base;
 use crate::ledger::{BatchId, Header};
 use crate::node::plans::{due, fact_of};
 use crate::plan::Plan;
@@ -33,6 +34,7 @@ pub struct PlanState {
     pub late: u32,
     /// By number.
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
+    base: Option<Base>,
     chances: Chances,
 }
 
@@ -109,6 +111,7 @@ impl Inspector<'_> {
             definition: None,
             late: ledger.late_tasks(id),
             batches,
+            base: self.base(id).cloned(),
             chances,
         })
     }
@@ -131,7 +134,7 @@ impl PlanState {
         self.staged(tasks).map(|(tasks, _, stage)| (tasks, stage))
     }
 
-    /// The runs, cut where a block ends if that can matter.
+    /// The runs, cut wherever the stage can change.
     fn staged(
         &self,
         tasks: Range<u32>,
@@ -141,7 +144,16 @@ impl PlanState {
             let whole = plan.is_none().then(|| (tasks.clone(), None));
             let parts = plan.into_iter().flat_map(move |plan| plan.by_block(tasks.clone()));
             let parts = parts.map(|(tasks, block)| (tasks, Some(block))).chain(whole);
-            parts.map(move |(tasks, block)| (tasks, cell, self.chances.stage(block, cell)))
+            parts.flat_map(move |(tasks, block)| {
+                // Each disputed task has a finding of its own.
+                let step =
+                    if cell.is_some_and(|it| it.flagged() && !it.closed) { 1 } else { tasks.len() };
+                tasks.step_by(step).map(move |index| {
+                    let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
+                    let stage = self.chances.stage(Case { block, base }, cell);
+                    (index..index + step as u32, cell, stage)
+                })
+            })
         })
     }
 

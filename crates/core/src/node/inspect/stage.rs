@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use crate::fleet::Fleet;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, TaskId};
 use crate::ledger::task::{Marks, Phase, Run, TaskCell};
+use crate::ledger::terms::Base;
 use crate::node::context::Context;
 use crate::node::transport::kind_digest;
 use crate::plan::Block;
@@ -24,7 +25,7 @@ pub enum Stage {
 }
 
 impl Stage {
-    /// Whether it needs a run that will not come unless somebody steps in.
+    /// Whether it cannot finish unless somebody steps in.
     pub fn is_stopped(self) -> bool {
         matches!(self, Self::Failed | Self::Cancelled)
     }
@@ -39,7 +40,7 @@ pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED))
 }
 
-/// Why the run that a task needs will not come.
+/// Why a task cannot finish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeadEnd {
     Cancelled,
@@ -47,10 +48,21 @@ pub enum DeadEnd {
     Attempts,
     /// Every run gave other bytes.
     Disagreement,
+    /// Runs that differ have both got votes.
+    SplitVotes,
     /// The fleet no longer has that version of its program.
     Version,
     /// No node is left that may run it, or give it a second run.
     Hosts,
+}
+
+/// What is known of a task besides its cell.
+#[derive(Clone, Copy)]
+pub(in crate::node) struct Case<'a> {
+    /// Without it, it is taken for a task that any node can run, and that needs one run.
+    pub block: Option<&'a Block>,
+    /// That of its plan's open term, and the task to look up there.
+    pub base: Option<(&'a Base, TaskId)>,
 }
 
 /// What decides, in this fleet, whether a task can still finish.
@@ -69,9 +81,9 @@ impl Chances {
         Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, offered }
     }
 
-    pub fn stage(&self, block: Option<&Block>, cell: Option<&TaskCell>) -> Stage {
+    pub fn stage(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
         let Some(cell) = cell else { return Stage::Unknown };
-        match (self.dead_end(block, cell), cell.phase()) {
+        match (self.dead_end(case, cell), cell.phase()) {
             (Some(DeadEnd::Cancelled), _) | (None, Phase::Cancelled) => Stage::Cancelled,
             (Some(_), _) => Stage::Failed,
             // A claim has it run again, but the earlier result can still be saved and accepted.
@@ -86,10 +98,14 @@ impl Chances {
         }
     }
 
-    /// Without its block, it is taken for a task that any node can run, and that needs one run.
-    pub fn dead_end(&self, block: Option<&Block>, cell: &TaskCell) -> Option<DeadEnd> {
+    pub fn dead_end(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
+        let Case { block, base } = case;
+        let is_split =
+            |(base, task): (&Base, _)| cell.is_split(&base.term, base.findings.of_task(task));
         if cell.is_over() {
             return None;
+        } else if cell.flagged() && base.is_some_and(is_split) {
+            return Some(DeadEnd::SplitVotes);
         }
         let is_left = |node: &NodeId| !self.retired.contains(node);
         let results = || {

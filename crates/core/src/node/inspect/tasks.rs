@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::Case;
 use super::plan_state::held;
 use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::task::{Marks, Run, TaskCell, Token};
+use crate::ledger::terms::Base;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::plans::due;
 use crate::node::work::log_name;
@@ -82,10 +84,19 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn stage(&self, task: TaskId) -> Stage {
+        self.chances.stage(self.case(task), self.cell(task))
+    }
+
+    pub(super) fn case(&self, task: TaskId) -> Case<'a> {
         // A task that is over needs no block, so a plan that dozes is not woken for it.
-        let cell = self.cell(task);
-        let plan = cell.filter(|cell| !cell.is_over()).and_then(|_| self.plan(task.plan));
-        self.chances.stage(plan.map(|plan| plan.block(task.index)), cell)
+        let plan =
+            self.cell(task).filter(|cell| !cell.is_over()).and_then(|_| self.plan(task.plan));
+        let base = self.base(task.plan).zip(Some(task));
+        Case { block: plan.map(|plan| plan.block(task.index)), base }
+    }
+
+    pub(super) fn base(&self, plan: PlanId) -> Option<&'a Base> {
+        self.node.cx.ledger.terms_of(plan)?.base.as_ref()
     }
 
     pub fn task(&self, id: TaskId) -> Option<TaskReport> {

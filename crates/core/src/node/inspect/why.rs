@@ -75,7 +75,7 @@ impl Inspector<'_> {
         match self.stage(task) {
             Stage::Unknown | Stage::Cancelled | Stage::Accepted => Wait::Nothing,
             Stage::Skipped => Wait::Never(self.void_input(task, &known.plan)),
-            Stage::Failed => match self.chances.dead_end(Some(block), cell) {
+            Stage::Failed => match self.chances.dead_end(self.case(task), cell) {
                 Some(DeadEnd::Attempts) => {
                     Wait::Retry(cell.failures().map(|run| run.id.start.node).collect())
                 }
@@ -176,8 +176,8 @@ impl Inspector<'_> {
         let has_voted = |node| votes().any(|vote| vote.voter == node);
         let cast = base.term.seats.iter().filter(|seat| has_voted(seat.node)).count();
         let needed = majority(base.term.seats.len()).saturating_sub(cast);
-        let finding = base.findings.0.get(&task.plan).and_then(|runs| runs.get(task.index));
-        let may_pass = |run| cell.respects(run, finding.map(|it| &**it).filter(|it| !it.closed));
+        let finding = base.findings.of_task(task);
+        let may_pass = |run| cell.respects(run, finding.filter(|it| !it.closed));
         if needed == 0 || !cell.results().any(|run| may_pass(run.id)) {
             return Wait::Comparison;
         }

@@ -8,7 +8,7 @@ use crate::io::{Effect, Notice};
 use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::StorageMut;
-use crate::node::inspect::Chances;
+use crate::node::inspect::{Case, Chances};
 use crate::pack::{Item, Lineage, Manifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
@@ -262,7 +262,8 @@ impl StorageMut<'_> {
     fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
         manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
             let is_open = |cell: &TaskCell| {
-                let is_hopeless = || Chances::of(self.cx, [].into()).dead_end(None, cell).is_some();
+                let case = Case { block: None, base: None };
+                let is_hopeless = || Chances::of(self.cx, [].into()).dead_end(case, cell).is_some();
                 !(cell.closed
                     || cell.marked(run, Marks::REFUSED)
                     || cell.flagged() && is_hopeless())
