@@ -28,6 +28,7 @@ const MODULES: &[(&str, &str)] = &modules![
     "live.js",
     "recording.js",
     "parts.js",
+    "selection.js",
     "charts.js",
     "output.js",
     "outlook.js",

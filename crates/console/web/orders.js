@@ -24,21 +24,20 @@ export function changes(action, state) {
 }
 
 /**
- * `choose` gives a selection of the API as `tasks`, and its `counts` by state. It is called when the
- * question is asked, so the order is for the tasks that were counted. `what` and `name` say it in words.
+ * `choose` gives a selection of the API as `tasks`, its `counts` by state and its `scope` in words. It is
+ * called with the action when the question is asked, so the order is for the tasks that were counted.
  */
-export function orderButton(source, action, { plan, choose, what, name, scope }) {
+export function orderButton(source, action, { plan, choose, what, name }) {
   const { verb, states, effect } = ORDERS[action];
   const open = async () => {
-    const { tasks, counts } = await choose();
+    const { tasks, counts, scope } = await choose(action);
     const present = states.filter((state) => counts[state]);
     const number = sum(present, (state) => counts[state]);
     const give = async () => {
       const ordered = await source.post("orders", { plan }, { tasks, action });
       const missed = ordered.too_late - (counts.accepted ?? 0);
       const late = missed > 0 ? ` It came too late for ${count(missed, "accepted task")}.` : "";
-      const given = Math.min(ordered.tasks, number - Math.max(0, missed));
-      return `The order for ${count(Math.max(0, given), "task")} is stored here, and spreads with each contact.${late}`;
+      return `The order for ${count(ordered.tasks, "task")} is stored here, and spreads with each contact.${late}`;
     };
     const tally = (state) => `${digits(counts[state])} ${state}`;
     const question = `${verb} ${count(number, "task")}`;
@@ -56,21 +55,20 @@ export function orderButton(source, action, { plan, choose, what, name, scope })
 }
 
 /** The same for a new priority or deadline. The outlook follows what is typed. */
-export function amendButton(source, { plan, choose, what, name, scope }) {
+export function amendButton(source, { plan, choose, what, name }) {
   const open = async () => {
-    const { tasks } = await choose();
+    const { tasks, counts, scope } = await choose("amend");
+    const number = sum(Object.values(counts)) - (counts.accepted ?? 0);
     const actions = () => {
       const { priority, hours } = Object.fromEntries(new FormData(form));
-      // The deadline goes first: only it can be refused, and then nothing has changed.
       return [
         hours && { deadline_s: 3600 * hours },
         priority && { priority: Number(priority) },
       ].filter(Boolean);
     };
-    const give = async (actions) => {
-      let ordered;
-      for (const action of actions)
-        ordered = await source.post("orders", { plan }, { tasks, action });
+    const give = async ([first, second]) => {
+      const action = second ? { amend: { ...first, ...second } } : first;
+      const ordered = await source.post("orders", { plan }, { tasks, action });
       return `The amendment of ${count(ordered.tasks, "task")} is stored here, and spreads with each contact.`;
     };
     const amend = h(
@@ -82,7 +80,7 @@ export function amendButton(source, { plan, choose, what, name, scope }) {
       h("label", label, h("input", { type: "number", min: 0, ...attributes }));
     const form = ask(
       "Amend tasks",
-      h("h2", "Amend tasks"),
+      h("h2", `Amend ${count(number, "task")}`),
       h("p", named(name), scope, "."),
       field("Priority, 9 first", { name: "priority", max: 9 }),
       field("Deadline, in hours from submission", { name: "hours", step: "any" }),
@@ -113,8 +111,14 @@ function ask(label, ...contents) {
   return form;
 }
 
+/** Enter in a field presses a form's first submit button, so only `yes` is one. */
 function answers(yes) {
-  return h("div.actions", h("button", { autofocus: true, formnovalidate: true }, "Go back"), yes);
+  const onclick = (event) => event.target.closest("dialog").close();
+  return h(
+    "div.actions",
+    h("button", { type: "button", autofocus: true, onclick }, "Go back"),
+    yes,
+  );
 }
 
 /** Shows in the form what the orders would do. Only the answer to the latest question counts. */

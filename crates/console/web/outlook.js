@@ -75,7 +75,7 @@ export function outlookCard(outlook) {
   );
 }
 
-export function measuredCard(rows) {
+export function measuredCard(rows, plan) {
   const runtime = (seconds) =>
     seconds < 10 ? `${Number(seconds.toPrecision(2))}s` : span(seconds);
   const columns = (noun, key, show) => [
@@ -89,7 +89,7 @@ export function measuredCard(rows) {
     table(
       [
         ["Kind", (row) => named(row.kind)],
-        ["Such as", (row) => nameLink(row.example)],
+        ["Such as", (row) => nameLink(row.example, plan)],
         [">Sample", (row) => `${digits(row.sampled)} of ${digits(row.accepted)}`],
         ...columns("runtime", "runtime_s", runtime),
         ...columns("output", "output_bytes", (bytes) => size(Math.round(bytes))),

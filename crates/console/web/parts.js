@@ -59,8 +59,8 @@ export function named(name) {
   return h("bdi.name", name);
 }
 
-export function nameLink(name) {
-  return h("a", { href: href("task", { name }) }, named(name));
+export function nameLink(name, plan) {
+  return h("a", { href: href("task", { name, plan }) }, named(name));
 }
 
 export function peer({ node, heard_s }) {

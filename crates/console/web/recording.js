@@ -40,7 +40,9 @@ export class Recording {
       case "why":
         return explain(
           found(
-            plans.flatMap(({ late }) => late).find((task) => task.name === query.name),
+            plans
+              .flatMap(({ late }) => late)
+              .find(({ name, plan }) => name === query.name && plan === (query.plan ?? plan)),
             "task",
           ),
         );

@@ -17,6 +17,7 @@ import {
 } from "../parts.js";
 import { pager, peer, peerLink, stateMark, table, tile } from "../parts.js";
 import { hrefWith } from "../route.js";
+import { chooseListed, filterOf } from "../selection.js";
 import { CAUSES, STATES, STUCK, count, digits, due, span } from "../words.js";
 import { outlook } from "./plans.js";
 
@@ -24,8 +25,7 @@ const LISTED = { ...STATES, stuck: STUCK };
 const NONE_STUCK = { number: 0, names: new Set() };
 
 export async function planView(source, { id, prefix, state, holder, cause, after }) {
-  // The table and the orders share this filter, so an order is for the rows that are listed.
-  const filter = { plan: id, prefix, holder, ...stateFilter(state) };
+  const filter = filterOf({ id, prefix, state, holder });
   const [plan, expected, history, nodes, tasks] = await Promise.all([
     source.view("status", { plan: id }),
     fetchOutlook(source, id),
@@ -44,13 +44,9 @@ export async function planView(source, { id, prefix, state, holder, cause, after
   const filtered = prefix || state || holder;
   const target = {
     plan: plan.plan,
-    choose: async () => {
-      const { counts, ranges } = await source.view("selection", filter);
-      return { counts, tasks: { ranges } };
-    },
+    choose: (action) => chooseListed(source, plan.plan, action),
     what: filtered ? "listed tasks" : "plan",
     name: plan.name,
-    scope: filtered ? ", the tasks that pass the filter, on all its pages" : ", the whole plan",
   };
   const listed = filter.state ? [filter.state] : Object.keys(STATES);
   const order = (action) =>
@@ -86,7 +82,7 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       card("Progress", outlook(plan), progressChart(plan, history, now, source.live)),
       source.live && waitsFor(plan),
     ),
-    !filtered && measured?.length > 0 && measuredCard(measured),
+    !filtered && measured?.length > 0 && measuredCard(measured, plan.plan),
     taskList(source, tasks, nodes, stuck.names),
   ];
 }
@@ -97,11 +93,6 @@ function lateTile({ late, counts, due_in_s }) {
     (isFinished || late > 0) &&
     tile("late", digits(late), "accepted after their deadline", { alert: late > 0 })
   );
-}
-
-function stateFilter(state) {
-  if (state === "stuck") return { state: "waiting", stuck: "true" };
-  return state === "waiting" ? { state, stuck: "false" } : { state };
 }
 
 /** How many of the plan's tasks are stuck, and the names of all such on this page. */
@@ -173,7 +164,7 @@ function taskList(source, page, nodes, stuck) {
   ];
   const open = (task) => ["waiting", "local", "saved"].includes(task.state);
   const columns = [
-    ["Task", (task) => [nameLink(task.name), badges(task)]],
+    ["Task", (task) => [nameLink(task.name, task.plan), badges(task)]],
     ["State", (task) => stateMark(stuck.has(task.name) ? "stuck" : task.state)],
     ["Kind", (task) => named(task.kind)],
     [">Priority", (task) => task.priority],

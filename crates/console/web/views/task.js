@@ -23,17 +23,22 @@ import { count, due, size, span } from "../words.js";
 const SHOWN_INPUTS = 12;
 const SHOWN_LOGS = 8;
 
-export async function taskView(source, { name }) {
-  const why = await source.view("why", { name });
+export async function taskView(source, { name, plan }) {
+  const why = await whyIn(source, name, plan);
   const { sentence, task, datasets } = why;
   const [outputs, lineage, logs] = await Promise.all([
     Promise.all(datasets.map((dataset) => outputCard(source, dataset))),
     source.live &&
+      !why.isOfAnother &&
       hasResult(task) &&
       source.view("lineage", { name, elsewhere: true }).then(lineageCard, () => null),
-    task && source.live && logCards(source, name),
+    task && source.live && !why.isOfAnother && logCards(source, name),
   ]);
-  const choose = () => ({ tasks: { names: [name] }, counts: { [task.state]: 1 } });
+  const choose = async () => ({
+    tasks: { names: [name] },
+    counts: { [task.state]: 1 },
+    scope: [", of the plan ", named((await source.view("status", { plan: task.plan })).name)],
+  });
   const target = { plan: task?.plan, choose, what: "task", name };
   const orderable = source.live && task && !["accepted", "skipped", "unknown"].includes(task.state);
   const action = ["failed", "cancelled"].includes(task?.state) ? "retry" : "cancel";
@@ -60,7 +65,20 @@ export async function taskView(source, { name }) {
   ];
 }
 
-function lacksCard({ lacks, lacking }) {
+/** Several plans can make one name, and the node explains the task of only one of them. */
+async function whyIn(source, name, plan) {
+  const why = await source.view("why", { name, plan: source.live ? null : plan });
+  if (!plan || !why.task || why.task.plan === plan) return why;
+  for (let page = {}; page.next !== null;) {
+    page = await source.view("tasks", { plan, prefix: name, after: page.next });
+    const task = page.rows.find((row) => row.name === name);
+    const sentence = `Another plan makes this name too. There, ${why.sentence}`;
+    if (task) return { task, sentence, datasets: why.datasets, isOfAnother: true };
+  }
+  return why;
+}
+
+function lacksCard({ task, lacks, lacking }) {
   const fate = ({ state, exists }) => {
     if (state) return stateMark(state);
     return exists ? "raw data that exists" : "raw data, not heard of yet";
@@ -73,7 +91,7 @@ function lacksCard({ lacks, lacking }) {
     "They are not on this node. The task's holder may have some.",
     table(
       [
-        ["Input", ({ name }) => nameLink(name)],
+        ["Input", ({ name }) => nameLink(name, task.plan)],
         ["State", fate],
         ["Where", place],
       ],
@@ -89,7 +107,7 @@ function taskCard({ task, stuck_behind }, live) {
     null,
     facts([
       ["State", [stateMark(stuck_behind ? "stuck" : task.state), badges(task)]],
-      ["Behind", stuck_behind && nameLink(stuck_behind)],
+      ["Behind", stuck_behind && nameLink(stuck_behind, task.plan)],
       ["Kind", named(task.kind)],
       ["Priority", String(task.priority)],
       // A finished task would look late once its deadline had passed.
