@@ -16,7 +16,8 @@ down, and a kind that is removed and added again with another version.
 **Options that lost, and where else I looked.** Writing the note back into `fleet.toml` misses a copy onto a node that
 is down. Refusing every other hash would stop fleets that set a node up with a build of its own. So a kind without a
 version, which names no bytes, keeps the build that the node has at its very first start, pinned by its hash. A half
-copy at that one moment is therefore still trusted for such a kind.
+copy at that one moment was therefore still trusted for such a kind, until [the exception was
+removed](half-copy-at-first-start-runs.md).
 
 **Test.** `a_start_trusts_neither_an_old_program_nor_half_of_the_new` in `crates/corvid/tests/planner/charters.rs`. Also
 the unit test in `daemon/src/programs.rs`.

@@ -45,10 +45,6 @@ pub struct Terms {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
-    /// The hash of each program without a version that the node was set up with in place of the
-    /// signed one.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub own_builds: BTreeMap<String, String>,
     /// The kinds that earlier fleet files had, since one may come back with another version.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub removed: BTreeMap<String, Removed>,

@@ -42,25 +42,13 @@ pub fn lack(charter: &Charter, name: &str) -> Option<&'static str> {
         return is_outdated(charter, name)
             .then_some("its program is still that of an earlier version");
     };
-    let is_right =
-        |hash: String| hash == *signed || charter.notes.own_builds.get(name) == Some(&hash);
-    (!hash(kind).is_some_and(is_right)).then_some("its program is not the one that was signed")
+    (hash(kind).as_ref() != Some(signed)).then_some("its program is not the one that was signed")
 }
 
 /// Whether the kind's program is one that an earlier charter left behind.
 pub fn is_outdated(charter: &Charter, name: &str) -> bool {
     let stamp = || stamp(charter.fleet.kinds.get(name)?);
     charter.outdated.get(name).is_some_and(|&noted| stamp() == Some(noted))
-}
-
-/// Notes the programs that a node is set up with at its first start, where no version names them.
-pub fn note_own_builds(charter: &mut Charter) {
-    let own = charter.terms.programs.iter().filter_map(|(name, signed)| {
-        let kind = charter.fleet.kinds.get(name).filter(|kind| kind.version.is_empty())?;
-        let own = hash(kind).filter(|own| own != signed && !charter.outdated.contains_key(name))?;
-        Some((name.clone(), own))
-    });
-    charter.notes.own_builds = own.collect();
 }
 
 /// Gives `new` the notes of a node that comes to it from `old`.
@@ -73,17 +61,13 @@ pub fn carry_over(old: &Charter, new: &mut Charter) {
             Removed { version, command: kind.command.clone(), stamp: stamp(kind)? },
         ))
     }));
-    let (mut outdated, mut own_builds) = (BTreeMap::new(), BTreeMap::new());
+    let mut outdated = BTreeMap::new();
     for (name, kind) in &new.fleet.kinds {
         let was = earlier.remove(name);
         let Some(stamp) = stamp(kind) else { continue };
         let is_same = was.as_ref().is_some_and(|was| was.version.as_ref() == Some(&kind.version));
         let is_old = match new.terms.programs.get(name) {
-            Some(signed) if is_same && old.terms.programs.get(name) == Some(signed) => {
-                own_builds
-                    .extend(old.notes.own_builds.get(name).map(|own| (name.clone(), own.clone())));
-                false
-            }
+            Some(signed) if is_same && old.terms.programs.get(name) == Some(signed) => false,
             Some(signed) => hash(kind).as_ref() != Some(signed),
             // A command that changed with the version is itself the new program.
             None => was.is_some_and(|was| {
@@ -94,7 +78,7 @@ pub fn carry_over(old: &Charter, new: &mut Charter) {
         };
         outdated.extend(is_old.then(|| (name.clone(), stamp)));
     }
-    (new.outdated, new.notes.own_builds, new.notes.removed) = (outdated, own_builds, earlier);
+    (new.outdated, new.notes.removed) = (outdated, earlier);
 }
 
 /// As [`carry_over`], for a file that an operator put in place unsigned. That vouches for the

@@ -51,10 +51,9 @@ impl Setup {
     pub fn read(settings: Settings) -> Result<Self, Error> {
         let mut charter = Charter::read(&settings.fleet)?;
         let held = held_path(&settings);
-        if !held.exists() {
-            programs::note_own_builds(&mut charter);
-        } else if let Ok(held) = Charter::read(&held)
-            .inspect_err(|error| tracing::warn!(%error, "cannot read the last fleet file"))
+        if held.exists()
+            && let Ok(held) = Charter::read(&held)
+                .inspect_err(|error| tracing::warn!(%error, "cannot read the last fleet file"))
         {
             let credentials = Credentials::load(&settings.keys)?;
             if !charter.verifies(&credentials) {

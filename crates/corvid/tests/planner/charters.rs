@@ -263,6 +263,22 @@ fn a_start_trusts_neither_an_old_program_nor_half_of_the_new() {
 }
 
 #[test]
+fn a_first_start_does_not_trust_half_a_program() {
+    let fleet = Deployed::of(2, 2);
+    fleet.0.fleet.kill_all();
+    fleet.0.write("bin/shout", "#!/bin/sh\necho whole\n");
+    let dir = fleet.0.fleet.node("r1").dir();
+    for kind in [SHOUT.replace("version = '1'", ""), SHOUT.into()] {
+        fleet.init("desk", 2, &kind);
+        ["desk/fleet.toml", "desk/bin"].iter().for_each(|file| fleet.copy(file, "r1"));
+        _ = fs::remove_file(dir.join("fleet.toml.held"));
+        assert!(!shout_at_a_start(&fleet, "r1").0);
+        fs::write(dir.join("bin/shout"), "#!/bin/sh\n").unwrap();
+        assert!(shout_at_a_start(&fleet, "r1").0, "{kind}");
+    }
+}
+
+#[test]
 fn an_earlier_signed_file_does_not_replace_a_later() {
     let fleet = shouting();
     let earlier = fleet.0.read("desk/fleet.toml");
