@@ -8,7 +8,7 @@
 
 **Fix.** In the warden's mount namespace, every mount but the runner's folder is read-only (`warden/read_only.rs`). The
 warden restores the modes of the folders that it uses. On a node that may not make a namespace, a task can still change
-modes. **The descendants of a killed warden remain open.**
+modes. The descendants of a killed warden have [their own fix](k23-descendants-outlive-warden.md).
 
 **Options that lost, and where else I looked.** Seccomp cannot see paths, and denying `chmod` outright breaks `cp -p`
 and compilers. Protecting only the store and keys leaves their parent folders. For the descendants, a PID namespace with
@@ -17,6 +17,5 @@ node. It was weighed and not tried, for lack of time.
 
 **Test.** In `crates/runner/tests/tasks`: `only_the_work_folder_is_writable`. Two of its older attempts now meet
 `Read-only file system` before Landlock is asked, and expect that.
-`known_issues::descendants_outlive_a_warden_that_is_killed` shows the open part.
 
 **Cost.** Three system calls for each warden.

@@ -17,6 +17,8 @@ Waiting for those that use the processor cannot tell a worker from a poller. So 
 that first opens its file over a second after the program ended is killed, and a folder is accepted without that file.
 Nothing shows beforehand that it would write. The manual says to wait for such a process.
 
+[A later fix](late-writer-empty-output-accepted.md) closed that case, and replaced the rule for `{output}`.
+
 **Test.** In `crates/runner/tests/tasks`: `a_writer_that_outlives_the_program_is_awaited`,
 `a_writer_that_must_be_killed_fails_the_run`.
 

@@ -5,6 +5,7 @@
 //! children. Only children are killed: their ids cannot be reused until the warden reaps them.
 
 use std::collections::{HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,6 +30,14 @@ impl Process {
         }
         let threads = fs::read_dir(first.join("task")).into_iter().flatten().flatten();
         threads.map(|thread| thread.path()).find(is_live).unwrap_or(first)
+    }
+
+    /// Whether it is the system's `sleep`. That file may hold other commands too, hence the name.
+    fn is_timer(&self) -> bool {
+        let file = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        let folder = self.folder();
+        fs::read(folder.join("comm")).is_ok_and(|name| name == b"sleep\n")
+            && file(&folder.join("exe")).is_some_and(|it| file("/bin/sleep".as_ref()) == Some(it))
     }
 }
 
@@ -105,6 +114,16 @@ pub fn resume() -> io::Result<()> {
 pub fn reap_orphans(family: &[Process], leader: Pid) {
     for orphan in children(family).filter(|&pid| pid != leader) {
         let _ = waitpid(Some(orphan), WaitOptions::NOHANG);
+    }
+}
+
+/// Kills the orphans if each is a `sleep`, as a watchdog leaves. Nothing follows on their end, and
+/// they write nothing. Any children of theirs become orphans in turn.
+pub fn end_idle_timers(family: &[Process], leader: Pid) {
+    let warden = getpid();
+    let orphans = family.iter().filter(|it| it.parent == warden && it.pid != leader);
+    if orphans.clone().all(Process::is_timer) {
+        orphans.for_each(|timer| _ = kill_process(timer.pid, Signal::KILL));
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
@@ -87,7 +87,7 @@ impl Folder {
             let packed = corvid_tree::pack(Path::new(OUTPUT), BufWriter::new(File::create(path)?));
             packed.map_err(|error| match blame("bad output", error) {
                 Fault::Host(error) if error.kind() == ErrorKind::StorageFull => {
-                    Fault::NoRoom(walk(Path::new(OUTPUT)).flatten().sum())
+                    Fault::NoRoom(walk(Path::new(OUTPUT)).filter_map(size_of_entry).sum())
                 }
                 fault => fault,
             })?;
@@ -119,10 +119,14 @@ impl Folder {
 
     /// Leaves nothing for the next task to find.
     pub fn clear(&self) -> io::Result<()> {
+        self.clear_all_but_inputs()?;
+        empty(Path::new(INPUTS))
+    }
+
+    pub fn clear_all_but_inputs(&self) -> io::Result<()> {
         self.unlock()?;
         fs::remove_file(self.root.join("output")).or_else(ignore_missing)?;
-        empty(&self.work())?;
-        empty(Path::new(INPUTS))
+        empty(&self.work())
     }
 }
 
@@ -158,7 +162,7 @@ impl Drop for Folder {
 /// Whether the files in the working folder, and others of these sizes, together exceed `limit_bytes`.
 pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bool, Fault> {
     let mut used: u64 = 0;
-    for size in others.map(Some).chain(walk(Path::new("."))) {
+    for size in others.map(Some).chain(walk(Path::new(".")).map(size_of_entry)) {
         let too_deep = || Fault::Task("nested folders deeper than a path can name".to_owned());
         used = used.saturating_add(size.ok_or_else(too_deep)?).saturating_add(ENTRY_BYTES);
         if used - ENTRY_BYTES > limit_bytes {
@@ -168,9 +172,19 @@ pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bo
     Ok(false)
 }
 
-/// The size of each entry under `root`, without following links, and `None` for a folder whose path
+fn size_of_entry(entry: Option<fs::Metadata>) -> Option<u64> {
+    entry.map(|it| if it.is_dir() { 0 } else { it.len() })
+}
+
+/// Changes if a task changes its inputs, as it can where the sandbox is off.
+pub fn state_of_inputs() -> Vec<(u64, u64, i64, i64)> {
+    let state = |it: fs::Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+    walk(Path::new(INPUTS)).flatten().map(state).collect()
+}
+
+/// Each entry under `root`, without following links, and `None` for a folder whose path
 /// is too long to list it. Entries that vanish or cannot be read are skipped.
-fn walk(root: &Path) -> impl Iterator<Item = Option<u64>> {
+fn walk(root: &Path) -> impl Iterator<Item = Option<fs::Metadata>> {
     let mut pending = vec![root.to_owned()];
     let mut listing: Option<fs::ReadDir> = None;
     iter::from_fn(move || {
@@ -182,13 +196,9 @@ fn walk(root: &Path) -> impl Iterator<Item = Option<u64>> {
                 }
                 continue;
             };
-            match entry.metadata() {
-                Ok(metadata) if metadata.is_dir() => {
-                    pending.push(entry.path());
-                    return Some(Some(0));
-                }
-                Ok(metadata) => return Some(Some(metadata.len())),
-                Err(_) => {}
+            if let Ok(metadata) = entry.metadata() {
+                pending.extend(metadata.is_dir().then(|| entry.path()));
+                return Some(Some(metadata));
             }
         }
     })

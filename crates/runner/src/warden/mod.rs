@@ -1,25 +1,31 @@
 //! The process that supervises one slot's tasks, one after another.
 
 mod family;
+mod file_calls;
 mod folder;
+mod keeper;
 mod log;
 mod memory;
 mod open;
 mod program;
 mod read_only;
 mod sandbox;
+mod seekable;
 mod shared;
 mod stdout;
 mod sys;
 mod watch;
 
+use std::cell::LazyCell;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use corvid_kinds::synthetic;
+use seccompiler::BpfProgram;
 
+use self::file_calls::FileCalls;
 use self::folder::Folder;
 pub use self::folder::empty as empty_folder;
 use self::log::Log;
@@ -27,11 +33,12 @@ pub use self::program::find as find_program;
 use self::read_only::ReadOnly;
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
+use self::seekable::Seekable;
 use self::shared::SharedMemory;
 use self::stdout::Stdout;
 use self::sys::Launch;
 use self::watch::Watch;
-use crate::protocol::{self, GO, ORDER, Order, Program, Verdict};
+use crate::protocol::{self, GO, ORDER, Order, OutputForm, Program, Verdict};
 
 /// Why a run gave no output.
 enum Fault {
@@ -41,6 +48,8 @@ enum Fault {
     Host(io::Error),
     /// The disk cannot hold the archive of an output of this size.
     NoRoom(u64),
+    /// The program needs a file as its standard output.
+    Seeks,
     /// The node closed the socket.
     Dismissed,
 }
@@ -64,13 +73,13 @@ struct Warden {
     shared: SharedMemory,
     read_only: ReadOnly,
     null: File,
+    file_calls: LazyCell<Option<BpfProgram>>,
+    has_keeper: bool,
 }
 
 /// Takes orders on standard input until the node closes it.
 pub fn serve(folder: PathBuf) -> io::Result<()> {
     sys::become_warden()?;
-    // A machine without seccomp can still run tasks, with the sandbox off.
-    let _ = stdout::keep_blocking();
     let mut warden = Warden {
         node: BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
         folder: Folder::enter(folder)?,
@@ -78,6 +87,8 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         shared: SharedMemory::default(),
         read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
+        file_calls: LazyCell::new(file_calls::filter),
+        has_keeper: false,
     };
     loop {
         if let Err(error) = warden.take_order() {
@@ -113,6 +124,7 @@ impl Warden {
             Ok(verdict) => verdict,
             Err(Fault::Dismissed) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
+            Err(Fault::Seeks) => unreachable!("it is run again with a file"),
             Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
             Err(Fault::Task(reason)) if folder::disk_is_full() => {
                 Verdict::Aborted(format!("the disk is full: {reason}"))
@@ -136,12 +148,17 @@ impl Warden {
             Program::Command(command) => command.first().map_or("", String::as_str),
             Program::Synthetic(_) => "corvid",
         };
+        // The synthetic program is one process, which dies with its parent.
+        if !self.has_keeper && matches!(order.program, Program::Command(_)) {
+            keeper::stand_by()?;
+            self.has_keeper = true;
+        }
         let search_path = &order.search_path;
         self.arrange_mounts(order, name)?;
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        match self.supervise(order, &program, log) {
+        match self.supervise_with_fit_output(order, &program, log) {
             Ok(()) => self.folder.collect(order.output, &order.spool),
             Err(Fault::Task(reason)) => {
                 let cause =
@@ -175,7 +192,36 @@ impl Warden {
         self.shared.provide(Some(order.limits.memory_bytes), needed.collect())
     }
 
-    fn supervise(&mut self, order: &Order, program: &Path, log: &mut Log) -> Result<(), Fault> {
+    /// Standard output is a pipe, unless the program turns out to seek in it, or that cannot be told.
+    fn supervise_with_fit_output(
+        &mut self,
+        order: &Order,
+        program: &Path,
+        log: &mut Log,
+    ) -> Result<(), Fault> {
+        if order.output == OutputForm::Stdout && self.file_calls.is_some() {
+            let inputs = order.access.is_none().then(folder::state_of_inputs);
+            match self.supervise(order, program, true, log) {
+                Err(Fault::Seeks) => {}
+                ended => return ended,
+            }
+            if inputs.is_some_and(|before| before != folder::state_of_inputs()) {
+                return Err(seekable::unfit("changes its inputs"));
+            }
+            self.shared.clear()?;
+            self.folder.clear_all_but_inputs()?;
+            *log = Log::new(order.limits.log_bytes);
+        }
+        self.supervise(order, program, false, log)
+    }
+
+    fn supervise(
+        &mut self,
+        order: &Order,
+        program: &Path,
+        is_piped: bool,
+        log: &mut Log,
+    ) -> Result<(), Fault> {
         let ruleset = match &order.access {
             Some(access) => {
                 Some(self.sandbox.ruleset(program, access, self.shared.is_private())?)
@@ -183,8 +229,10 @@ impl Warden {
             None => None,
         };
         let (printed, printer) = io::pipe()?;
-        let redirected = self.folder.prepare_output(order.output)?.map(Stdout::into_file);
-        let (stdout, redirected) = redirected.transpose()?.unzip();
+        let mut file = self.folder.prepare_output(order.output)?;
+        let (stdout, pipe) = file.take_if(|_| is_piped).map(Stdout::into_file).transpose()?.unzip();
+        let seekable = file.map(Seekable::into_file).transpose()?;
+        let redirected = pipe.as_ref().map(AsFd::as_fd).or(seekable.as_ref().map(Seekable::writer));
         let work = self.folder.work();
         let mut environment = order.environment.clone();
         environment.extend(["HOME", "TMPDIR"].map(|key| format!("{key}={}", work.display())));
@@ -193,7 +241,7 @@ impl Warden {
         let launch = Launch {
             environment: &environment,
             stdin: self.null.as_fd(),
-            stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
+            stdout: redirected.unwrap_or(printer.as_fd()),
             stderr: printer.as_fd(),
             // One byte over, so that a program that ignores the failed write is still found out. The
             // kernel holds files in shared memory to the same size.
@@ -201,18 +249,22 @@ impl Warden {
                 .then(|| limits.output_bytes.max(limits.memory_bytes).saturating_add(1)),
             ruleset,
         };
+        let filter = is_piped.then(|| self.file_calls.as_deref()).flatten();
         let started = match &order.program {
-            Program::Command(command) => sys::spawn(&launch, program, command),
+            Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {
                 sys::fork(&launch, || synthetic::main(args.iter().map(Into::into)))
+                    .map(|pid| (pid, None))
             }
         };
-        let leader = started.map_err(|error| match error.kind() {
+        let (leader, listener) = started.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
-        drop(redirected);
+        let calls = listener.zip(pipe).map(|(listener, pipe)| FileCalls::new(listener, pipe));
+        let calls = calls.transpose()?;
         let (node, shared) = (&mut self.node, &self.shared);
-        Watch { leader, printed, stdout, work: &work, node, limits, shared, log }.until_over()
+        Watch { leader, printed, stdout, calls, seekable, work: &work, node, limits, shared, log }
+            .until_over()
     }
 }

@@ -7,14 +7,15 @@
 
 use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{env, fs, io, panic, ptr};
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, UnshareFlags};
+use seccompiler::BpfProgramRef;
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
@@ -51,8 +52,14 @@ pub fn become_warden() -> io::Result<()> {
     Ok(limit(Resource::Core, 0)?)
 }
 
-/// Starts the program as the leader of a new process group.
-pub fn spawn(launch: &Launch, program: &Path, command: &[String]) -> io::Result<Pid> {
+/// Starts the program as the leader of a new process group. With a filter, also gives the descriptor
+/// on which the calls arrive that it holds up.
+pub fn spawn(
+    launch: &Launch,
+    program: &Path,
+    command: &[String],
+    filter: Option<BpfProgramRef>,
+) -> io::Result<(Pid, Option<OwnedFd>)> {
     let program = CString::new(program.as_os_str().as_bytes())?;
     let (command, environment) = (c_strings(command)?, c_strings(launch.environment)?);
     let mut child = Child {
@@ -60,19 +67,21 @@ pub fn spawn(launch: &Launch, program: &Path, command: &[String]) -> io::Result<
         program: &program,
         argv: &pointers(&command),
         envp: &pointers(&environment),
+        filter,
+        listener: None,
         error: None,
     };
     // Elements of 16 bytes give the alignment that a stack needs.
     let mut stack = [MaybeUninit::<u128>::uninit(); STACK_BYTES / 16];
     let top = stack.as_mut_ptr_range().end.cast();
-    let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
+    let flags = libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_VFORK | libc::SIGCHLD;
     // SAFETY: CLONE_VFORK suspends this thread, the warden's only one, until the child has called
     // `execve` or exited. Until then the child is the sole user of `stack`, `child` and `errno`.
     // No signal has a handler that could run in it.
     let pid = check(unsafe { libc::clone(enter, top, flags, (&raw mut child).cast()) })?;
     let pid = Pid::from_raw(pid).expect("clone gives the parent a positive id");
     match child.error {
-        None => Ok(pid),
+        None => Ok((pid, child.listener)),
         Some(error) => {
             process::waitpid(Some(pid), WaitOptions::empty())?;
             Err(error)
@@ -83,8 +92,7 @@ pub fn spawn(launch: &Launch, program: &Path, command: &[String]) -> io::Result<
 /// Runs `main` in a copy of this process, confined as [`spawn`] would. That spares loading the
 /// executable again, which costs more than all the rest of a synthetic task.
 pub fn fork(launch: &Launch, main: impl FnOnce() -> u8 + panic::UnwindSafe) -> io::Result<Pid> {
-    // SAFETY: the warden has one thread, so the child finds no lock held.
-    if let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() })?) {
+    if let Some(pid) = split()? {
         return Ok(pid);
     }
     let code = match launch.confine() {
@@ -106,10 +114,55 @@ pub fn fork(launch: &Launch, main: impl FnOnce() -> u8 + panic::UnwindSafe) -> i
     unsafe { libc::_exit(code.into()) }
 }
 
+/// Copies this process. The original gets the copy's id.
+pub fn split() -> io::Result<Option<Pid>> {
+    // SAFETY: the warden has one thread, so the child finds no lock held.
+    check(unsafe { libc::fork() }).map(Pid::from_raw)
+}
+
+/// Puts this process under a filter, and gives the descriptor on which its held calls arrive.
+pub fn listen(filter: BpfProgramRef) -> io::Result<OwnedFd> {
+    let program =
+        libc::sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut().cast() };
+    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+    // SAFETY: the call only reads the steps, which have the kernel's layout.
+    let result = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program) };
+    // SAFETY: the descriptor is new, so it has no other owner.
+    check(result as c_int).map(|listener| unsafe { OwnedFd::from_raw_fd(listener) })
+}
+
+/// Call it only when the listener is ready to be read. `None` if the call was given up meanwhile.
+pub fn next_call(listener: BorrowedFd) -> io::Result<Option<libc::seccomp_notif>> {
+    // SAFETY: it holds only numbers, and the kernel wants them zero.
+    let mut call: libc::seccomp_notif = unsafe { mem::zeroed() };
+    // SAFETY: the request fills a value of this type.
+    let result =
+        unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) };
+    Ok(is_awaited(result)?.then_some(call))
+}
+
+/// Makes a held call return this result, or else lets the kernel carry it out.
+pub fn end_call(listener: BorrowedFd, id: u64, result: Option<u64>) -> io::Result<()> {
+    let flags = if result.is_some() { 0 } else { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 };
+    let mut answer =
+        libc::seccomp_notif_resp { id, val: result.unwrap_or(0) as i64, error: 0, flags };
+    // SAFETY: the request reads a value of this type.
+    let result = unsafe {
+        libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut answer)
+    };
+    is_awaited(result).map(drop)
+}
+
+fn is_awaited(result: c_int) -> io::Result<bool> {
+    match check(result) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
 /// Tries something that cannot be undone in a copy of this process.
 pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
-    // SAFETY: the warden has one thread, so the child finds no lock held.
-    match check(unsafe { libc::fork() }).map(Pid::from_raw) {
+    match split() {
         // SAFETY: this ends the process, before any destructor can remove the warden's folder.
         Ok(None) => unsafe { libc::_exit((!attempt()).into()) },
         Ok(child) => process::waitpid(child, WaitOptions::empty())
@@ -118,7 +171,7 @@ pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
     }
 }
 
-/// Enters new mount or user namespaces.
+/// Enters new mount or user namespaces, or takes a copy of the table of descriptors.
 pub fn unshare(flags: UnshareFlags) -> io::Result<()> {
     // SAFETY: only unsharing the table of descriptors from another thread is unsafe, and there is none.
     Ok(unsafe { thread::unshare_unsafe(flags) }?)
@@ -150,6 +203,8 @@ struct Child<'a> {
     program: &'a CStr,
     argv: &'a [*const c_char],
     envp: &'a [*const c_char],
+    filter: Option<BpfProgramRef<'a>>,
+    listener: Option<OwnedFd>,
     error: Option<io::Error>,
 }
 
@@ -163,7 +218,10 @@ extern "C" fn enter(child: *mut c_void) -> c_int {
 
 impl Child<'_> {
     /// Makes system calls only: it neither allocates nor panics.
-    fn exec(&self) -> io::Result<Infallible> {
+    fn exec(&mut self) -> io::Result<Infallible> {
+        // The table of descriptors is shared until here, so the warden gets the listener.
+        self.listener = self.filter.map(listen).transpose()?;
+        unshare(UnshareFlags::FILES)?;
         self.launch.confine()?;
         // SAFETY: `pointers` ended both lists with null, and `spawn` keeps their strings alive.
         unsafe { libc::execve(self.program.as_ptr(), self.argv.as_ptr(), self.envp.as_ptr()) };

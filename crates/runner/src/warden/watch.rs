@@ -12,11 +12,13 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
+use super::file_calls::FileCalls;
 use super::log::Log;
+use super::seekable::Seekable;
 use super::shared::SharedMemory;
 use super::stdout::Stdout;
 use super::{Fault, family, folder, memory, open};
-use crate::protocol::{Limits, OUTPUT, RESUME, SUSPEND};
+use crate::protocol::{Limits, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
 /// Memory is checked sooner if a task that fills this many bytes a second could pass its limit by then.
@@ -24,17 +26,19 @@ const FILL_RATE: f64 = 2e9;
 const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
 /// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
-/// Processes that outlive the first are killed once none has had the output open for this long.
-const GRACE: Duration = Duration::from_secs(1);
 const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
+const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
+    output; have it wait for its background processes, or kill them";
 
 pub struct Watch<'a> {
     pub leader: Pid,
     pub printed: PipeReader,
     pub stdout: Option<Stdout>,
+    pub calls: Option<FileCalls>,
+    pub seekable: Option<Seekable>,
     /// The working folder, as `/proc` names it.
     pub work: &'a Path,
     pub node: &'a mut BufReader<File>,
@@ -51,10 +55,14 @@ impl Watch<'_> {
         watched?;
         while self.read_log()? {}
         self.check_folder(&[])?;
+        if let Some(seekable) = &self.seekable {
+            self.check_output(seekable.bytes()? > self.limits.output_bytes)?;
+        }
         if !status.success() {
             self.check_memory(self.shared.used_bytes())?;
         }
-        refuse_if(!status.success(), || format!("ended with {status}"))
+        refuse_if(!status.success(), || format!("ended with {status}"))?;
+        self.seekable.map_or(Ok(()), Seekable::keep)
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
@@ -63,8 +71,7 @@ impl Watch<'_> {
         let (limits, mut started) = (self.limits, Instant::now());
         let first = |gap| if limits.patrol { gap } else { Duration::MAX };
         let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0)));
-        // Once the first process has ended well: when the task was last seen to write its output.
-        let (mut wrote_at, mut leftovers_at) = (None, Duration::MAX);
+        let (mut has_ended, mut leftovers_at) = (false, Duration::MAX);
         loop {
             let told = !self.node.buffer().is_empty();
             let due = limits.time.min(folder_at).min(memory_at).min(leftovers_at);
@@ -72,9 +79,10 @@ impl Watch<'_> {
             let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
             let sources = [
                 Some(self.node.get_ref().as_fd()),
-                wrote_at.is_none().then(|| exit.as_fd()),
+                (!has_ended).then(|| exit.as_fd()),
                 Some(self.printed.as_fd()),
                 self.stdout.as_ref().and_then(Stdout::pipe).map(AsFd::as_fd),
+                self.calls.as_ref().map(FileCalls::listener),
             ];
             let mut events: Vec<_> =
                 sources.iter().flatten().map(|it| PollFd::new(it, PollFlags::IN)).collect();
@@ -82,9 +90,11 @@ impl Watch<'_> {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(errno) => return Err(errno.into()),
             }
-            let mut ready = events.iter().map(|event| !event.revents().is_empty());
-            let [spoke, exited, has_printed, has_output] =
-                sources.map(|source| source.is_some() && ready.next() == Some(true));
+            let mut ready = events.iter().map(PollFd::revents);
+            let [others @ .., called] = sources
+                .map(|source| source.and_then(|_| ready.next()).unwrap_or(PollFlags::empty()));
+            let [spoke, exited, has_printed, has_output] = others.map(|it| !it.is_empty());
+            self.answer_call(called)?;
             if let Some(stdout) = self.stdout.as_mut().filter(|_| has_output) {
                 stdout.copy_some()?;
                 let bytes = stdout.bytes();
@@ -96,28 +106,23 @@ impl Watch<'_> {
                 if !limits.patrol || status.and_then(|it| it.exit_status()) != Some(0) {
                     return Ok(());
                 }
-                wrote_at = Some(started.elapsed());
+                has_ended = true;
             }
-            let is_late = started.elapsed() >= limits.time;
-            if let Some(wrote_at) = &mut wrote_at {
-                let now = started.elapsed();
-                if let Some(stdout) = &self.stdout {
-                    if stdout.pipe().is_none() {
-                        return Ok(());
-                    }
-                } else if exited || is_late || now >= leftovers_at {
-                    let family = family::descendants()?;
-                    if family.len() == 1 {
-                        return Ok(());
-                    } else if open::has_writer(&family, &self.work.join(OUTPUT)) {
-                        *wrote_at = now;
-                    } else if is_late || now >= *wrote_at + GRACE {
-                        return Ok(());
-                    }
-                    family::reap_orphans(&family, self.leader);
-                    leftovers_at =
-                        now + LEFTOVER_GAP.max((started.elapsed() - now) * 10).min(PATROL_GAP);
+            let now = started.elapsed();
+            let is_late = now >= limits.time;
+            if has_ended && self.stdout.as_ref().is_some_and(|stdout| stdout.pipe().is_none()) {
+                return Ok(());
+            }
+            // Without a pipe, any process may yet open the output, so only the end of all will do.
+            if has_ended && (exited || is_late || now >= leftovers_at) {
+                family::reap_orphans(&family::descendants()?, self.leader);
+                let family = family::descendants()?;
+                if family.len() == 1 && self.stdout.is_none() {
+                    return Ok(());
                 }
+                family::end_idle_timers(&family, self.leader);
+                leftovers_at =
+                    now + ((started.elapsed() - now) * 10).clamp(LEFTOVER_GAP, PATROL_GAP);
             }
             if told || spoke {
                 started += self.obey()?;
@@ -128,8 +133,7 @@ impl Watch<'_> {
                 refuse_if(printed > most, || format!("printed more than {most} bytes"))?;
             }
             refuse_if(is_late, || {
-                let cause = ": the program ended, but left a process that has its output open";
-                let cause = wrote_at.map_or("", |_| cause);
+                let cause = if has_ended { LEFT_A_WRITER } else { "" };
                 format!("exceeded the time limit of {:?}{cause}", limits.time)
             })?;
             when_due(started, &mut folder_at, || {
@@ -137,6 +141,17 @@ impl Watch<'_> {
             })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
         }
+    }
+
+    fn answer_call(&mut self, listener: PollFlags) -> Result<(), Fault> {
+        let (Some(calls), Some(stdout)) = (&self.calls, &self.stdout) else { return Ok(()) };
+        if listener.contains(PollFlags::IN) && !calls.answer(|| stdout.position())? {
+            return Err(Fault::Seeks);
+        }
+        if listener.contains(PollFlags::HUP) {
+            self.calls = None;
+        }
+        Ok(())
     }
 
     /// Does what the node has said, and returns for how long that kept the task suspended.

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use corvid_core::fleet::Limits;
 use corvid_runner::{Outcome, Runner, Settings};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::job::job;
 use crate::rig::{Rig, bytes, fails, is_named, limited, processes_under, sh, text, until};
@@ -71,7 +71,22 @@ pub async fn none_survives_the_node() {
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 0, "the slot's folder is removed");
 }
 
-/// The node that the test above kills.
+pub async fn none_survives_the_warden() {
+    let rig = Rig::new();
+    let strike = async {
+        brood_is_up(rig.root.path()).await;
+        let all = processes_under(rig.root.path());
+        let warden = all.iter().find(|it| is_named(it, "corvid-warden")).unwrap();
+        let number = warden.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        kill_process(Pid::from_raw(number).unwrap(), Signal::KILL).unwrap();
+    };
+    let script = lingering();
+    let (outcome, ()) = tokio::join!(rig.sh(&script), strike);
+    assert!(matches!(outcome, Outcome::Aborted(_)), "{outcome:?}");
+    assert_slot_is_free(&rig).await;
+}
+
+/// The node that [`none_survives_the_node`] kills.
 pub fn intercept() -> Option<ExitCode> {
     env::args().nth(1).filter(|role| role == "node")?;
     let runner = Runner::new(Settings::new(env::args().nth(2)?)).unwrap();

@@ -97,8 +97,8 @@ table = mmap.mmap(file.fileno(), 0); os.fork(); table.find(b'1'); time.sleep(0.5
 
 pub async fn a_suspended_task_stands_still_and_so_does_its_time_limit() {
     let rig = Rig::new();
-    let script =
-        "setsid sh -c 'while :; do echo >> ticks; done' & until [ -e go ]; do :; done; touch $0";
+    let script = "setsid sh -c 'while :; do echo >> ticks; done' &
+        until [ -e go ]; do :; done; kill $!; touch $0";
     let kind = limited(script, Limits { time: Some(3_000), ..Limits::default() });
     let (suspend, suspended) = watch::channel(false);
     let job = job("task", &[]);

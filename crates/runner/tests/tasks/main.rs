@@ -50,8 +50,9 @@ fn main() -> ExitCode {
             none_survives_a_cancel,
             none_survives_the_time_limit,
             none_survives_the_node,
+            none_survives_the_warden,
         ],
-        known_issues: [descendants_outlive_a_warden_that_is_killed],
+        known_issues: [a_failed_seek_through_another_descriptor_goes_unnoticed],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
             many_files_count_together,
@@ -67,6 +68,11 @@ fn main() -> ExitCode {
         outputs: [
             a_writer_that_outlives_the_program_is_awaited,
             a_writer_that_must_be_killed_fails_the_run,
+            a_writer_that_has_yet_to_open_the_output_is_awaited,
+            the_timer_of_a_watchdog_holds_nothing_up,
+            a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_one,
+            seeking_in_another_file_leaves_standard_output_a_pipe,
+            a_program_that_neither_a_pipe_nor_a_file_suits_is_told_the_way_out,
             standard_output_is_no_file_of_the_program,
             a_program_that_would_not_wait_for_its_pipe_loses_nothing,
             a_run_on_a_full_disk_gives_no_result,

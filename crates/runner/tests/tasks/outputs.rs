@@ -5,7 +5,7 @@ use std::process::Command;
 use corvid_core::fleet::{Kind, Limits};
 use corvid_runner::{Runner, Settings};
 
-use crate::rig::{Rig, fails, kind, text};
+use crate::rig::{Rig, bytes, fails, kind, sh, text};
 
 fn bash(script: &str) -> Kind {
     kind(&["bash", "-c", script])
@@ -21,11 +21,65 @@ pub async fn a_writer_that_outlives_the_program_is_awaited() {
 
 pub async fn a_writer_that_must_be_killed_fails_the_run() {
     let (rig, limits) = (Rig::new(), Limits { time: Some(2_000), ..Limits::default() });
-    for program in
-        [bash("sleep 600 &"), kind(&["bash", "-c", "exec > $0; sleep 600 &", "{output}"])]
-    {
+    for program in [
+        bash("(sleep 600; echo b) &"),
+        sh("exec > $0; (sleep 600; echo b) &"),
+        sh("echo a > $0; (sleep 600; echo b >> $0) &"),
+    ] {
         fails(rig.run(&Kind { limits, ..program }, &[]).await, "exceeded the time limit");
     }
+}
+
+pub async fn a_writer_that_has_yet_to_open_the_output_is_awaited() {
+    let rig = Rig::new();
+    assert_eq!(text(rig.sh("echo a > $0; (sleep 2; echo b >> $0) &").await), "a\nb\n");
+    let whole = bytes(rig.sh("mkdir $0; echo b > $0/late").await);
+    assert_eq!(bytes(rig.sh("mkdir $0; (sleep 2; echo b > $0/late) &").await), whole);
+}
+
+pub async fn the_timer_of_a_watchdog_holds_nothing_up() {
+    let (rig, limits) = (Rig::new(), Limits { time: Some(60_000), ..Limits::default() });
+    for program in [bash("sleep 600 & echo a"), sh("sleep 600 & echo a > $0")] {
+        assert_eq!(text(rig.run(&Kind { limits, ..program }, &[]).await), "a\n");
+    }
+}
+
+/// Like most C programs, these do not look at what the calls return.
+pub fn careless(calls: &str) -> String {
+    format!("python3 -c 'import ctypes, os; c = ctypes.CDLL(None); {calls}'")
+}
+
+const MENDS_ITS_HEADER: &str = r#"c.write(1, b"?-body", 6); c.lseek(1, 0, 0); c.write(1, b"4", 1)"#;
+
+pub async fn a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_one() {
+    for rig in [Rig::new(), Rig::with(|_, settings| settings.sandbox = false)] {
+        for calls in [
+            MENDS_ITS_HEADER,
+            r#"c.write(1, b"?-body", 6); c.pwrite(1, b"4", 1, 0)"#,
+            r#"c.write(1, b"4-body and more", 15); c.ftruncate(1, 6)"#,
+            r#"c.write(1, b"body", 4); print(c.lseek(1, 0, 1)); os.fsync(1)"#,
+            r#"os.set_blocking(os.dup(1), False); c.write(1, b"x" * 5_000_000, 5_000_000)"#,
+            r#"c.fcntl(1, 4, os.O_NONBLOCK); c.write(1, b"x" * 5_000_000, 5_000_000)"#,
+        ] {
+            let script = format!("ls -A; touch scratch; {}", careless(calls));
+            let by_hand = text(rig.sh(&format!("({}) > $0", careless(calls))).await);
+            assert!(text(rig.run(&bash(&script), &[]).await) == by_hand, "{calls}");
+        }
+    }
+}
+
+pub async fn seeking_in_another_file_leaves_standard_output_a_pipe() {
+    let script = format!("{} > f; cat f; echo > /dev/stdout", careless(MENDS_ITS_HEADER));
+    assert_eq!(text(Rig::new().run(&bash(&script), &[]).await), "4-body\n");
+}
+
+pub async fn a_program_that_neither_a_pipe_nor_a_file_suits_is_told_the_way_out() {
+    let seeks = careless(MENDS_ITS_HEADER);
+    let reopens = bash(&format!("{seeks}; echo > /dev/stdout"));
+    fails(Rig::new().run(&reopens, &[]).await, "write to {output}");
+    let spoils = kind(&["sh", "-c", &format!("echo more >> $0; {seeks}"), "{inputs}"]);
+    let open = Rig::with(|_, settings| settings.sandbox = false);
+    fails(open.run(&spoils, &[("raw", b"bytes")]).await, "write to {output}");
 }
 
 pub async fn standard_output_is_no_file_of_the_program() {
