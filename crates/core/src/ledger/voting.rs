@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::findings::Finding;
-use super::task::{Marks, Run, TaskCell, Vote};
+use super::task::{Marks, TaskCell, Vote};
 use super::terms::{Term, TermId};
 use crate::ids::{NodeId, RunId};
 use crate::planted::Bug;
@@ -72,11 +72,14 @@ impl TaskCell {
         })
     }
 
+    /// How many results these runs gave, if those that are not known to be the same all differ.
+    pub fn classes(&self, runs: impl Iterator<Item = RunId>) -> usize {
+        BTreeSet::from_iter(runs.map(|run| self.equals_of(run).into_iter().min())).len()
+    }
+
     /// Whether votes for differing runs keep every confirmed result from winning, in this open term
     /// and so in all later ones.
     pub fn is_split(&self, term: &Term, finding: Option<&Finding>) -> bool {
-        let class = |run: &Run| self.equals_of(run.id).into_iter().min();
-        let classes = BTreeSet::from_iter(self.results().map(class));
         let may_win = |run| {
             let equals = self.equals_of(run);
             let rivals = || self.standing_votes().filter(|vote| !equals.contains(&vote.run));
@@ -85,7 +88,7 @@ impl TaskCell {
         };
         let mut confirmed = self.saved_runs().filter(|&run| self.confirmed(run)).peekable();
         // With more classes than outputs, some have yet to be found the same.
-        classes.len() <= self.mismatches.into()
+        self.classes(self.saved_runs()) <= self.mismatches.into()
             && finding.is_none_or(|finding| !finding.closed)
             && confirmed.peek().is_some()
             && !confirmed.any(may_win)

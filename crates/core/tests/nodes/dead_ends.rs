@@ -114,4 +114,6 @@ fn a_task_fails_if_all_nodes_but_one_fail_to_verify_it() {
 fn a_task_whose_votes_are_split_for_good_has_failed() {
     let (bench, task) = crate::known_issues::split_votes();
     assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    let wait = bench.hosts[0].node.inspect(bench.now).wait(task);
+    assert_eq!(wait, Wait::Replacement(DeadEnd::SplitVotes));
 }

@@ -47,9 +47,11 @@ pub fn split_votes() -> (Bench, TaskId) {
         bench.link(node, peer);
         bench.put(node, "raw/go", "go");
     }
-    for _ in 0..4 {
-        bench.run_until(|_| false);
-        (0..NODES).for_each(|node| _ = bench.finish(node, true));
+    for pair in [0..2, 2..4, 4..6] {
+        assert!(bench.run_until(|bench| pair.clone().any(|it| !bench.hosts[it].jobs.is_empty())));
+        assert!(pair.into_iter().any(|node| bench.finish(node, true)));
+        bench.wait(5 * MINUTE);
+        bench.drain();
     }
     bench.link_all();
     bench.slow_jobs = false;

@@ -112,8 +112,9 @@ impl Chances {
             cell.results().filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
         };
         let needs_two = cell.flagged() || block.is_some_and(|block| block.verify);
-        // Runs that outnumber the outputs have yet to be compared.
-        let may_do = results().count() > usize::from(cell.mismatches.max(1))
+        // With more classes than outputs, some have yet to be found the same.
+        let may_do = cell.classes(results().map(|run| run.id))
+            > usize::from(cell.mismatches.max(1))
             || results().any(|run| !needs_two || cell.confirmed(run.id));
         if may_do {
             return None;
