@@ -1,6 +1,7 @@
 """Nodes that die or go silent in a call. It needs what test_client does."""
 
 import contextlib
+import gzip
 import http.client
 import io
 import os
@@ -20,6 +21,11 @@ FRAME = os.urandom(3_000_000)
 class Stream(io.BytesIO):
     def seekable(self):
         return False
+
+
+class Pipe(Stream):
+    def seek(self, *_):
+        raise io.UnsupportedOperation("seek")
 
 
 class Broken(Stream):
@@ -59,9 +65,21 @@ class FaultTest(unittest.TestCase):
             self.faulty.put("again/stream", whole)
         self.assertEqual(self.node.put("again/stream", whole)["size"], len(FRAME))
 
+    def test_a_stream_that_only_claims_to_seek_is_spent_too(self):
+        spent, whole = (gzip.open(Pipe(gzip.compress(FRAME))) for _ in range(2))
+        self.fail_midway(spent)
+        with self.assertRaisesRegex(ValueError, "closed"):
+            self.node.put("again/gzip", spent)
+        self.assertEqual(self.node.put("again/gzip", whole)["size"], len(FRAME))
+
+    def test_an_amendment_of_both_values_is_one_call(self):
+        with mock.patch.object(type(self.node), "call") as call:
+            self.node.amend("p", priority=9, deadline_s=60)
+        self.assertEqual(call.call_count, 1)
+
     def test_a_source_that_fails_or_is_text_binds_nothing(self):
-        with self.assertRaises(TypeError):
-            self.node.put("unbound", "frame.img")
+        for data in ["frame.img", None]:
+            self.assertRaises(TypeError, self.node.put, "unbound", data)
         with self.assertRaisesRegex(ConnectionResetError, "the camera"):
             self.node.put("unbound", Broken())
         self.assertEqual(list(self.node.datasets("unbound")), [])

@@ -89,7 +89,7 @@ class Client:
         An open file is read from its position, and left there for a repeat. A stream
         that cannot seek is closed if it was read in vain, so that a repeat raises.
         """
-        if isinstance(data, str):
+        if data is None or isinstance(data, str):
             raise TypeError("give a file as a Path, and text as bytes")
         described = json.dumps(dict(attributes or {}))
         query = {"name": name, "priority": priority, "attributes": described}
@@ -254,7 +254,8 @@ class Client:
     ) -> Ordered:
         """Sets a priority, a deadline counted from the plan's submission, or both."""
         actions = _amendments(priority, deadline_s)
-        return [self._order(plan, names, action) for action in actions][-1]
+        both = {"amend": {"priority": priority, "deadline_s": deadline_s}}
+        return self._order(plan, names, both if len(actions) > 1 else actions[0])
 
     def preview_amend(
         self,
@@ -452,7 +453,6 @@ def _selection(names: Sequence[str] | None) -> object:
 def _amendments(priority: int | None, deadline_s: float | None) -> Sequence[object]:
     if priority is not None and priority not in range(10):
         raise ValueError("a priority is from 0 to 9")
-    # The deadline goes first: only it can be refused, and then nothing has changed.
     changes = {"deadline_s": deadline_s, "priority": priority}
     actions = [{key: value} for key, value in changes.items() if value is not None]
     if not actions:

@@ -1,5 +1,6 @@
 """A request's body, sent so that a repeat of the call sends the same bytes or raises."""
 
+import contextlib
 import io
 from collections.abc import Iterator
 from typing import BinaryIO, Self
@@ -41,6 +42,9 @@ class Upload:
 
     def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
         if self._start is not None:
-            self._file.seek(self._start)
-        elif failure and (self.sent or self.is_reading):
+            # A `GzipFile` says that it can seek, also when it reads from a pipe.
+            with contextlib.suppress(OSError):
+                self._file.seek(self._start)
+                return
+        if failure and (self.sent or self.is_reading):
             self._file.close()

@@ -35,6 +35,15 @@ fn a_quote_that_is_left_open_swallows_no_row() {
 }
 
 #[test]
+fn two_stray_quotes_in_an_early_column_swallow_no_row() {
+    let sheet =
+        |rows: &[&str]| sheet(&[&["name,notes,kind,runtime,output_size,deadline"], rows].concat());
+    assert_eq!(sheet(&["a,north@", "b,\"@", "c,\"@", "d,@"]), Err(3));
+    assert_eq!(sheet(&["a,\"north@", "b,5\"@"]), Err(2));
+    assert_eq!(sheet(&["a,\"north,", "or, south\"@", "b,@"]).unwrap(), ["a", "b"]);
+}
+
+#[test]
 fn a_row_is_not_taken_for_a_title_nor_a_comment_for_a_row() {
     assert_eq!(sheet(&["Sol 3,,,,", "a@", HEADER, "z@"]), Err(2));
     assert_eq!(sheet(&["Sol 3, by Ann", "# a@", HEADER, "z@"]).unwrap(), ["z"]);
