@@ -1,17 +1,17 @@
-# `nodes` leaves records out of a disk's use (open)
+# `nodes` left records out of a disk's use (K22)
 
 **Found by.** A tester that is a model (clients), on real nodes.
 
 **How it showed.** `nodes` showed 73%, and once 17%, for a disk that was full.
 
-**Cause.** `Summary::gauges` and the profile in `transport/peers.rs` report the shelf's bytes alone. The database,
-the reserve and the backup manifests count toward `storage` too.
+**Cause.** A node reported its datasets' bytes alone. The database, the reserve and the backup manifests count toward
+`storage` too.
 
-**Not fixed.** The fix was designed and not written, for lack of time. Both places should add
-`Disk::metadata_bytes`. That changes the documented meaning of the API's `used_bytes`, from which the history check
-decides whether a pin may give way, so it would widen that excuse. `Gauges` and `NodeStatus` therefore also need
-the records' share, for the check and the metric `corvid_used_bytes` to subtract. A second figure for far nodes
-would need a new stored `Profile`.
+**Fix.** A node also reports `record_bytes`, and `nodes` and the console show the sum. A first design added them to
+`used_bytes`. That would have changed a documented field, and widened the history check's excuse for a dropped pin. The
+profile has both figures in the one number that it had, so old disks read as before. It costs a few bytes in each status
+message and profile. A file system that has less room than `storage` still does not show in this column.
 
-**Test.** `known_issues::a_nodes_use_of_its_disk_counts_its_records` in `corvid/tests/storage.rs`, which is
-expected to fail.
+**Test.** `a_nodes_use_of_its_disk_counts_its_records` in crates/corvid/tests/storage.rs. Its first form, which was
+expected to fail, asked for the records in `used_bytes`. It now asks for the same bytes in `record_bytes`, and for them
+in the command's table.

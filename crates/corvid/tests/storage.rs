@@ -415,18 +415,23 @@ async fn a_second_process_is_kept_out_of_a_running_nodes_store() {
     put(&rover.client().await.unwrap(), "raw/a", 100).await.unwrap();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "a node's use of its disk leaves out its records")]
-    async fn a_nodes_use_of_its_disk_counts_its_records() {
-        let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
-        let rover = fleet.node("rover");
-        let client = rover.client().await.unwrap();
+#[tokio::test]
+async fn a_nodes_use_of_its_disk_counts_its_records() {
+    let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
+    let rover = fleet.node("rover");
+    let (client, began) = (rover.client().await.unwrap(), Instant::now());
+    let records = rover.settings().data.join("records.db").metadata().unwrap().len();
+    loop {
         let nodes = client.nodes(&corvid_api::ViewQuery { stale: true }).await.unwrap().answer;
-        let used = nodes.iter().find(|row| row.node == "rover").unwrap().used_bytes.unwrap();
-        let records = rover.settings().data.join("records.db").metadata().unwrap().len();
-        assert!(used >= records, "a node's use of its disk leaves out its records");
+        let row = nodes.iter().find(|row| row.node == "rover").unwrap();
+        if row.used_bytes == Some(0) && row.record_bytes >= Some(records) {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "{row:?} leaves out {records} bytes of records");
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    let ran = Command::new(CORVID).args(["nodes", "--stale", "--node"]).arg(rover.dir()).output();
+    let table = String::from_utf8(ran.unwrap().stdout).unwrap();
+    let own = table.lines().find(|row| row.contains("this node")).unwrap();
+    assert!(own.contains(" of 1 GB") && !own.contains(" 0 B of"), "{table}");
 }

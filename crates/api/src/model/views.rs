@@ -481,9 +481,12 @@ pub struct NodeStatus {
     /// Tasks that it last said it has yet to run.
     pub queue: Option<u32>,
     pub storage_bytes: u64,
-    /// What it last said that its datasets take. Its records and reserve are not counted.
+    /// What it last said that its datasets take.
     pub used_bytes: Option<u64>,
-    /// The age of `slots`, `queue` and `used_bytes`. A node tells its neighbours at each
+    /// What its records and all else take. They count toward `storage_bytes` too.
+    #[serde(default)]
+    pub record_bytes: Option<u64>,
+    /// The age of `slots`, `queue` and those two. A node tells its neighbours at each
     /// contact, and the rest of the fleet every three hours.
     pub reported_s: Option<f64>,
     /// The kinds whose tasks it fails though other nodes finish them. It tries one now and then.

@@ -20,7 +20,7 @@ const SORTS = {
   "": ["Fleet order", () => 0],
   silence: ["Longest silent first", (node) => node.heard_s ?? Number.MAX_VALUE],
   queue: ["Longest queue first", (node) => node.queue ?? -1],
-  disk: ["Fullest disk first", (node) => (node.used_bytes ?? -1) / node.storage_bytes],
+  disk: ["Fullest disk first", (node) => (filled(node) ?? -1) / node.storage_bytes],
 };
 const WINDOWS = {
   "": "All contacts",
@@ -107,12 +107,13 @@ function lastContact({ linked, heard_s }) {
   return h("span.state", h(linked ? "i.dot.on" : "i.dot"), linked ? "in contact" : heard(heard_s));
 }
 
-function disk({ used_bytes, storage_bytes }) {
-  const tone = used_bytes > 0.9 * storage_bytes ? "local" : "plain";
-  const used = used_bytes === null ? "?" : size(used_bytes);
-  return h(
-    "span.state",
-    meter(used_bytes, storage_bytes, tone),
-    `${used} of ${size(storage_bytes)}`,
-  );
+function filled({ used_bytes, record_bytes }) {
+  return used_bytes === null ? null : used_bytes + record_bytes;
+}
+
+function disk(node) {
+  const [bytes, whole] = [filled(node), node.storage_bytes];
+  const tone = bytes > 0.9 * whole ? "local" : "plain";
+  const used = bytes === null ? "?" : size(bytes);
+  return h("span.state", meter(bytes, whole, tone), `${used} of ${size(whole)}`);
 }

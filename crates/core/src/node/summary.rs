@@ -33,6 +33,7 @@ impl Summary<'_> {
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
             used_bytes: self.storage.shelf().used_bytes,
+            record_bytes: self.storage.record_bytes(),
         }
     }
 

@@ -30,6 +30,7 @@ pub struct Gauges {
     pub slots: u32,
     pub queued_tasks: u32,
     pub used_bytes: u64,
+    pub record_bytes: u64,
 }
 
 /// Opaque to drivers.

@@ -41,7 +41,8 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             false => words::heard(node.heard_s),
         };
         let queue = node.queue.map_or("?".to_owned(), |tasks| tasks.to_string());
-        let used = node.used_bytes.map_or("?".to_owned(), show_size);
+        let used = node.used_bytes.map(|bytes| bytes + node.record_bytes.unwrap_or(0));
+        let used = used.map_or("?".to_owned(), show_size);
         let disk = format!("{used} of {}", show_size(node.storage_bytes));
         let reported = match node.reported_s {
             None => "never".to_owned(),

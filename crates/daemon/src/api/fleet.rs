@@ -83,6 +83,7 @@ pub async fn nodes(
                 queue: report.queued_tasks,
                 storage_bytes: spec.storage_bytes,
                 used_bytes: report.used_bytes,
+                record_bytes: report.record_bytes,
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
             }

@@ -27,6 +27,7 @@ pub struct NodeReport {
     pub slots: u32,
     pub queued_tasks: Option<u32>,
     pub used_bytes: Option<u64>,
+    pub record_bytes: Option<u64>,
     /// How long ago it said this.
     pub age: Option<Millis>,
 }
@@ -91,10 +92,10 @@ impl Inspector<'_> {
         };
         let told = told.map(|(gauges, at)| (gauges, self.now - at));
         let carried = self.node.cx.ledger.profile(node).map(|profile| {
-            let Profile { slots, queued_tasks, used_mb, written_min, .. } = profile.value;
-            let used_bytes = u64::from(used_mb) * 1_000_000;
+            let Profile { slots, queued_tasks, disk, written_min, .. } = profile.value;
+            let (used_bytes, record_bytes) = disk.bytes();
             let age = self.mission_time().saturating_sub(Millis::from(written_min) * MINUTE);
-            (Gauges { slots, queued_tasks, used_bytes }, age)
+            (Gauges { slots, queued_tasks, used_bytes, record_bytes }, age)
         });
         let newest = told.into_iter().chain(carried).min_by_key(|&(_, age)| age);
         NodeReport {
@@ -102,6 +103,7 @@ impl Inspector<'_> {
             slots: newest.map_or(self.fleet().node(node).slots, |(gauges, _)| gauges.slots),
             queued_tasks: newest.map(|(gauges, _)| gauges.queued_tasks),
             used_bytes: newest.map(|(gauges, _)| gauges.used_bytes),
+            record_bytes: newest.map(|(gauges, _)| gauges.record_bytes),
             age: newest.map(|(_, age)| age),
         }
     }

@@ -61,6 +61,11 @@ impl Tenant {
 }
 
 impl Storage {
+    /// All on the disk that is not packs, as last measured.
+    pub fn record_bytes(&self) -> u64 {
+        self.disk.metadata_bytes
+    }
+
     /// What the fleet file leaves for packs.
     pub(super) fn allowance(&self, cx: &Context) -> u64 {
         let storage = cx.spec().storage_bytes;

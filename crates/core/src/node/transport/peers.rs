@@ -6,7 +6,7 @@ use super::courier::Courier;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
 use crate::io::Effect;
-use crate::ledger::cards::{Latest, Profile, next_revision};
+use crate::ledger::cards::{DiskUse, Latest, Profile, next_revision};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::{Shard, ShardKey};
@@ -236,7 +236,7 @@ impl TransportMut<'_> {
             neighbours: self.transport.contacts.waits(self.cx.now).map(minutes).collect(),
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
-            used_mb: (self.storage.shelf().used_bytes / 1_000_000) as u32,
+            disk: DiskUse::of(self.storage.shelf().used_bytes, self.storage.record_bytes()),
             written_min: (self.cx.mission_time() / MINUTE) as u32,
         };
         let revision = next_revision(published.map(|profile| profile.revision));
