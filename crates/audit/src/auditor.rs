@@ -146,7 +146,7 @@ impl Auditor {
                     self.failures.began(node, during);
                 }
                 if kind == FaultKind::Destroy {
-                    self.destroyed(node);
+                    self.destroyed(at, node);
                 }
             }
             Evidence::RottenAlready(pack) => self.copies.restore_rot(node, pack),

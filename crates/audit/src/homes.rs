@@ -10,6 +10,7 @@ use corvid_formats::scenario::{Ask, FaultKind};
 
 use crate::auditor::Auditor;
 use crate::ceiling::Ceiling;
+use crate::report::Cause;
 use crate::tasks::Task;
 
 #[derive(Debug)]
@@ -110,9 +111,29 @@ impl Auditor {
         self.move_count(plan);
     }
 
-    pub(crate) fn destroyed(&mut self, node: NodeId) {
+    pub(crate) fn destroyed(&mut self, at: Millis, node: NodeId) {
+        if self.tasks.plans.iter().any(|plan| plan.home == node) {
+            self.close_books(at, node);
+        }
         self.homes.destroyed.push(node);
         (0..self.tasks.plans.len()).for_each(|plan| self.move_count(plan));
+    }
+
+    /// Notes how the tasks of a home stand as it is destroyed. Later evidence would not tell.
+    fn close_books(&mut self, at: Millis, home: NodeId) {
+        let mut fates = Vec::new();
+        self.review_tasks(|task, _, cause| {
+            let fate = match cause {
+                _ if self.tasks.home(task) != home => return,
+                None | Some(Cause::OnTimeAtLostHome) => Cause::OnTimeAtLostHome,
+                Some(cause) if self.tasks.due(task) <= at => cause,
+                Some(_) => Cause::HomeLost,
+            };
+            fates.push((task, fate));
+        });
+        for (task, fate) in fates {
+            self.progress.journeys[task].at_lost_home = Some(fate);
+        }
     }
 
     /// Leaves a destroyed home's figures behind, for those of the next home if there is one yet.

@@ -35,7 +35,7 @@ impl Auditor {
             }
             let row = |run: Option<&Attempt>| Row {
                 task: &name,
-                priority: self.tasks.block(task).priority,
+                priority: self.tasks.priority(task),
                 due_s: seconds(self.tasks.due(task)),
                 ready_s: ready.map(seconds),
                 node: run.map(|run| self.fleet.node(run.node).name.as_str()),

@@ -16,17 +16,24 @@ impl Auditor {
     pub(crate) fn why_late(&self, task: Task, inputs: &[Source], ready: Option<Millis>) -> Cause {
         let due = self.tasks.due(task);
         let journey = &self.progress.journeys[task];
-        if self.tasks.cancelled.contains(&task) {
+        let made = journey.first_output().filter(|run| run.ended <= due);
+        if let Some(fate) = journey.at_lost_home.filter(|&fate| fate != Cause::HomeLost) {
+            fate
+        } else if self.tasks.cancelled.contains(&task) {
             Cause::Cancelled
         } else if due > self.end {
             Cause::NotDue
         } else if ready.is_none_or(|ready| ready > due) {
             Cause::NoInput
+        } else if journey.at_lost_home.is_some()
+            && (made.is_some() || self.home_of(task.plan).is_none())
+        {
+            Cause::HomeLost
         } else if !self.ceiling.allows(task.plan, task.index) {
             Cause::NoPath
         } else if journey.home_at.is_some_and(|at| at <= due) {
             Cause::Votes
-        } else if let Some(run) = journey.first_output().filter(|run| run.ended <= due) {
+        } else if let Some(run) = made {
             self.why_not_home(task, run, due)
         } else {
             self.why_not_run(task, inputs, due)

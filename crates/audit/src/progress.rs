@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::evidence::Run;
+use crate::report::Cause;
 use crate::tasks::{PerTask, Task, Tasks};
 
 /// The grain of each node's record of slot use.
@@ -21,6 +22,8 @@ pub struct Journey {
     pub final_at: Option<Millis>,
     /// When any home of the plan first said so.
     pub announced_at: Option<Millis>,
+    /// How it stood when a home at which it was counted was destroyed.
+    pub at_lost_home: Option<Cause>,
     /// When any node first accepted a result.
     pub accepted_at: Option<Millis>,
 }

@@ -156,6 +156,10 @@ pub enum Cause {
     Cancelled,
     /// It is not late: the run ended before its deadline.
     NotDue,
+    /// It is not late: it was on time at a home that was then destroyed.
+    OnTimeAtLostHome,
+    /// Its home was destroyed before the deadline, and it ran in time or no node took over.
+    HomeLost,
     /// Raw data behind it did not exist by the deadline.
     NoInput,
     /// No sequence of contacts led from its raw data to the submitting node in time.
@@ -267,7 +271,8 @@ impl fmt::Display for Report {
             "on time     {on_time} of {tasks} tasks, {of_ceiling} of what the contacts allow"
         )?;
         writeln!(f, "accepted    {accepted}, and {} flagged", self.flagged)?;
-        let late = self.late.iter().filter(|&(&cause, _)| cause != Cause::NotDue);
+        let is_late = |cause| !matches!(cause, Cause::NotDue | Cause::OnTimeAtLostHome);
+        let late = self.late.iter().filter(|&(&cause, _)| is_late(cause));
         let causes = Vec::from_iter(late.map(|(cause, count)| format!("{count} {cause}")));
         if !causes.is_empty() {
             writeln!(f, "late        {}", causes.join(", "))?;
@@ -275,7 +280,12 @@ impl fmt::Display for Report {
         if let Some(count) = self.late.get(&Cause::NotDue) {
             writeln!(f, "unfinished  {count} {} when the run ended", Cause::NotDue)?;
         }
-        writeln!(f, "wait        {:.0} s median, {:.0} s at p99", wait_s.p50, wait_s.p99)?;
+        if let Some(count) = self.late.get(&Cause::OnTimeAtLostHome) {
+            writeln!(f, "not counted {count} {}", Cause::OnTimeAtLostHome)?;
+        }
+        if *accepted > 0 {
+            writeln!(f, "wait        {:.0} s median, {:.0} s at p99", wait_s.p50, wait_s.p99)?;
+        }
         let Deliveries { wanted, with_path, on_time } = *deliveries;
         let of_paths = percent(on_time, with_path);
         writeln!(f, "deliveries  {on_time} of {wanted} on time, {of_paths} of those with a path")?;
@@ -311,6 +321,8 @@ impl fmt::Display for Cause {
         f.write_str(match self {
             Self::Cancelled => "cancelled",
             Self::NotDue => "not yet due",
+            Self::OnTimeAtLostHome => "on time at a lost home",
+            Self::HomeLost => "home lost",
             Self::NoInput => "no input",
             Self::NoPath => "no path",
             Self::Upstream => "upstream",

@@ -7,7 +7,7 @@ use corvid_core::time::Millis;
 use crate::auditor::Auditor;
 use crate::costs::{max_rss_by_role, mean_by_role};
 use crate::evidence::Totals;
-use crate::report::{Bound, Cause, LateBlock, Percentiles, RawData, Report, Tally};
+use crate::report::{Bound, Cause, LateBlock, Percentiles, PlanTally, RawData, Report, Tally};
 use crate::tasks::{PerTask, Source, Task};
 
 impl Auditor {
@@ -62,7 +62,7 @@ impl Auditor {
         });
     }
 
-    fn is_on_time(&self, task: Task) -> bool {
+    pub(crate) fn is_on_time(&self, task: Task) -> bool {
         self.progress.journeys[task].final_at.is_some_and(|at| at <= self.tasks.due(task))
     }
 
@@ -71,21 +71,25 @@ impl Auditor {
         for (place, submitted) in self.tasks.plans.iter().enumerate() {
             let plan = &submitted.plan;
             let home = self.home_of(place).map(|home| self.fleet.node(home).name.clone());
-            for block in plan.blocks() {
-                let mut tally = Tally::default();
-                for task in block.tasks.clone().map(|index| Task { plan: place, index }) {
-                    tally.tasks += 1;
-                    tally.on_time += u64::from(self.is_on_time(task));
-                    tally.accepted += u64::from(self.progress.journeys[task].final_at.is_some());
-                    report.flagged += u64::from(self.accepted.is_flagged(task));
-                }
-                all += tally;
-                let of_plan = report.by_plan.entry(plan.def().name.clone()).or_default();
-                of_plan.tally += tally;
-                of_plan.home.clone_from(&home);
-                of_plan.outlook = self.outlooks.get(&place).cloned();
-                report.by_priority.entry(block.priority).or_default().tally += tally;
+            let mut of_plan = Tally::default();
+            for task in (0..plan.task_count()).map(|index| Task { plan: place, index }) {
+                let on_time = u64::from(self.is_on_time(task));
+                let accepted = u64::from(self.progress.journeys[task].final_at.is_some());
+                let tally = Tally { tasks: 1, on_time, accepted };
+                of_plan += tally;
+                report.by_priority.entry(self.tasks.priority(task)).or_default().tally += tally;
+                report.flagged += u64::from(self.accepted.is_flagged(task));
             }
+            all += of_plan;
+            let mut key = plan.def().name.clone();
+            for number in 2.. {
+                if !report.by_plan.contains_key(&key) {
+                    break;
+                }
+                key = format!("{} ({number})", plan.def().name);
+            }
+            let outlook = self.outlooks.get(&place).cloned();
+            report.by_plan.insert(key, PlanTally { tally: of_plan, home, outlook });
         }
         Tally { tasks: report.tasks, on_time: report.on_time, accepted: report.accepted } = all;
     }
@@ -146,7 +150,7 @@ impl Auditor {
         let mut late = BTreeMap::<_, BTreeMap<Cause, u64>>::new();
         self.review_tasks(|task, ready, cause| {
             if let (Some(ready), Some(at)) = (ready, self.progress.journeys[task].final_at) {
-                let (actual, least) = waits.entry(self.tasks.block(task).priority).or_default();
+                let (actual, least) = waits.entry(self.tasks.priority(task)).or_default();
                 let home_at = self.ceiling.earliest(task.plan, task.index).unwrap_or(0);
                 actual.push(at.saturating_sub(ready));
                 least.push(home_at.max(done_at[task]).min(at).saturating_sub(ready));

@@ -52,33 +52,52 @@ pub struct Tasks {
     pub raw: FxHashMap<NameKey, Raw>,
     pub cancelled: FxHashSet<Task>,
     pub seals: Seals,
-    /// The last deadline that a planner gave a task after submitting it.
     amended: FxHashMap<Task, Millis>,
+    /// The last priority that a planner gave a task after submitting it.
+    priorities: FxHashMap<Task, u8>,
     ids: FxHashMap<PlanId, usize>,
     outputs: FxHashMap<NameKey, (u32, u32)>,
 }
 
+/// Each order of the scenario, once for each task that it names.
+fn orders(scenario: &Scenario) -> impl Iterator<Item = (Task, &Order)> {
+    let orders = scenario.requests.iter().filter_map(|request| {
+        let Ask::Order { submission, repeats, tasks, order } = &request.ask else { return None };
+        let of = move |plan| {
+            tasks.iter().cloned().flatten().map(move |index| (Task { plan, index }, order))
+        };
+        Some(scenario.repeats(*submission, repeats.clone().unwrap_or(0..=0)).flat_map(of))
+    });
+    orders.flatten()
+}
+
+/// The last deadline that a planner gave each task after submitting it.
+pub fn amended_deadlines(scenario: &Scenario) -> FxHashMap<Task, Millis> {
+    let deadline = |(task, order): (Task, &Order)| match *order {
+        Order::Deadline(deadline) => Some((task, deadline)),
+        _ => None,
+    };
+    orders(scenario).filter_map(deadline).collect()
+}
+
 impl Tasks {
     pub fn of(scenario: &Scenario) -> Self {
-        let mut tasks = Self { seals: Seals::of(scenario), ..Self::default() };
+        let mut tasks = Self {
+            seals: Seals::of(scenario),
+            amended: amended_deadlines(scenario),
+            ..Self::default()
+        };
         for (place, Submission { plan, node, at, .. }) in scenario.submissions.iter().enumerate() {
             let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
             tasks.outputs.extend((0..plan.task_count()).map(output));
             let (plan, submitter, at) = (plan.clone(), *node, *at);
             tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
         }
-        for request in &scenario.requests {
-            let Ask::Order { submission, repeats, tasks: ranges, order } = &request.ask else {
-                continue;
-            };
-            let of = |plan| ranges.iter().cloned().flatten().map(move |index| Task { plan, index });
-            for task in scenario.repeats(*submission, repeats.clone().unwrap_or(0..=0)).flat_map(of)
-            {
-                match order {
-                    Order::Cancel => drop(tasks.cancelled.insert(task)),
-                    Order::Deadline(deadline) => drop(tasks.amended.insert(task, *deadline)),
-                    _ => {}
-                }
+        for (task, order) in orders(scenario) {
+            match *order {
+                Order::Cancel => drop(tasks.cancelled.insert(task)),
+                Order::Priority(priority) => drop(tasks.priorities.insert(task, priority)),
+                _ => {}
             }
         }
         tasks
@@ -141,6 +160,10 @@ impl Tasks {
 
     pub fn home(&self, task: Task) -> NodeId {
         self.plans[task.plan].home
+    }
+
+    pub fn priority(&self, task: Task) -> u8 {
+        *self.priorities.get(&task).unwrap_or(&self.block(task).priority)
     }
 
     pub fn due(&self, task: Task) -> Millis {

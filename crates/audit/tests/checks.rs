@@ -179,3 +179,31 @@ fn a_delivery_has_a_path_only_if_the_plan_can_reach_its_node() {
     let it = audit_of(&Setting { blocks: "", nodes: "", task }, []).deliveries;
     assert_eq!((it.wanted, it.with_path, it.on_time), (2, 1, 0));
 }
+
+fn causes(report: &Report) -> Vec<String> {
+    report.late.keys().map(ToString::to_string).collect()
+}
+
+#[test]
+fn the_loss_of_a_home_is_not_blamed_on_anything_else() {
+    let destroy = |at| (at, 0, Evidence::Fault(FaultKind::Destroy));
+    let copies = || [0, 1, 2].map(|node| stored(node, result(1, "t"))).into_iter();
+    let finished = audit(copies().chain([is_final(0, 0, "t"), destroy(MINUTE)]));
+    assert_eq!(causes(&finished), ["on time at a lost home"]);
+    assert!(!finished.to_string().contains("late  "), "{finished}");
+    assert_eq!(causes(&audit(copies().chain([destroy(MINUTE)]))), ["home lost"]);
+    assert_eq!(causes(&audit(copies().chain([destroy(61 * MINUTE)]))), ["votes"]);
+}
+
+#[test]
+fn a_report_goes_by_amended_priorities_and_deadlines() {
+    let setting = Setting {
+        blocks: "[[produce]]\nnode = 'rover-1'\nname = 'raw'\nsize = '1 B'\nfrom = '2h'\nto = '2h'\n\
+                 [[amend]]\nat = '1m'\nnode = 'rover-1'\nplan = 'p'\npriority = 9\ndeadline = '5h'",
+        nodes: "",
+        task: "name = 't'\ninputs = ['raw']",
+    };
+    let report = audit_of(&setting, []);
+    assert_eq!((report.by_priority.keys().next(), report.ceiling.on_time), (Some(&9), 1));
+    assert!(!report.to_string().contains("median"), "{report}");
+}

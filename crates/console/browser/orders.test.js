@@ -1,15 +1,12 @@
 import assert from "node:assert/strict";
-import { browserTest, follow, sees, until } from "./rig.js";
-
-const ESTIMATES = { kind: "k", runtime: "1s", output_size: "1 kB", deadline: "9h" };
-const ROVERS = `[[node]]\nname = "rover-{1..3}"\nrole = "rover"\nstorage = "1 GB"\nslots = 1\n`;
+import { ESTIMATES, browserTest, follow, rovers, sees, until } from "./rig.js";
 
 /**
  * Three rovers, with a plan of tasks that wait for each name, and the console on the first plan. Each
  * plan is submitted on a rover that is alone, so two can make one name.
  */
 async function waiting(rig, plans) {
-  const folders = await rig.init(ROVERS, ["rover-1", "rover-2", "rover-3"]);
+  const folders = await rig.init(rovers(3), ["rover-1", "rover-2", "rover-3"]);
   for (const [place, [name, names]] of Object.entries(plans).entries()) {
     const { child } = await rig.node(folders[place]);
     const tasks = names.map((name) => ({ ...ESTIMATES, name, inputs: ["raw/go"] }));

@@ -2,27 +2,7 @@ import assert from "node:assert/strict";
 import { utimesSync } from "node:fs";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
-import { browserTest, follow, order, sees, until } from "./rig.js";
-
-const ESTIMATES = { kind: "k", runtime: "1s", output_size: "1 kB", deadline: "9h" };
-
-function rovers(count) {
-  return `[[node]]\nname = "rover-{1..${count}}"\nrole = "rover"\nstorage = "1 GB"\nslots = 1\n`;
-}
-
-function planFile(rig, ...blocks) {
-  const tasks = blocks.map((block) => ({ ...ESTIMATES, ...block }));
-  return rig.file("plan.json", JSON.stringify({ name: "sol", tasks }));
-}
-
-/** Starts the first `running` of `count` rovers, and gives their folders and processes. */
-async function fleet(rig, count, running) {
-  const names = Array.from({ length: running }, (_, place) => `rover-${place + 1}`);
-  const folders = await rig.init(rovers(count), names);
-  const nodes = [];
-  for (const folder of folders) nodes.push(await rig.node(folder));
-  return [folders[0], nodes];
-}
+import { browserTest, fleet, follow, order, planFile, rovers, sees, until } from "./rig.js";
 
 function hasRows(page, count) {
   return page.waitForFunction(

@@ -147,3 +147,23 @@ export async function order(page, button, question) {
   await page.getByRole("button", { name: `${button}…` }).click();
   await page.getByRole("dialog").getByRole("button", { name: question, exact: true }).click();
 }
+
+export const ESTIMATES = { kind: "k", runtime: "1s", output_size: "1 kB", deadline: "9h" };
+
+export function rovers(count) {
+  return `[[node]]\nname = "rover-{1..${count}}"\nrole = "rover"\nstorage = "1 GB"\nslots = 1\n`;
+}
+
+export function planFile(rig, ...blocks) {
+  const tasks = blocks.map((block) => ({ ...ESTIMATES, ...block }));
+  return rig.file("plan.json", JSON.stringify({ name: "sol", tasks }));
+}
+
+/** Starts the first `running` of `count` rovers, and gives their folders and processes. */
+export async function fleet(rig, count, running) {
+  const names = Array.from({ length: running }, (_, place) => `rover-${place + 1}`);
+  const folders = await rig.init(rovers(count), names);
+  const nodes = [];
+  for (const folder of folders) nodes.push(await rig.node(folder));
+  return [folders[0], nodes];
+}

@@ -2,6 +2,10 @@
 
 const SVG_TAGS = new Set(["svg", "path"]);
 const HANDLERS = ["onclick", "onsubmit", "onchange", "oninput"];
+/** These hold a user's text for its own sake, so it is left as it is. */
+const VERBATIM = ["textarea", "pre"];
+/** The characters that change the direction of all that follows them. */
+const TURNS = /[\u202a-\u202e\u2066-\u2069]/g;
 
 /** Makes an element from a tag such as `div.card.wide`, optional attributes, and children. */
 export function h(selector, ...children) {
@@ -16,7 +20,7 @@ export function h(selector, ...children) {
     else if (name === "style") Object.assign(element.style, value);
     else if (isShown(value)) element.setAttribute(name, value === true ? "" : value);
   }
-  element.append(...flatten(children));
+  element.append(...flatten(children).map((it) => (VERBATIM.includes(selector) ? it : plain(it))));
   return element;
 }
 
@@ -46,6 +50,12 @@ function patchElement(old, fresh) {
   }
   for (const name of HANDLERS) old[name] = fresh[name];
   patch(old, [...fresh.childNodes]);
+}
+
+/** Spells out the characters with which a name could reverse the sentence around it. */
+function plain(child) {
+  const spelled = (turn) => `\\u{${turn.charCodeAt(0).toString(16)}}`;
+  return typeof child === "string" ? child.replace(TURNS, spelled) : child;
 }
 
 function isShown(value) {

@@ -19,6 +19,8 @@ const SHORTEST_REST_MS = 1000;
 /** A view rests this many times as long as it took to load, which bounds its share of the node. */
 const REST_FACTOR = 20;
 const LONGEST_REST_MS = 30_000;
+/** After so long without an answer, the top bar no longer speaks for the node. */
+const SILENCE_MS = 3000;
 
 const embedded = document.getElementById("recording");
 const subject = embedded ? new Recording(JSON.parse(embedded.textContent)) : new LiveNode();
@@ -49,11 +51,16 @@ async function refresh() {
   const again = shown.address === address;
   main.ariaBusy = String(!again);
   let [content, problem] = [null, null];
+  const silence = setTimeout(() => mine === turn && topBar("no answer yet"), SILENCE_MS);
   try {
     content = await view(subject, params);
   } catch (error) {
     problem = error;
+    // A refusal does not say how the node stands.
+    if (subject.live && !["unreachable", "unauthorized"].includes(error.code))
+      await subject.view("timeline").catch((error) => (problem = error));
   }
+  clearTimeout(silence);
   if (mine !== turn) return;
 
   const key = problem ? problem.code : JSON.stringify([name, params.id, params.name]);
@@ -94,17 +101,22 @@ function frame(page, title, problem) {
     ),
   );
   const away = problem?.code === "unreachable";
+  topBar(away && "no answer");
+  patch(document.getElementById("banner"), warning(asOf, away));
+}
+
+function topBar(silence) {
+  const { asOf } = subject;
   patch(
     document.getElementById("knowledge"),
     subject.live
       ? asOf && [
-          h(asOf.links && !away ? "i.dot.on" : "i.dot"),
+          h(asOf.links && !silence ? "i.dot.on" : "i.dot"),
           h("strong", named(asOf.node)),
-          away ? "no answer" : knowledge(asOf),
+          silence || knowledge(asOf),
         ]
       : "A finished run, as its audit saw it",
   );
-  patch(document.getElementById("banner"), warning(asOf, away));
 }
 
 function knowledge({ links, heard_s, mission_s }) {

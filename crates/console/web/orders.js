@@ -14,7 +14,9 @@ const ORDERS = {
   retry: {
     verb: "Retry",
     states: ["failed", "cancelled"],
-    effect: "Cancelled tasks run again, and failed ones get a fresh set of attempts.",
+    effect:
+      "Cancelled tasks run again, and those whose runs failed get a fresh set of attempts. " +
+      "A task whose runs never agreed stays failed: use corvid redo for it.",
   },
 };
 
@@ -59,6 +61,10 @@ export function amendButton(source, { plan, choose, what, name }) {
   const open = async () => {
     const { tasks, counts, scope } = await choose("amend");
     const number = sum(Object.values(counts)) - (counts.accepted ?? 0);
+    if (!number) {
+      const cause = h("p", named(name), scope, ": no task there has yet to be accepted.");
+      return ask("Amend tasks", h("h2", "Nothing to amend"), cause, answers());
+    }
     const actions = () => {
       const { priority, hours } = Object.fromEntries(new FormData(form));
       return [

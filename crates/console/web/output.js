@@ -38,6 +38,11 @@ export async function preview(source, dataset) {
   ];
 }
 
+/** A node that has begun an answer has no way to give a cause. */
+function brokeOff() {
+  throw new Error("the bytes broke off, as they do if the node stops or finds its copy damaged");
+}
+
 async function sample(response) {
   const length = Number(response.headers.get("content-length"));
   if (!length) return { note: "It is empty." };
@@ -46,7 +51,7 @@ async function sample(response) {
   let have = 0;
   const readTo = async (wanted) => {
     while (have < Math.min(wanted, length)) {
-      const { value } = await reader.read();
+      const { value } = await reader.read().catch(brokeOff);
       chunks.push(value);
       have += value.length;
     }
@@ -71,7 +76,7 @@ export function downloadButton(source, dataset) {
   if (dataset.size > MOST_DOWNLOAD_BYTES)
     return h("span.note", "Use corvid get for a dataset of this size.");
   const download = async () => {
-    const bytes = await (await source.read(dataset, true)).blob();
+    const bytes = await (await source.read(dataset, true)).blob().catch(brokeOff);
     const url = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
     // A file's name cannot hold folders, and its last part alone is often shared by many datasets.
     h("a", {

@@ -1,7 +1,7 @@
 // A finished run, answering the same calls as a node from the data embedded in the page.
 
 import { Problem } from "./live.js";
-import { CAUSES } from "./words.js";
+import { CAUSES, NOT_LATE } from "./words.js";
 
 export class Recording {
   live = false;
@@ -73,7 +73,7 @@ function pageOf(rows, { after, limit }) {
 }
 
 function explain(task) {
-  const fate = task.cause === "not_due" ? "was not finished" : "was not on time";
+  const fate = NOT_LATE[task.cause] ?? "was not on time";
   return {
     name: task.name,
     sentence: `${task.name} ${fate}. ${CAUSES[task.cause][1]}`,

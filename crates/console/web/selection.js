@@ -7,7 +7,11 @@ export function filterOf({ id, prefix, state, holder }) {
   return { plan: id, prefix, holder, ...stateFilter(state || undefined) };
 }
 
+/** The node's waiting tasks, which the console otherwise lists as `waiting` and `stuck`. */
+export const UNRUN = "waiting or stuck";
+
 function stateFilter(state) {
+  if (state === UNRUN) return { state: "waiting" };
   if (state === "stuck") return { state: "waiting", stuck: "true" };
   return state === "waiting" ? { state, stuck: "false" } : { state };
 }

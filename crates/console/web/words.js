@@ -19,6 +19,11 @@ export const STUCK = "waits behind a failed or cancelled task";
 export const CAUSES = {
   cancelled: ["Cancelled", "The scenario cancels it."],
   not_due: ["Not yet due", "The run ended before its deadline."],
+  on_time_at_lost_home: [
+    "On time at a lost home",
+    "It was accepted in time at a home that was then destroyed.",
+  ],
+  home_lost: ["Home lost", "The plan's home was destroyed before the deadline."],
   no_input: ["No input", "Raw data behind it did not exist in time."],
   no_path: [
     "No path",
@@ -46,6 +51,9 @@ export const CAUSES = {
   link_full: ["Link full", "A path was left when it finished, but the result did not take it."],
   votes: ["Votes", "Its result was on the submitting node in time, but not yet accepted there."],
 };
+
+/** The causes of tasks that do not count as on time and are not late either, with what befell them. */
+export const NOT_LATE = { not_due: "was not finished", on_time_at_lost_home: "is not counted" };
 
 const DIGITS = new Intl.NumberFormat("en-US");
 

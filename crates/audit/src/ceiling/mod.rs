@@ -25,6 +25,7 @@ pub use self::outlook::{Doomed, Obstacle, Outlook, Overload};
 use self::reach::{Arrivals, Groups};
 use self::walk::Walk;
 pub use self::workload::Workload;
+use crate::tasks::{Task, amended_deadlines};
 
 const NEVER: Millis = Millis::MAX;
 
@@ -74,7 +75,7 @@ impl Ceiling {
             arrivals.entry(submission.node).or_insert_with(|| groups.arrivals(submission.node));
         }
 
-        let raw = raw_items(scenario);
+        let (raw, amended) = (raw_items(scenario), amended_deadlines(scenario));
         let mut submissions: Vec<Submitted> = Vec::new();
         submissions.resize_with(scenario.submissions.len(), Submitted::default);
         let mut waits = Vec::new();
@@ -88,15 +89,17 @@ impl Ceiling {
                 })
             };
             walk.forget();
-            let all = scenario.submissions.iter().zip(&mut submissions);
-            for (submission, result) in all.filter(|(submission, _)| submission.node == home) {
+            let all = scenario.submissions.iter().zip(&mut submissions).enumerate();
+            for (plan, (submission, result)) in all.filter(|(_, (it, _))| it.node == home) {
                 for block in submission.plan.blocks() {
-                    let due = (submission.at + block.deadline).min(*duration);
                     for task in block.tasks.clone() {
+                        let deadline = amended.get(&Task { plan, index: task });
+                        let due =
+                            submission.at.saturating_add(*deadline.unwrap_or(&block.deadline));
                         let [at, exists] =
                             walk.times(submission.first_task + task, of_raw, |_, t| t);
                         result.earliest.push(at);
-                        result.on_time.push(at <= due);
+                        result.on_time.push(at <= due.min(*duration));
                         if at <= *duration {
                             waits.push(at.saturating_sub(exists.max(submission.at)));
                         }

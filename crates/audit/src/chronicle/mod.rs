@@ -35,6 +35,7 @@ pub struct Chronicle {
 #[derive(Clone, Debug, Serialize)]
 pub struct PlanRecord {
     pub status: PlanStatus,
+    pub on_time: usize,
     pub history: History,
     /// The first few of each block and cause.
     pub late: Vec<LateTask>,

@@ -8,6 +8,7 @@ use corvid_core::time::Millis;
 use super::{LateTask, PlanRecord, seconds};
 use crate::auditor::Auditor;
 use crate::progress::Attempt;
+use crate::report::Cause;
 use crate::tasks::Task;
 
 /// How many late tasks are kept for each block and cause, and for all plans together.
@@ -20,6 +21,7 @@ impl Auditor {
         let plans = self.tasks.plans.len();
         let record = |plan| PlanRecord {
             status: self.status(plan),
+            on_time: self.tasks_of(plan).filter(|&task| self.is_on_time(task)).count(),
             history: self.history(plan),
             late: Vec::new(),
         };
@@ -92,7 +94,9 @@ impl Auditor {
             }
         }
         let is_late = |&task: &Task| {
-            self.progress.journeys[task].final_at.is_some_and(|at| at > self.tasks.due(task))
+            let journey = &self.progress.journeys[task];
+            journey.final_at.is_some_and(|at| at > self.tasks.due(task))
+                && journey.at_lost_home != Some(Cause::OnTimeAtLostHome)
         };
         PlanStatus {
             plan: plan.to_string(),
@@ -155,7 +159,7 @@ impl Auditor {
             name: self.tasks.name(task),
             kind: block.kind.clone(),
             state: self.state(task),
-            priority: block.priority,
+            priority: self.tasks.priority(task),
             due_in_s: self.due_in_s(task),
             flagged: self.accepted.is_flagged(task),
             ..corvid_api::Task::default()

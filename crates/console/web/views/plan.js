@@ -17,7 +17,7 @@ import {
 } from "../parts.js";
 import { pager, peer, peerLink, stateMark, table, tile } from "../parts.js";
 import { hrefWith } from "../route.js";
-import { chooseListed, filterOf } from "../selection.js";
+import { UNRUN, chooseListed, filterOf } from "../selection.js";
 import { CAUSES, STATES, STUCK, count, digits, due, span } from "../words.js";
 import { outlook } from "./plans.js";
 
@@ -70,7 +70,8 @@ export async function planView(source, { id, prefix, state, holder, cause, after
       `${count(plan.tasks, "task")}, submitted ${age} on ${plan.submitters.join(", ")}.` +
         (plan.homes?.length > 1
           ? ` Results go to ${plan.homes.map((it) => it.node).join(", ")}.`
-          : ""),
+          : "") +
+        (plan.repeat ? aboutRepeat(plan.repeat) : ""),
       source.live && tasks && plan.due_in_s !== null && amendButton(source, target),
       order("retry"),
       order("cancel"),
@@ -85,6 +86,10 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     !filtered && measured?.length > 0 && measuredCard(measured, plan.plan),
     taskList(source, tasks, nodes, stuck.names),
   ];
+}
+
+function aboutRepeat({ of, number, every_s }) {
+  return ` It is repeat ${number} of ${of}, which begins every ${span(every_s)}. Orders given here are for this repeat only.`;
 }
 
 function lateTile({ late, counts, due_in_s }) {
@@ -114,7 +119,10 @@ function waitsFor({ holders, witnesses }) {
       "li",
       h(
         "span",
-        peerLink(it.holder, hrefWith({ holder: it.holder.node, after: null })),
+        peerLink(
+          it.holder,
+          hrefWith({ holder: it.holder.node, state: UNRUN, prefix: null, after: null }),
+        ),
         isAway(it) && h("span.badge", "away"),
       ),
       h("span.number", digits(it.tasks)),
@@ -147,7 +155,10 @@ function taskList(source, page, nodes, stuck) {
   const states = [
     "state",
     "State",
-    { "": "Any state", ...Object.fromEntries(Object.keys(LISTED).map((name) => [name, name])) },
+    {
+      "": "Any state",
+      ...Object.fromEntries([...Object.keys(LISTED), UNRUN].map((name) => [name, name])),
+    },
   ];
   const holders = [
     "holder",

@@ -4,23 +4,22 @@ import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
 import { PAGE_ROWS, card, empty, facts, heading, meter, named, table, tile } from "../parts.js";
 import { href } from "../route.js";
-import { CAUSES, count, digits, percent, size, span, sum, undetected } from "../words.js";
+import { CAUSES, NOT_LATE, count, digits, percent, size, span, sum, undetected } from "../words.js";
 
 const CHARTED_PLANS = 4;
 
 export async function reportView({ report, chronicle, title }) {
   const { tasks, on_time, ceiling, wait_s } = report;
-  const notDue = report.late.not_due ?? 0;
+  const { not_due: notDue, on_time_at_lost_home: homeless } = report.late;
   const blocks = report.late_by_block
     .map((block) => ({ ...block, number: sum(byCount(block.late), ([, number]) => number) }))
     .filter(({ number }) => number);
   const violations = sum(Object.values(report.violations));
   const planLink = ({ plan, name }) => h("a", { href: href("plan", { id: plan }) }, named(name));
-  const chart = ({ status, history }) => {
-    const tally = report.by_plan[status.name];
+  const chart = ({ status, history, on_time }) => {
     return card(
       planLink(status),
-      `${digits(tally.on_time)} of ${count(tally.tasks, "task")} on time`,
+      `${digits(on_time)} of ${count(status.tasks, "task")} on time`,
       progressChart(status, history, chronicle.end_s, false),
     );
   };
@@ -37,13 +36,16 @@ export async function reportView({ report, chronicle, title }) {
       tile("On time", percent(on_time, tasks), [
         `${digits(on_time)} of ${count(tasks, "task")}`,
         notDue > 0 && `; ${digits(notDue)} not yet due`,
+        homeless > 0 && `; ${digits(homeless)} more at a home that was then destroyed`,
       ]),
       tile(
         "Of the ceiling",
         percent(on_time, ceiling.on_time),
         `the contacts allow ${digits(ceiling.on_time)} on time`,
       ),
-      tile("Median wait", span(wait_s.p50), `${span(wait_s.p99)} at the 99th percentile`),
+      report.accepted
+        ? tile("Median wait", span(wait_s.p50), `${span(wait_s.p99)} at the 99th percentile`)
+        : tile("Median wait", "–", "no task was accepted"),
       tile(
         "Audit",
         violations ? count(violations, "violation") : "clean",
@@ -62,10 +64,9 @@ export async function reportView({ report, chronicle, title }) {
   ];
 }
 
-/** A task whose deadline lies past the run's end is not late. */
 function byCount(late) {
   return Object.entries(late)
-    .filter(([cause]) => cause !== "not_due")
+    .filter(([cause]) => !NOT_LATE[cause])
     .sort(([, a], [, b]) => b - a);
 }
 

@@ -10,7 +10,9 @@ import { count } from "../words.js";
 let verdict = () => null;
 /** From a click on Submit until the node refuses, or the form is next changed. Further clicks do nothing. */
 let sent = false;
-/** What was typed, which outlasts the view. */
+/** Whether the verdict is that of a check, which holds only until the form changes. */
+let isOfCheck = false;
+/** What was typed, which outlasts the view. Each change makes a new object. */
 let draft = {};
 
 export async function submitView(source) {
@@ -20,32 +22,37 @@ export async function submitView(source) {
     const { text, format, title } = Object.fromEntries(new FormData(event.currentTarget));
     [draft, sent] = [{ text, format, title }, false];
     event.currentTarget.elements.title.hidden = format !== "csv";
+    if (isOfCheck) teller(event.currentTarget)(() => null);
   };
   const teller = (form) => (outcome) => patch(form.querySelector("output"), (verdict = outcome)());
   const check = async ({ currentTarget: { form } }) => {
     if (sent) return;
-    const tell = teller(form);
+    const asked = draft;
+    const tell = (outcome) => !sent && draft === asked && teller(form)(outcome);
+    isOfCheck = true;
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
       const checked = await source.post("plans/check", { file }, bytes);
-      if (!sent) tell(() => [verdictOn(checked), previewLines(checked)]);
+      tell(() => [verdictOn(checked), previewLines(checked)]);
     } catch (error) {
-      if (!sent) tell(() => h("pre.error", error.message));
+      tell(() => h("pre.error", error.message));
     }
   };
   const send = async (event) => {
     event.preventDefault();
     if (sent) return;
     const form = event.currentTarget;
-    const tell = teller(form);
-    sent = true;
+    const [tell, asked] = [teller(form), draft];
+    [sent, isOfCheck] = [true, false];
     tell(() => h("p.note", "Checking…"));
     try {
       const [file, bytes] = await chosenPlan(form);
       const plan = await source.post("plans", { file }, bytes);
-      draft = { format: draft.format };
-      for (const name of ["file", "text", "title"]) form.elements[name].value = "";
+      if (draft === asked) {
+        draft = { format: draft.format };
+        for (const name of ["file", "text", "title"]) form.elements[name].value = "";
+      }
       tell(() => receipt(plan));
       // The plan is taken by now, so a failure to get its outlook must not read as a refusal.
       const outlook = await fetchOutlook(source, plan.plan).catch(() => null);

@@ -178,6 +178,6 @@ fn a_dead_holder_is_named_and_so_is_one_that_never_heard_of_the_plan() {
     basin.fleet.node("r4").kill();
     basin.until("r1", "status old", |ran| ran.mentions("10 tasks: silent holders: r4"));
     plan("new");
-    let named = "10 tasks: holders that have not heard of the plan: r4";
+    let named = "10 tasks: holders that may not have heard of the plan: r4";
     basin.until("r1", "check p.toml", |ran| ran.mentions(named));
 }

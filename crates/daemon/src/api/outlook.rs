@@ -225,7 +225,7 @@ fn loss(
         }
         Limit::SilentHolder => (model::Limit::SilentHolder, format!("silent holders: {named}")),
         Limit::Unaware => {
-            (model::Limit::Unaware, format!("holders that have not heard of the plan: {named}"))
+            (model::Limit::Unaware, format!("holders that may not have heard of the plan: {named}"))
         }
         Limit::Links => (
             model::Limit::Links,
