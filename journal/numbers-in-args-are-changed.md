@@ -17,7 +17,7 @@ such as `1e-05`. `RawValue` works only with JSON's deserializer, and the block t
 and `0x1f` stay 1000 and 31, which is what TOML says they are. The fleet file has the same flaw in `version =
 1.10` and in `environment`. It is left: a node parses its signed fleet file at each start, so a new reading
 would change a program's version under open plans, and a refusal would keep the node from starting. Quoting the
-value avoids it.
+value avoids it, and [`init` now insists on that](fleet-numbers-lose-digits.md).
 
 **Test.** `a_number_stands_for_its_own_text` in `formats/tests/as_written.rs`, for all three formats.
 

@@ -2,7 +2,7 @@
 //! file with its programs.
 //!
 //! A run checks all its input before it writes anything, and can be repeated. It never replaces a
-//! key or a credential unless asked, and never touches a node's data.
+//! credential, or a key that is not revoked, and never touches a node's data.
 
 mod hosts;
 mod programs;
@@ -19,7 +19,7 @@ use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::Settings;
 use corvid_daemon::charter::{Charter, Terms};
 use corvid_daemon::settings::{self, Timestamp};
-use corvid_formats::{Source, TraceOptions, parse_fleet, parse_trace};
+use corvid_formats::{Source, TraceOptions, parse_new_fleet, parse_trace};
 use corvid_link::{Authority, Credentials, KeyError, Revoked, write_private, write_program};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -118,7 +118,7 @@ struct Deployment<'a> {
 impl<'a> Deployment<'a> {
     fn check(fleet_file: &Path, dir: &'a Path, request: &'a Request) -> Result<Self, Error> {
         let fleet_source = Source::read(fleet_file)?;
-        let fleet = parse_fleet(&fleet_source)?;
+        let fleet = parse_new_fleet(&fleet_source)?;
         let (mut copies, mut warnings) = (Vec::new(), Vec::new());
         let programs = programs::gather(&fleet_source, &mut warnings)?;
         let (mut record, authority) = match read_if_there(&dir.join(RECORD))? {
@@ -184,8 +184,8 @@ impl<'a> Deployment<'a> {
             if self.revoked.contains(name) {
                 return Err(Error::Refused(format!("{name} is retired, so it gets no new key")));
             }
-            let old = Credentials::load(&node_dir(self.dir, name).join("keys"))?;
-            self.revoked.insert(old.fingerprint());
+            let old = Credentials::fingerprint_in(&node_dir(self.dir, name).join("keys"))?;
+            self.revoked.insert(old);
         }
         Ok(())
     }
@@ -292,9 +292,12 @@ impl<'a> Deployment<'a> {
         // A folder takes a dozen fsyncs, which a disk serves faster together.
         let write_folder = |settings: &Settings| {
             let (name, folder) = (&settings.name, node_dir(dir, &settings.name));
-            let rekeyed = self.request.rekey.contains(name);
+            let keys = folder.join(&settings.keys);
+            // The run that revoked the key may have been interrupted.
+            let rekeyed = self.request.rekey.contains(name)
+                || Credentials::fingerprint_in(&keys).is_ok_and(|it| self.revoked.contains(&it));
             if rekeyed {
-                authority.issue(name)?.save(&folder.join(&settings.keys))?;
+                authority.issue(name)?.save(&keys)?;
             }
             let keyed = equip(authority, &folder, settings)? || rekeyed;
             add_revoked(&self.revoked, &folder.join(REVOKED))?;

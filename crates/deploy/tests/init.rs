@@ -181,3 +181,51 @@ fn a_bar_in_one_node_s_folder_stays_there() {
     assert!(desk.init(&["a", "b", "c"], Request::default()).unwrap().retired.is_empty());
     assert_eq!(["a", "b"].map(|node| fs::read_to_string(file(node)).unwrap()), ["c\n", ""]);
 }
+
+#[test]
+fn any_later_run_completes_an_interrupted_rekey() {
+    let rekey = || Request { rekey: vec!["a".into()], ..Request::default() };
+    for (blocked, next) in
+        [("node.key", Request::default()), ("node.pem", Request::default()), ("node.key", rekey())]
+    {
+        let desk = Desk::new();
+        desk.init(&["a"], Request::default()).unwrap();
+        let keys = desk.settings("a").keys;
+        let pair = || ["node.pem", "node.key"].map(|name| fs::read(keys.join(name)).ok());
+        let (old, leaked) = (pair(), desk.fingerprint("a"));
+        let obstacle = keys.join(blocked).with_added_extension("draft");
+        fs::create_dir(&obstacle).unwrap();
+        desk.init(&["a"], rekey()).unwrap_err();
+        assert!(pair() == old || !Credentials::exist_in(&keys), "the pair is mismatched");
+        fs::remove_dir(obstacle).unwrap();
+        assert_eq!(desk.init(&["a"], next).unwrap().keyed, ["a"]);
+        assert!(pair().iter().zip(&old).all(|(new, old)| new.is_some() && new != old));
+        let revoked = Revoked::load(&desk.dir().join("revoked.txt")).unwrap();
+        assert!(revoked.contains(&leaked) && !revoked.contains(&desk.fingerprint("a")));
+    }
+}
+
+#[test]
+fn a_revoked_key_that_a_rekey_did_not_reach_is_replaced() {
+    let desk = Desk::new();
+    desk.init(&["a", "b"], Request::default()).unwrap();
+    fs::write(desk.dir().join("revoked.txt"), desk.fingerprint("a")).unwrap();
+    assert_eq!(desk.init(&["a", "b"], Request::default()).unwrap().keyed, ["a"]);
+}
+
+#[test]
+fn a_number_that_nodes_would_read_with_other_digits_is_not_signed() {
+    let desk = Desk::new();
+    let init_with = |key: &str| {
+        let node = "node = [{ name = 'a', role = 'rover', storage = '1 GB', slots = 1 }]";
+        let text = format!("name='f'\nmax_drift_ppm=1\n{node}\n[kind.k]\ncommand=['cat']\n{key}");
+        init(&desk.file("fleet.toml", &text), &desk.dir(), &Request::default()).map(drop)
+    };
+    for key in ["version = 1.10", "environment = { LEVEL = 1.10 }"] {
+        let error = init_with(key).unwrap_err().to_string();
+        assert!(error.contains(":6:") && error.contains("\"1.10\""), "{error}");
+    }
+    for key in ["version = '1.10'", "version = 1.1", "version = 2"] {
+        init_with(key).unwrap();
+    }
+}

@@ -12,6 +12,7 @@ use serde::Deserialize;
 
 use crate::block::{Filler, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
+use crate::numbers::keep_in_toml;
 use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_rate, parse_size};
 
@@ -81,6 +82,31 @@ pub fn read_fleet(path: impl AsRef<Path>) -> Result<Fleet, Error> {
 
 pub fn parse_fleet(source: &Source) -> Result<Fleet, Error> {
     build(source.toml()?, source).map_err(|flaw| source.locate(flaw))
+}
+
+/// Also refuses a number, such as `version = 1.10`, that [`parse_fleet`] reads with other digits.
+/// That must go on reading a file as it always has, or a version would change under open plans.
+pub fn parse_new_fleet(source: &Source) -> Result<Fleet, Error> {
+    #[derive(Deserialize)]
+    struct File {
+        #[serde(default)]
+        kind: BTreeMap<String, KindTable>,
+    }
+    let fleet = parse_fleet(source)?;
+    let File { kind: kinds } = source.toml_with(keep_in_toml)?;
+    for ((name, written), kind) in kinds.into_iter().zip(fleet.kinds.values()) {
+        let compare = |key: &str, Word(written), read: &String| {
+            let cause = format!("this would be read as {read}; write {written:?} or {read:?}");
+            if written == *read { Ok(()) } else { Err(Flaw::at(key, cause)) }
+        };
+        let mut variables = written.environment.into_iter();
+        variables
+            .try_for_each(|(key, value)| compare(&key, value, &kind.environment[&key]))
+            .map_err(|flaw| flaw.within("environment"))
+            .and(written.version.map_or(Ok(()), |it| compare("version", it, &kind.version)))
+            .map_err(|flaw| source.locate(flaw.within(name).within("kind")))?;
+    }
+    Ok(fleet)
 }
 
 fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {

@@ -16,7 +16,7 @@ mod table;
 mod trace;
 pub mod values;
 
-pub use fleet::{MAX_NODES, parse_fleet, read_fleet};
+pub use fleet::{MAX_NODES, parse_fleet, parse_new_fleet, read_fleet};
 pub use plan::{parse_compact_plan, parse_plan, read_plan};
 pub use scenario::Scenario;
 pub use source::{Error, Source};

@@ -49,3 +49,15 @@ pub(crate) fn keep_in_toml(value: &mut DeValue) {
         *value = DeValue::String(number.to_owned().into());
     }
 }
+
+/// Does the same only under `each`, for a list of blocks whose other numbers are quantities.
+pub(crate) fn keep_in_each(blocks: &mut DeValue) {
+    let DeValue::Array(blocks) = blocks else { return };
+    for block in blocks.iter_mut() {
+        if let DeValue::Table(keys) = block.get_mut()
+            && let Some(each) = keys.get_mut("each")
+        {
+            keep_in_toml(each.get_mut());
+        }
+    }
+}

@@ -75,6 +75,12 @@ fn edited(file: &str, from: &str, to: &str) -> Result<Scenario, Error> {
 }
 
 #[test]
+fn a_number_in_a_scenario_s_list_keeps_its_digits() {
+    let scenario = edited("scenario.toml", "i = \"00..02\"", "i = [1.10, 1.25, 1.5]").unwrap();
+    assert_eq!(scenario.production.items(NodeId(1)).next().unwrap().name, "raw/2/1.10");
+}
+
+#[test]
 fn values_need_units() {
     assert_eq!(
         ["90s", "10m", "1d", "1.5 sol"].map(|t| parse_duration(t).unwrap()),

@@ -122,8 +122,17 @@ impl Credentials {
         })
     }
 
-    /// The key goes last, so a folder that has one is complete.
+    /// That of the certificate in a folder, which may have lost its key.
+    pub fn fingerprint_in(dir: &Path) -> Result<String, KeyError> {
+        Ok(fingerprint(&checked_pem(&read_pem::<CertificateDer>(&dir.join(NODE_CERTIFICATE))?)))
+    }
+
+    /// An old key goes first and the new one comes last, so a folder that has one holds a pair.
     pub fn save(&self, dir: &Path) -> Result<(), KeyError> {
+        if Self::exist_in(dir) {
+            let path = dir.join(NODE_KEY);
+            std::fs::remove_file(&path).map_err(|cause| KeyError::File { path, cause })?;
+        }
         write_private(&dir.join(AUTHORITY_CERTIFICATE), &self.authority)?;
         write_private(&dir.join(NODE_CERTIFICATE), &self.certificate)?;
         write_private(&dir.join(NODE_KEY), &self.key)

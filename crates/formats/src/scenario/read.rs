@@ -18,7 +18,8 @@ use super::requests::{
 };
 use super::{Ask, Fault, Production, Request, Scenario, Submission};
 use crate::block::{Filler, Nodes, each_block};
-use crate::fleet::{parse_fleet, positive};
+use crate::fleet::{parse_new_fleet, positive};
+use crate::numbers::keep_in_each;
 use crate::plan::{Origins, parse_traceably};
 use crate::source::{Error, Flaw, Source};
 use crate::trace::{TraceOptions, parse_trace};
@@ -73,7 +74,7 @@ struct ScenarioFile {
 type Open<'o> = &'o mut dyn FnMut(PathBuf) -> Result<Source, Error>;
 
 pub(super) fn scenario(source: &Source, open: Open) -> Result<Scenario, Error> {
-    let file: ScenarioFile = source.toml()?;
+    let file: ScenarioFile = source.toml_with(keep_in_each)?;
     let mut files = Files { scenario: source, open, warnings: Vec::new() };
     build(&file, &mut files).map_err(|flaw| source.locate(flaw))
 }
@@ -126,7 +127,7 @@ fn build(file: &ScenarioFile, files: &mut Files) -> Result<Scenario, Flaw> {
         output: factor("output_factor", file.output_factor)?,
     };
 
-    let fleet = parse_fleet(&files.open("fleet", &file.fleet)?)?;
+    let fleet = parse_new_fleet(&files.open("fleet", &file.fleet)?)?;
     let nodes = Nodes::of(&fleet);
     let foreseen = file.trace_options(plain, &nodes)?;
     let real = TraceOptions { end: duration, ..foreseen.clone() };
