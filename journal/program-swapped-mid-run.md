@@ -16,4 +16,5 @@ are not watched, because they may be data that changes, and the task would never
 **Test.** `a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind` in
 `crates/corvid/tests/planner/charters.rs`.
 
-**Cost.** Two `stat` calls for each run. A `touch`, `chmod` or new link also repeats the runs in progress.
+**Cost.** Two `stat` calls for each run. A `touch`, `chmod` or new link also repeats the runs in progress, which
+[could go on for ever](own-ctime-thrown-away.md).

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
-use crate::programs;
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
 /// such as a full disk, does not become a busy loop.
@@ -161,8 +160,8 @@ async fn run(
 ) -> Result<Event, JobError> {
     let kind = handle.fleet().kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
-    let program = programs::identity(kind);
-    if !handle.0.programs.allows(&job.kind, program) {
+    let program = handle.0.programs.baseline(&job.kind, kind);
+    if !handle.0.programs.allows(&job.kind, program.identity) {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     let store = handle.store();
@@ -170,7 +169,7 @@ async fn run(
     let outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
     taken.lock().take();
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
-    if programs::identity(kind) != program {
+    if !handle.0.programs.is_unchanged(&job.kind, kind, program) {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     match outcome {

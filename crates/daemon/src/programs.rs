@@ -3,8 +3,9 @@
 //! A charter can arrive before a program does. The old program must not then run under the new
 //! version's name, or one plan would mix the results of two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use corvid_core::fleet::Kind;
 pub use corvid_runner::find_program as path;
 use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::io::ioctl_fionread;
 
 use crate::charter::{Charter, Removed};
 
@@ -105,18 +108,55 @@ pub fn identity(kind: &Kind) -> Option<Identity> {
     Some(Identity { inode: (file.dev(), file.ino()), size: file.len(), changed })
 }
 
+/// A program as it was when a run began.
+pub struct Baseline {
+    pub identity: Option<Identity>,
+    /// Has an event once the file was written to or moved.
+    writes: Option<OwnedFd>,
+}
+
+fn watch_writes(kind: &Kind) -> Option<OwnedFd> {
+    let writes = inotify::init(CreateFlags::CLOEXEC).ok()?;
+    inotify::add_watch(&writes, path(kind)?, WatchFlags::MODIFY | WatchFlags::MOVE_SELF).ok()?;
+    Some(writes)
+}
+
 /// Notices a program that is replaced under a running node, as when the next version is copied
 /// ahead of its charter.
 pub struct Guard {
     charter: Arc<Charter>,
     /// The file of each signed program, when it was last found to be right.
     verified: Mutex<BTreeMap<String, Identity>>,
+    /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
+    /// Only a watch can tell that from a write, and watches are too scarce for every run.
+    restless: Mutex<BTreeSet<String>>,
     refused: AtomicBool,
 }
 
 impl Guard {
     pub fn new(charter: &Arc<Charter>) -> Self {
-        Self { charter: charter.clone(), verified: Mutex::default(), refused: false.into() }
+        let (verified, restless, refused) = Default::default();
+        Self { charter: charter.clone(), verified, restless, refused }
+    }
+
+    pub fn baseline(&self, name: &str, kind: &Kind) -> Baseline {
+        let is_restless = self.restless.lock().contains(name);
+        let writes = is_restless.then(|| watch_writes(kind)).flatten();
+        Baseline { writes, identity: identity(kind) }
+    }
+
+    /// Whether the program is known to have had the same bytes ever since the baseline.
+    pub fn is_unchanged(&self, name: &str, kind: &Kind, since: Baseline) -> bool {
+        let now = identity(kind);
+        if now == since.identity {
+            return true;
+        }
+        self.restless.lock().insert(name.to_owned());
+        let file = |identity: Option<Identity>| identity.map(|it| (it.inode, it.size));
+        file(now) == file(since.identity)
+            && since.writes.is_some_and(|writes| ioctl_fionread(writes) == Ok(0))
+            // A write through a mapping, or from another machine, gives no event.
+            && self.allows(name, now)
     }
 
     /// Whether the kind may run, for as long as its program has this identity.
@@ -177,6 +217,16 @@ mod tests {
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
             File::open(&program).unwrap().set_modified(time).unwrap();
             assert_eq!(guard.allows("k", identity(&signed.fleet.kinds["k"])), text == "one");
+        }
+
+        let kind = &signed.fleet.kinds["k"];
+        for _ in ["without a watch", "with one"] {
+            let baseline = guard.baseline("k", kind);
+            // Time stamps may be as coarse as a tick of the kernel.
+            while identity(kind) == baseline.identity {
+                ["two", "one"].iter().for_each(|text| fs::write(&program, text).unwrap());
+            }
+            assert!(!guard.is_unchanged("k", kind, baseline));
         }
 
         let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], ""));

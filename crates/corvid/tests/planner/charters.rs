@@ -319,6 +319,21 @@ fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind
 }
 
 #[test]
+fn a_program_that_sets_its_own_mode_and_times_still_gives_a_result() {
+    let fleet = Deployed::of(1, 1);
+    fleet.0.write("bin/shout", "#!/bin/sh\nsleep 0.1; chmod +x $0 && touch $0 && echo done\n");
+    fleet.init("desk", 1, SHOUT);
+    fleet.0.fleet.kill_all();
+    ["desk/fleet.toml", "desk/bin"].iter().for_each(|file| fleet.copy(file, "r1"));
+    let node = fleet.0.fleet.node("r1");
+    let settings =
+        Settings { fleet: "fleet.toml".into(), sandbox: Some(false), ..node.settings().clone() };
+    fs::write(node.dir().join("node.toml"), settings.to_toml().unwrap()).unwrap();
+    fleet.0.restart("r1");
+    assert_eq!(fleet.run_task("r1", "own", "shout", "r1").0, "done\n");
+}
+
+#[test]
 fn a_signed_file_is_taken_up_once_a_passing_fault_is_mended() {
     let fleet = Deployed::of(2, 2);
     let key = fleet.0.fleet.node("r1").dir().join("keys/ca.pem");
