@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
+use crate::ledger::estimates::Estimate;
 use crate::needs::Share;
 use crate::pack::{Blob, Extent, SharedManifest};
 use crate::plan::{NameError, PlanDef, StandingId};
@@ -305,6 +306,8 @@ pub struct Job {
     pub runtime: Millis,
     /// The planner's estimate at full size.
     pub output_bytes: u64,
+    /// Those two, as the fleet has corrected them from finished runs.
+    pub learned: Estimate,
     pub verify: bool,
     pub share: Share,
     /// Every slot is in use. The driver starts it in the next that comes free, or aborts it if none

@@ -127,14 +127,30 @@ fn synthetic_args(job: &Job, settings: &Settings) -> Vec<String> {
 }
 
 fn limits(job: &Job, kind: &Kind, settings: &Settings) -> Limits {
-    let expected = (job.runtime as f64 / settings.speed) as Millis;
+    let runtime = job.runtime.max(job.learned.runtime);
+    let output_bytes = job.output_bytes.max(job.learned.output_bytes);
+    let expected = (runtime as f64 / settings.speed) as Millis;
     let generous = |estimate: u64, least| estimate.saturating_mul(ESTIMATE_SLACK).max(least);
     let set = kind.limits;
     Limits {
         time: Duration::from_millis(set.time.unwrap_or(generous(expected, LEAST_TIME))),
         memory_bytes: job.share.memory_bytes.or(set.memory_bytes).unwrap_or(MEMORY_BYTES),
-        output_bytes: set.output_bytes.unwrap_or(generous(job.output_bytes, LEAST_OUTPUT_BYTES)),
+        output_bytes: set.output_bytes.unwrap_or(generous(output_bytes, LEAST_OUTPUT_BYTES)),
         log_bytes: set.log_bytes.unwrap_or(LOG_BYTES),
         patrol: kind.command.is_some(),
+    }
+}
+
+#[cfg(test)]
+#[path = "../tests/tasks/job.rs"]
+mod sample;
+
+#[test]
+fn the_default_time_limit_follows_the_longer_of_both_estimates() {
+    for (planned, learned) in [(1_000, 9 * MINUTE), (9 * MINUTE, 1_000)] {
+        let mut job = sample::job("task", &[]);
+        (job.runtime, job.learned.runtime) = (planned, learned);
+        let time = limits(&job, &Kind::default(), &Settings::new("")).time;
+        assert_eq!(time, Duration::from_millis(180 * MINUTE));
     }
 }

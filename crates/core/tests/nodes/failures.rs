@@ -188,3 +188,12 @@ fn failures_on_an_input_that_is_then_refused_do_not_count() {
     assert!(bench.finals.contains(&TaskId { plan: id, index: 0 }));
     assert!(bench.finals.contains(&TaskId { plan: id, index: 1 }));
 }
+
+#[test]
+fn a_job_carries_the_runtime_that_was_learned_beside_the_planner_s() {
+    let (mut bench, _) = linked(vec![BlockDef { runtime: SECOND, ..block("t", 200, &[], false) }]);
+    play(&mut bench, 6, |_, _| End::Well);
+    bench.drain();
+    let job = bench.hosts.iter().find_map(|host| host.jobs.last()).unwrap();
+    assert!(job.runtime == SECOND && job.learned.runtime > 10 * SECOND, "{job:?}");
+}

@@ -2,6 +2,7 @@
 
 use corvid_core::ids::{Hash, JobId, PackId, PlanId, RunId, StartId, TaskId};
 use corvid_core::io::Job;
+use corvid_core::ledger::estimates::Estimate;
 use corvid_core::pack::{Blob, Extent};
 
 pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
@@ -22,6 +23,7 @@ pub fn job(name: &str, inputs: &[(&str, &[u8])]) -> Job {
         files: [].into(),
         runtime: 0,
         output_bytes: 100,
+        learned: Estimate { runtime: 0, output_bytes: 100 },
         verify: false,
         share: Default::default(),
         ahead: false,

@@ -42,6 +42,14 @@ pub async fn endless_writers_fail_beside_ordinary_tasks() {
     }
 }
 
+pub async fn default_limits_grow_with_what_the_fleet_has_learned() {
+    let (rig, mut job) = (Rig::new(), job("task", &[]));
+    let program = crate::rig::sh("truncate -s 300M scratch; touch $0");
+    fails(rig.run_job(&job, &program, &[]).await, "exceeded the output limit of 256000000 bytes");
+    job.learned.output_bytes = 20_000_000;
+    bytes(rig.run_job(&job, &program, &[]).await);
+}
+
 pub async fn many_files_count_together() {
     let script = "mkdir $0; while :; do k=$((k + 1)); : > $0/$k; done";
     fails(Rig::new().run(&limited(script, output_limit(100_000)), &[]).await, "output limit");

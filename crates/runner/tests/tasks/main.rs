@@ -55,6 +55,7 @@ fn main() -> ExitCode {
         known_issues: [a_failed_seek_through_another_descriptor_goes_unnoticed],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
+            default_limits_grow_with_what_the_fleet_has_learned,
             many_files_count_together,
             an_output_at_the_limit_is_kept,
             memory_is_limited_for_one_process_and_for_all,

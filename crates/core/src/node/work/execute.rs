@@ -248,6 +248,7 @@ impl WorkMut<'_> {
             files,
             runtime: block.runtime,
             output_bytes: block.output_bytes,
+            learned: expected,
             verify: block.verify,
             share: block.demand(&self.cx.fleet).share_of(self.cx.me),
             ahead,
