@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::durable::Written;
 use crate::error::{At, Result};
-use crate::heap::{self, Heap, Span};
+use crate::heap::{self, Heap, Place, Span};
 use crate::layout::Layout;
 use crate::table::encode;
 
@@ -35,7 +35,8 @@ const WINDOW_BYTES: usize = 1 << 20;
 pub struct Backups {
     /// Oldest first.
     pub packs: Vec<(SharedManifest, Layout)>,
-    pub items: Vec<OpenItem>,
+    /// Each with the place of its backup.
+    pub items: Vec<(Place, OpenItem)>,
 }
 
 /// An item of an open pack, with where its own bytes lie.
@@ -61,6 +62,11 @@ impl OpenItem {
         let bytes = offset..offset + item.blob.size;
         let layout = layout_of(pack).map(|layout| layout.slice(bytes)).unwrap_or_default();
         Some(Self { pack, index, offset, label: label.clone(), item: item.clone(), layout })
+    }
+
+    pub fn into_record(self) -> Record {
+        let Self { pack, index, offset, label, item, .. } = self;
+        Record::OpenItem { pack, index, offset, label, item }
     }
 
     pub fn extent(&self) -> Extent {
@@ -151,7 +157,10 @@ fn read(file: &File, number: u64, offset: u64, backups: &mut Backups) -> Option<
             layout.backup = Some(Span { file: number, offset, len: (HEADER_BYTES + len) as u64 });
             backups.packs.push((manifest, layout));
         }
-        OPEN => backups.items.append(&mut postcard::from_bytes(&body).ok()?),
+        OPEN => {
+            let items: Vec<OpenItem> = postcard::from_bytes(&body).ok()?;
+            backups.items.extend(items.into_iter().map(|item| ((number, offset), item)));
+        }
         _ => return None,
     }
     Some(())

@@ -2,7 +2,8 @@
 //!
 //! Small regions share a file, so that many items cost one fsync and no directory entry. A large
 //! region gets a file of its own. No place is ever used twice: freeing punches a hole, and a file
-//! goes when all of it is free.
+//! goes when all of it is free. The newest file is only emptied, until there is a newer one, so that
+//! a start knows which numbers have been used.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -29,7 +30,7 @@ pub const BLOCK_BYTES: u64 = 4096;
 const ENDLESS: u64 = 1 << 62;
 
 /// A file's number and an offset in it.
-type Place = (u64, u64);
+pub type Place = (u64, u64);
 
 /// A stretch of one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +97,8 @@ pub struct Heap {
 #[derive(Default)]
 struct State {
     next_file: u64,
+    /// The highest file that is there, and whether all of it is free.
+    newest: Option<(u64, bool)>,
     /// The shared file, and where its next region starts.
     shared: Option<(Written, u64)>,
     garbage: Vec<Span>,
@@ -139,10 +142,11 @@ impl Heap {
     ) -> Self {
         // A file that is claimed and lost must not lend its number to a new one.
         let mut last_file = files.keys().next_back().copied();
+        let newest = last_file.map(|file| (file, false));
         let claimed = claimed.inspect(|span| last_file = last_file.max(Some(span.file)));
         let gaps = unclaimed(files, claimed);
         let mut state =
-            State { next_file: last_file.map_or(0, |last| last + 1), ..State::default() };
+            State { next_file: last_file.map_or(0, |last| last + 1), newest, ..State::default() };
         for gap in gaps {
             // Most gaps lie past the end of a full file, and need no visit to it.
             if gap.offset > 0 && gap.offset >= files[&gap.file] {
@@ -190,6 +194,9 @@ impl Heap {
         let number = state.next_file;
         state.next_file += 1;
         let written = Written::create(number, file_path(&self.dir, number), is_shared)?;
+        if let Some((emptied, true)) = state.newest.replace((number, false)) {
+            state.garbage.push(Span::of(emptied, 0..ENDLESS));
+        }
         state.open.retain(|_, file| file.strong_count() > 0);
         state.open.insert(number, Arc::downgrade(&written.file));
         Ok(written)
@@ -217,7 +224,7 @@ impl Heap {
     /// Returns freed spans to the file system. What fails here is tried again by the next start.
     pub fn sweep(&self) -> Result<()> {
         let mut holes: BTreeMap<u64, RangeSet<u64>> = BTreeMap::new();
-        {
+        let newest = {
             let mut state = self.state.lock();
             for span in std::mem::take(&mut state.garbage) {
                 // Only whole blocks can be given back.
@@ -225,6 +232,9 @@ impl Heap {
                 let blocks = whole_blocks(hole.start.1..hole.end.1);
                 if blocks == (0..ENDLESS) {
                     state.free.remove(hole);
+                    if let Some((newest, is_free)) = &mut state.newest {
+                        *is_free |= *newest == span.file;
+                    }
                     if let Some(file) = state.open.get(&span.file).and_then(Weak::upgrade) {
                         file.is_freed.store(true, SeqCst);
                     }
@@ -236,20 +246,27 @@ impl Heap {
             for span in std::mem::take(&mut state.obsolete) {
                 holes.entry(span.file).or_default().insert(span.offset..span.end());
             }
-        }
-        let results = holes.iter().map(|(&file, holes)| punch(&file_path(&self.dir, file), holes));
+            state.newest.map(|(file, _)| file)
+        };
+        let results = holes
+            .iter()
+            .map(|(&file, holes)| punch(&file_path(&self.dir, file), holes, Some(file) == newest));
         results.fold(Ok(()), Result::and)
     }
 }
 
-fn punch(path: &Path, holes: &RangeSet<u64>) -> Result<()> {
-    if holes.get(&0) == Some(&(0..ENDLESS)) {
+fn punch(path: &Path, holes: &RangeSet<u64>, is_newest: bool) -> Result<()> {
+    let is_free = holes.get(&0) == Some(&(0..ENDLESS));
+    if is_free && !is_newest {
         return directory::remove_if_present(path);
     }
     let file = match File::options().write(true).open(path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
         other => other.at(path)?,
     };
+    if is_free {
+        return file.set_len(0).at(path);
+    }
     let file_end = file.metadata().at(path)?.len().next_multiple_of(BLOCK_BYTES);
     for hole in holes.iter() {
         let (start, end) = (hole.start, hole.end.min(file_end));

@@ -24,9 +24,14 @@ impl Layout {
         self.pieces.iter().map(|&(_, span)| span).chain(self.backup)
     }
 
-    /// The file and offset at which the pack begins.
-    pub fn first_byte(&self) -> Option<(u64, u64)> {
-        self.pieces.first().map(|(_, span)| (span.file, span.offset))
+    /// The highest file that holds some of the items.
+    pub fn last_file(&self) -> Option<u64> {
+        self.pieces.iter().map(|(_, span)| span.file).max()
+    }
+
+    /// Adds a later slice of the same pack.
+    pub fn append(&mut self, slice: &Self) {
+        slice.pieces.iter().for_each(|&(at, span)| self.push(at, span));
     }
 
     /// Places a span at `at`, which is not before the end.

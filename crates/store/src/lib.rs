@@ -9,6 +9,7 @@
 
 mod backup;
 mod census;
+mod claims;
 mod commit;
 mod directory;
 mod durable;
@@ -29,6 +30,7 @@ mod store;
 mod survey;
 mod table;
 mod tally;
+mod trust;
 mod vault;
 mod verify;
 

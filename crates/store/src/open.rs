@@ -93,7 +93,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
             drop(kept);
             kept = rebuild::read(old, &database, &files)?;
         }
-        restored = restore_packs(&heap_dir, &files, &mut kept)?;
+        restored = restore_packs(&database, &heap_dir, &files, &mut kept)?;
+        // The count never goes back, or a database from before the repair would pass for current.
+        kept.commits = kept.commits.max(survey.commits) + 1;
         if !restored.unread.is_empty() {
             // The next start tries those packs again.
             mark_repair(&mut reserve)?;

@@ -25,7 +25,7 @@ pub fn repair_marker(dir: &Path) -> PathBuf {
 pub struct Survey {
     database: PathBuf,
     /// How many commits the database must have.
-    commits: u64,
+    pub commits: u64,
     pub damage: Vec<Damage>,
 }
 

@@ -108,7 +108,7 @@ impl Contents {
             records: self.records.iter().map(|r| (r.key(), Some(r.clone()))).collect(),
             layouts: self.layouts.iter().map(|(&pack, l)| (pack, Some(l.clone()))).collect(),
             stowed: vault::Changes::new(),
-            commits: None,
+            commits: Some(self.commits),
         }
     }
 }

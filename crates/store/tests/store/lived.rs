@@ -19,7 +19,7 @@ fn sample(seq: u32) -> Sample {
     Sample::new(seq, if seq < 2 { &[300 * KB, 200] } else { &[700, 0, 900] })
 }
 
-fn add_open(disk: &mut Disk, pack: &Sample) {
+pub fn add_open(disk: &mut Disk, pack: &Sample) {
     let appends = pack.appends(&disk.store).unwrap();
     for ((append, (offset, item)), index) in
         appends.into_iter().zip(pack.manifest.extents()).zip(0..)
@@ -43,7 +43,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     kept.into_iter().collect()
 }
 
-fn copy(from: &Path) -> TempDir {
+pub fn copy(from: &Path) -> TempDir {
     let to = tempdir().unwrap();
     fs::create_dir(to.path().join("bytes")).unwrap();
     for file in files(from) {
@@ -69,7 +69,7 @@ fn lived() -> [TempDir; 2] {
 }
 
 /// The names of the items that a stopped store records and that verify.
-fn sound_items(dir: &Path) -> BTreeSet<String> {
+pub fn sound_items(dir: &Path) -> BTreeSet<String> {
     let store = Inspection::open(dir).unwrap();
     let sound = store.items().filter(|&(_, extent)| store.verify_item(extent).is_ok());
     sound.map(|(item, _)| item.name.to_string()).collect()

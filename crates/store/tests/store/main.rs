@@ -8,6 +8,7 @@ mod full_disk;
 mod lived;
 mod open_packs;
 mod packs;
+mod reuse;
 mod support;
 mod tmpfs;
 mod transfers;
