@@ -202,7 +202,7 @@ fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 /// holds something private is replaced by its other entries.
 fn without(path: &Path, private: &[PathBuf]) -> Vec<PathBuf> {
     let Ok(path) = fs::canonicalize(path) else { return Vec::new() };
-    if private.contains(&path) {
+    if private.iter().any(|secret| path.starts_with(secret)) {
         return Vec::new();
     }
     if !private.iter().any(|secret| secret.starts_with(&path)) {

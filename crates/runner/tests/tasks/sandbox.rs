@@ -43,6 +43,8 @@ pub async fn only_inputs_and_programs_are_readable() {
         fails(rig.run_job(&read(secret), &cat, &[]).await, "Permission denied");
         assert_eq!(text(unconfined.run_job(&read(secret), &cat, &[]).await), "bytes");
     }
+    let named = kind(&["cat", rig.path("programs/node/key").to_str().unwrap()]);
+    fails(rig.run(&named, &[]).await, "Permission denied");
     let other_slots = "ls ../.. > $0";
     fails(rig.sh(other_slots).await, "Permission denied");
     bytes(unconfined.sh(other_slots).await);
