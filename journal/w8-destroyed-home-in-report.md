@@ -15,3 +15,5 @@ field is documented to count at a surviving home, and the tests of takeovers res
 tasks for each destroyed home.
 
 **Test.** `the_loss_of_a_home_is_not_blamed_on_anything_else` in crates/audit/tests/checks.rs.
+
+The same case in `sim` now gives 148 on time at a lost home, 110 `home_lost`, and no `link_full`.

@@ -214,7 +214,7 @@ pub struct PlanStatus {
     pub flagged: u32,
     /// Tasks that were withdrawn themselves, leaving out what was built on them.
     pub withdrawn: u32,
-    /// Accepted tasks that were accepted on the plan's home only after their deadline.
+    /// Tasks that were accepted after their deadline. It does not matter when the answering node heard of it.
     #[serde(default)]
     pub late: u32,
     /// Until the earliest deadline of a task that is still on its way. Negative when late.

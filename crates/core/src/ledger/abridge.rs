@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::runs::{Lattice, Runs, Shared, ranges_of};
-use super::task::TaskCell;
+use super::task::{Closing, TaskCell};
 use super::{BatchId, Ledger, Shard, ShardKey};
 use crate::ids::{NodeId, TaskId};
 
@@ -26,7 +26,8 @@ pub struct Abridging {
 
 impl TaskCell {
     fn abridge(&self) -> Self {
-        let mut cell = Self { abridged: true, ..Self::default() };
+        let closing = Closing { abridged: true, ..Closing::default() };
+        let mut cell = Self { closing, ..Self::default() };
         cell.join(self);
         cell
     }
@@ -35,15 +36,16 @@ impl TaskCell {
 fn without_marks(runs: &Runs<TaskCell>) -> Runs<TaskCell> {
     let mut plain = Runs::with_capacity(runs.len());
     for (tasks, cell) in runs.iter() {
-        let unmarked = || Shared::new(TaskCell { abridged: false, ..TaskCell::clone(cell) });
-        plain.push(tasks, if cell.abridged { unmarked() } else { cell.clone() });
+        let closing = Closing { abridged: false, ..cell.closing };
+        let unmarked = || Shared::new(TaskCell { closing, ..TaskCell::clone(cell) });
+        plain.push(tasks, if cell.closing.abridged { unmarked() } else { cell.clone() });
     }
     plain
 }
 
 impl Shard {
     fn is_abridged(&self) -> bool {
-        matches!(self, Self::Tasks(runs) if runs.iter().any(|(_, cell)| cell.abridged))
+        matches!(self, Self::Tasks(runs) if runs.iter().any(|(_, cell)| cell.closing.abridged))
     }
 
     /// The same facts without the marks, or `None` if it has none.
@@ -100,7 +102,7 @@ impl Ledger {
         let ends = kept.iter().map(|tasks| tasks.start).chain([batch.tasks().end]);
         let (mut whole, mut brief) = (Runs::default(), Runs::default());
         for (tasks, cell) in starts.zip(ends).flat_map(|(start, end)| runs.within(start..end)) {
-            if cell.closed && !cell.abridged {
+            if cell.closed && !cell.closing.abridged {
                 whole.push(tasks.clone(), cell.clone());
                 brief.push(tasks, Shared::new(cell.abridge()));
             }
@@ -118,7 +120,7 @@ impl Ledger {
 
     /// Asks for a task's detail back, and tells whether it was abridged.
     pub fn recall(&mut self, task: TaskId) -> bool {
-        let abridged = self.task(task).is_some_and(|cell| cell.abridged);
+        let abridged = self.task(task).is_some_and(|cell| cell.closing.abridged);
         if abridged {
             let closed = TaskCell { closed: true, ..TaskCell::default() };
             let recalled = self.abridging.recalled.entry(BatchId::of(task)).or_default();

@@ -85,7 +85,7 @@ impl Shard {
     /// Whether no search of [`Ledger::shards`] for work or for trouble could find any in it.
     fn is_settled(&self) -> bool {
         match self {
-            Self::Tasks(runs) => runs.iter().all(|(_, c)| c.abridged && c.orders.is_none()),
+            Self::Tasks(runs) => runs.iter().all(|(_, c)| c.closing.abridged && c.orders.is_none()),
             Self::Packs(runs) => runs.iter().all(|(_, cell)| cell.saved()),
             _ => false,
         }

@@ -1,13 +1,24 @@
-//! How many of a plan's tasks were accepted after their deadline.
+//! Which of a plan's tasks were accepted after their deadline.
 //!
-//! Token state holds no times, so the plan's home counts them as they come, and tells the others.
+//! Token state holds no times, so a node that counts a majority notes in the cell how its clock stood.
 
 use serde::{Deserialize, Serialize};
 
-use super::runs::{Lattice, Shared};
+use super::runs::Lattice;
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::PlanId;
 
+/// Several nodes can accept one task. The earliest counts, so the greater of two timings holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timing {
+    /// It is open, or was accepted in disk format 1.4 or earlier.
+    #[default]
+    Unknown,
+    Late,
+    OnTime,
+}
+
+/// Up to disk format 1.4 a plan's home counted the late tasks instead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Late(u32);
 
@@ -18,15 +29,11 @@ impl Lattice for Late {
 }
 
 impl Ledger {
-    pub fn late_tasks(&self, plan: PlanId) -> u32 {
+    /// How many of the tasks of [`Timing::Unknown`] were late.
+    pub fn untimed_late_tasks(&self, plan: PlanId) -> u32 {
         match self.unfolded(ShardKey::Late(plan)) {
             Some(Shard::Late(late)) => late.0,
             _ => 0,
         }
-    }
-
-    pub fn add_late_tasks(&mut self, plan: PlanId, count: u32) {
-        let late = Late(self.late_tasks(plan).saturating_add(count));
-        self.add(ShardKey::Late(plan), Shard::Late(Shared::new(late)));
     }
 }

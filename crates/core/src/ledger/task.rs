@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use thin_vec::ThinVec;
 
+use super::late::Timing;
 use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use super::sites::{Site, Sites};
@@ -24,8 +25,7 @@ pub struct TaskCell {
     pub accepted: SmallVec<[RunId; 1]>,
     /// Some run is accepted. A node that has abridged it no longer knows which.
     pub closed: bool,
-    /// It is closed, and this node has let go of which runs were accepted.
-    pub abridged: bool,
+    pub closing: Closing,
     pub token: Option<Token>,
     /// For each clock, the last lease written on it, those of losing claims included.
     pub leases: SmallVec<[Lease; 1]>,
@@ -38,6 +38,32 @@ pub struct TaskCell {
     /// Few cells have any for long, and room for two in each was a twentieth of a rover's memory.
     pub votes: ThinVec<Vote>,
     pub orders: Option<Box<Orders>>,
+}
+
+/// What is noted of a closed task. Up to disk format 1.4 this was `abridged` alone, a `bool`, which
+/// encodes as 0 and 1 do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub struct Closing {
+    /// This node has let go of which runs were accepted.
+    pub abridged: bool,
+    pub timing: Timing,
+}
+
+impl From<Closing> for u8 {
+    fn from(Closing { abridged, timing }: Closing) -> Self {
+        (timing as Self) << 1 | Self::from(abridged)
+    }
+}
+
+impl TryFrom<u8> for Closing {
+    type Error = &'static str;
+
+    fn try_from(byte: u8) -> Result<Self, Self::Error> {
+        let timings = [Timing::Unknown, Timing::Late, Timing::OnTime];
+        let timing = *timings.get(usize::from(byte >> 1)).ok_or("no such timing of a task")?;
+        Ok(Self { abridged: byte & 1 == 1, timing })
+    }
 }
 
 /// The right to run a task. The greater of two tokens is the live one, so every node picks the
@@ -153,6 +179,7 @@ impl Lattice for TaskCell {
     fn join(&mut self, other: &Self) {
         join_sorted(&mut self.accepted, &other.accepted, |run| *run, |_, _| ());
         self.closed |= other.closed;
+        self.closing.timing = self.closing.timing.max(other.closing.timing);
         self.token = self.token.max(other.token);
         join_sorted(&mut self.leases, &other.leases, |lease| lease.clock, |a, b| *a = *b.max(a));
         self.sites.join(&other.sites);
@@ -173,11 +200,11 @@ impl Lattice for TaskCell {
             mine.withdrawn = mine.withdrawn.take().max(theirs.withdrawn.clone());
             mine.skip = mine.skip.max(theirs.skip);
         }
-        self.abridged |= other.abridged;
-        if self.abridged {
+        self.closing.abridged |= other.closing.abridged;
+        if self.closing.abridged {
             (self.accepted, self.same) = (SmallVec::new(), ThinVec::new());
         }
-        if self.abridged || !self.accepted.is_empty() {
+        if self.closing.abridged || !self.accepted.is_empty() {
             self.drop_what_acceptance_makes_moot();
         }
     }
@@ -204,6 +231,10 @@ impl TaskCell {
 
     pub fn acceptance(run: RunId) -> Self {
         Self { accepted: [run].into(), closed: true, ..Self::default() }
+    }
+
+    pub fn timed(self, timing: Timing) -> Self {
+        Self { closing: Closing { timing, ..self.closing }, ..self }
     }
 
     pub fn of_site(site: Site) -> Self {
@@ -269,8 +300,9 @@ impl TaskCell {
 
     /// Whether the accepted result was gathered without an input that exists.
     pub fn is_short(&self) -> bool {
-        let stands =
-            |run: &Run| self.accepts(run.id) || self.abridged && !run.marks.has(Marks::REFUSED);
+        let stands = |run: &Run| {
+            self.accepts(run.id) || self.closing.abridged && !run.marks.has(Marks::REFUSED)
+        };
         self.runs.iter().any(|run| run.marks.has(Marks::SHORT) && stands(run))
     }
 

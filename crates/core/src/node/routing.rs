@@ -162,7 +162,6 @@ impl Node {
         self.acceptance_mut().count_votes(plan, tasks.clone());
         self.plans_mut().void_skipped(plan, tasks.clone(), None);
         self.acceptance_mut().review_results(plan, tasks.clone());
-        self.plans_mut().count_late_tasks(plan, tasks.clone());
         self.plans_mut().note_orders(plan, tasks.clone());
         self.names_mut().ask_for_new_results(plan, tasks.clone());
         self.plans_mut().review_bids(plan, tasks.clone());

@@ -27,7 +27,7 @@ pub fn of(shard: &Shard) -> u16 {
 
 fn of_task(cell: &TaskCell) -> u32 {
     if cell.closed {
-        return if cell.abridged { ABRIDGED } else { ACCEPTED };
+        return if cell.closing.abridged { ABRIDGED } else { ACCEPTED };
     }
     let moves = cell.token.map_or(0, |token| 1 + 4 * token.epoch.min(4) + token.hop.min(3));
     let runs: u32 = cell.runs.iter().map(|run| 1 + run.marks.0.count_ones()).sum();

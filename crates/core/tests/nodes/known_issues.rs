@@ -3,7 +3,7 @@
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Sealing};
 use corvid_core::plan::BlockDef;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::MINUTE;
 
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
@@ -114,23 +114,6 @@ fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
     let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
     assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
-}
-
-#[test]
-#[should_panic(expected = "counted as late")]
-fn a_task_that_is_accepted_on_time_without_its_home_is_not_late() {
-    let mut bench = Bench::new();
-    bench.link_all();
-    let id = bench.submit(5, &plan(0..4, vec![on(0, block("t", 1, &["raw/go"], false))]));
-    bench.wait(MINUTE);
-    bench.drain();
-    isolate(&mut bench, 5);
-    bench.put(0, "raw/go", "go");
-    assert!(bench.run_until(|bench| !bench.accepted.is_empty()) && bench.now < 3 * HOUR);
-    bench.wait(3 * HOUR);
-    bench.link_all();
-    bench.drain();
-    assert_eq!(bench.hosts[5].node.ledger().late_tasks(id), 0, "counted as late");
 }
 
 #[test]

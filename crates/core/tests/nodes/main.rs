@@ -8,6 +8,7 @@ mod dead_ends;
 mod definitions;
 mod failures;
 mod known_issues;
+mod lateness;
 mod manifests;
 mod names;
 mod orders;

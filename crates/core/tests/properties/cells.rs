@@ -8,10 +8,11 @@ use corvid_core::io::Lease;
 use corvid_core::ledger::cards::{Header, Part, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
+use corvid_core::ledger::late::Timing;
 use corvid_core::ledger::pins::{Pin, PinPage};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
-use corvid_core::ledger::task::{Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
+use corvid_core::ledger::task::{Closing, Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use corvid_core::ledger::twins::Twins;
 use proptest::collection::vec;
@@ -97,9 +98,10 @@ fn orders() -> impl Strategy<Value = Orders> {
 pub fn task_fact() -> impl Strategy<Value = TaskCell> {
     let none = TaskCell::default;
     prop_oneof![
-        1 => run().prop_map(TaskCell::acceptance),
+        1 => (run(), proptest::sample::select(vec![Timing::Unknown, Timing::Late, Timing::OnTime]))
+            .prop_map(|(run, timing)| TaskCell::acceptance(run).timed(timing)),
         1 => Just(TaskCell { closed: true, ..none() }),
-        1 => Just(TaskCell { closed: true, abridged: true, ..none() }),
+        1 => Just(TaskCell { closed: true, closing: Closing { abridged: true, ..Closing::default() }, ..none() }),
         3 => (token(), lease())
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),

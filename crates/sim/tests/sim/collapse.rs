@@ -99,7 +99,7 @@ fn old_state_collapses_to_a_run_a_shard_and_stays_so_over_a_restart() -> Outcome
     let is_line =
         |record: &&Record| matches!(record, Record::Shard(_, Shard::Tasks(_) | Shard::Packs(_)));
     assert_eq!(world.disk(onlooker).records().filter(is_line).count(), 0, "all are folded");
-    assert!(cell(&world, onlooker, "mesh/1/0").abridged);
+    assert!(cell(&world, onlooker, "mesh/1/0").closing.abridged);
     assert_eq!(accepted(&world, onlooker), TASKS);
     // The mark spreads to nobody, and a rover keeps what its own results need.
     assert!(!cell(&world, lander, "mesh/1/0").accepted.is_empty());
@@ -143,7 +143,7 @@ fn an_old_plan_of_one_row_a_task_dozes_too() -> Outcome {
 fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Outcome {
     let mut world = aged()?;
     let [onlooker, home] = world.ids(["rover-2", "lander-1"]);
-    assert!(cell(&world, onlooker, "mesh/3/7").abridged);
+    assert!(cell(&world, onlooker, "mesh/3/7").closing.abridged);
     world.command(onlooker, Command::Fetch(vec!["mesh/3/7".into()]))?;
     assert!(world.wait_for(HOUR, |world| is_final_on(world, onlooker, "mesh/3/7"))?);
 
@@ -153,7 +153,7 @@ fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Out
     world.command(home, Command::Order { plan, tasks, order })?;
     world.run_for(MINUTE)?;
     let withdrawn = cell(&world, onlooker, "mesh/1/0");
-    assert!(withdrawn.abridged && withdrawn.withdrawn().is_some());
+    assert!(withdrawn.closing.abridged && withdrawn.withdrawn().is_some());
     audited(world);
     Ok(())
 }
@@ -184,7 +184,10 @@ fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flag
     let names: Vec<_> = (0..20).map(|i| format!("mesh/3/{i}")).collect();
     let rival = |name: &&String| !cell(&world, absent, name).runs.is_empty();
     let rivals: Vec<_> = names.iter().filter(rival).collect();
-    assert!(!rivals.is_empty() && rivals.iter().all(|name| cell(&world, onlooker, name).abridged));
+    assert!(
+        !rivals.is_empty()
+            && rivals.iter().all(|name| cell(&world, onlooker, name).closing.abridged)
+    );
     let runs = |world: &Simulation| -> usize {
         names.iter().map(|name| world.audit().runners(name).len()).sum()
     };
@@ -244,7 +247,7 @@ fn a_contact_that_begins_just_before_a_rover_abridges_still_brings_the_detail() 
     };
     let mut world = parted()?;
     let [onlooker, absent] = world.ids(["rover-2", "rover-3"]);
-    assert!(world.wait_for(3 * SOL, |world| cell(world, onlooker, "mesh/1/0").abridged)?);
+    assert!(world.wait_for(3 * SOL, |world| cell(world, onlooker, "mesh/1/0").closing.abridged)?);
     let abridged_at = world.now();
 
     // From within the handshake, of which the rover knows nothing, to after the exchange.
@@ -255,7 +258,7 @@ fn a_contact_that_begins_just_before_a_rover_abridges_still_brings_the_detail() 
         assert!(!known.is_empty() && !cell(&world, absent, "mesh/1/0").closed);
         world.connect(onlooker, absent, SLOW);
         world.run_for(2 * MINUTE)?;
-        assert!(cell(&world, onlooker, "mesh/1/0").abridged);
+        assert!(cell(&world, onlooker, "mesh/1/0").closing.abridged);
         let report = world.stop();
         assert!(report.is_clean(), "{lead} ms before: {report}");
     }

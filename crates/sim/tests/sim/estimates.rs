@@ -92,7 +92,8 @@ fn every_node_hears_how_many_tasks_were_late_also_across_a_restart() -> Outcome 
     assert!(finishes(&mut world, 40, 48 * HOUR));
     world.run_for(10 * MINUTE)?;
     let plan = world.plan_id(0).unwrap();
-    let late = [0, 1, 2, 3].map(|node| world.node(NodeId(node)).unwrap().ledger().late_tasks(plan));
+    let state = |node| world.node(NodeId(node)).unwrap().inspect(0).plan_state(plan).unwrap();
+    let late = [0, 1, 2, 3].map(|node| state(node).progress().late);
     let report = audited(world);
     assert!(report.on_time > 0 && late == [40 - report.on_time as u32; 4], "{late:?} {report}");
     Ok(())

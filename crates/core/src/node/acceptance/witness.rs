@@ -5,9 +5,11 @@ use std::ops::Range;
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
 use crate::ledger::findings::Findings;
+use crate::ledger::late::Timing;
 use crate::ledger::task::TaskCell;
 use crate::ledger::voting::Voter;
 use crate::node::access::AcceptanceMut;
+use crate::node::plans::due;
 
 impl AcceptanceMut<'_> {
     /// Casts this node's votes on these tasks, and accepts what the votes carry. Every home counts
@@ -25,7 +27,7 @@ impl AcceptanceMut<'_> {
         }
         let nothing = Findings::default();
         let findings = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
-        let mut facts = Vec::new();
+        let (now, mut facts) = (self.cx.mission_time(), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             if !cell.accepted.is_empty() || cell.runs.is_empty() && cell.votes.is_empty() {
                 continue;
@@ -34,7 +36,11 @@ impl AcceptanceMut<'_> {
                 if let Some(run) = terms.opened().and_then(|term| cell.verdict(term, finding)) {
                     let notice = Notice::Accepted { plan, tasks: tasks.clone(), run };
                     self.cx.step.effects.push(Effect::Notice(notice));
-                    facts.push((tasks, TaskCell::acceptance(run)));
+                    for (tasks, block) in known.plan.by_block(tasks) {
+                        let is_late = due(&known.header, block, Some(cell)) < now;
+                        let timing = if is_late { Timing::Late } else { Timing::OnTime };
+                        facts.push((tasks, TaskCell::acceptance(run).timed(timing)));
+                    }
                     continue;
                 }
                 let Some(voter) = voter else { continue };

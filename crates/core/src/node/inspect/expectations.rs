@@ -39,10 +39,10 @@ pub struct Outlook {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fate {
-    /// Accepted, and the deadline is yet to come.
+    /// Accepted by its deadline.
     OnTime,
-    /// Accepted, before or after a deadline that has passed.
-    Accepted,
+    /// Accepted by an earlier release, before or after a deadline that has passed.
+    Untimed,
     Lost(Limit),
     Pending(Pending),
 }
@@ -57,7 +57,7 @@ pub struct Inquiry {
     /// The kinds of all those plans, sorted, as the policy was asked about them.
     pub(super) pending: Vec<(Pending, u32)>,
     pub(super) reckoning: Reckoning,
-    /// The tasks that were accepted late.
+    /// How many of the [`Fate::Untimed`] tasks were late.
     pub(super) late: u32,
     /// For results, if this node is the plan's home.
     pub(super) room_bytes: Option<u64>,
@@ -140,9 +140,8 @@ impl Inquiry {
         }
         let typical =
             typical_futures(open(&fates).map(|(kind, tasks)| (&prospects[place(kind)], tasks)));
-        // Home counts its late tasks for the whole plan, so they are spread over those now due.
-        let judged: u32 =
-            fates.iter().filter(|(it, _)| it.2 == Fate::Accepted).map(|it| it.1).sum();
+        // Earlier releases counted late tasks only for the whole plan.
+        let judged: u32 = fates.iter().filter(|(it, _)| it.2 == Fate::Untimed).map(|it| it.1).sum();
         let late = (f64::from(late) / f64::from(judged.max(1))).min(1.0);
 
         let mut outlook = Outlook { rivals, ..Outlook::default() };
@@ -152,7 +151,7 @@ impl Inquiry {
             let tasks = f64::from(count);
             let (share, losses, futures) = match fate {
                 Fate::OnTime => (1.0, Vec::new(), None),
-                Fate::Accepted => (1.0 - late, vec![(Limit::Overdue, late)], None),
+                Fate::Untimed => (1.0 - late, vec![(Limit::Overdue, late)], None),
                 Fate::Lost(limit) => (0.0, vec![(limit, 1.0)], None),
                 Fate::Pending(kind) => {
                     let Prospect { on_time, losses } = &prospects[place(&kind)];

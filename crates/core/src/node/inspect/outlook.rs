@@ -10,6 +10,7 @@ use super::stage::standing_runs;
 use super::{Inspector, PlanState, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::ledger::estimates::Class;
+use crate::ledger::late::Timing;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::TaskCell;
 use crate::node::plans::{Inputs, Known, Loans, due, pieces};
@@ -120,7 +121,7 @@ impl<'a> Inspector<'a> {
         let is_home = own.is_some_and(|own| own.known.home == cx.me);
         Some(Inquiry {
             reckoning: cx.policy.borrow().outlook(&view, &pending),
-            late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.late_tasks(id)),
+            late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.untimed_late_tasks(id)),
             room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
             fates,
             rivals,
@@ -230,8 +231,11 @@ impl<'a> Inspector<'a> {
         due: Millis,
     ) -> Result<(NodeId, NextStep), Fate> {
         match stage {
-            Stage::Accepted if view.now <= due => Err(Fate::OnTime),
-            Stage::Accepted => Err(Fate::Accepted),
+            Stage::Accepted => Err(match cell.closing.timing {
+                Timing::Late => Fate::Lost(Limit::Overdue),
+                Timing::Unknown if due < view.now => Fate::Untimed,
+                Timing::Unknown | Timing::OnTime => Fate::OnTime,
+            }),
             Stage::Failed | Stage::Cancelled => Err(Fate::Lost(Limit::Stopped)),
             Stage::Skipped => Err(Fate::Lost(Limit::MissingInputs)),
             _ if due <= view.now => Err(Fate::Lost(Limit::Overdue)),

@@ -9,6 +9,7 @@ use super::stage::{Case, Chances, Stage};
 use super::{Inspector, Taint};
 use crate::ids::{NodeId, PlanId, TaskId};
 use crate::io::Order;
+use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::terms::Base;
@@ -30,8 +31,7 @@ pub struct PlanState {
     pub homes: Vec<NodeId>,
     /// It can come later than the header.
     pub definition: Option<Arc<Plan>>,
-    /// How many tasks its home has found accepted after their deadline.
-    pub late: u32,
+    untimed_late: u32,
     /// By number.
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
@@ -42,6 +42,8 @@ pub struct PlanState {
 pub struct Progress {
     pub counts: BTreeMap<Stage, u32>,
     pub flagged: u32,
+    /// Accepted after their deadline.
+    pub late: u32,
     /// Those that a planner named, leaving out what was built on them.
     pub withdrawn: u32,
     /// The earliest deadline of a task that is still on its way, in mission time.
@@ -109,7 +111,7 @@ impl Inspector<'_> {
             submitters,
             homes,
             definition: None,
-            late: ledger.late_tasks(id),
+            untimed_late: ledger.untimed_late_tasks(id),
             batches,
             base: self.base(id).cloned(),
             chances,
@@ -204,12 +206,13 @@ impl PlanState {
     }
 
     pub fn progress(&self) -> Progress {
-        let mut progress = Progress::default();
+        let mut progress = Progress { late: self.untimed_late, ..Progress::default() };
         for (tasks, cell, stage) in self.staged(self.all()) {
             let count = tasks.len() as u32;
             *progress.counts.entry(stage).or_default() += count;
             let Some(cell) = cell else { continue };
             progress.flagged += if cell.flagged() { count } else { 0 };
+            progress.late += if cell.closing.timing == Timing::Late { count } else { 0 };
             progress.withdrawn += if cell.withdrawn().is_some() { count } else { 0 };
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {
                 *progress.holders.entry(holder).or_default() += count;

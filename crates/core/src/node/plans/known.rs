@@ -39,8 +39,6 @@ pub struct Known {
     pub held_back: BTreeSet<u32>,
     /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
     pub side_bytes: BTreeMap<u32, u64>,
-    /// While this node leads the plan, the accepted tasks that it has found late or on time.
-    pub judged: Option<rangemap::RangeSet<u32>>,
     pub loans: Loans,
     /// This node has taken the plans that it knew then to make this one's inputs.
     pub follows_suppliers: bool,
@@ -127,7 +125,6 @@ impl Known {
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
             bare_batches: BTreeSet::new(),
-            judged: None,
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
             loans: Loans::new(),

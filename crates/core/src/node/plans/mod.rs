@@ -2,12 +2,12 @@
 //! their inputs are here.
 
 mod adoption;
+mod deadlines;
 mod directory;
 mod homes;
 mod inputs;
 mod invariants;
 mod known;
-mod lateness;
 mod minting;
 mod orders;
 mod producers;
@@ -17,11 +17,11 @@ mod voids;
 
 use std::ops::Deref;
 
+pub use self::deadlines::due;
 use self::directory::Directory;
 pub use self::directory::lending::{Amendment, Loans, Need, pieces};
 use self::homes::Homes;
 pub use self::known::{Inputs, Known};
-pub use self::lateness::due;
 pub use self::minting::LOT_TASKS;
 pub use self::orders::{check_priority, fact_of};
 pub use self::standing::Chain;
