@@ -137,10 +137,9 @@ impl Engine {
     /// between its reading and its deletion.
     fn rotten(&mut self, pack: PackId) {
         self.step();
-        let Ruling { copies, delete } =
+        let Ruling { saved, delete } =
             self.doubts.judge(pack, &self.node, self.handle.store(), self.handle.now());
-        for (index, copy) in copies {
-            let bytes = self.handle.store().hold(copy);
+        for (index, bytes) in saved {
             self.event(Event::Salvaged { pack, index, bytes });
         }
         if !delete {

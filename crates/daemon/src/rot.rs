@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use corvid_core::Node;
 use corvid_core::ids::PackId;
+use corvid_core::io::Staged;
 use corvid_core::time::{HOUR, MINUTE, Millis};
-use corvid_store::{Error, StagedBytes, Store};
+use corvid_store::{Error, SoundItem, Store};
 
 /// A pack that stays unreadable for this long is fetched again, if another node keeps it.
 const PATIENCE: Millis = 10 * MINUTE;
@@ -28,7 +29,7 @@ struct Doubt {
 #[derive(Default)]
 pub struct Ruling {
     /// Sound items for the node to store again, by their index in the pack.
-    pub copies: Vec<(u32, StagedBytes)>,
+    pub saved: Vec<(u32, Staged)>,
     pub delete: bool,
 }
 
@@ -75,21 +76,22 @@ impl Doubt {
         store: &Store,
         now: Millis,
     ) -> Result<(Ruling, bool), Error> {
-        let seen = store.salvage(pack, |_| false)?;
+        let seen = store.salvage(pack)?;
         let is_patient = now < self.since + PATIENCE;
         if seen.wrong + seen.unreadable == 0 {
             return Ok((Ruling::default(), true));
         } else if seen.unreadable == 0 || !is_patient && !node.is_last_copy(pack) {
-            let found = store.salvage(pack, |_| true)?;
-            let delete = found.unreadable <= seen.unreadable;
-            let copies = if delete { found.copies } else { Vec::new() };
-            return Ok((Ruling { copies, delete }, delete));
+            let saved = seen.sound.into_iter().map(|item| (item.index, store.hold_in_place(item)));
+            return Ok((Ruling { saved: saved.collect(), delete: true }, true));
         }
         tracing::error!(%pack, "the disk cannot read a pack; keeping it to try again");
         let mut ruling = Ruling::default();
         if !is_patient && !self.is_salvaged {
-            ruling.copies = store.salvage(pack, |index| !node.has_other_copy(pack, index))?.copies;
-            self.is_salvaged = !ruling.copies.is_empty();
+            let wanted = seen.sound.iter().filter(|item| !node.has_other_copy(pack, item.index));
+            let copy = |item: &SoundItem| Ok((item.index, store.copy(item)?));
+            let copies = wanted.map(copy).collect::<Result<Vec<_>, Error>>()?;
+            ruling.saved.extend(copies.into_iter().map(|(index, copy)| (index, store.hold(copy))));
+            self.is_salvaged = !ruling.saved.is_empty();
         }
         Ok((ruling, false))
     }

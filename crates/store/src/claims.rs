@@ -75,7 +75,7 @@ impl<'a> Owned<'a> {
     pub fn judge(&self, extent: Extent, layout: Layout) -> Result<Part> {
         let is_lost = self.overlaps(&layout);
         let mut source = Source::new(self.heap_dir.into(), extent.pack, layout.clone());
-        let verdict = if is_lost { Verdict::Wrong } else { source.judge(extent, |_| Ok(()))? };
+        let verdict = if is_lost { Verdict::Wrong } else { source.judge(extent)? };
         Ok(Part { extent, layout, verdict, is_lost })
     }
 

@@ -9,7 +9,7 @@ use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
-use crate::store::{Pack, Store};
+use crate::store::{Pack, Store, Users};
 use crate::table::{Changes, Table};
 use crate::tally::Tally;
 
@@ -19,7 +19,7 @@ pub struct Committer {
     reserve: Reserve,
     tally: Tally,
     /// Spans that no durable record claims, each with the readers that may still use them.
-    retired: Vec<(Arc<()>, Vec<Span>)>,
+    retired: Vec<(Arc<Users>, Vec<Span>)>,
     poisoned: bool,
     /// Last, so that the directory stays locked until the database is closed.
     store: Store,
@@ -170,7 +170,7 @@ impl Committer {
     pub fn retire(&mut self) {
         self.store.0.state.lock().forget_stowed();
         let unused = self.retired.extract_if(.., |(users, _)| Arc::strong_count(users) == 1);
-        self.store.0.heap.free(unused.flat_map(|(_, spans)| spans));
+        self.store.0.heap.free(unused.flat_map(|(users, spans)| users.less_moved(spans)));
     }
 
     pub fn refill_reserve(&mut self) -> Result<()> {

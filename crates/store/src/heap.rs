@@ -59,6 +59,13 @@ impl Span {
     }
 }
 
+impl From<Range<Place>> for Span {
+    /// The places are in one file.
+    fn from(places: Range<Place>) -> Self {
+        Self::of(places.start.0, places.start.1..places.end.1)
+    }
+}
+
 pub fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:012}"))
 }
@@ -84,7 +91,7 @@ pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
 pub fn unclaimed(files: &BTreeMap<u64, u64>, claimed: impl Iterator<Item = Span>) -> Vec<Span> {
     let mut gaps = RangeSet::from_iter(files.keys().map(|&file| (file, 0)..(file, ENDLESS)));
     claimed.filter(|span| span.len > 0).for_each(|span| gaps.remove(span.places()));
-    gaps.into_iter().map(|gap| Span::of(gap.start.0, gap.start.1..gap.end.1)).collect()
+    gaps.into_iter().map(Span::from).collect()
 }
 
 pub struct Heap {

@@ -56,6 +56,13 @@ impl Layout {
         cut
     }
 
+    /// Leaves a gap where these bytes were.
+    pub fn forget(&mut self, range: Range<u64>) {
+        let rest = self.slice(range.end..u64::MAX);
+        self.pieces = self.slice(0..range.start).pieces;
+        self.append(&rest);
+    }
+
     /// The layout of just these bytes, at their offsets in the pack.
     pub fn slice(&self, range: Range<u64>) -> Self {
         let clip = |&(at, span): &(u64, Span)| {

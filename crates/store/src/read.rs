@@ -74,21 +74,17 @@ impl Source {
         self.copy(item, |_| Ok(()))
     }
 
-    /// Reads one item into `sink`. Nothing else can justify giving up its bytes.
-    pub fn judge(
-        &mut self,
-        item: Extent,
-        sink: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<Verdict> {
+    /// Reads one item. Nothing else can justify giving up its bytes.
+    pub fn judge(&mut self, item: Extent) -> Result<Verdict> {
         self.was_refused = false;
-        match self.copy(item, sink) {
+        match self.check(item) {
             Err(Error::Mismatch { .. }) if self.was_refused => Ok(Verdict::Unreadable),
             Err(Error::Mismatch { .. }) => Ok(Verdict::Wrong),
             other => other.map(|()| Verdict::Sound),
         }
     }
 
-    fn copy(&mut self, item: Extent, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    pub fn copy(&mut self, item: Extent, sink: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         self.feed(item, &mut Verifier::new([item].into_iter(), item.offset), sink)
     }
 

@@ -10,31 +10,22 @@ use corvid_core::io::{Staged, Write};
 use corvid_core::pack::{Extent, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
 use parking_lot::{Mutex, MutexGuard};
+use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use crate::durable::{self, Written};
 use crate::error::{Error, Result};
-use crate::heap::{Heap, Region, Span};
+use crate::heap::{Heap, Place, Region, Span};
 use crate::incoming::Incoming;
 use crate::layout::Layout;
-use crate::read::{Reader, Source, Verdict};
+use crate::read::{Reader, Source};
+use crate::sound::SoundItem;
 use crate::stage::{StagedBytes, Stager};
 use crate::vault::{self, Lookups, Stowed};
 use crate::verify;
 
 /// Bounds the commit that makes up for missing backups.
 const BACKUPS_AT_ONCE: usize = 64;
-
-/// What a second reading has found in a pack that was reported rotten.
-#[derive(Default)]
-pub struct Salvage {
-    /// A copy of each wanted item that verifies, with its index.
-    pub copies: Vec<(u32, StagedBytes)>,
-    /// How many items are gone or do not match their hashes.
-    pub wrong: usize,
-    /// How many the disk refuses to read. Their bytes may be intact.
-    pub unreadable: usize,
-}
 
 /// Cheap to clone. The directory stays locked until the last clone and reader is gone.
 #[derive(Clone)]
@@ -66,7 +57,7 @@ pub(crate) struct State {
     pub unbacked: BTreeSet<PackId>,
     /// The size of the backups of the stowed packs that are not in `packs`.
     pub stowed_backup_bytes: u64,
-    staged: FxHashMap<Staged, Region>,
+    staged: FxHashMap<Staged, Held>,
     next_staged: u64,
 }
 
@@ -80,7 +71,29 @@ pub(crate) struct Pack {
     /// The backup copies of those records. They stay until the whole pack has a backup.
     pub open_backups: Vec<Span>,
     /// Cloned by each user of these bytes. A pack that is dropped and stored again gets a new one.
-    pub users: Arc<()>,
+    pub users: Arc<Users>,
+}
+
+/// What the users of a pack's bytes share. It outlives the pack until those bytes are freed.
+#[derive(Default)]
+pub(crate) struct Users {
+    /// The places that have gone to other packs.
+    moved: Mutex<RangeSet<Place>>,
+}
+
+impl Users {
+    /// What is still this pack's to free.
+    pub fn less_moved(&self, spans: Vec<Span>) -> Vec<Span> {
+        let (moved, mut left) = (self.moved.lock(), Vec::new());
+        spans.iter().for_each(|span| left.extend(moved.gaps(&span.places()).map(Span::from)));
+        left
+    }
+}
+
+/// Bytes that wait for the write which puts them in a pack.
+pub(crate) enum Held {
+    Written(Region),
+    InPlace(SoundItem),
 }
 
 /// What the next commit has to do.
@@ -91,7 +104,7 @@ pub(crate) struct Pending {
     pub layouts: BTreeSet<PackId>,
     pub stowed: vault::Changes,
     /// To be freed once the commit has made them unclaimed, and their users are gone.
-    pub retired: Vec<(Arc<()>, Vec<Span>)>,
+    pub retired: Vec<(Arc<Users>, Vec<Span>)>,
     /// The backups of the packs that it drops or renames.
     pub obsolete: Vec<Span>,
 }
@@ -105,7 +118,7 @@ impl Pending {
 /// Keeps a pack's bytes from being freed.
 pub(crate) struct Pin {
     pub store: Store,
-    pub users: Arc<()>,
+    pub users: Arc<Users>,
 }
 
 impl Pin {
@@ -132,6 +145,35 @@ impl State {
     pub fn extend_partial(&mut self, id: PackId, offset: u64, region: &mut Region) {
         self.extend(id, offset, region);
         self.arriving.entry(id).or_default().push((offset, region.bytes.clone()));
+    }
+
+    /// Makes an item of another pack this one's bytes from `offset` on. No commit shows it in both.
+    fn take_over(&mut self, id: PackId, offset: u64, item: &SoundItem) {
+        let from = item.extent.pack;
+        item.users.moved.lock().extend(item.layout.spans().map(|span| span.places()));
+        if let Some(old) = self.packs.get_mut(&from).filter(|p| Arc::ptr_eq(&p.users, &item.users))
+        {
+            old.layout.forget(item.extent.offset..verify::end(&item.extent));
+            self.pending.layouts.insert(from);
+        }
+        self.truncate(id, offset);
+        let (layout, mut at) = (&mut self.packs.entry(id).or_default().layout, offset);
+        for span in item.layout.spans() {
+            layout.push(at, span);
+            at += span.len;
+        }
+    }
+
+    pub fn hold(&mut self, bytes: Held) -> Staged {
+        let id = Staged(self.next_staged);
+        self.next_staged += 1;
+        if let Held::InPlace(item) = &bytes {
+            // A pack that has only just arrived may be dropped before a commit has synced it.
+            let stretches = self.arriving.get(&item.extent.pack).into_iter().flatten();
+            stretches.for_each(|(_, bytes)| self.pending.claim(bytes));
+        }
+        self.staged.insert(id, bytes);
+        id
     }
 
     /// Adds to the next commit the fetched bytes that are durable, those of packs that are whole,
@@ -266,9 +308,13 @@ impl State {
                 self.pending.records.insert(key, None);
             }
             Write::Append { pack, offset, bytes, .. } => {
-                let mut region = self.staged.remove(&bytes).expect("staged bytes are used once");
-                self.extend(pack, offset, &mut region);
-                self.pending.claim(&region.bytes);
+                match self.staged.remove(&bytes).expect("staged bytes are used once") {
+                    Held::Written(mut region) => {
+                        self.extend(pack, offset, &mut region);
+                        self.pending.claim(&region.bytes);
+                    }
+                    Held::InPlace(item) => self.take_over(pack, offset, &item),
+                }
                 self.pending.layouts.insert(pack);
             }
             Write::Rename { from, to } => {
@@ -337,7 +383,7 @@ impl Store {
     }
 
     /// The state, with this pack in it if it is stored.
-    fn state_with(&self, id: PackId) -> MutexGuard<'_, State> {
+    pub(crate) fn state_with(&self, id: PackId) -> MutexGuard<'_, State> {
         let mut state = self.0.state.lock();
         state.wake(id, &self.0.lookups);
         state
@@ -359,11 +405,7 @@ impl Store {
 
     /// Holds staged bytes until a [`Write::Append`] or [`Self::discard`] names them.
     pub fn hold(&self, bytes: StagedBytes) -> Staged {
-        let mut state = self.0.state.lock();
-        let id = Staged(state.next_staged);
-        state.next_staged += 1;
-        state.staged.insert(id, bytes.region);
-        id
+        self.0.state.lock().hold(Held::Written(bytes.region))
     }
 
     pub fn discard(&self, bytes: Staged) {
@@ -382,30 +424,6 @@ impl Store {
         let items: Vec<_> = verify::extents(&*manifest.ok_or(Error::NotStored(id))?).collect();
         let (source, pin) = self.source(id, 0..u64::MAX)?;
         Ok(Reader::new(source, pin, &items, from))
-    }
-
-    /// Reads every item of a pack, and stages a copy of each sound one whose index is `wanted`.
-    pub fn salvage(&self, id: PackId, wanted: impl Fn(u32) -> bool) -> Result<Salvage> {
-        let items = match self.state_with(id).packs.get(&id).ok_or(Error::NotStored(id))? {
-            Pack { manifest: Some(whole), .. } => (0..).zip(verify::extents(whole)).collect(),
-            Pack { open_items, .. } => open_items.clone(),
-        };
-        let (mut source, _pin) = self.source(id, 0..u64::MAX)?;
-        let mut found = Salvage::default();
-        for (index, item) in items {
-            let mut stager = wanted(index).then(|| self.stager());
-            match source
-                .judge(item, |bytes| stager.iter_mut().try_for_each(|it| it.write(bytes)))?
-            {
-                Verdict::Wrong => found.wrong += 1,
-                Verdict::Unreadable => found.unreadable += 1,
-                Verdict::Sound => {
-                    let copy = stager.map(|stager| stager.finish(item.blob.tree)).transpose()?;
-                    found.copies.extend(copy.map(|copy| (index, copy)));
-                }
-            }
-        }
-        Ok(found)
     }
 
     pub(crate) fn source(&self, id: PackId, range: Range<u64>) -> Result<(Source, Pin)> {

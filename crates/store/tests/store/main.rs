@@ -6,6 +6,7 @@ mod device;
 mod failed_sync;
 mod full_disk;
 mod lived;
+mod moves;
 mod open_packs;
 mod packs;
 mod reuse;

@@ -1,0 +1,76 @@
+//! Saving what is sound in a rotten pack.
+//!
+//! An item goes to its new pack where it lies, since a full disk has no room for a copy.
+
+use std::sync::Arc;
+
+use corvid_core::ids::PackId;
+use corvid_core::io::Staged;
+use corvid_core::pack::Extent;
+
+use crate::error::{Error, Result};
+use crate::layout::Layout;
+use crate::read::{Source, Verdict};
+use crate::stage::StagedBytes;
+use crate::store::{Held, Pack, Store, Users};
+use crate::verify;
+
+/// What a second reading has found in a pack that was reported rotten.
+#[derive(Default)]
+pub struct Salvage {
+    pub sound: Vec<SoundItem>,
+    /// How many items are gone or do not match their hashes.
+    pub wrong: usize,
+    /// How many the disk refuses to read. Their bytes may be intact.
+    pub unreadable: usize,
+}
+
+/// An item that has just verified. Its bytes stay for as long as this does.
+pub struct SoundItem {
+    /// Its index in its pack.
+    pub index: u32,
+    pub(crate) extent: Extent,
+    pub(crate) layout: Layout,
+    pub(crate) users: Arc<Users>,
+}
+
+impl Store {
+    /// Reads every item of a pack.
+    pub fn salvage(&self, id: PackId) -> Result<Salvage> {
+        let state = self.state_with(id);
+        let pack = state.packs.get(&id).ok_or(Error::NotStored(id))?;
+        let items = match pack {
+            Pack { manifest: Some(whole), .. } => (0..).zip(verify::extents(whole)).collect(),
+            Pack { open_items, .. } => open_items.clone(),
+        };
+        let (whole, users) = (pack.layout.clone(), pack.users.clone());
+        drop(state);
+        let mut source = Source::new(self.0.heap.dir.clone(), id, whole.clone());
+        let mut found = Salvage::default();
+        for (index, extent) in items {
+            match source.judge(extent)? {
+                Verdict::Wrong => found.wrong += 1,
+                Verdict::Unreadable => found.unreadable += 1,
+                Verdict::Sound => {
+                    let layout = whole.slice(extent.offset..verify::end(&extent));
+                    found.sound.push(SoundItem { index, extent, layout, users: users.clone() });
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// As [`Self::hold`], for an item of a pack that is about to be dropped. The write that appends
+    /// it to another pack takes it out of its own.
+    pub fn hold_in_place(&self, item: SoundItem) -> Staged {
+        self.0.state.lock().hold(Held::InPlace(item))
+    }
+
+    /// Stages a copy, for an item whose pack stays.
+    pub fn copy(&self, item: &SoundItem) -> Result<StagedBytes> {
+        let mut stager = self.stager();
+        Source::new(self.0.heap.dir.clone(), item.extent.pack, item.layout.clone())
+            .copy(item.extent, |bytes| stager.write(bytes))?;
+        stager.finish(item.extent.blob.tree)
+    }
+}
