@@ -2,8 +2,8 @@
 
 **Found by** reading the code, as a suspicion in the list of known bugs.
 
-**How it showed.** A run was killed at the default output limit of 256 MB, though the fleet had learned that such tasks give
-20 MB. The time limit is worked out in the same way.
+**How it showed.** On a real node, six tasks that were planned at 1 s took 40 s each. A seventh, of 610 s, was then killed at
+the default limit of 600 s, and failed. With the fix, the same steps gave its result. The output limit had the same flaw.
 
 **Cause.** A job carried only the planner's estimates, so the default limits did not grow with what was learned.
 
