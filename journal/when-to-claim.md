@@ -115,6 +115,10 @@ silent neighbours for the rest. It bought nothing, and was dropped. With 60 rove
 
 So those misses do not come from claims that start too late.
 
+## A loss inside a foreseen cut
+
+The default policy no longer trusts the forecast about a silent holder. [K17](k17-dead-rover-claimed-too-late.md) has the reason and the cost.
+
 ## Still open
 
 - A deadline of 6 h misses 99%. The claims come as soon as the lease allows, and the slots and contacts

@@ -32,6 +32,26 @@ fn a_small_fleet_claims_early_enough_for_its_slower_votes() -> Result<()> {
 }
 
 #[test]
+fn a_dead_rovers_tasks_are_on_time_with_a_deadline_of_12_hours() {
+    for seed in 1..=12 {
+        let case =
+            DeadRover { seed, rovers: 12, tokens: 5_000, deadline: 12 * HOUR, fate: Fate::Dead };
+        assert!(case.play("escrow").unwrap().on_time >= 5_000 * 99 / 100, "claimed too late");
+    }
+}
+
+/// In these basins the forecast has the rover's team cut off from its death until near the deadline.
+#[test]
+fn a_rover_that_dies_in_a_foreseen_cut_is_claimed_from_in_time() -> Result<()> {
+    for (seed, rovers) in [(411_200, 60), (13, 12)] {
+        let case = DeadRover { seed, rovers, tokens: 5_000, deadline: 12 * HOUR, fate: Fate::Dead };
+        let outcome = case.play("escrow")?;
+        assert!(outcome.on_time >= 5_000 * 99 / 100, "{outcome:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_cut_that_outlasts_the_deadline_costs_one_more_run() -> Result<()> {
     let outcome = silent_rover(SOL, Fate::CutOff(30 * HOUR)).play("escrow")?;
     assert!(outcome.on_time >= TOKENS * 99 / 100, "{outcome:?}");
@@ -68,24 +88,4 @@ fn the_default_cache_misses_least_on_skewed_reads() -> Result<()> {
     let all = [misses("escrow")?, misses("escrow,cache=lru")?, misses("escrow,cache=fifo")?];
     assert!(all[0] < all[1] && all[1] < all[2], "{all:?}");
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    /// K17.
-    #[test]
-    #[should_panic(expected = "claimed too late")]
-    fn a_dead_rovers_tasks_are_on_time_with_a_deadline_of_12_hours() {
-        for seed in 1..=12 {
-            let case = DeadRover {
-                seed,
-                rovers: 12,
-                tokens: 5_000,
-                deadline: 12 * HOUR,
-                fate: Fate::Dead,
-            };
-            assert!(case.play("escrow").unwrap().on_time >= 5_000 * 99 / 100, "claimed too late");
-        }
-    }
 }

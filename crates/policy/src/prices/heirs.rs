@@ -15,7 +15,7 @@ use super::desk::Desk;
 use super::market::Rule;
 use super::standing::{Standing, neighbours, span};
 use super::supply::{LONGEST_CUT, Outlet, Shift, stays_away};
-use super::ways::{Way, mean_delay};
+use super::ways::{Way, confirmation, mean_delay};
 use crate::claiming::{Pick, turn};
 use crate::lanes::rate;
 
@@ -31,6 +31,9 @@ const LEAST_LAG: Millis = 15 * MINUTE;
 /// Work is claimed this share of a plan's span before it has to start. That covers the time until the
 /// node looks again, and a last contact that comes earlier than forecast.
 const MARGIN: f64 = 0.0625;
+/// And this many times as long as home takes to confirm a result. Where it meets few nodes, the last
+/// contacts that bring votes and help are few too, and one that fails is not made up for.
+const MARGIN_CONFIRMATIONS: f64 = 2.0;
 /// News of a node that is not cut off lags by this share of the mean delay from it, on average.
 const LAG_SHARE: f64 = 0.6;
 /// A node that is not the heir waits this share of a plan's span for each place in the order of heirs.
@@ -163,7 +166,9 @@ impl Desk<'_> {
         market.clear(Rule::Best);
         let mut picks = Vec::new();
         for (bid, stake) in bids.into_iter().zip(stakes.values()) {
-            let margin = MARGIN * span(&orphans[stake.parts[0].0]) as f64;
+            let orphan = &orphans[stake.parts[0].0];
+            let margin = MARGIN * span(orphan) as f64
+                + MARGIN_CONFIRMATIONS * confirmation(view, orphan.urgency.home);
             let is_soon = |&(_, shift): &(usize, &Shift)| {
                 let turnaround = if shift.is_own() { 0.0 } else { outlet.turnaround };
                 shift.from <= margin + turnaround || shift.is_long_shot()
@@ -240,10 +245,10 @@ impl Desk<'_> {
     fn doubt(&mut self, standing: &Standing<'_>, orphan: &Orphan) -> (f64, f64, f64) {
         let (view, holder, urgency) = (self.view, orphan.holder, orphan.urgency);
         let (silence, left) = (view.silence(holder) as f64, (urgency.due - view.now) as f64);
-        let (is_cut, surprise) =
-            self.suspicion(holder, standing.missed_for(holder, orphan), span(orphan));
+        let (is_cut, _) = self.suspicion(holder, standing.missed_for(holder, orphan), span(orphan));
         let way = self.ways.way(self.routes, view, holder, urgency.home, urgency.due);
-        let back = way.chance(0.0, 0.0) * (1.0 - surprise * stays_away(silence, left));
+        // A cut that was foreseen hides a loss as well as any other, until it is too late to claim.
+        let back = way.chance(0.0, 0.0) * (1.0 - stays_away(silence, left));
         // Those that fell silent with the holder are most likely with it, and share its work.
         let is_with_it = |&node: &NodeId| {
             view.silence(node).abs_diff(view.silence(holder)) as f64 <= TOGETHER * silence

@@ -219,7 +219,7 @@ impl Ways {
 
 /// How long a result that is made at home takes to be saved and accepted, for which home must meet
 /// two other nodes.
-fn confirmation(view: &View<'_>, home: NodeId) -> f64 {
+pub fn confirmation(view: &View<'_>, home: NodeId) -> f64 {
     let neighbours = view.profile(home).into_iter().flat_map(|profile| &profile.neighbours);
     let mut minutes: Vec<_> = neighbours.map(|&(_, minutes)| minutes).collect();
     minutes.sort_unstable();
