@@ -1,6 +1,6 @@
 //! Seals by a rover whose disk has lost some of the frames.
 
-mod cost;
+pub mod cost;
 
 use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};

@@ -4,7 +4,7 @@
 //! That can reach millions of tasks, so it is done away from the node's thread, and again only when
 //! a cause or a plan comes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,7 +18,7 @@ use crate::ids::{NameKey, PlanId, TaskId};
 use crate::ledger::runs::{Runs, ranges_of};
 use crate::ledger::task::{TaskCell, Withdrawal};
 use crate::ledger::{BatchId, Shard, ShardKey};
-use crate::plan::Plan;
+use crate::plan::{Plan, Prefixes};
 
 /// How far the withdrawals and flags that one start of a node knows of reach.
 #[derive(Default)]
@@ -170,6 +170,8 @@ impl Untraced {
         let mut marked = self.earlier.marked.clone();
         marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
+        let mut readers = Prefixes::default();
+        self.plans.iter().for_each(|(&id, plan)| readers.insert(plan.inputs_outline(), id));
         let named = |those: fn(&Marked) -> &Vec<Range<u32>>| {
             marked.iter().flat_map(move |(&BatchId { plan, .. }, marks)| {
                 let indices = those(marks).iter().cloned().flatten();
@@ -180,7 +182,7 @@ impl Untraced {
             })
         };
         for (task, name) in named(|it| &it.withdrawn) {
-            self.spread(&marked, Some(task.plan), &name, task, &mut on_withdrawn);
+            self.spread(&marked, &readers, Some(task.plan), &name, task, &mut on_withdrawn);
         }
         // The first cause found is the one kept, so the names that readers are refused go first.
         let mut acceptances = FxHashMap::<_, u32>::default();
@@ -192,7 +194,7 @@ impl Untraced {
         let flagged = named(|it| &it.short).chain(contested).chain(named(|it| &it.flagged));
         let disputed = self.disputed.iter().map(|name| (None, name.clone()));
         for (maker, name) in disputed.chain(flagged.map(|(task, name)| (Some(task.plan), name))) {
-            self.spread(&marked, maker, &name, Arc::from(&*name), &mut on_flagged);
+            self.spread(&marked, &readers, maker, &name, Arc::from(&*name), &mut on_flagged);
         }
         let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
         let has_causes = marked.values().any(Marked::has_causes);
@@ -203,6 +205,7 @@ impl Untraced {
     fn spread<C: Clone + Eq>(
         &self,
         marked: &BTreeMap<BatchId, Marked>,
+        readers: &Prefixes,
         maker: Option<PlanId>,
         name: &str,
         cause: C,
@@ -211,7 +214,8 @@ impl Untraced {
         let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
         let (mut maker, mut name) = (maker, name.to_owned());
         loop {
-            for (&plan, definition) in &self.plans {
+            for plan in BTreeSet::from_iter(readers.above(name.as_bytes())) {
+                let definition = &self.plans[&plan];
                 definition.consumers(&name, |readers, _| {
                     // A plan that makes the name too reads its own result.
                     if maker == Some(plan) || definition.producer(&name).is_none() {

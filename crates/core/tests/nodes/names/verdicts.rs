@@ -8,6 +8,7 @@ use corvid_core::time::{MINUTE, SOL};
 
 use super::{MAP, map, read, split_fleet, task};
 use crate::bench::{Bench, NODES};
+use crate::seals::cost::cost_of;
 use crate::{block, plan};
 
 fn near(node: usize, block: BlockDef) -> BlockDef {
@@ -270,4 +271,23 @@ fn a_fetch_outlasts_restarts_until_it_is_met() {
     pass(&mut bench, 1);
     assert!(read(&bench, 5, "raw/1").is_ok());
     assert!(!format!("{:?}", bench.hosts[5].disk.keys()).contains("Fetches"));
+}
+
+#[test]
+fn tracing_withdrawals_costs_little_more_for_plans_that_do_not_read_them() {
+    const WITHDRAWN: u32 = 20_000;
+    let [few, many] = [1, 200].map(|others| {
+        let mut bench = Bench::new();
+        let id = bench.submit(0, &plan(0..4, vec![block("t", WITHDRAWN.into(), &["raw"], false)]));
+        let order = Order::Withdraw { reason: "dust".into(), successor: None };
+        let tasks = std::iter::once(0..WITHDRAWN).collect();
+        bench.command(0, Command::Order { plan: id, tasks, order }).unwrap();
+        for k in 0..others {
+            bench.submit(0, &plan(0..4, vec![block(&format!("u{k}"), 1, &["raw"], false)]));
+        }
+        let last = bench.submit(0, &plan(0..4, vec![block("map", 1, &["t/7"], false)]));
+        let view = bench.hosts[0].node.inspect(0);
+        cost_of(|| assert_eq!(view.withdrawal(task(last, 0)).unwrap().0, task(id, 6)))
+    });
+    assert!(many < 4 * few, "{many} ns against {few}");
 }

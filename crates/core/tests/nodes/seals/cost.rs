@@ -9,7 +9,7 @@ use crate::bench::Bench;
 use crate::{block, plan};
 
 /// In nanoseconds of this thread's processor time, which other tests do not add to.
-fn cost_of(work: impl FnOnce()) -> u64 {
+pub fn cost_of(work: impl FnOnce()) -> u64 {
     let busy = || {
         let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         counts.split(' ').next().unwrap().parse::<u64>().unwrap()
