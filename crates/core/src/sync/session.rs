@@ -7,6 +7,7 @@ use std::iter::repeat;
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
 use super::scope::Scope;
+use super::withheld::{Withheld, has_findings};
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -25,6 +26,7 @@ pub struct Session {
     heard: Vec<(ShardKey, Shard)>,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
+    withheld: Withheld,
     /// The peer's version of which this node has everything but `pulls` and `widenings`.
     pub level: Option<u64>,
     pub pulls: Pulls,
@@ -78,6 +80,7 @@ impl Session {
             known: Known::default(),
             heard: Vec::new(),
             listed: 0,
+            withheld: Withheld::default(),
             level: None,
             pulls,
             growth,
@@ -117,6 +120,9 @@ impl Session {
                 }
             }
         }
+        if !self.is_pushing() {
+            self.withheld.take_from(&mut news);
+        }
         if !news.is_empty() {
             send_facts(news, self.is_pushing().then_some(version), send);
         }
@@ -143,6 +149,7 @@ impl Session {
                 let named = before.map(Box::new).or_else(|| scope.clone());
                 self.known = Known { version: since, scope: named };
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
+                self.withheld = Withheld::among(ledger, mine.iter().map(|&(key, _)| key));
                 self.stage = if me.node < self.peer {
                     let summary = summarise(ledger, &mine, |key| self.known.version_of(key) == 0);
                     send(SyncMessage::Summary(summary.clone()));
@@ -174,7 +181,9 @@ impl Session {
                 parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
-                send_facts(self.known.news(ledger, owed), Some(self.listed), send);
+                let last = std::mem::take(&mut self.withheld).release(owed);
+                let shards = self.known.news(ledger, owed).into_iter().chain(last);
+                send_facts(shards.collect(), Some(self.listed), send);
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
@@ -261,10 +270,11 @@ pub fn send_facts(
         send(SyncMessage::Stock(stock));
     }
     // A contact that is cut between parcels must not leave tokens without their definition, nor a
-    // release without the pins that hold it back.
+    // release without the pins that hold it back, nor findings without their tasks.
     shards.sort_by_key(|(key, _)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
         ShardKey::Release(_) => 2,
+        _ if has_findings(*key) => 2,
         _ => 1,
     });
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();

@@ -1,0 +1,45 @@
+//! Terms and answers, which a peer is sent only after the token state that they were drawn from.
+//!
+//! Their findings say that a task is accepted, and not by which run, and no term accepts such a task
+//! again. If they got ahead of that run and its only knower were lost, the task would never be final.
+
+use std::collections::BTreeMap;
+
+use crate::ledger::{Ledger, Shard, ShardKey};
+
+pub fn has_findings(key: ShardKey) -> bool {
+    matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..))
+}
+
+/// The ledger's own versions would not do: they can be ahead of what has been pushed.
+#[derive(Debug, Default)]
+pub struct Withheld {
+    listed: BTreeMap<ShardKey, Shard>,
+    pushed: BTreeMap<ShardKey, Shard>,
+}
+
+impl Withheld {
+    /// Keeps those among the `listed` shards as they are now.
+    pub fn among(ledger: &Ledger, listed: impl Iterator<Item = ShardKey>) -> Self {
+        let copy = |key| Some((key, ledger.shard(key)?.into_owned()));
+        let listed = listed.filter(|&key| has_findings(key)).filter_map(copy).collect();
+        Self { listed, pushed: BTreeMap::new() }
+    }
+
+    /// Takes them out of a push.
+    pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
+        self.pushed.extend(news.extract_if(.., |(key, _)| has_findings(*key)));
+    }
+
+    /// Those that were pushed, and those that it takes out of the `owed`.
+    pub fn release(
+        self,
+        owed: &mut Vec<ShardKey>,
+    ) -> impl Iterator<Item = (ShardKey, Shard)> + use<> {
+        let Self { mut listed, pushed } = self;
+        let asked = owed.extract_if(.., |key| has_findings(*key));
+        let mut all: BTreeMap<_, _> = asked.filter_map(|key| listed.remove_entry(&key)).collect();
+        all.extend(pushed);
+        all.into_iter()
+    }
+}
