@@ -138,7 +138,7 @@ impl Engine {
     fn rotten(&mut self, pack: PackId) {
         self.step();
         let Ruling { saved, delete } =
-            self.doubts.judge(pack, &self.node, self.handle.store(), self.handle.now());
+            self.doubts.judge(pack, &mut self.node, self.handle.store(), self.handle.now());
         for (index, bytes) in saved {
             self.event(Event::Salvaged { pack, index, bytes });
         }

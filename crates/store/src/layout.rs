@@ -56,11 +56,13 @@ impl Layout {
         cut
     }
 
-    /// Leaves a gap where these bytes were.
-    pub fn forget(&mut self, range: Range<u64>) {
-        let rest = self.slice(range.end..u64::MAX);
+    /// Puts a span of their length in the place of these bytes, or leaves a gap. Gives where they lay.
+    pub fn replace(&mut self, range: Range<u64>, new: Option<Span>) -> Self {
+        let (old, rest) = (self.slice(range.clone()), self.slice(range.end..u64::MAX));
         self.pieces = self.slice(0..range.start).pieces;
+        new.into_iter().for_each(|span| self.push(range.start, span));
         self.append(&rest);
+        old
     }
 
     /// The layout of just these bytes, at their offsets in the pack.

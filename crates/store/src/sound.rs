@@ -1,4 +1,4 @@
-//! Saving what is sound in a rotten pack.
+//! Saving what is sound in a rotten pack, and mending one that the disk cannot read.
 //!
 //! An item goes to its new pack where it lies, since a full disk has no room for a copy.
 
@@ -21,15 +21,15 @@ pub struct Salvage {
     pub sound: Vec<SoundItem>,
     /// How many items are gone or do not match their hashes.
     pub wrong: usize,
-    /// How many the disk refuses to read. Their bytes may be intact.
-    pub unreadable: usize,
+    /// Those that the disk refuses to read, by index. Their bytes may be intact.
+    pub unreadable: Vec<(u32, Extent)>,
 }
 
 /// An item that has just verified. Its bytes stay for as long as this does.
 pub struct SoundItem {
     /// Its index in its pack.
     pub index: u32,
-    pub(crate) extent: Extent,
+    pub extent: Extent,
     pub(crate) layout: Layout,
     pub(crate) users: Arc<Users>,
 }
@@ -50,7 +50,7 @@ impl Store {
         for (index, extent) in items {
             match source.judge(extent)? {
                 Verdict::Wrong => found.wrong += 1,
-                Verdict::Unreadable => found.unreadable += 1,
+                Verdict::Unreadable => found.unreadable.push((index, extent)),
                 Verdict::Sound => {
                     let layout = whole.slice(extent.offset..verify::end(&extent));
                     found.sound.push(SoundItem { index, extent, layout, users: users.clone() });
@@ -66,11 +66,27 @@ impl Store {
         self.0.state.lock().hold(Held::InPlace(item))
     }
 
-    /// Stages a copy, for an item whose pack stays.
-    pub fn copy(&self, item: &SoundItem) -> Result<StagedBytes> {
+    /// Stages a verified copy of an item.
+    pub fn copy(&self, item: Extent) -> Result<StagedBytes> {
+        let (mut source, _pin) = self.source(item.pack, item.offset..verify::end(&item))?;
         let mut stager = self.stager();
-        Source::new(self.0.heap.dir.clone(), item.extent.pack, item.layout.clone())
-            .copy(item.extent, |bytes| stager.write(bytes))?;
-        stager.finish(item.extent.blob.tree)
+        source.copy(item, |bytes| stager.write(bytes))?;
+        stager.finish(item.blob.tree)
+    }
+
+    /// Gives an item of a whole pack a new place, which holds the same bytes, as of the next commit.
+    /// A reader of the old place may fail.
+    pub fn mend(&self, item: Extent, mut bytes: StagedBytes) -> Result<()> {
+        assert_eq!(item.blob, bytes.blob, "only an item's own bytes can mend it");
+        let state = &mut *self.state_with(item.pack);
+        let pack = state.packs.get_mut(&item.pack).filter(|pack| pack.manifest.is_some());
+        let layout = &mut pack.ok_or(Error::NotStored(item.pack))?.layout;
+        let backup = layout.backup.take();
+        let old = layout.replace(item.offset..verify::end(&item), Some(bytes.region.claim()));
+        state.pending.claim(&bytes.region.bytes);
+        state.pending.layouts.insert(item.pack);
+        state.pending.obsolete.extend(backup);
+        state.pending.retired.push((Arc::default(), old.spans().chain(backup).collect()));
+        Ok(())
     }
 }

@@ -110,7 +110,7 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
-    fn claim(&mut self, bytes: &Written) {
+    pub fn claim(&mut self, bytes: &Written) {
         self.files.entry(bytes.file.number).or_insert_with(|| bytes.clone()).join(bytes);
     }
 }
@@ -153,7 +153,7 @@ impl State {
         item.users.moved.lock().extend(item.layout.spans().map(|span| span.places()));
         if let Some(old) = self.packs.get_mut(&from).filter(|p| Arc::ptr_eq(&p.users, &item.users))
         {
-            old.layout.forget(item.extent.offset..verify::end(&item.extent));
+            old.layout.replace(item.extent.offset..verify::end(&item.extent), None);
             self.pending.layouts.insert(from);
         }
         self.truncate(id, offset);

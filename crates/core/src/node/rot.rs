@@ -2,6 +2,8 @@
 
 use super::Node;
 use crate::ids::{NameKey, PackId};
+use crate::ledger::task::Marks;
+use crate::pack::{Extent, Item};
 
 impl Node {
     pub fn has_pack(&self, pack: PackId) -> bool {
@@ -25,11 +27,44 @@ impl Node {
 
     /// Whether another pack on this node has that item too.
     pub fn has_other_copy(&self, pack: PackId, index: u32) -> bool {
+        self.namesakes(pack, index).any(|(other, _)| Some(other) == self.item_of(pack, index))
+    }
+
+    /// Where other packs on this node have that item's bytes, under its name.
+    pub fn same_bytes(&self, pack: PackId, index: u32) -> impl Iterator<Item = Extent> {
+        let blob = self.item_of(pack, index).map(|item| item.blob);
+        self.namesakes(pack, index).map(|(_, at)| at).filter(move |at| Some(at.blob) == blob)
+    }
+
+    /// Stops counting on an unreadable item if it is a result that was never saved, so that its task
+    /// runs again, and says whether it is one. The bytes stay, and the next start counts on them again.
+    pub fn set_aside_result(&mut self, pack: PackId, index: u32) -> bool {
+        let is_unsaved = |item: &&Item| {
+            item.lineage().is_some_and(|made| {
+                let cell = self.cx.ledger.task(made.task);
+                cell.is_some_and(|cell| !cell.closed && !cell.marked(made.run, Marks::SAVED))
+            })
+        };
+        let Some(item) = self.item_of(pack, index).filter(is_unsaved) else { return false };
+        let name = NameKey::of(&item.name);
+        // The next result must not join this pack.
+        self.storage_mut().close_packs();
         let shelf = self.storage.shelf();
-        let item = shelf.get(pack).and_then(|stored| stored.manifest.items.get(index as usize));
-        item.is_some_and(|item| {
-            let mut copies = shelf.usable(NameKey::of(&item.name)).map(|place| shelf.open(place));
-            copies.any(|(other, extent)| extent.pack != pack && other == item)
-        })
+        let places = shelf.usable(name).filter(|&place| shelf.pack_at(place).manifest.id == pack);
+        for place in places.collect::<Vec<_>>() {
+            self.storage.put_aside(name, place);
+        }
+        true
+    }
+
+    fn item_of(&self, pack: PackId, index: u32) -> Option<&Item> {
+        self.storage.shelf().get(pack)?.manifest.items.get(index as usize)
+    }
+
+    /// The usable items of that one's name in other packs.
+    fn namesakes(&self, pack: PackId, index: u32) -> impl Iterator<Item = (&Item, Extent)> {
+        let (shelf, item) = (self.storage.shelf(), self.item_of(pack, index));
+        let places = item.into_iter().flat_map(|item| shelf.usable(NameKey::of(&item.name)));
+        places.map(|place| shelf.open(place)).filter(move |(_, extent)| extent.pack != pack)
     }
 }

@@ -1,10 +1,10 @@
-//! The sound items of a rotten pack go to another where they lie.
+//! The sound items of a rotten pack go to another where they lie, and a bad one gets a new place.
 
 use std::fs;
 use std::sync::Arc;
 
 use corvid_core::io::Write;
-use corvid_core::pack::{Item, Manifest};
+use corvid_core::pack::{Extent, Item, Manifest};
 use corvid_core::record::Record;
 use tempfile::tempdir;
 
@@ -41,7 +41,7 @@ fn they_outlive_their_pack_and_the_database_and_are_freed_with_the_new_pack() {
         flip_bit(dir.path(), &old, 350 * KB);
 
         let found = disk.store.salvage(old.id()).unwrap();
-        assert_eq!((found.sound.len(), found.wrong, found.unreadable), (4, 1, 0));
+        assert_eq!((found.sound.len(), found.wrong, found.unreadable.len()), (4, 1, 0));
         let append = |(sound, (offset, item)): (_, (_, &Item))| {
             let bytes = disk.store.hold_in_place(sound);
             Write::Append { pack: new.id, offset, blob: item.blob, bytes }
@@ -83,4 +83,24 @@ fn one_that_is_discarded_stays_in_its_pack() {
     assert!(disk.read(pack.id()).unwrap() == pack.bytes);
     disk.commit(deleting(pack.id()));
     assert!(heap_bytes(dir.path()) <= 4 * KB);
+}
+
+#[test]
+fn a_mended_pack_is_whole_and_outlives_the_database() {
+    for is_stowed in [false, true] {
+        let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[100 * KB, 400 * KB, 50 * KB]));
+        let mut disk = Disk::open(dir.path());
+        disk.put(&pack);
+        disk.commit(Vec::from_iter(is_stowed.then_some(Write::Stow(pack.id()))));
+        flip_bit(dir.path(), &pack, 200 * KB);
+        let bytes = disk.store.stage(&pack.bytes[100 * KB..500 * KB], false).unwrap();
+        let item = Extent { pack: pack.id(), offset: 100 * KB as u64, blob: bytes.blob };
+        disk.store.mend(item, bytes).unwrap();
+        disk.commit(Vec::new());
+        assert!(heap_bytes(dir.path()) <= 570 * KB);
+        drop(disk);
+        assert_eq!(sound_items(dir.path()).len(), 3);
+        fs::remove_file(dir.path().join("records.db")).unwrap();
+        assert!(Disk::open(dir.path()).read(pack.id()).unwrap() == pack.bytes);
+    }
 }
