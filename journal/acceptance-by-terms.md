@@ -189,7 +189,7 @@ None of these touched the promise. All were in choosing who proposes and who sit
   votes in all could be cleared, and that was not built.
 - **A base says that a task is closed, and not by which run.** If the only node that knew the run is lost
   after its answer has spread and before its tasks have, the task is never final elsewhere. Naming the runs
-  would make a base grow with the mission. No test has shown this.
+  would make a base grow with the mission. [K19](k19-closed-but-never-final.md) shows this, and has the fix.
 - **One file can still become two plans**, where a node takes its own neighbours. Keeping one id and handing
   the plan to the team later would need the landers' consent, and a team that is cut off from the start
   could never get that.

@@ -1,0 +1,90 @@
+//! A testimony says that a task is accepted, and not by which run. So it must not get ahead of that
+//! run, or the loss of one node leaves the task unaccepted for good.
+
+#[allow(dead_code)]
+#[path = "nodes/bench.rs"]
+mod bench;
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
+
+use crate::bench::{Bench, Disk, KIND, NODES};
+
+const HOME: usize = 5;
+
+fn plan() -> PlanDef {
+    let block = BlockDef {
+        name: "t".into(),
+        kind: KIND.into(),
+        inputs: vec!["raw/go".into()],
+        near: Some("node-3".into()),
+        runtime: 20 * SECOND,
+        output_bytes: 1000,
+        deadline: 1000 * HOUR,
+        priority: 5,
+        ..BlockDef::default()
+    };
+    let witnesses = (2..6).map(NodeId).collect();
+    PlanDef { name: "plan".into(), witnesses, blocks: vec![block], ..PlanDef::default() }
+}
+
+fn is_closed(bench: &Bench, node: usize, task: TaskId) -> bool {
+    bench.hosts[node].node.ledger().task(task).is_some_and(|cell| cell.closed)
+}
+
+fn cut_all(bench: &mut Bench) {
+    Vec::from_iter(bench.lanes.keys().copied()).into_iter().for_each(|(a, b)| bench.cut(a, b));
+}
+
+/// Only the home knows that the task is accepted, and only one other node of a term that it has
+/// proposed while the home was away.
+fn accepted_behind_a_proposal() -> (Bench, TaskId, usize) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let task = TaskId { plan: bench.submit(HOME, &plan()), index: 0 };
+    bench.run_until(|_| false);
+    (0..NODES).for_each(|peer| bench.cut(HOME, peer));
+    let proposer = |bench: &Bench| {
+        let terms = |node: usize| bench.hosts[node].node.ledger().terms_of(task.plan).unwrap();
+        (0..HOME).find(|&node| !terms(node).proposed.is_empty())
+    };
+    while proposer(&bench).is_none() {
+        bench.drain();
+        bench.wait(MINUTE);
+        assert!(bench.now < 200 * HOUR, "no term is proposed");
+    }
+    let proposer = proposer(&bench).unwrap();
+    cut_all(&mut bench);
+
+    bench.link(3, 4);
+    bench.put(3, "raw/go", "go");
+    let votes = |bench: &Bench| bench.hosts[3].node.ledger().task(task).unwrap().votes.len();
+    assert!(bench.run_until(|bench| votes(bench) == 2));
+    cut_all(&mut bench);
+    bench.link(3, HOME);
+    while !is_closed(&bench, HOME, task) {
+        assert!(bench.deliver(3, HOME) || bench.deliver(HOME, 3));
+    }
+    cut_all(&mut bench);
+    assert!((0..HOME).all(|node| !is_closed(&bench, node, task)));
+    (bench, task, proposer)
+}
+
+#[test]
+fn a_task_is_accepted_though_its_home_is_lost_as_it_testifies() {
+    for heard in 0..12 {
+        let (mut bench, task, proposer) = accepted_behind_a_proposal();
+        // The contact ends after so many of the proposer's messages.
+        bench.link(proposer, HOME);
+        for _ in 0..heard {
+            bench.deliver(proposer, HOME);
+            bench.wait(MINUTE);
+            while bench.deliver(HOME, proposer) {}
+        }
+        bench.restart(HOME, Disk::new());
+        bench.link_all();
+        let is_final = bench.run_until(|bench| bench.finals.contains(&task));
+        assert!(is_final, "after {heard} messages the task is closed, but never final");
+    }
+}
