@@ -146,7 +146,4 @@ Damaged messages that still decoded were fed to real nodes. The usual 100 seeds 
 deeper runs found two panics: a sum of a peer's load figures that overflowed, and a manifest that
 named a task past the end of its plan. Both are fixed.
 
-One fault is open, and stalls the deep run at seed 170. A node was given an input whose manifest
-named a run that never happened, and it then ran a dependent task again and again. The cause is not
-found. It takes a peer that sends well-formed untruths, which TLS and the trust model rule out.
-Seeds past it have not been run on the present code.
+At seed 170 a node ran a task again and again. [K20](k20-rerun-for-ever.md) has the cause.

@@ -1,5 +1,7 @@
 //! Manifests share one queue with token state, so few bytes of them may be on their way at once.
 
+mod untruths;
+
 use corvid_core::ids::Hash;
 use corvid_core::io::{Command, Staged};
 use corvid_core::pack::Blob;

@@ -64,6 +64,9 @@ impl PlansMut<'_> {
     /// Bids for those of these tasks that it should, and answers the bids that it can.
     pub fn review_bids(&mut self, plan: PlanId, tasks: Range<u32>) {
         let Some(known) = self.plans.get(&plan) else { return };
+        // A peer can tell of tasks that the plan does not have.
+        let count = known.plan.task_count();
+        let tasks = tasks.start.min(count)..tasks.end.min(count);
         let mut sites: Vec<(u32, Site)> = Vec::new();
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
             // A task that has been claimed was claimed by a node that can run it as it is.
