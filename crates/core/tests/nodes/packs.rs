@@ -1,5 +1,7 @@
 //! Packs that are left open, that arrive garbled, or that meet a full disk.
 
+mod loans;
+
 use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, TaskId};

@@ -156,7 +156,12 @@ impl Names {
 }
 
 impl NamesMut<'_> {
+    /// A request can cross with its dataset. If that is only on loan, a request that stood would have
+    /// it lent again once it is read, and the second loan would lie unread.
     pub fn request(&mut self, name: NameKey, life: Millis) {
+        if self.is_met(name) {
+            return;
+        }
         self.names.requests.stale |= self.names.requests.fetches.add(name, self.cx.now + life);
     }
 
