@@ -9,6 +9,9 @@ use crate::ids::NodeId;
 use crate::needs::Needs;
 use crate::time::{Millis, SECOND};
 
+/// Any three of four can open the first term.
+pub const WITNESSES: usize = 4;
+
 /// Ordered by where copies drain to: from rovers to landers, and from landers to archives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -90,6 +93,20 @@ impl Fleet {
 
     pub fn is_founder(&self, id: NodeId) -> bool {
         id.index() < self.founders
+    }
+
+    /// The same on every node: landers, then archives, then rovers, in the fleet file's order.
+    /// Nodes that were added come last, since some nodes have yet to hear of them.
+    pub fn first_witnesses(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<NodeId> = self.ids().collect();
+        nodes.sort_by_key(|&node| match self.role(node) {
+            _ if !self.is_founder(node) => 3,
+            Role::Lander => 0,
+            Role::Archive => 1,
+            Role::Rover => 2,
+        });
+        nodes.truncate(WITNESSES);
+        nodes
     }
 
     /// A misspelt program is absent everywhere, and its tasks would wait without a word.

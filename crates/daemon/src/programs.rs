@@ -94,6 +94,14 @@ pub fn carry_over_by_hand(old: &Charter, new: &mut Charter) {
     });
 }
 
+/// For a node that has run on an earlier charter and cannot read it, so that any version may be new.
+pub fn doubt_unsigned(new: &mut Charter) {
+    let kinds = new.fleet.kinds.iter();
+    let doubted = kinds
+        .filter(|(name, kind)| !kind.version.is_empty() && !new.terms.programs.contains_key(*name));
+    new.outdated.extend(doubted.filter_map(|(name, kind)| Some((name.clone(), stamp(kind)?))));
+}
+
 /// Tells apart any two states of a program's file, even if one was given the other's times.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Identity {

@@ -13,7 +13,7 @@ use corvid_link::{Credentials, Revoked, Roster};
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::programs;
-use crate::settings::{ClockFault, Settings, SettingsError};
+use crate::settings::{ClockFault, Settings, SettingsError, Timestamp};
 
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
 const RESERVE_BYTES: u64 = 16 << 20;
@@ -47,6 +47,15 @@ pub(crate) fn held_path(settings: &Settings) -> PathBuf {
     settings.fleet.with_added_extension("held")
 }
 
+/// Where a node keeps the time of the latest signed charter that it has run on.
+pub(crate) fn latest_path(settings: &Settings) -> PathBuf {
+    settings.fleet.with_added_extension("latest")
+}
+
+pub(crate) fn read_latest(settings: &Settings) -> Option<Timestamp> {
+    std::fs::read_to_string(latest_path(settings)).ok()?.trim().parse().ok()
+}
+
 impl Setup {
     pub fn read(settings: Settings) -> Result<Self, Error> {
         let mut charter = Charter::read(&settings.fleet)?;
@@ -63,6 +72,8 @@ impl Setup {
             } else {
                 programs::carry_over(&held, &mut charter);
             }
+        } else if read_latest(&settings).is_some_and(|latest| Some(latest) < charter.terms.at) {
+            programs::doubt_unsigned(&mut charter);
         }
         Self::on(charter, settings)
     }

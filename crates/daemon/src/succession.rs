@@ -24,7 +24,7 @@ use crate::error::Error;
 use crate::handle::{Handle, Stopped};
 use crate::programs::{self, Identity};
 use crate::settings::Timestamp;
-use crate::setup::{Setup, held_path};
+use crate::setup::{Setup, held_path, latest_path, read_latest};
 
 /// Between looks at the ledger and the files. It also gives a charter time to be passed on.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -59,8 +59,8 @@ impl Succession {
         introductions: watch::Receiver<Vec<u8>>,
     ) -> Self {
         let (files, seen, heard, fleet_stamp, program_stamps) = Default::default();
-        let latest = remember_latest(&setup);
         remember_held(&setup);
+        let latest = remember_latest(&setup);
         Self {
             setup,
             handle,
@@ -275,8 +275,7 @@ fn remember_held(setup: &Setup) {
 /// A fleet file that is put in place unsigned holds against every charter that the
 /// node has already run on. So the time of the latest is kept beside it.
 fn remember_latest(setup: &Setup) -> Option<Timestamp> {
-    let path = setup.settings.fleet.with_added_extension("latest");
-    let kept = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
+    let (path, kept) = (latest_path(&setup.settings), read_latest(&setup.settings));
     let own = setup.charter.terms.at;
     if let Some(at) = own.filter(|_| own > kept)
         && let Err(error) = write_private(&path, &format!("{at}\n"))

@@ -229,3 +229,38 @@ fn a_number_that_nodes_would_read_with_other_digits_is_not_signed() {
         init_with(key).unwrap();
     }
 }
+
+#[test]
+fn a_change_of_role_that_would_change_the_first_witnesses_is_refused() {
+    let desk = Desk::new();
+    let sign = |lander: usize| {
+        let role = |k| if k == lander { "lander" } else { "rover" };
+        let node =
+            |k| format!("[[node]]\nname='n{k}'\nrole='{}'\nstorage='1 GB'\nslots=1\n", role(k));
+        let nodes: String = (0..5).map(node).collect();
+        let fleet = desk.file("fleet.toml", &format!("name='f'\nmax_drift_ppm=200\n{nodes}"));
+        init(&fleet, &desk.dir(), &Request::default())
+    };
+    sign(0).unwrap();
+    sign(3).unwrap();
+    let error = sign(4).err().unwrap().to_string();
+    assert!(error.contains("first witnesses"), "{error}");
+}
+
+#[test]
+fn a_node_that_lacks_its_earlier_fleet_file_takes_unsigned_programs_for_old_ones() {
+    let desk = Desk::new();
+    let program = desk.file("job", "#!/bin/sh\n");
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    let text = format!(
+        "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
+        kind.k={{version='2',command=[{program:?}]}}"
+    );
+    init(&desk.file("fleet.toml", &text), &desk.dir(), &Request::default()).unwrap();
+    let is_absent = || Setup::read(desk.settings("a")).unwrap().fleet.kinds["k"].absent;
+    assert!(!is_absent());
+    // All that a node of 0.3.0 kept of the file that it last ran on.
+    let latest = node_dir(&desk.dir(), "a").join("fleet.toml.latest");
+    fs::write(latest, "2020-01-01T00:00:00Z\n").unwrap();
+    assert!(is_absent());
+}

@@ -12,7 +12,7 @@ use crate::policy::Quorum;
 use crate::time::{HOUR, MINUTE, Millis};
 
 /// Four members go on when one is destroyed and another restarts. Three cannot.
-pub const LEAST_MEMBERS: usize = 4;
+pub const LEAST_MEMBERS: usize = crate::fleet::WITNESSES;
 /// With one vote besides the home's, a term cannot bear a destroyed member and a restarted home.
 const LEAST_NOTES: usize = 2;
 /// A silence up to this long is an ordinary gap between contacts.

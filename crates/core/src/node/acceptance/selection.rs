@@ -8,7 +8,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::seating::{LEAST_MEMBERS, ORDINARY_GAP, Sighting};
+use super::seating::{ORDINARY_GAP, Sighting};
+use crate::fleet::WITNESSES;
 use crate::fleet::{Contact, Role};
 use crate::ids::NodeId;
 use crate::io::Refusal;
@@ -17,8 +18,6 @@ use crate::node::access::Selection;
 use crate::plan::PlanDef;
 use crate::time::{HOUR, MINUTE, Millis, SOL};
 
-/// Any three of four can open the first term.
-const WITNESSES: usize = LEAST_MEMBERS;
 /// A node that is usually reached within this long counts as at hand.
 const AT_HAND: Millis = 15 * MINUTE;
 /// Less history than this says little about whom a node usually meets.
@@ -79,7 +78,7 @@ impl Selection<'_> {
     }
 
     fn first_witnesses(&self, named: &[NodeId]) -> Vec<NodeId> {
-        sorted(if named.is_empty() { self.fleet_panel() } else { named.into() })
+        sorted(if named.is_empty() { self.cx.fleet.first_witnesses() } else { named.into() })
     }
 
     fn names_of<'n>(&self, nodes: impl IntoIterator<Item = &'n NodeId>) -> Vec<&str> {
@@ -101,7 +100,10 @@ impl Selection<'_> {
         if !self.is_lander(self.cx.me) && self.cx.fleet.ids().any(|node| self.is_lander(node)) {
             return Vec::new();
         }
-        let panels = self.standing_panel(&BTreeMap::new()).into_iter().chain([self.fleet_panel()]);
+        let panels = self
+            .standing_panel(&BTreeMap::new())
+            .into_iter()
+            .chain([self.cx.fleet.first_witnesses()]);
         let own = panels.filter(|panel| panel.len() > 1 && panel.contains(&self.cx.me));
         let mut own: Vec<_> = own.map(sorted).collect();
         own.dedup();
@@ -114,7 +116,7 @@ impl Selection<'_> {
         if landers.iter().filter(|lander| lander.index() < self.cx.fleet.founders).count()
             <= WITNESSES
         {
-            return Some(self.fleet_panel());
+            return Some(self.cx.fleet.first_witnesses());
         }
         let wait = |&lander: &NodeId| {
             if lander == self.cx.me { Some(0) } else { waits.get(&lander).copied() }
@@ -154,20 +156,6 @@ impl Selection<'_> {
 
     fn is_lander(&self, node: NodeId) -> bool {
         self.cx.fleet.role(node) == Role::Lander
-    }
-
-    /// The same on every node: landers, then archives, then rovers, in the fleet file's order.
-    /// Nodes that were added come last, since some nodes have yet to hear of them.
-    fn fleet_panel(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<NodeId> = self.cx.fleet.ids().collect();
-        nodes.sort_by_key(|&node| match self.cx.fleet.role(node) {
-            _ if !self.cx.fleet.is_founder(node) => 3,
-            Role::Lander => 0,
-            Role::Archive => 1,
-            Role::Rover => 2,
-        });
-        nodes.truncate(WITNESSES);
-        nodes
     }
 
     /// Whether they have opened a term, which replaces retired members, or enough are left to.
