@@ -10,10 +10,7 @@ deadline and the old priority.
 **Fix.** The API has one more action, `amend`, with both values. The node checks both, and gives them in one
 commit.
 
-**Options that lost, and where else I looked.** This is not the whole fix. For the repeats of a standing plan
-the node still makes two commits, though within one call. Python's `amend` and the console still send two
-orders. The whole fix is a core order with both values, which `order_repeats` turns into two settings after one
-check, and which a start could finish in parts; there was no time for it.
+**Options that lost, and where else I looked.** At first this left out Python, the console and [the repeats of a standing plan](amend-of-repeats-half-applied.md).
 
 **Test.** `scripts::an_amendment_of_priority_and_deadline_is_given_whole_or_not_at_all`.
 

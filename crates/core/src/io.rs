@@ -157,6 +157,8 @@ pub enum Command {
     },
     /// The driver then puts the [list](crate::ledger::decrees::Seal::list_text) that it is given.
     Seal(Sealing),
+    /// Puts of this many bytes, as stored, are about to be staged.
+    ExpectPuts(u64),
     /// Replaces the forecast, on every node.
     Publish(Arc<Forecast>),
     /// Has a file carried to every node.
@@ -170,7 +172,8 @@ pub enum Command {
         plan: PlanId,
         numbers: RangeInclusive<u32>,
         tasks: Vec<Range<u32>>,
-        order: Order,
+        /// All are given, or none.
+        orders: Vec<Order>,
     },
 }
 
@@ -216,6 +219,8 @@ pub enum Reply {
 pub enum Refusal {
     #[error("no room for {name}: it needs {needed} bytes, and only {free} can be freed")]
     Full { name: String, needed: u64, free: u64 },
+    #[error("two copies of {0} are here already, and wait to be saved; wait for those")]
+    Underway(String),
     #[error("the name {0} is already bound to other bytes")]
     NameTaken(String),
     #[error("{name} cannot be added, because {prefix} is sealed")]

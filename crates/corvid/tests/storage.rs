@@ -146,6 +146,60 @@ async fn a_node_on_a_full_disk_starts_says_why_evicts_and_recovers() {
 }
 
 #[tokio::test]
+async fn pins_that_outgrow_the_file_system_settle_and_give_way_to_a_put() {
+    if !in_own_namespace() {
+        return;
+    }
+    let Basin { fleet, _dir } = basin("1 GB", 2, Options { time_scale: 200.0, ..quick() }).await;
+    let (_tmpfs, client) = move_to_tmpfs(&fleet).await;
+    let (lander, all) = (fleet.node("lander-1").client().await.unwrap(), names("a", 40));
+    for name in &all {
+        put(&lander, name, MB / 2).await.unwrap();
+        lander.flush().await.unwrap();
+    }
+    until_it_has(fleet.node("lander-2"), &all, MB / 2).await;
+    client.pin(&corvid_api::Pin { names: all, node: None, keep: true }).await.unwrap();
+    fleet.rejoin("rover");
+    let sent = || fleet.emulator().traffic().payload_bytes;
+    until("the pins have filled it", async || sent() >= 28 * MB).await;
+    until("it fetches nothing for an hour", async || {
+        let before = sent();
+        tokio::time::sleep(Duration::from_secs(18)).await;
+        sent() == before
+    })
+    .await;
+    fleet.isolate("rover");
+    put(&client, "raw/new", 5 * MB).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_file_system_is_cleared_of_stowed_copies() {
+    if !in_own_namespace() {
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = "name = 'basin'\nmax_drift_ppm = 200\nnode = [
+        { name = 'lander', role = 'lander', storage = '1 GB', slots = 1 },
+        { name = 'archive-{1..2}', role = 'archive', storage = '1 GB' }]";
+    let options = Options { time_scale: 300.0, ..quick() };
+    let fleet = LocalFleet::start(dir.path(), fleet, options).await.unwrap();
+    let lander = fleet.node("lander");
+    lander.wipe().unwrap();
+    let tmpfs = Tmpfs::mount(&lander.settings().data);
+    let (client, all) = (lander.start().await.unwrap(), names("a", 16));
+    for name in &all {
+        put(&client, name, MB / 2).await.unwrap();
+        client.flush().await.unwrap();
+    }
+    until_it_has(fleet.node("archive-1"), &all, MB / 2).await;
+    until_it_has(fleet.node("archive-2"), &all, MB / 2).await;
+    // Packs are stowed after two idle hours.
+    tokio::time::sleep(Duration::from_secs(40)).await;
+    tmpfs.fill();
+    until("it takes a put", async || put(&client, "raw/new", 4 * MB).await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn a_disk_that_fills_during_a_transfer_acknowledges_nothing_and_resumes() {
     if !in_own_namespace() {
         return;

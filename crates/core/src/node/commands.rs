@@ -21,6 +21,10 @@ impl Node {
             Command::Put { name, bytes, blob, priority, attributes } => {
                 self.storage_mut().put(name, bytes, blob, priority, attributes)?;
             }
+            Command::ExpectPuts(bytes) => {
+                let bytes = self.cx.full_size(bytes);
+                self.storage_mut().clear_for_puts(bytes)
+            }
             Command::Flush => self.storage_mut().close_packs(),
             Command::Submit(def) => reply = self.submit(def)?,
             Command::Pin { node, names, keep } => self.names_mut().pin(node, names, keep)?,
@@ -46,8 +50,8 @@ impl Node {
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
             Command::TakeOver(plan) => self.plans_mut().take_over(plan)?,
-            Command::OrderRepeats { plan, numbers, tasks, order } => {
-                self.plans_mut().order_repeats(plan, numbers, &tasks, &order)?
+            Command::OrderRepeats { plan, numbers, tasks, orders } => {
+                self.plans_mut().order_repeats(plan, numbers, &tasks, &orders)?
             }
         }
         Ok(reply)
@@ -59,7 +63,6 @@ impl Node {
             // The next can build on this one once it has been heard.
             self.settle();
         }
-        self.storage_mut().let_go();
         self.cx.push_soon();
         Ok(())
     }

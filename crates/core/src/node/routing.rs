@@ -25,6 +25,11 @@ impl Node {
     fn settle_changes(&mut self) {
         while self.cx.ledger.has_changes() {
             for change in self.cx.ledger.take_changes() {
+                // What holds data back must reach the keepers before a later release is acted on.
+                self.cx.pace.push_wanted |= matches!(
+                    change.key,
+                    ShardKey::PinPage(..) | ShardKey::Header(_) | ShardKey::StandingOrders(_)
+                );
                 self.react(&change);
                 self.deliver();
                 self.cx.sync.note(change);

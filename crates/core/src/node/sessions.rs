@@ -25,6 +25,7 @@ impl Node {
             self.work_mut().forget_earmarks(peer);
             self.acceptance_mut().review_all_panels();
             self.storage_mut().suspend_fetches(peer);
+            self.storage_mut().link_ended();
             self.deliver();
         }
     }

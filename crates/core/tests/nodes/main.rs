@@ -14,6 +14,7 @@ mod names;
 mod orders;
 mod packs;
 mod pins;
+mod puts;
 mod seals;
 mod urgency;
 

@@ -5,10 +5,12 @@ use std::ops::Range;
 
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::Command;
+use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
 use corvid_core::time::MINUTE;
 
 use crate::bench::{Bench, NODES};
+use crate::{block, plan};
 
 const ON: NodeId = NodeId(5);
 
@@ -94,4 +96,30 @@ fn the_pins_of_format_1_4_are_kept_however_many_names_were_unpinned() {
     bench.restart(0, bench.hosts[0].disk.clone());
     assert!(bench.messages_of_a_meeting(0, 5).iter().sum::<usize>() < 10_000);
     assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
+}
+
+#[test]
+fn a_pin_crosses_busy_nodes_ahead_of_a_later_release() {
+    let mut bench = Bench::new();
+    (1..NODES).for_each(|node| bench.link(node - 1, node));
+    bench.put(0, "raw/1", "one");
+    bench.run_until(|_| false);
+    bench.slow_jobs = true;
+    let on = |node| BlockDef {
+        near: Some(format!("node-{node}")),
+        ..block(&format!("{node}"), 200, &[], false)
+    };
+    let long = |node| BlockDef { runtime: 10 * MINUTE, ..on(node) };
+    bench.submit(0, &plan(0..4, (0..NODES).map(long).collect()));
+    // Every node has just spoken, and a busy one then keeps quiet for a beat.
+    for _ in 0..3 {
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    bench.command(5, Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true }).unwrap();
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    bench.drain();
+    assert_eq!(bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1"), [ON]);
+    bench.wait(MINUTE);
+    assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
 }

@@ -269,3 +269,17 @@ fn an_amendment_of_priority_and_deadline_is_given_whole_or_not_at_all() {
     basin.run("r1", amend).exits(0);
     assert_eq!(changed(), [true; 2]);
 }
+
+#[test]
+fn an_amendment_of_repeats_that_is_refused_changes_nothing() {
+    let basin = Basin::cut_off();
+    let tasks = "name = 't/{sol}/{band}/{i}'\neach = { i = '1..6000', band = ['a', 'b'] }";
+    let rest =
+        "kind = 'copy'\ninputs = ['never']\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let plan = format!("name = 'daily'\nrepeat.every = '1 sol'\n[[tasks]]\n{tasks}\n{rest}");
+    basin.write("daily.toml", plan);
+    basin.run("r1", "submit daily.toml").exits(0);
+    basin.run("r1", "amend daily --prefix t/0/a/ --priority 9 --deadline 100h").exits(2);
+    let task = &basin.run("r1", "why t/0/a/1 --json").json()["answer"]["task"];
+    assert!(task["priority"] != 9 && task["due_in_s"].as_f64().unwrap() <= 3_600.0, "{task}");
+}

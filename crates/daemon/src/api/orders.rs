@@ -43,10 +43,8 @@ pub async fn order(
         }
         action => (check(action)?, None),
     };
-    if let Some(ordered) = api.order_repeats(&query.plan, &request.tasks, &order).await? {
-        if let Some(second) = &second {
-            api.order_repeats(&query.plan, &request.tasks, second).await?;
-        }
+    let all = [order.clone()].into_iter().chain(second.clone()).collect();
+    if let Some(ordered) = api.order_repeats(&query.plan, &request.tasks, all).await? {
         return Ok(Json(ordered));
     }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);

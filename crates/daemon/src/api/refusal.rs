@@ -53,7 +53,7 @@ impl From<NameError> for Refused {
 impl From<Refusal> for Refused {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
-            Refusal::Full { .. } => Code::Full,
+            Refusal::Full { .. } | Refusal::Underway(_) => Code::Full,
             Refusal::NameTaken(_) | Refusal::Sealed { .. } => Code::NameTaken,
             Refusal::UnknownPlan(_) => Code::Unknown,
             Refusal::Incomplete { .. } => Code::Incomplete,

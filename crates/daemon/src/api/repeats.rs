@@ -41,7 +41,7 @@ impl Api {
         &self,
         name: &str,
         selection: &Selection,
-        order: &Order,
+        orders: Vec<Order>,
     ) -> Result<Option<Ordered>> {
         let (key, selection, fleet) =
             (name.to_owned(), selection.clone(), self.handle.fleet().clone());
@@ -56,9 +56,7 @@ impl Api {
         });
         let Some((plan, numbers, tasks)) = chosen.await?.answer? else { return Ok(None) };
         let count = tasks.iter().map(|tasks| tasks.len() as u32).sum();
-        self.handle
-            .command(Command::OrderRepeats { plan, numbers, tasks, order: order.clone() })
-            .await??;
+        self.handle.command(Command::OrderRepeats { plan, numbers, tasks, orders }).await??;
         Ok(Some(Ordered { plan: name.to_owned(), tasks: count, too_late: 0 }))
     }
 }

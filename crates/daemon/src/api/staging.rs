@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use corvid_api::Code;
+use corvid_core::io::Command;
 use corvid_formats::values::show_size;
 use tokio::sync::Notify;
 
@@ -18,6 +19,8 @@ const UNASKED_BYTES: u64 = 1 << 20;
 const SILENCE: Duration = Duration::from_secs(10);
 /// How long a put waits for others to end.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// How long a put waits for the room of deleted copies to go back to the file system.
+const CLEARING: Duration = Duration::from_secs(5);
 const RECOUNT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -32,12 +35,20 @@ pub struct Room {
     name: String,
     /// What the node last said that it could free.
     known: u64,
+    /// What the node was last told to expect.
+    expected: u64,
     taken: u64,
 }
 
 impl Room {
     pub fn new(api: &Api, name: &str) -> Self {
-        Self { api: api.clone(), name: name.to_owned(), known: UNASKED_BYTES, taken: 0 }
+        Self {
+            api: api.clone(),
+            name: name.to_owned(),
+            known: UNASKED_BYTES,
+            expected: 0,
+            taken: 0,
+        }
     }
 
     /// Makes sure that `more` bytes would fit.
@@ -63,6 +74,25 @@ impl Room {
                 return Err(refuse(Code::Unavailable, message));
             }
             staging.crowded.notify_waiters();
+            tokio::time::sleep(RECOUNT).await;
+        }
+        if size > UNASKED_BYTES && size > self.expected {
+            // A stream of unknown length is announced in steps, each ahead of its bytes.
+            self.expected = size.max(self.taken.saturating_mul(2));
+            self.clear(self.expected).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the node delete spare copies now, if the file system could not take the bytes. Its last
+    /// measurement may be older than those that are staged already, so they count too.
+    async fn clear(&self, bytes: u64) -> Result<()> {
+        let (handle, began) = (&self.api.handle, Instant::now());
+        let is_short = || handle.counters().free_bytes.get() < bytes;
+        if is_short() {
+            handle.command(Command::ExpectPuts(bytes)).await??;
+        }
+        while is_short() && began.elapsed() < CLEARING {
             tokio::time::sleep(RECOUNT).await;
         }
         Ok(())

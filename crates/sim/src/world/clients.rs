@@ -40,7 +40,9 @@ impl Request {
             Ask::Order { submission, ref repeats, ref tasks, ref order } => {
                 let (plan, tasks, order) = (PlanId([0; 8]), tasks.clone(), order.clone());
                 let command = match repeats.clone() {
-                    Some(numbers) => Command::OrderRepeats { plan, numbers, tasks, order },
+                    Some(numbers) => {
+                        Command::OrderRepeats { plan, numbers, tasks, orders: vec![order] }
+                    }
                     None => Command::Order { plan, tasks, order },
                 };
                 (command, Some(submission))

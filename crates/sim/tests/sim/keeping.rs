@@ -117,7 +117,7 @@ fn a_release_spares_what_the_later_repeats_of_a_standing_plan_read() -> Outcome 
     let plan = world.plan_id(0).expect("it was submitted");
     let cancel = |world: &mut Simulation, numbers| {
         let (tasks, order) = (Vec::from_iter(Some(0..1)), Order::Cancel);
-        world.command(home, Command::OrderRepeats { plan, numbers, tasks, order })
+        world.command(home, Command::OrderRepeats { plan, numbers, tasks, orders: vec![order] })
     };
     cancel(&mut world, 1..=9)?;
     let readers = |text| inspect(&world, home).later_readers(text).len();

@@ -151,8 +151,12 @@ fn an_order_that_the_home_hears_late_holds_for_a_repeat_that_it_made_meanwhile()
     set_cut(&mut world, &team, true);
     let (plan, tasks) =
         (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
-    let order =
-        |numbers, order| Command::OrderRepeats { plan, numbers, tasks: tasks.clone(), order };
+    let order = |numbers, order| Command::OrderRepeats {
+        plan,
+        numbers,
+        tasks: tasks.clone(),
+        orders: vec![order],
+    };
     world.command(planner, order(2..=u32::MAX, Order::Cancel))?;
     world.run_until(SOL + 10 * HOUR)?;
     set_cut(&mut world, &team, false);
@@ -217,8 +221,12 @@ fn a_repeat_that_was_called_off_is_made_on_a_retry_though_later_ones_have_been()
     world.run_until(HOUR)?;
     let (plan, tasks) =
         (world.plan_id(0).ok_or("no plan")?, Vec::from([const { 0..FRAMES as u32 }]));
-    let order =
-        |numbers, order| Command::OrderRepeats { plan, numbers, tasks: tasks.clone(), order };
+    let order = |numbers, order| Command::OrderRepeats {
+        plan,
+        numbers,
+        tasks: tasks.clone(),
+        orders: vec![order],
+    };
     world.command(home, order(3..=4, Order::Cancel))?;
     world.run_until(3 * SOL + 10 * HOUR)?;
     assert_eq!(plans(&world, home), [0, 1, 2, 5].map(|sol| format!("plan-0-{sol}")));
@@ -258,7 +266,10 @@ fn a_standing_plan_that_takes_no_more_orders_can_still_be_stopped() -> Outcome {
     world.run_until(MINUTE)?;
     let plan = world.plan_id(0).ok_or("no plan")?;
     let mut order = |tasks: Vec<_>, order| {
-        world.command(home, Command::OrderRepeats { plan, numbers: 9..=u32::MAX, tasks, order })
+        world.command(
+            home,
+            Command::OrderRepeats { plan, numbers: 9..=u32::MAX, tasks, orders: vec![order] },
+        )
     };
     order((0..10_000).map(|k| 2 * k..2 * k + 1).collect(), Order::Priority(9))?;
     assert!(order(Vec::from([const { 0..20_000 }]), Order::Priority(1)).is_err());

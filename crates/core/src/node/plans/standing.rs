@@ -291,14 +291,32 @@ impl PlansMut<'_> {
         }
     }
 
-    /// Gives an order for these repeats of the standing plan that `plan` belongs to.
+    /// Gives all of the orders, or none, for these repeats of the standing plan that `plan` belongs to.
     pub fn order_repeats(
         &mut self,
         plan: PlanId,
         numbers: RangeInclusive<u32>,
         tasks: &[Range<u32>],
-        order: &Order,
+        orders: &[Order],
     ) -> Result<(), Refusal> {
+        let ranges = tasks.len() * orders.len();
+        let check = |order| self.check_for_repeats(plan, &numbers, tasks, order, ranges);
+        let checked = orders.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        for (order, (standing, setting)) in orders.iter().zip(checked) {
+            self.give_to_repeats(standing, numbers.clone(), tasks, order, setting);
+        }
+        Ok(())
+    }
+
+    /// There must be room for this many more `ranges` of tasks.
+    fn check_for_repeats(
+        &self,
+        plan: PlanId,
+        numbers: &RangeInclusive<u32>,
+        tasks: &[Range<u32>],
+        order: &Order,
+        ranges: usize,
+    ) -> Result<(StandingId, Setting), Refusal> {
         let invalid = |cause: &str| Refusal::Invalid(cause.into());
         let known = self.plans.get(&plan).ok_or(Refusal::UnknownPlan(plan))?;
         let repeat =
@@ -320,7 +338,7 @@ impl PlansMut<'_> {
         let stops_it = setting == Setting::Cancelled(true)
             && *numbers.end() == u32::MAX
             && tasks.iter().eq([&(0..known.header.tasks)]);
-        if earlier.range_count() + tasks.len() > MOST_RANGES && !stops_it {
+        if earlier.range_count() + ranges > MOST_RANGES && !stops_it {
             let cause =
                 format!("a standing plan's orders can name at most {MOST_RANGES} runs of tasks");
             return Err(Refusal::Invalid(cause));
@@ -334,6 +352,18 @@ impl PlansMut<'_> {
                 "no such repeat was made, and its period is over; submit its tasks as a plan",
             ));
         }
+        Ok((standing, setting))
+    }
+
+    fn give_to_repeats(
+        &mut self,
+        standing: StandingId,
+        numbers: RangeInclusive<u32>,
+        tasks: &[Range<u32>],
+        order: &Order,
+        setting: Setting,
+    ) {
+        let (earlier, now) = (self.cx.ledger.standing_orders(standing), self.cx.mission_time());
         let mut fact = StandingOrder {
             revision: 0,
             repeats: (*numbers.start(), *numbers.end()),
@@ -348,7 +378,6 @@ impl PlansMut<'_> {
         let orders = Shard::StandingOrders(Shared::new(StandingOrders([fact].into())));
         self.cx.ledger.add(ShardKey::StandingOrders(standing), orders);
         self.cx.push_soon();
-        Ok(())
     }
 
     /// Every node writes the orders into the repeats that it has, since the home may have made one

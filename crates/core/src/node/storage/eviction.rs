@@ -55,9 +55,12 @@ impl Tenant {
 impl StorageMut<'_> {
     /// New bytes reach the disk before the node hears of them. So where the file system runs out
     /// before the allowance does, their room has to be made ahead of time.
-    pub(super) fn clear_file_system(&mut self, file_system_bytes: u64) {
-        let ample =
-            self.storage.reserve(self.cx).clamp(file_system_bytes / 4, file_system_bytes / 2);
+    fn clear_file_system(&mut self) {
+        let Some(ample) = self.storage.file_system_margin(self.cx) else { return };
+        let file_system_bytes = self.storage.capacity(self.cx);
+        if self.storage.shelf.used_bytes + ample > file_system_bytes {
+            self.free_stowed_room(ample);
+        }
         for (reach, free) in [
             (Reach::Cached, ample),
             (Reach::Needed, ample / 4),
@@ -71,8 +74,19 @@ impl StorageMut<'_> {
         }
     }
 
+    /// Makes what room it can for puts whose bytes have yet to come, if the file system needs that.
+    pub fn clear_for_puts(&mut self, bytes: u64) {
+        if self.storage.file_system_margin(self.cx).is_some() {
+            let most = self.storage.room_for_raw(self.cx, bytes);
+            _ = self.evict_for(bytes.min(most), Tenant::Instrument);
+        }
+    }
+
     /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
     pub(super) fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+        // Fetched into the margin, it would be deleted and fetched again without end.
+        let margin = self.storage.file_system_margin(self.cx).filter(|_| tenant == Tenant::Asked);
+        let bytes = bytes.saturating_add(margin.map_or(0, |ample| ample / 2));
         if bytes > self.storage.room_for(self.cx, tenant) {
             self.free_stowed_room(bytes);
         }
@@ -325,7 +339,7 @@ impl StorageMut<'_> {
         if self.taken_bytes().saturating_add(self.cx.full_size(free_bytes))
             < self.storage.allowance(self.cx)
         {
-            self.clear_file_system(file_system_bytes);
+            self.clear_file_system();
         }
     }
 

@@ -19,6 +19,8 @@ use crate::time::Millis;
 use crate::vault::PackSet;
 
 pub const PACK_ITEMS: usize = 512;
+/// Repeats of one put may take the room of this many copies that cannot be deleted.
+const UNSAVED_COPIES: usize = 2;
 
 #[derive(Debug, Default)]
 pub struct Packing {
@@ -27,8 +29,9 @@ pub struct Packing {
     close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
-    /// The packs of this start that no peer can have heard of, and so no peer can have released.
-    unheard: PackSet,
+    /// The packs of this start that no peer can have stored without saying so, since no link has ended
+    /// with them closed. Another node's release covers only packs that it knew to be saved.
+    unshared: PackSet,
 }
 
 impl Packing {
@@ -81,16 +84,28 @@ impl StorageMut<'_> {
     }
 
     /// Makes room for a raw dataset, or finds that the same bytes are here where no release can cover
-    /// them. Any pack that a peer has heard of may have been released out of this node's hearing.
+    /// them. Any pack that a peer has stored may have been released out of this node's hearing.
     fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<bool, Refusal> {
         check_name(name)?;
         check_priority(priority)?;
         let key = NameKey::of(name);
-        let is_unheard = |(pack, _)| self.storage.packing.unheard.contains(pack);
+        let is_unsaved = |&pack: &PackId| {
+            pack.start.node == self.cx.me
+                && self.cx.ledger.pack(pack).is_none_or(|cell| cell.top.len() < 2)
+        };
+        let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
+        let unsaved = || raw().map(|(pack, _)| pack).filter(is_unsaved);
         match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
             Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
-            Some(_) if self.unreleased_copies(name).any(is_unheard) => return Ok(false),
-            Some(_) if self.plans.producer_of(name).is_some() => return Ok(false),
+            Some(_) if unsaved().any(|pack| self.storage.packing.unshared.contains(pack)) => {
+                return Ok(false);
+            }
+            Some(_) if self.plans.producer_of(name).is_some() && raw().next().is_none() => {
+                return Err(Refusal::NameTaken(name.into()));
+            }
+            Some(_) if unsaved().count() >= UNSAVED_COPIES => {
+                return Err(Refusal::Underway(name.into()));
+            }
             Some(_) => {}
             None if self.plans.producer_of(name).is_some()
                 || self.names.rolls().contradict(key, blob.hash)
@@ -165,7 +180,7 @@ impl StorageMut<'_> {
         let start = if of_results { self.cx.start.twin() } else { self.cx.start };
         let next = &mut self.storage.packing.next_seqs[usize::from(of_results)];
         let pack = PackId { start, seq: std::mem::replace(next, *next + 1) };
-        self.storage.packing.unheard.insert(pack);
+        self.storage.packing.unshared.insert(pack);
         pack
     }
 
@@ -197,6 +212,13 @@ impl StorageMut<'_> {
         self.review_pack(pack, true);
     }
 
+    /// The last acknowledgments on a link can be lost with it.
+    pub fn link_ended(&mut self) {
+        let Packing { unshared, open, .. } = &mut self.storage.packing;
+        *unshared = PackSet::default();
+        unshared.extend(open.values().copied());
+    }
+
     pub fn close_packs(&mut self) {
         let streams: Vec<_> = self.storage.packing.open.keys().cloned().collect();
         streams.iter().for_each(|stream| self.close_pack(stream));
@@ -220,11 +242,6 @@ impl StorageMut<'_> {
             self.cx.wake_at(
                 self.storage.packing.close_by.values().copied().min().unwrap_or(Millis::MAX),
             );
-        }
-        if !self.transport.peers().is_empty() {
-            let Packing { unheard, open, .. } = &mut self.storage.packing;
-            *unheard = PackSet::default();
-            unheard.extend(open.values().copied());
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::ids::{NameKey, PackId};
+use crate::ids::{NameKey, NodeId, PackId};
 use crate::ledger::decrees::{ExactRelease, Horizon, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard};
@@ -47,11 +47,13 @@ impl Entry {
 }
 
 /// A release of no names yet, that covers the packs in this ledger. It leaves out the starts whose
-/// packs are all released.
-pub fn of_known_packs(ledger: &Ledger) -> ExactRelease {
+/// packs are all released, and other nodes' unsaved packs, which may stand for a later put too.
+pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
     let (mut known, mut kept) = (Vec::new(), BTreeSet::new());
     ledger.visit_packs(|start, seqs, cell| {
-        known.push((start, seqs.start, seqs.end));
+        known.extend(
+            (start.node == me || cell.top.len() > 1).then_some((start, seqs.start, seqs.end)),
+        );
         kept.extend((!cell.released).then_some(start));
     });
     known.retain(|(start, ..)| kept.contains(start));
@@ -138,7 +140,7 @@ impl Released {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{NodeId, StartId};
+    use crate::ids::StartId;
     use crate::ledger::copies::PackCell;
     use crate::ledger::decrees::Sequel;
 
@@ -155,7 +157,7 @@ mod tests {
         for &seq in heard {
             ledger.add_to_pack(pack(seq), PackCell::default().take(NodeId(0)));
         }
-        let mut exact = of_known_packs(&ledger);
+        let mut exact = of_known_packs(&ledger, NodeId(0));
         exact.release.prefixes.push("raw/".into());
         exact
     }

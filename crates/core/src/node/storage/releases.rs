@@ -115,7 +115,7 @@ impl StorageMut<'_> {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
         self.close_packs();
-        let known = of_known_packs(&self.cx.ledger);
+        let known = of_known_packs(&self.cx.ledger, self.cx.me);
         let named = names.chunks(SHARD_NAMES).map(|names| Release {
             names: names.iter().map(|name| NameKey::of(name)).collect(),
             ..Release::default()

@@ -76,6 +76,13 @@ impl Storage {
         self.allowance(cx).min(self.disk.file_system_bytes.unwrap_or(u64::MAX))
     }
 
+    /// What is kept free of cache, if the file system runs out before the allowance does. A quarter
+    /// of it is kept free of all copies that may be deleted.
+    pub(super) fn file_system_margin(&self, cx: &Context) -> Option<u64> {
+        let bytes = self.disk.file_system_bytes.filter(|&bytes| bytes < self.allowance(cx))?;
+        Some(self.reserve(cx).clamp(bytes / 4, bytes / 2))
+    }
+
     /// The room that is kept for this node's own instrument and outputs.
     pub(super) fn reserve(&self, cx: &Context) -> u64 {
         let spec = cx.spec();

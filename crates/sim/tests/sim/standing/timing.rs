@@ -30,7 +30,12 @@ fn order(
     order: Order,
 ) -> Result<(), Refusal> {
     let plan = world.plan_id(0).unwrap();
-    world.command(at, Command::OrderRepeats { plan, numbers, tasks: vec![tasks], order }).map(drop)
+    world
+        .command(
+            at,
+            Command::OrderRepeats { plan, numbers, tasks: vec![tasks], orders: vec![order] },
+        )
+        .map(drop)
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! Putting the same bytes again, beside releases that the node may not have heard of.
+
+use corvid_core::ids::TaskId;
+use corvid_core::io::{Command, Refusal, Staged};
+use corvid_core::pack::Blob;
+use corvid_core::plan::BlockDef;
+use corvid_core::record::Record;
+
+use crate::bench::Bench;
+use crate::{block, plan};
+
+const ROVER: usize = 5;
+
+fn put_again(bench: &mut Bench) {
+    bench.put(ROVER, "raw/1", "one");
+    bench.command(ROVER, Command::Flush).unwrap();
+}
+
+fn release_on(bench: &mut Bench, node: usize) {
+    bench.command(node, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+}
+
+fn is_kept_in_the_end(bench: &mut Bench) -> bool {
+    bench.link_all();
+    bench.run_until(|_| false);
+    bench.hosts.iter().filter(|host| host.node.locate("raw/1").is_some()).count() >= 2
+}
+
+fn copies(bench: &Bench) -> usize {
+    bench.hosts[ROVER].disk.values().filter(|record| matches!(record, Record::Pack(_))).count()
+}
+
+#[test]
+fn a_put_that_is_repeated_while_its_copy_is_on_its_way_stores_nothing() {
+    let mut bench = Bench::new();
+    for _ in 0..5 {
+        put_again(&mut bench);
+        bench.messages_of_a_meeting(ROVER, 0);
+    }
+    assert_eq!(copies(&bench), 1);
+}
+
+#[test]
+fn a_put_that_is_repeated_in_every_cut_leaves_at_most_two_unsaved_copies() {
+    let mut bench = Bench::new();
+    for round in 0..5 {
+        let refusal = bench.try_put(ROVER, "raw/1", "one").err();
+        assert_eq!(refusal, (round >= 2).then(|| Refusal::Underway("raw/1".into())));
+        bench.messages_of_a_meeting(ROVER, 0);
+        bench.cut(ROVER, 0);
+    }
+    assert_eq!(copies(&bench), 2);
+}
+
+#[test]
+fn a_put_that_stores_nothing_is_not_undone_by_an_earlier_release() {
+    let mut bench = Bench::new();
+    put_again(&mut bench);
+    bench.messages_of_a_meeting(ROVER, 0);
+    release_on(&mut bench, 0);
+    put_again(&mut bench);
+    assert!(is_kept_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_put_outlives_the_release_of_a_copy_whose_acknowledgment_was_lost() {
+    let mut bench = Bench::new();
+    put_again(&mut bench);
+    bench.messages_of_a_meeting(ROVER, 0);
+    assert!(bench.transfer(ROVER, 0));
+    bench.cut(ROVER, 0);
+    release_on(&mut bench, 0);
+    put_again(&mut bench);
+    assert!(is_kept_in_the_end(&mut bench));
+}
+
+#[test]
+fn the_bytes_of_a_result_cannot_be_put_under_its_name() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let near = Some("node-0".into());
+    let id = bench.submit(0, &plan(0..4, vec![BlockDef { near, ..block("t", 1, &[], false) }]));
+    let task = TaskId { plan: id, index: 0 };
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    let blob = Blob { hash: bench.accepted[&task].hash, size: 1000, tree: false };
+    let put = Command::Put {
+        name: "t/1".into(),
+        bytes: Staged(0),
+        blob,
+        priority: 5,
+        attributes: vec![],
+    };
+    assert!(matches!(bench.command(0, put), Err(Refusal::NameTaken(_))));
+}
