@@ -8,7 +8,7 @@
 
 **Fix.** e792619 had fixed it for another seed, by putting such a result aside as it is stored, and the journal was not corrected. With that rule alone added to 248cb64, seed 170 passes.
 
-**A new fault.** The deep run had not been repeated since, and now stopped a node at seed 109: a peer's bid for a task past the end of its plan. `review_bids` now looks only at the tasks that the plan has. The first 3,000 seeds of the deep run then passed.
+**A new fault.** The deep run had not been repeated since, and now stopped a node at seed 109: a peer's bid for a task past the end of its plan. `review_bids` now looks only at the tasks that the plan has. All 10,000 seeds of the deep run then passed.
 
 **Tests.** In crates/core/tests/nodes/manifests/untruths.rs. `a_bid_for_a_task_past_the_end_of_its_plan_is_ignored` failed without the fix. `work_ends_though_an_input_names_a_run_that_never_happened` tries the first guess, and needed no fix. A first form of it forged the run before the votes. They split between the true run and the false one, as in [K9](k9-split-votes.md), and nothing was run again.
 
