@@ -9,9 +9,10 @@ use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
-use crate::store::{Pack, Store, Users};
+use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 use crate::tally::Tally;
+use crate::users::Users;
 
 /// The only part of a store that waits for the disk on a step's behalf.
 pub struct Committer {
@@ -169,8 +170,10 @@ impl Committer {
     /// Frees the spans that no record claims and no reader uses, for [`Store::sweep`].
     pub fn retire(&mut self) {
         self.store.0.state.lock().forget_stowed();
-        let unused = self.retired.extract_if(.., |(users, _)| Arc::strong_count(users) == 1);
-        self.store.0.heap.free(unused.flat_map(|(users, spans)| users.less_moved(spans)));
+        self.retired.retain_mut(|(users, spans)| {
+            self.store.0.heap.free(users.take_unused(spans));
+            !spans.is_empty()
+        });
     }
 
     pub fn refill_reserve(&mut self) -> Result<()> {

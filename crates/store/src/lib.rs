@@ -32,6 +32,7 @@ mod survey;
 mod table;
 mod tally;
 mod trust;
+mod users;
 mod vault;
 mod verify;
 

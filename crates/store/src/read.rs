@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use corvid_core::ids::PackId;
 use corvid_core::pack::{Extent, Manifest};
@@ -22,7 +23,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub(crate) struct Source {
     heap_dir: PathBuf,
     pack: PackId,
-    layout: Layout,
+    layout: Arc<Layout>,
     open: Option<(u64, File)>,
     /// The disk refused the last read.
     was_refused: bool,
@@ -39,8 +40,8 @@ pub(crate) enum Verdict {
 }
 
 impl Source {
-    pub fn new(heap_dir: PathBuf, pack: PackId, layout: Layout) -> Self {
-        Self { heap_dir, pack, layout, open: None, was_refused: false }
+    pub fn new(heap_dir: PathBuf, pack: PackId, layout: impl Into<Arc<Layout>>) -> Self {
+        Self { heap_dir, pack, layout: layout.into(), open: None, was_refused: false }
     }
 
     fn read_exact(&mut self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {

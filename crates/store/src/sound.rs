@@ -12,7 +12,8 @@ use crate::error::{Error, Result};
 use crate::layout::Layout;
 use crate::read::{Source, Verdict};
 use crate::stage::StagedBytes;
-use crate::store::{Held, Pack, Store, Users};
+use crate::store::{Held, Pack, Store};
+use crate::users::Users;
 use crate::verify;
 
 /// What a second reading has found in a pack that was reported rotten.
@@ -30,7 +31,7 @@ pub struct SoundItem {
     /// Its index in its pack.
     pub index: u32,
     pub extent: Extent,
-    pub(crate) layout: Layout,
+    pub(crate) layout: Arc<Layout>,
     pub(crate) users: Arc<Users>,
 }
 
@@ -43,7 +44,7 @@ impl Store {
             Pack { manifest: Some(whole), .. } => (0..).zip(verify::extents(whole)).collect(),
             Pack { open_items, .. } => open_items.clone(),
         };
-        let (whole, users) = (pack.layout.clone(), pack.users.clone());
+        let (whole, users) = (pack.users.keep(pack.layout.clone()), pack.users.clone());
         drop(state);
         let mut source = Source::new(self.0.heap.dir.clone(), id, whole.clone());
         let mut found = Salvage::default();
@@ -52,7 +53,7 @@ impl Store {
                 Verdict::Wrong => found.wrong += 1,
                 Verdict::Unreadable => found.unreadable.push((index, extent)),
                 Verdict::Sound => {
-                    let layout = whole.slice(extent.offset..verify::end(&extent));
+                    let layout = users.keep(whole.slice(extent.offset..verify::end(&extent)));
                     found.sound.push(SoundItem { index, extent, layout, users: users.clone() });
                 }
             }

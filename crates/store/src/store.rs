@@ -10,17 +10,17 @@ use corvid_core::io::{Staged, Write};
 use corvid_core::pack::{Extent, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
 use parking_lot::{Mutex, MutexGuard};
-use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
 use crate::durable::{self, Written};
 use crate::error::{Error, Result};
-use crate::heap::{Heap, Place, Region, Span};
+use crate::heap::{Heap, Region, Span};
 use crate::incoming::Incoming;
 use crate::layout::Layout;
 use crate::read::{Reader, Source};
 use crate::sound::SoundItem;
 use crate::stage::{StagedBytes, Stager};
+use crate::users::Users;
 use crate::vault::{self, Lookups, Stowed};
 use crate::verify;
 
@@ -74,22 +74,6 @@ pub(crate) struct Pack {
     pub users: Arc<Users>,
 }
 
-/// What the users of a pack's bytes share. It outlives the pack until those bytes are freed.
-#[derive(Default)]
-pub(crate) struct Users {
-    /// The places that have gone to other packs.
-    moved: Mutex<RangeSet<Place>>,
-}
-
-impl Users {
-    /// What is still this pack's to free.
-    pub fn less_moved(&self, spans: Vec<Span>) -> Vec<Span> {
-        let (moved, mut left) = (self.moved.lock(), Vec::new());
-        spans.iter().for_each(|span| left.extend(moved.gaps(&span.places()).map(Span::from)));
-        left
-    }
-}
-
 /// Bytes that wait for the write which puts them in a pack.
 pub(crate) enum Held {
     Written(Region),
@@ -115,7 +99,7 @@ impl Pending {
     }
 }
 
-/// Keeps a pack's bytes from being freed.
+/// Keeps a pack in memory, and tells it from a later one of the same id.
 pub(crate) struct Pin {
     pub store: Store,
     pub users: Arc<Users>,
@@ -150,7 +134,7 @@ impl State {
     /// Makes an item of another pack this one's bytes from `offset` on. No commit shows it in both.
     fn take_over(&mut self, id: PackId, offset: u64, item: &SoundItem) {
         let from = item.extent.pack;
-        item.users.moved.lock().extend(item.layout.spans().map(|span| span.places()));
+        item.users.note_moved(&item.layout);
         if let Some(old) = self.packs.get_mut(&from).filter(|p| Arc::ptr_eq(&p.users, &item.users))
         {
             old.layout.replace(item.extent.offset..verify::end(&item.extent), None);
@@ -429,7 +413,8 @@ impl Store {
     pub(crate) fn source(&self, id: PackId, range: Range<u64>) -> Result<(Source, Pin)> {
         let state = self.state_with(id);
         let pack = state.packs.get(&id).ok_or(Error::NotStored(id))?;
-        let source = Source::new(self.0.heap.dir.clone(), id, pack.layout.slice(range));
+        let source =
+            Source::new(self.0.heap.dir.clone(), id, pack.users.keep(pack.layout.slice(range)));
         Ok((source, Pin { store: self.clone(), users: pack.users.clone() }))
     }
 

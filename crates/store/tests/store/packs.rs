@@ -196,3 +196,18 @@ fn items_that_are_staged_together_are_kept_or_freed_one_by_one() {
     drop(disk);
     assert!(Disk::open(dir.path()).read(id(0)).unwrap() == sample.bytes);
 }
+
+#[test]
+fn an_idle_reader_keeps_only_its_own_item_of_a_deleted_pack() {
+    let (dir, pack) = (tempdir().unwrap(), Sample::new(0, &[2 * MB, 100 * KB, 200 * KB, 2 * MB]));
+    let mut disk = Disk::open(dir.path());
+    disk.put(&pack);
+    let (offset, item) = pack.manifest.extents().nth(1).unwrap();
+    let mut reader = disk.store.read(Extent { pack: pack.id(), offset, blob: item.blob }).unwrap();
+    disk.commit(deleting(pack.id()));
+    assert!(heap_bytes(dir.path()) <= 110 * KB, "{}", heap_bytes(dir.path()));
+    assert!(reader.chunk(MB).unwrap() == pack.bytes[2 * MB..][..100 * KB]);
+    drop(reader);
+    disk.commit(Vec::new());
+    assert!(heap_bytes(dir.path()) <= 4 * KB);
+}
