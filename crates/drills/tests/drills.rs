@@ -89,3 +89,17 @@ fn the_default_cache_misses_least_on_skewed_reads() -> Result<()> {
     assert!(all[0] < all[1] && all[1] < all[2], "{all:?}");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "some are late")]
+    fn a_dead_rovers_tasks_are_on_time_in_a_small_basin_with_a_deadline_of_6_hours() {
+        for seed in 101..=124 {
+            let case =
+                DeadRover { seed, rovers: 12, tokens: 5_000, deadline: 6 * HOUR, fate: Fate::Dead };
+            assert!(case.play("escrow").unwrap().on_time >= 5_000 * 99 / 100, "some are late");
+        }
+    }
+}

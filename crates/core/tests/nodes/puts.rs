@@ -92,3 +92,20 @@ fn the_bytes_of_a_result_cannot_be_put_under_its_name() {
     };
     assert!(matches!(bench.command(0, put), Err(Refusal::NameTaken(_))));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the second put is lost")]
+    fn a_put_outlives_a_release_while_a_dead_link_has_yet_to_time_out() {
+        let mut bench = Bench::new();
+        put_again(&mut bench);
+        bench.messages_of_a_meeting(ROVER, 0);
+        assert!(bench.transfer(ROVER, 0));
+        release_on(&mut bench, 0);
+        put_again(&mut bench);
+        bench.cut(ROVER, 0);
+        assert!(is_kept_in_the_end(&mut bench), "the second put is lost");
+    }
+}

@@ -1,10 +1,14 @@
+use std::time::{Duration, Instant};
+
 use anyhow::anyhow;
-use corvid_api::{Code, Counts, PlanQuery, PlanStatus, Stuck};
+use corvid_api::{Code, Counts, Error, PlanQuery, PlanStatus, Stuck};
 use corvid_core::time::Millis;
 
 use crate::exit::{Exit, Outcome};
 use crate::planner::patience::Patience;
 use crate::planner::{self, Connection, output};
+
+const RESTART: Duration = Duration::from_secs(5);
 
 /// Wait until a plan is finished
 ///
@@ -54,8 +58,10 @@ pub fn run(args: Args) -> Outcome {
         let mut patience = Patience::new(args.timeout);
         let mut stuck = Stuck { stuck: 0, local: 0, saved: 0, counts: Counts::default() };
         let bar = output::count_bar(0);
+        let mut answered = None;
         let (view, exit) = loop {
             let view = match client.status(&query).await {
+                Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
                 Err(error) if error.code() == Some(Code::CatchingUp) && patience.pause().await => {
                     bar.set_message("the node is catching up");
                     continue;
@@ -65,6 +71,7 @@ pub fn run(args: Args) -> Outcome {
                 }
                 answer => answer?,
             };
+            answered = Some(Instant::now());
             let PlanStatus { tasks, counts, .. } = view.answer;
             let reached = args.until.reached(counts);
             bar.set_length(tasks.into());
@@ -77,7 +84,10 @@ pub fn run(args: Args) -> Outcome {
             let hopeless =
                 |stuck: Stuck| reached + stopped(counts) + args.until.barred(stuck) >= tasks;
             if stopped(counts) != stopped(stuck.counts) || hopeless(stuck) {
-                stuck = client.stuck(&query).await?.answer;
+                stuck = match client.stuck(&query).await {
+                    Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
+                    view => view?.answer,
+                };
                 if stuck.counts == counts && hopeless(stuck) {
                     break (view, Exit::Failed);
                 }
@@ -96,6 +106,12 @@ pub fn run(args: Args) -> Outcome {
         }
         Ok(exit)
     })
+}
+
+/// A node starts again by itself when its fleet file or a program changes.
+fn is_restart(error: &Error, answered: Option<Instant>) -> bool {
+    (matches!(error, Error::Unreachable(_)) || error.code() == Some(Code::Unavailable))
+        && answered.is_some_and(|at| at.elapsed() < RESTART)
 }
 
 fn stopped(counts: Counts) -> u32 {

@@ -283,3 +283,33 @@ fn an_amendment_of_repeats_that_is_refused_changes_nothing() {
     let task = &basin.run("r1", "why t/0/a/1 --json").json()["answer"]["task"];
     assert!(task["priority"] != 9 && task["due_in_s"].as_f64().unwrap() <= 3_600.0, "{task}");
 }
+
+#[test]
+fn wait_goes_on_through_a_short_absence_of_its_node() {
+    let basin = Basin::cut_off();
+    basin.run("r1", "cancel p").exits(0);
+    let node = basin.fleet.node("r1").settings();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, far) = (listener.local_addr().unwrap(), node.api_address().unwrap());
+    // It hangs up on the first question that follows an answer about the plan.
+    std::thread::spawn(move || {
+        let has_failed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+        for mut near in listener.incoming().flatten() {
+            let (mut far, has_failed) = (TcpStream::connect(&far).unwrap(), has_failed.clone());
+            let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                let mut bytes = [0; 4_096];
+                while let length @ 1.. = near.read(&mut bytes)?
+                    && (!bytes.starts_with(b"GET /v1/stuck")
+                        || has_failed.swap(true, std::sync::atomic::Ordering::Relaxed))
+                {
+                    far.write_all(&bytes[..length])?;
+                }
+                near.shutdown(std::net::Shutdown::Both)
+            });
+        }
+    });
+    let credential = node.api.credential.display();
+    basin.run("r1", &format!("wait p --api {address} --credential {credential}")).exits(1);
+}
