@@ -66,7 +66,8 @@ class FaultTest(unittest.TestCase):
         self.assertEqual(self.node.put("again/stream", whole)["size"], len(FRAME))
 
     def test_a_stream_that_only_claims_to_seek_is_spent_too(self):
-        spent, whole = (gzip.open(Pipe(gzip.compress(FRAME))) for _ in range(2))
+        packed = gzip.compress(FRAME)
+        spent, whole = (gzip.GzipFile(fileobj=Pipe(packed)) for _ in range(2))
         self.fail_midway(spent)
         with self.assertRaisesRegex(ValueError, "closed"):
             self.node.put("again/gzip", spent)
