@@ -128,6 +128,13 @@ impl View<'_> {
         self.ledger.retired_at(node).map(|at| self.now.saturating_sub(at))
     }
 
+    /// Whether the node was built with slots, and is not known to be throttled to none.
+    pub fn has_slots(&self, node: NodeId) -> bool {
+        let throttle = self.ledger.throttles(node).and_then(|it| it.at(self.now).0);
+        self.fleet.nodes.get(node.index()).is_some_and(|spec| spec.slots > 0)
+            && throttle.is_none_or(|it| it.slots > 0 || it.until <= self.now)
+    }
+
     /// The nodes that vote on the plan's results now.
     pub fn witnesses(&self, plan: PlanId) -> Vec<NodeId> {
         self.ledger.voters(plan)

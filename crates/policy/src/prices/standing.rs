@@ -70,7 +70,7 @@ impl<'a> Standing<'a> {
         let absence = view.silence(orphan.holder).max(span(orphan) / 4);
         let is_fit = |&node: &NodeId| {
             node != orphan.holder
-                && view.fleet.nodes.get(node.index()).is_some_and(|spec| spec.slots > 0)
+                && view.has_slots(node)
                 && view.silence(node) < absence / 4 * 3
                 && !view.absences.is_overdue(node)
         };

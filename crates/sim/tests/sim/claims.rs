@@ -1,5 +1,6 @@
 //! A connected group takes over what it can finish, and gives no token to a node that is away.
 
+use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Sealing};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
@@ -132,4 +133,74 @@ fn two_runs_are_compared_without_the_home() -> Outcome {
     world.run_for(30 * MINUTE)?;
     assert_eq!(tasks().find(|(r, i)| !world.audit().was_accepted(&format!("t/{r}/{i}"))), None);
     Ok(())
+}
+
+/// Rovers meet only landers. After two hours, rover-1 gets the token of a task that is due in four.
+fn star(script: Script, maker: &str) -> Result<Simulation, Box<dyn std::error::Error>> {
+    let plan = task("runtime = '10s'\ndeadline = '4h'\ninputs = ['frame']\nnear = 'rover-1'");
+    let script = script.file("p.toml", &format!("name = 'p'\n{plan}"));
+    let mut world =
+        script.with("[[submit]]\nat = '2h'\nnode = 'lander-1'\nplan = 'p.toml'").start();
+    let fleet = world.scenario().fleet.clone();
+    for lander in fleet.ids().filter(|&it| fleet.role(it) == Role::Lander) {
+        fleet.ids().filter(|&it| it != lander).for_each(|it| world.connect(lander, it, FAST));
+    }
+    let [maker] = world.ids([maker]);
+    world.put_now(maker, "frame", MB)?;
+    world.run_for(HOUR)?;
+    Ok(world)
+}
+
+#[test]
+fn a_task_is_claimed_in_time_though_the_keeper_with_slots_is_away_or_throttled() -> Outcome {
+    for is_throttled in [false, true] {
+        let script = Script::new().rovers(4, "64 GB");
+        let mut world = star(script.nodes("lander", 1, "storage = '8 TB'\nslots = 0"), "rover-2")?;
+        let [home, holder, keeper] = world.ids(["lander-1", "rover-1", "rover-2"]);
+        match is_throttled {
+            true => world.stand_still(keeper, 40 * HOUR)?,
+            false => world.cut(home, keeper),
+        }
+        world.cut(home, holder);
+        assert!(world.wait_for(5 * HOUR, is_final)?, "throttled: {is_throttled}");
+        assert_eq!(world.audit().runners("t").len(), 1);
+    }
+    Ok(())
+}
+
+/// The holder falls silent before the plan, or after it. The home would be the first heir.
+#[test]
+fn a_task_is_claimed_in_time_though_the_keepers_of_its_input_are_throttled() -> Outcome {
+    for (throttled, cut_after) in [(2, 0), (2, HOUR + MINUTE), (1, HOUR + MINUTE)] {
+        let mut world = star(Script::new().rovers(3, "64 GB").landers(2), "rover-1")?;
+        let [holder, landers @ ..] = world.ids(["rover-1", "lander-1", "lander-2"]);
+        world.stand_still(holder, 40 * HOUR)?;
+        landers[..throttled].iter().try_for_each(|&it| world.stand_still(it, 40 * HOUR))?;
+        world.cut(holder, landers[1]);
+        world.run_for(cut_after)?;
+        world.cut(holder, landers[0]);
+        let case = format!("{throttled} throttled, cut after {cut_after} ms");
+        assert!(world.wait_for(5 * HOUR - cut_after, is_final)?, "{case}");
+        assert_eq!(world.audit().runners("t").len(), 1, "{case}");
+    }
+    Ok(())
+}
+
+/// An open bug. Only the node that made the first run, and the absent holder of the second, have the input.
+#[test]
+#[should_panic(expected = "the second run waits for the lost holder")]
+fn a_second_run_is_claimed_though_the_keeper_in_reach_made_the_first() {
+    let keys = "runtime = '10m'\ndeadline = '8h'\ninputs = ['raw/rover-1/0']\nverify = true";
+    let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &task(keys)).start();
+    let all = connect_fleet(&mut world);
+    world.run_for(MINUTE).unwrap();
+    all[2..].iter().for_each(|&far| all[..2].iter().for_each(|&near| world.cut(near, far)));
+    world.put_now(all[0], "raw/rover-1/0", MB).unwrap();
+    world.run_for(15 * MINUTE).unwrap();
+    world.inject(all[1], FaultKind::Destroy);
+    all[2..].iter().for_each(|&node| world.connect(all[0], node, FAST));
+    assert!(
+        world.wait_for(8 * HOUR, is_final).unwrap(),
+        "the second run waits for the lost holder"
+    );
 }

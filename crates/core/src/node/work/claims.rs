@@ -21,6 +21,9 @@ const MOST_DOUBLINGS: u32 = 16;
 /// So many neighbouring tasks have one heir, which goes by the input of the first.
 const HEIR_TASKS: u32 = 32;
 
+/// The keepers of an input have this share of a plan's span to claim a task before others may.
+const HEIRS_TURN_SHARE: u64 = 8;
+
 type Keepers = [Option<NodeId>; 2];
 type PlanTasks = (PlanId, Range<u32>);
 
@@ -144,15 +147,16 @@ impl WorkMut<'_> {
         let demand = block.demand(&self.cx.fleet);
         // A wide task is claimed as one that takes a single slot for longer.
         let runtime = self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
-        // The keepers of a stranded input are no heirs, so any node may be.
         let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
-        let heirs = heirs.or(cell.sites.is_stranded().then_some([None; 2]));
         let claimable = self.claimable(known, overdue.tasks.clone(), block, cell).into_iter();
         let by_keepers = claimable.flat_map(move |(tasks, inputs)| {
             let parts = self.by_keepers(plan, tasks).into_iter();
             parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
         });
         by_keepers.map(move |(tasks, inputs, keepers)| {
+            // Any node may be the heir of a stranded task, but a keeper does not lose its place.
+            let is_open = cell.sites.is_stranded() && !keepers.contains(&Some(self.cx.me));
+            let keepers = if is_open { [None; 2] } else { keepers };
             let orphan = Orphan {
                 plan,
                 holder,
@@ -171,15 +175,17 @@ impl WorkMut<'_> {
         })
     }
 
-    /// The parts whose lead input is here, unknown to others, but that this node cannot run.
+    /// The parts whose lead input is here, unknown to others, but that neither this node nor an heir
+    /// is going to run.
     fn stranded(&self, overdue: &Overdue<'_>) -> Vec<PlanTasks> {
-        let Overdue { plan, known, block, cell, holder, span, .. } = *overdue;
+        let Overdue { plan, known, block, cell, holder, span, since, .. } = *overdue;
         let demand = block.demand(&self.cx.fleet);
         // No neighbour has taken it off this node in a whole lease.
         let is_own =
             cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
-        let can_run =
-            self.work.can_run(self.cx, block) && !(is_own && self.has_had_turn(demand, cell));
+        let can_run = self.work.can_run(self.cx, block)
+            && !(is_own && self.has_had_turn(demand, cell))
+            && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
         if is_told || block.input_count == 0 && !is_own || can_run {
             return Vec::new();
@@ -187,14 +193,23 @@ impl WorkMut<'_> {
         // Another holder that is in touch mostly gets to a plain task, and a fit keeper is its heir.
         // But no node knows which programs a distant keeper has.
         let may_wait = !is_own && !demand.is_choosy();
-        if may_wait && !self.cx.policy.borrow().suspects(&self.summary().view(), holder, span) {
+        let summary = self.summary();
+        let view = summary.view();
+        let is_missed = |node| self.cx.policy.borrow().suspects(&view, node, span);
+        if may_wait && !is_missed(holder) {
             return Vec::new();
         }
-        let is_heir = |&keeper: &NodeId| {
-            keeper != holder && demand.fits(keeper) && !self.cx.suspects.is_suspect(keeper)
-        };
+        let seems_fit = |node| demand.fits(node) && view.has_slots(node);
+        let is_heir =
+            |&keeper: &NodeId| keeper != holder && seems_fit(keeper) && !is_missed(keeper);
+        // Whatever keeps an heir from claiming, it is waited for only so long. Others may be waiting
+        // for this node, if it seems fit.
+        let is_their_turn = since.min(view.silence(holder)) < span / HEIRS_TURN_SHARE;
         let has_heir = |keepers: &Keepers| {
-            may_wait && !demand.fits(self.cx.me) && keepers.iter().flatten().any(is_heir)
+            may_wait
+                && is_their_turn
+                && !seems_fit(self.cx.me)
+                && keepers.iter().flatten().any(is_heir)
         };
         let parts = known.by_inputs(overdue.tasks.clone(), block).into_iter();
         let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
