@@ -12,6 +12,8 @@ use super::runs::{Lattice, Shared};
 use super::{Ledger, Shard, ShardKey};
 use crate::ids::{NameKey, NodeId};
 
+/// The most names that may be pinned on one node.
+pub const PINS: usize = 100_000;
 /// A writer begins a new page after this many names.
 const PAGE_NAMES: usize = 1024;
 

@@ -1,6 +1,11 @@
-use corvid_api::{Pin, limits, words};
+use std::collections::BTreeSet;
 
-use crate::exit::Outcome;
+use anyhow::anyhow;
+use corvid_api::{Client, Pin, limits, words};
+use corvid_core::ledger::pins::PINS;
+use corvid_core::plan::check_name;
+
+use crate::exit::{Exit, OrBadInput, Outcome};
 use crate::planner::{self, Connection};
 
 /// Ask nodes to fetch datasets and keep a copy
@@ -34,22 +39,21 @@ impl Pins {
     pub fn set(self, keep: bool) -> Outcome {
         self.connection.run(async |client, output| {
             let (names, mut nodes) = (planner::expand(&self.names)?, planner::expand(&self.on)?);
+            // A bad name, or too many, should stop the command before any pin is set.
+            names.iter().try_for_each(|name| check_name(name)).or_bad_input()?;
+            if keep && BTreeSet::from_iter(&names).len() > PINS {
+                return Err(Exit::BadInput.because(anyhow!("a node can have at most {PINS} pins")));
+            }
             if nodes.is_empty() {
                 nodes.push(client.health().await?.node);
             }
-            // A misspelt node should stop the command before any pin is set.
+            // So should a misspelt node.
             let known = client.nodes(&corvid_api::ViewQuery { stale: true }).await?.answer;
             if let Some(node) = nodes.iter().find(|node| known.iter().all(|k| k.node != **node)) {
                 let message = format!("the fleet has no node {node:?}");
                 return Err(corvid_api::Problem::new(corvid_api::Code::Invalid, message).into());
             }
-            for node in &nodes {
-                for names in names.chunks(limits::ITEMS) {
-                    client
-                        .pin(&Pin { names: names.to_vec(), node: Some(node.clone()), keep })
-                        .await?;
-                }
-            }
+            send(client, &names, &nodes, keep).await?;
             output.show(
                 &serde_json::json!({"names": names, "nodes": nodes, "keep": keep}),
                 |text| {
@@ -60,4 +64,32 @@ impl Pins {
             )
         })
     }
+}
+
+/// Gives the order in parts. A part that is refused leaves the earlier ones in force.
+async fn send(
+    client: &Client,
+    names: &[String],
+    nodes: &[String],
+    keep: bool,
+) -> anyhow::Result<()> {
+    for (nodes_done, node) in nodes.iter().enumerate() {
+        for (part, some) in names.chunks(limits::ITEMS).enumerate() {
+            let pin = Pin { names: some.to_vec(), node: Some(node.clone()), keep };
+            match client.pin(&pin).await {
+                Err(corvid_api::Error::Refused(problem))
+                    if problem.code == corvid_api::Code::Invalid && nodes_done + part > 0 =>
+                {
+                    let before =
+                        if nodes_done > 0 { ", and for all on the nodes before it" } else { "" };
+                    let (cause, done) = (problem.message, part * limits::ITEMS);
+                    return Err(Exit::Failed.because(anyhow!(
+                        "{cause}; the order holds for the first {done} names on {node}{before}"
+                    )));
+                }
+                done => _ = done?,
+            }
+        }
+    }
+    Ok(())
 }

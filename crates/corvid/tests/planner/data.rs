@@ -120,6 +120,16 @@ fn listing_selects_by_prefix_and_attribute() {
 }
 
 #[test]
+fn a_pin_that_exits_as_bad_input_has_pinned_nothing() {
+    let basin = Basin::of(2);
+    basin.run("r1", "pin p/{0..100500}").exits(2).says("at most 100000");
+    basin.run("r1", "pin q/{1..85000}").exits(0);
+    basin.run("r1", "pin p/{1..20000}").exits(1).says("the first 10000 names on r1");
+    basin.run("r1", "pin s/{1..6000}").exits(2);
+    basin.run("r1", "pin s/{1..5000}").exits(0);
+}
+
+#[test]
 fn a_pin_brings_a_copy() {
     // The duty to keep it comes to rest on the landers. Among rovers alone it can move at any time.
     let basin = Basin::with(

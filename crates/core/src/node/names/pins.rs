@@ -3,12 +3,10 @@
 use crate::ids::{NameKey, NodeId};
 use crate::io::Refusal;
 use crate::ledger::cards::dated_revision;
-use crate::ledger::pins::Pin;
+use crate::ledger::pins::{PINS, Pin};
 use crate::node::access::NamesMut;
 use crate::plan::check_name;
 
-/// The most names that may be pinned on one node.
-const PINS: usize = 100_000;
 /// An unpin is recorded also for names that have no pin here, since one may be on its way. A range
 /// that covers more such names than this is a sweep, and would cost every link minutes.
 const UNHEARD_PINS: usize = 1_000;
