@@ -77,6 +77,18 @@ fn a_rover_that_was_cut_off_before_a_repeat_began_runs_it() {
 }
 
 #[test]
+fn a_name_for_two_unmade_repeats_is_not_explained_by_ids_that_cover_earlier_ones() {
+    let basin = Basin::of(2);
+    let ids = ["a/{sol}", "b/{sol}"].map(|name| {
+        basin.write("survey.toml", plan("every = '1 sol'", name, "1h"));
+        let id = basin.run("r1", "submit survey.toml --json").exits(0).json()["plan"].clone();
+        id.as_str().unwrap().to_owned()
+    });
+    let refusal = basin.run("r1", "cancel survey-9").exits(2);
+    assert!(ids.iter().all(|id| refusal.mentions(id) && !refusal.mentions(&format!("{id}.."))));
+}
+
+#[test]
 fn an_order_goes_to_the_standing_plan_that_is_going_or_is_refused() {
     let basin = Basin::of(2);
     let submit = |first: u32, start: &str| {

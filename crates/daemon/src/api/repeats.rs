@@ -23,12 +23,19 @@ pub fn find(node: &Inspector, key: &str) -> Result<Option<NamedRepeats>> {
             Ok(None)
         }
         all => {
-            let onwards =
-                all.iter().map(|it| format!("{}..", it.made.first().unwrap_or(&it.current.0)));
+            let onwards = all.iter().map(|it| match it.made.first() {
+                Some(first) => format!("{first}.."),
+                // The id of an earlier repeat, with `..`, would cover more than was named.
+                None => format!("repeats with no id yet in the standing plan of {}", it.current.0),
+            });
             let ids = words::list(plans.iter().map(|plan| plan.to_string()).chain(onwards));
+            let advice = match all.iter().all(|it| !it.made.is_empty()) {
+                true => "give one of those",
+                false => "a repeat gets its id once it is made, and can be named by that",
+            };
             Err(invalid(format!(
-                "{key:?} can mean each of {ids}; give one of those, where an id with `..` means \
-                 that repeat and all later ones"
+                "{key:?} can mean each of {ids}; {advice}, where an id with `..` means that repeat \
+                 and all later ones"
             )))
         }
     }
