@@ -236,6 +236,28 @@ fn a_repeat_that_was_called_off_is_made_on_a_retry_though_later_ones_have_been()
     Ok(())
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "the retry is confirmed for a repeat that is never made")]
+fn a_retry_is_not_confirmed_for_a_repeat_whose_period_is_over() {
+    let mut world = survey("", "20h", "");
+    let [home] = world.ids(["lander-1"]);
+    world.run_until(HOUR).unwrap();
+    let (plan, tasks) = (world.plan_id(0).unwrap(), Vec::from([const { 0..FRAMES as u32 }]));
+    let order = |numbers, order| Command::OrderRepeats {
+        plan,
+        numbers,
+        tasks: tasks.clone(),
+        orders: vec![order],
+    };
+    world.command(home, order(3..=5, Order::Cancel)).unwrap();
+    world.run_until(4 * SOL + 10 * HOUR).unwrap();
+    let is_refused = world.command(home, order(3..=5, Order::Retry)).is_err();
+    world.run_until(6 * SOL).unwrap();
+    let is_made = plans(&world, home).contains(&"plan-0-3".into());
+    assert!(is_refused || is_made, "the retry is confirmed for a repeat that is never made");
+}
+
 #[test]
 fn a_standing_plan_goes_on_after_any_number_of_repeats_that_another_plan_stood_in_for() -> Outcome {
     let block = |name: &str| {
