@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use corvid_api::{Client, GetQuery};
+use corvid_api::{Client, GetQuery, NewDataset};
 use corvid_harness::{LocalFleet, LocalNode, Options};
+use corvid_kinds::synthetic::raw_item;
 use corvid_store::Inspection;
 use tempfile::TempDir;
 
@@ -58,6 +59,22 @@ fn spoil(node: &LocalNode, name: &str) {
     let (path, _) = store.place(extent.pack, extent.offset).unwrap();
     std::os::unix::fs::symlink("/proc/self/mem", node.dir().join("link")).unwrap();
     std::fs::rename(node.dir().join("link"), path).unwrap();
+}
+
+#[tokio::test]
+async fn a_put_of_the_same_bytes_is_taken() {
+    let (fleet, _dir) = parted().await;
+    let (rover, bytes) = (fleet.node("rover"), raw_item("raw/frame", 1_000_000));
+    let (client, frame) = (rover.client().await.unwrap(), NewDataset::named("raw/frame"));
+    client.put(&frame, false, bytes.clone()).await.unwrap();
+    spoil(rover, "raw/frame");
+    client.put(&frame, false, bytes.clone()).await.unwrap();
+
+    rover.kill();
+    let client = rover.start().await.unwrap();
+    assert!(read(&client, "raw/frame").await.is_some_and(|read| read == bytes));
+    fleet.rejoin("rover");
+    assert!(read_in_time(fleet.node("lander"), "raw/frame").await == bytes);
 }
 
 #[tokio::test]

@@ -377,7 +377,7 @@ async fn an_unreadable_last_copy_is_kept_and_its_neighbours_travel() {
     put(&client, "raw/small", 100).await.unwrap();
     let [aside, path] = make_unreadable(rover, "raw/large");
     assert!(!reads(&client, "raw/large", MB).await);
-    assert_eq!(put(&client, "raw/large", MB).await, Err(Some(Code::Damaged)));
+    assert_eq!(put(&client, "raw/large", MB + 1).await, Err(Some(Code::NameTaken)));
     fleet.rejoin("rover");
     until_it_has(fleet.node("lander-1"), &["raw/small".into()], 100).await;
     std::fs::rename(aside, path).unwrap();

@@ -1,7 +1,8 @@
 //! Giving raw data to the node.
 //!
 //! The node discards a put of bytes that it has already. So its copy is read first: if that has
-//! rotted, the reader has it deleted, and the put is then stored as any other.
+//! rotted, the reader has it deleted, and the put is then stored as any other. If the disk cannot
+//! read it, the put's bytes take its place.
 
 use corvid_core::Node;
 use corvid_core::io::{Command, Refusal, Reply};
@@ -10,7 +11,7 @@ use corvid_core::time::Millis;
 use corvid_store::{StagedBytes, Store};
 use futures_util::TryStreamExt;
 
-use crate::handle::{Handle, Stopped};
+use crate::handle::{Handle, Stopped, on_disk};
 
 /// A [`Command::Put`] whose bytes are freed if it never reaches the node.
 pub struct Put {
@@ -25,6 +26,8 @@ enum Progress {
     Ready(Put, Option<(Extent, bool)>),
     /// The node has a copy there, which has yet to be read.
     Repeats(Put, Extent),
+    /// That copy is bad, and the node is keeping it.
+    Mends(Put, Extent),
     Done(Result<Reply, Refusal>),
 }
 
@@ -34,7 +37,11 @@ impl Progress {
         let stored = node.locate(&put.name).map(|(_, extent)| extent);
         match stored.filter(|extent| extent.blob == put.bytes.blob) {
             Some(extent) if read == Some((extent, false)) => {
-                Self::Done(Err(Refusal::Unreadable(put.name)))
+                // Only a whole pack can be mended.
+                match node.command(now, Command::Flush) {
+                    Ok(_) => Self::Mends(put, extent),
+                    refused => Self::Done(refused),
+                }
             }
             Some(extent) if read != Some((extent, true)) => Self::Repeats(put, extent),
             _ => {
@@ -66,12 +73,33 @@ impl Handle {
                     Progress::Repeats(put, extent) => {
                         Progress::Ready(put, Some((extent, self.is_sound(extent).await)))
                     }
+                    Progress::Mends(put, extent) => {
+                        let next = self.mend(put, extent).await?;
+                        if let Progress::Ready(put, _) = &next {
+                            written.push(put.bytes.written());
+                        }
+                        next
+                    }
                     other => other,
                 });
             }
         }
         let outcome = |put| if let Progress::Done(outcome) = put { Some(outcome) } else { None };
         Ok(all.into_iter().filter_map(outcome).collect())
+    }
+
+    /// The put then goes on with a copy, as any repeat does.
+    async fn mend(&self, put: Put, extent: Extent) -> Result<Progress, Stopped> {
+        let (store, Put { name, bytes, priority, attributes }) = (self.store().clone(), put);
+        let mend = move || store.mend(extent, bytes).and_then(|()| store.copy(extent));
+        let copy = on_disk(extent.blob.size, mend).await;
+        self.checkpoint().await.map_err(|_| Stopped)?;
+        Ok(match copy {
+            Ok(bytes) => {
+                Progress::Ready(Put { name, bytes, priority, attributes }, Some((extent, true)))
+            }
+            Err(_) => Progress::Done(Err(Refusal::Unreadable(name))),
+        })
     }
 
     async fn is_sound(&self, extent: Extent) -> bool {
