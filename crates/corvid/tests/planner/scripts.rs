@@ -295,7 +295,7 @@ fn wait_goes_on_through_a_short_absence_of_its_node() {
     std::thread::spawn(move || {
         let has_failed = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
         for mut near in listener.incoming().flatten() {
-            let (mut far, has_failed) = (TcpStream::connect(&far).unwrap(), has_failed.clone());
+            let (mut far, has_failed) = (TcpStream::connect(far).unwrap(), has_failed.clone());
             let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
             std::thread::spawn(move || std::io::copy(&mut from, &mut to));
             std::thread::spawn(move || {
