@@ -40,7 +40,7 @@ pub enum Signal {
     HomesJoined(PlanId, Nodes),
     /// A task is skipped, or ran, without an input that may yet turn out to exist.
     DidWithoutInput,
-    /// These tasks were skipped once and have since been revived or accepted, and their cells have changed.
+    /// The cells of these tasks have changed, and may show that the name of a skipped task exists.
     Unskipped(PlanId, Range<u32>),
 
     // From acceptance.

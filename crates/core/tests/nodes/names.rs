@@ -1,5 +1,6 @@
 //! Names that get a second source while nodes are out of touch.
 
+mod sources;
 mod verdicts;
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use corvid_core::io::{Boot, Command, Order, Reply, Sealing};
 use corvid_core::node::inspect::flagged_names;
 use corvid_core::node::inspect::{Stage, Unreadable, Wait};
 use corvid_core::plan::{BlockDef, PlanDef};
-use corvid_core::time::{HOUR, SECOND, SOL};
+use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
 
 use crate::bench::{Bench, NODES};
 use crate::{block, plan};
@@ -29,6 +30,27 @@ fn task(plan: PlanId, index: u32) -> TaskId {
 
 fn read(bench: &Bench, node: usize, name: &str) -> Result<Hash, Unreadable> {
     bench.hosts[node].node.inspect(0).choose(name, None).map(|copy| copy.item.blob.hash)
+}
+
+fn near(node: usize, block: BlockDef) -> BlockDef {
+    BlockDef { near: Some(format!("node-{node}")), ..block }
+}
+
+fn pass(bench: &mut Bench, hours: u64) {
+    for _ in 0..hours * 12 {
+        bench.wait(5 * MINUTE);
+        bench.drain();
+    }
+}
+
+/// Has the name deleted on the first so many nodes, and restarts them.
+fn release(bench: &mut Bench, name: &str, nodes: usize) {
+    bench.command(0, Command::Release { prefixes: vec![], names: vec![name.into()] }).unwrap();
+    assert!(
+        bench.run_until(|bench| (0..nodes).all(|it| bench.hosts[it].node.locate(name).is_none()))
+    );
+    (0..nodes).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    bench.link_among(0..nodes);
 }
 
 /// Has each half of the fleet accept the first task of a plan of its own.

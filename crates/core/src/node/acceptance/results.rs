@@ -178,8 +178,8 @@ impl AcceptanceMut<'_> {
                 Some(true) => self.cx.ledger.add_twins(task, rival),
                 Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
                 None => {
-                    // Another node may be the first to compare them.
-                    self.acceptance.watch.add(task.min(rival), name);
+                    // This task may yet be accepted, or another node be the first to compare them.
+                    [task, rival].into_iter().for_each(|it| self.acceptance.watch.add(it, name));
                     self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
                 }
             }

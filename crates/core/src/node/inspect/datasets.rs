@@ -8,7 +8,7 @@ use super::{Filter, Inspector};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::copies::CopyToken;
 use crate::ledger::task::{Marks, TaskCell, Withdrawal};
-use crate::node::names::Unreadable;
+use crate::node::names::{Unreadable, maker};
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
 
@@ -150,13 +150,11 @@ impl<'a> Inspector<'a> {
 
     /// Whether a flagged name would be refused to a reader, even if its bytes were here.
     fn is_refused(&self, name: &str) -> bool {
+        let cells = || self.node.plans.producers(name).filter_map(|it| self.cell(it));
         self.node.names.rolls().bindings(NameKey::of(name)).next().is_some()
             || self.node.lookup().is_short_list(name)
-            || self
-                .node
-                .plans
-                .producers(name)
-                .any(|it| self.cell(it).is_some_and(TaskCell::is_short))
+            || cells().any(TaskCell::is_short)
+            || cells().any(TaskCell::flagged) && !cells().any(|cell| cell.closed)
             || matches!(
                 self.choose_side(name, None),
                 Err(Unreadable::Ambiguous | Unreadable::Short | Unreadable::Uncompared)
@@ -215,6 +213,16 @@ impl<'a> Inspector<'a> {
         let copies = self.node.storage.shelf().copies(NameKey::of(&dataset.item.name)).iter();
         let twins = copies.map(|&place| self.node.storage.shelf().item(place));
         let mut twins = twins.filter(|twin| twin.blob.hash == dataset.item.blob.hash);
-        twins.find_map(|twin| self.withdrawal(twin.lineage()?.task))
+        let here = twins.find_map(|twin| self.withdrawal(twin.lineage()?.task));
+        here.or_else(|| self.equal_results(dataset).find_map(|task| self.withdrawal(task)))
+    }
+
+    /// The tasks whose accepted results are known to equal an accepted one, wherever their bytes are.
+    fn equal_results(&self, dataset: &Dataset) -> impl Iterator<Item = TaskId> {
+        let (name, lookup) = (&dataset.item.name, self.node.lookup());
+        let own = maker(dataset.item).filter(|_| dataset.firmness == Firmness::Accepted);
+        self.node.plans.producers(name).filter(move |&other| {
+            own.is_some_and(|own| lookup.are_equal(NameKey::of(name), own, other) == Some(true))
+        })
     }
 }

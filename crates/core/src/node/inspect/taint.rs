@@ -191,7 +191,9 @@ impl Untraced {
             acceptances.get(name) > Some(&1) || self.bound.binary_search(&NameKey::of(name)).is_ok()
         };
         let contested = named(|it| &it.flagged).filter(|(_, name)| has_two_sources(name));
-        let flagged = named(|it| &it.short).chain(contested).chain(named(|it| &it.flagged));
+        let open = named(|it| &it.flagged).filter(|(_, name)| !acceptances.contains_key(name));
+        let flagged = named(|it| &it.short).chain(contested).chain(open);
+        let flagged = flagged.chain(named(|it| &it.flagged));
         let disputed = self.disputed.iter().map(|name| (None, name.clone()));
         for (maker, name) in disputed.chain(flagged.map(|(task, name)| (Some(task.plan), name))) {
             self.spread(&marked, &readers, maker, &name, Arc::from(&*name), &mut on_flagged);

@@ -85,6 +85,10 @@ impl<'a> Lookup<'a> {
         if self.cx.ledger.are_twins(a, b) { Some(true) } else { Some(bytes(a)? == bytes(b)?) }
     }
 
+    pub fn is_flagged(self, task: TaskId) -> bool {
+        self.cx.ledger.task(task).is_some_and(|cell| cell.flagged())
+    }
+
     /// A task that has accepted a result for the name, provided that all such tasks agree.
     pub fn decider(self, name: &str) -> Result<Option<TaskId>, Unreadable> {
         let mut closed: SmallVec<[_; 2]> =
@@ -92,7 +96,11 @@ impl<'a> Lookup<'a> {
         if closed.len() > 1 {
             let key = NameKey::of(name);
             closed.sort_by_key(|&task| self.best_copy_by(key, Some(task)).is_none());
-            let verdicts = closed[1..].iter().map(|&other| self.are_equal(key, closed[0], other));
+            // Whoever finds that two differ flags both, and whoever finds them equal says so.
+            let verdicts = closed[1..].iter().map(|&other| {
+                let are_flagged = self.is_flagged(closed[0]) && self.is_flagged(other);
+                self.are_equal(key, closed[0], other).or(are_flagged.then_some(false))
+            });
             if verdicts.clone().any(|equal| equal == Some(false)) {
                 return Err(Unreadable::Ambiguous);
             } else if verdicts.clone().any(|equal| equal.is_none()) {

@@ -8,8 +8,11 @@ mod prints;
 mod revival;
 mod rolls;
 mod seals;
+mod skips;
 mod stems;
 mod wants;
+
+use std::collections::BTreeSet;
 
 pub use self::departed::EarlierBytes;
 pub use self::lookup::{Unreadable, maker};
@@ -20,6 +23,7 @@ use self::seals::Seals;
 use self::stems::StemIndex;
 use self::wants::Requests;
 pub use self::wants::{REQUEST_LIFE, TooLarge};
+use crate::ids::TaskId;
 use crate::io::Boot;
 use crate::time::Millis;
 
@@ -29,6 +33,8 @@ pub struct Names {
     rolls: Rolls,
     stems: StemIndex,
     prints: AllPrints,
+    /// The tasks without a result that make the name of a skipped one.
+    stand_ins: BTreeSet<TaskId>,
     /// Since when no node has been silent for long, in mission time.
     all_heard_since: Option<Millis>,
 }
@@ -40,6 +46,7 @@ impl Names {
             seals: Seals::default(),
             rolls: Rolls::default(),
             prints: AllPrints::new(),
+            stand_ins: BTreeSet::new(),
             all_heard_since: None,
             stems: StemIndex::new(&boot.fleet, boot.start.node),
         }

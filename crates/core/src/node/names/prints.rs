@@ -2,7 +2,8 @@
 //!
 //! Token state names runs and holds no hashes, so a run is compared where the bytes are. A duplicate
 //! can come long after a release or an eviction has taken those. So the nodes to which results
-//! drain keep enough of each to compare, until every node has had time to bring its runs in.
+//! drain keep enough of each to compare, until every node has had time to bring its runs in,
+//! and every other plan that makes the name has been compared with it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -67,6 +68,16 @@ impl<'a> Lookup<'a> {
         results.find(|(index, _)| *index == task.index).map(|&(_, print)| print)
     }
 
+    /// Whether another plan's result of the task's name has yet to be compared with it.
+    fn awaits_twin(self, task: TaskId) -> bool {
+        let Some(known) = self.plans.plan_of(task) else { return false };
+        let is_settled = |other| {
+            self.cx.ledger.are_twins(task, other)
+                || self.cx.is_closed(other) && self.is_flagged(task) && self.is_flagged(other)
+        };
+        self.plans.producers(&known.plan.name(task.index)).any(|it| it != task && !is_settled(it))
+    }
+
     /// Whether that result did without this input.
     pub(super) fn deleted_result_lacked(self, task: TaskId, position: u32) -> bool {
         let mut voids = self.prints_of(task).flat_map(|prints| &prints.voids);
@@ -120,10 +131,13 @@ impl NamesMut<'_> {
             since => since.or(Some(now)),
         };
         let is_calm = self.names.all_heard_since.is_some_and(|since| since + GRACE < now);
-        let is_old = |_: &PrintsKey, it: &mut Prints| {
-            is_calm && it.deleted + GRACE < heard || it.deleted + LONGEST < now
+        let is_spent = |&(&(_, plan, _), it): &(&PrintsKey, &Prints)| {
+            let mut tasks = it.results.iter().map(|&(index, _)| TaskId { plan, index });
+            (is_calm && it.deleted + GRACE < heard || it.deleted + LONGEST < now)
+                && !tasks.any(|task| self.lookup().awaits_twin(task))
         };
-        for (key, _) in Vec::from_iter(self.names.prints.extract_if(.., is_old)) {
+        for key in Vec::from_iter(self.names.prints.iter().filter(is_spent).map(|(&key, _)| key)) {
+            self.names.prints.remove(&key);
             self.cx.write(Write::Delete(RecordKey::Prints(key)));
         }
     }

@@ -120,13 +120,16 @@ impl NamesMut<'_> {
     }
 
     pub fn note_unskipped(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.review_other_sources(plan, tasks.clone());
         let late = &mut self.names.seals.late;
-        for (tasks, _) in self.cx.ledger.tasks(plan, tasks.clone()).filter(|(_, cell)| cell.closed)
-        {
-            tasks.for_each(|index| late.add_output(self.plans[&plan].plan.name(index)));
-        }
-        if late.has_any() {
-            late.changed.push((plan, tasks));
+        let came_back = |cell: &TaskCell| cell.skip() != Skip::NEVER && !cell.skipped();
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|(_, cell)| came_back(cell)) {
+            if cell.closed {
+                tasks.clone().for_each(|index| late.add_output(self.plans[&plan].plan.name(index)));
+            }
+            if late.has_any() {
+                late.changed.push((plan, tasks));
+            }
         }
     }
 

@@ -62,7 +62,8 @@ impl<'a> Lookup<'a> {
         self.has_raw_rival(item) || self.is_short_list(&item.name)
     }
 
-    /// Whether other bytes have been put under the item's name.
+    /// Whether other bytes have been put under the item's name, or it is raw data under the name of
+    /// a flagged task.
     pub fn has_raw_rival(self, item: &Item) -> bool {
         let name = NameKey::of(&item.name);
         // A stowed rival is woken when another copy comes.
@@ -74,6 +75,7 @@ impl<'a> Lookup<'a> {
             .map(|&at| self.storage.shelf().item(at));
         copies.any(|other| other.is_raw() && other.blob.hash != item.blob.hash)
             || self.names.rolls.contradict(name, item.blob.hash)
+            || item.is_raw() && self.plans.producers(&item.name).any(|it| self.is_flagged(it))
     }
 
     /// Refuses a plan that makes a name under which raw data is known to have been put.
@@ -170,6 +172,13 @@ impl NamesMut<'_> {
                 match task {
                     Some(task) => self.cx.flag(task),
                     None => self.names.rolls.review(pack),
+                }
+            }
+            for task in self.plans.producers(name) {
+                if self.cx.ledger.task(task).is_some_and(|cell| cell.skipped())
+                    || self.lookup().kept_print(task).is_some_and(|print| print.bytes != *bytes)
+                {
+                    self.cx.flag(task);
                 }
             }
         }

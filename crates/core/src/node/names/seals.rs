@@ -201,6 +201,7 @@ impl NamesMut<'_> {
 
     /// A plan and a seal that were given apart can both stand.
     pub fn review_outputs(&mut self, plan: PlanId) {
+        self.review_skips_around(plan);
         if !self.names.seals.is_empty() {
             let prefixes = self.names.seals.around(self.plans[&plan].plan.outputs_outline());
             self.note_sealed_outputs(plan, &prefixes);

@@ -47,19 +47,20 @@ impl PlansMut<'_> {
     /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
     pub fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
         let Some(known) = self.plans.get(&plan) else { return };
-        let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        let (mut names, mut unskipped) = (Vec::new(), Vec::new());
+        let end = tasks.end.min(known.plan.task_count());
+        let tasks = tasks.start.min(end)..end;
+        let (mut names, mut concerned) = (Vec::new(), self.names.stand_ins(plan, tasks.clone()));
         let cells = self.cx.ledger.tasks(plan, tasks);
         for (tasks, cell) in cells.filter(|(_, cell)| cell.skip() != Skip::NEVER) {
-            match cell.skipped() && !cell.closed {
-                true => names.extend(tasks.map(|task| known.plan.name(task))),
-                false => unskipped.push(tasks),
+            if cell.skipped() {
+                names.extend(tasks.clone().map(|task| known.plan.name(task)));
             }
+            concerned.push(tasks);
         }
         if !names.is_empty() {
             self.cx.signal(Signal::DidWithoutInput);
         }
-        unskipped.into_iter().for_each(|tasks| self.cx.signal(Signal::Unskipped(plan, tasks)));
+        concerned.into_iter().for_each(|tasks| self.cx.signal(Signal::Unskipped(plan, tasks)));
         names.iter().for_each(|name| self.void(name, only));
     }
 

@@ -4,33 +4,12 @@ use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::{BlockDef, PlanDef};
-use corvid_core::time::{MINUTE, SOL};
+use corvid_core::time::SOL;
 
-use super::{MAP, map, read, split_fleet, task};
+use super::{MAP, map, near, pass, read, release, split_fleet, task};
 use crate::bench::{Bench, NODES};
 use crate::seals::cost::cost_of;
 use crate::{block, plan};
-
-fn near(node: usize, block: BlockDef) -> BlockDef {
-    BlockDef { near: Some(format!("node-{node}")), ..block }
-}
-
-fn pass(bench: &mut Bench, hours: u64) {
-    for _ in 0..hours * 12 {
-        bench.wait(5 * MINUTE);
-        bench.drain();
-    }
-}
-
-/// Has the name deleted on the first so many nodes, and restarts them.
-fn release(bench: &mut Bench, name: &str, nodes: usize) {
-    bench.command(0, Command::Release { prefixes: vec![], names: vec![name.into()] }).unwrap();
-    assert!(
-        bench.run_until(|bench| (0..nodes).all(|it| bench.hosts[it].node.locate(name).is_none()))
-    );
-    (0..nodes).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
-    bench.link_among(0..nodes);
-}
 
 fn seal(bench: &mut Bench, node: usize, prefix: &str) {
     let sealing = Sealing { prefix: prefix.into(), empty: true, partial: true };

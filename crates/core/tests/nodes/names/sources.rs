@@ -1,0 +1,177 @@
+//! Every node gives one verdict on a name with several sources, whichever of their bytes it has.
+
+use corvid_core::ids::PlanId;
+use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::node::inspect::Unreadable;
+use corvid_core::plan::{BlockDef, PlanDef};
+
+use super::{MAP, map, near, pass, read, release, split_fleet, task};
+use crate::bench::Bench;
+use crate::{block, plan};
+
+const ROUTE: &str = "route/1";
+
+fn is_flagged(bench: &Bench, node: usize, plan: PlanId) -> bool {
+    bench.hosts[node].node.inspect(0).is_flagged(task(plan, 0))
+}
+
+#[test]
+fn work_on_a_flagged_name_that_is_not_accepted_is_refused_where_its_bytes_are_not() {
+    let mut bench = Bench::new();
+    bench.link_among(0..3);
+    bench.slow_jobs = true;
+    let route = BlockDef { deliver: vec!["node-5".into()], ..block("route", 1, &[MAP], false) };
+    let id = bench.submit(0, &plan(0..3, vec![near(0, block("map", 1, &[], true)), route]));
+    // No two runs agree.
+    while !is_flagged(&bench, 0, id) || bench.hosts[0].node.locate(ROUTE).is_none() {
+        assert!(bench.run_until(|bench| bench.hosts.iter().any(|it| !it.jobs.is_empty())));
+        (0..3).for_each(|node| _ = bench.finish(node, true));
+        bench.drain();
+    }
+    bench.link(0, 5);
+    assert!(bench.run_until(|bench| bench.hosts[5].node.locate(ROUTE).is_some()));
+    assert!(bench.hosts[5].node.locate(MAP).is_none());
+    for node in [0, 5] {
+        assert_eq!(read(&bench, node, ROUTE), Err(Unreadable::BuiltOnFlagged), "node {node}");
+    }
+}
+
+#[test]
+fn a_withdrawal_reaches_a_node_that_has_only_the_equal_twin() {
+    let (mut bench, plans) = split_fleet(vec![map("same")], vec![map("same")]);
+    (3..5).for_each(|peer| bench.cut(5, peer));
+    bench.link_among(0..5);
+    bench.command(0, Command::Fetch(vec![MAP.into()])).unwrap();
+    pass(&mut bench, 2);
+    let order = Order::Withdraw { reason: "bad build".into(), successor: None };
+    let tasks = vec![task(plans[0], 0).alone()];
+    bench.command(0, Command::Order { plan: plans[0], tasks, order }).unwrap();
+    bench.messages_of_a_meeting(0, 5);
+    let view = bench.hosts[5].node.inspect(0);
+    assert_eq!(view.copies(MAP).len(), 1);
+    assert!(view.withdrawal_of(&view.choose(MAP, None).unwrap()).is_some());
+}
+
+#[test]
+fn raw_data_is_compared_with_a_result_that_has_been_released() {
+    let mut bench = Bench::new();
+    bench.put(5, MAP, "by hand");
+    bench.link_among(0..5);
+    let id = bench.submit(0, &plan(0..4, vec![map(""), block("route", 1, &[MAP], false)]));
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
+    release(&mut bench, MAP, 5);
+    bench.link_all();
+    pass(&mut bench, 2);
+    assert!(is_flagged(&bench, 0, id));
+    assert_eq!(read(&bench, 0, ROUTE), Err(Unreadable::BuiltOnFlagged));
+    assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous));
+}
+
+#[test]
+fn raw_data_under_the_name_of_a_flagged_task_is_refused_before_the_task_is_accepted() {
+    let mut bench = Bench::new();
+    bench.put(5, MAP, "by hand");
+    pass(&mut bench, 1);
+    let id = bench.submit(0, &plan(1..5, vec![near(0, map(""))]));
+    assert!(bench.finish(0, false));
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
+    pass(&mut bench, 1);
+    bench.messages_of_a_meeting(0, 5);
+    assert!(is_flagged(&bench, 5, id));
+    assert_eq!(bench.hosts[5].node.inspect(0).copies(MAP).len(), 1);
+    assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous));
+}
+
+#[test]
+fn a_name_that_one_plan_skips_and_another_makes_is_given_to_its_readers() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    bench.submit(5, &plan(0..4, vec![near(5, map(""))]));
+    bench.put(0, "raw/2", "two");
+    bench.submit(0, &plan(0..4, vec![block("map", 2, &["raw/{i}"], false)]));
+    let mosaic = BlockDef { gather: true, ..block("mosaic", 1, &["map/{1..2}"], false) };
+    let id = bench.submit(0, &plan(0..4, vec![mosaic, block("route", 1, &[MAP], false)]));
+    let sealing = Sealing { prefix: "raw/".into(), empty: false, partial: true };
+    bench.command(0, Command::Seal(sealing)).unwrap();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
+    assert!(read(&bench, 0, "mosaic/1").is_ok());
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
+    assert_eq!(read(&bench, 0, "mosaic/1"), Err(Unreadable::Short));
+}
+
+/// The first plan's map is released. The second's reaches the landers before node 4 can vote for it.
+fn accept_twin_late(arg: &str, name: &str) -> (Bench, [PlanId; 2]) {
+    let mut bench = Bench::new();
+    bench.link_among(0..4);
+    let first = bench.submit(0, &plan(0..4, vec![map("same")]));
+    let second = PlanDef { name: name.into(), ..plan(4..6, vec![near(5, map(arg))]) };
+    let second = bench.submit(5, &second);
+    assert!(bench.finish(5, false));
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(first, 0))));
+    release(&mut bench, MAP, 4);
+    (0..2).for_each(|lander| bench.link(lander, 5));
+    pass(&mut bench, 2);
+    assert!(bench.hosts[0].node.locate(MAP).is_some());
+    bench.link(4, 5);
+    assert!(bench.run_until(|bench| bench.accepted.contains_key(&task(second, 0))));
+    pass(&mut bench, 2);
+    (bench, [first, second])
+}
+
+#[test]
+fn a_twin_that_is_accepted_late_is_compared_with_one_that_has_been_released() {
+    let mut orders = Vec::new();
+    for name in ["a", "b", "c", "d", "e", "f"] {
+        let (bench, [first, second]) = accept_twin_late("same", name);
+        assert!(read(&bench, 5, MAP).is_ok(), "plan {name}");
+        orders.push(first < second);
+    }
+    assert!(orders.contains(&true) && orders.contains(&false));
+}
+
+#[test]
+fn a_home_announces_and_refuses_a_result_that_differs_from_a_released_twin() {
+    for name in ["a", "b", "c", "d", "e", "f"] {
+        let (bench, plans) = accept_twin_late("other", name);
+        assert!(plans.iter().all(|&id| is_flagged(&bench, 5, id)), "plan {name}");
+        assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous), "plan {name}");
+        assert!(bench.finals.contains(&task(plans[1], 0)), "plan {name}");
+    }
+}
+
+#[test]
+fn raw_data_under_the_name_of_a_skipped_task_is_flagged() {
+    for skipped_first in [true, false] {
+        let mut bench = Bench::new();
+        bench.put(5, MAP, "by hand");
+        bench.put(0, "raw/2", "two");
+        let mosaic = BlockDef { gather: true, ..block("mosaic", 1, &["map/{1..2}"], false) };
+        let id = bench.submit(0, &plan(0..4, vec![block("map", 2, &["raw/{i}"], false), mosaic]));
+        bench.link_among(0..if skipped_first { 5 } else { 6 });
+        pass(&mut bench, 1);
+        let sealing = Sealing { prefix: "raw/".into(), empty: false, partial: true };
+        bench.command(0, Command::Seal(sealing)).unwrap();
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 2))));
+        bench.link_all();
+        pass(&mut bench, 1);
+        assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous));
+        assert_eq!(read(&bench, 0, "mosaic/1"), Err(Unreadable::BuiltOnFlagged));
+    }
+}
+
+#[test]
+fn a_fingerprint_is_kept_for_a_twin_that_has_yet_to_run() {
+    let mut bench = Bench::new();
+    let first = bench.submit(0, &plan(0..4, vec![map("same")]));
+    let waiting = near(5, block("map", 1, &["raw/late"], false));
+    let second = bench.submit(5, &plan(2..6, vec![waiting]));
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(first, 0))));
+    release(&mut bench, MAP, 6);
+    (0..6).for_each(|_| _ = bench.run_until(|_| false));
+    bench.put(5, "raw/late", "late");
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(second, 0))));
+    assert!(is_flagged(&bench, 5, first) && is_flagged(&bench, 5, second));
+}
