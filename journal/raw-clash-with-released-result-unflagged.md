@@ -16,3 +16,5 @@ crates/core/tests/nodes/names/sources.rs.
 
 **Cost.** One look-up of producers for each name in a roll. Raw data that equals a released result is still read only by
 its hash.
+
+**Still open.** `known_issues::raw_data_that_equals_a_released_result_is_read_by_name` in crates/core/tests/nodes/names/sources.rs is expected to fail.

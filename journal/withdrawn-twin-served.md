@@ -12,3 +12,5 @@ served them.
 **Test.** `a_withdrawal_reaches_a_node_that_has_only_the_equal_twin` in crates/core/tests/nodes/names/sources.rs.
 
 **Cost.** None. While the withdrawn twin is not accepted, only nodes that have its bytes know that they are equal.
+
+**Still open.** `known_issues::a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin` in crates/core/tests/nodes/names/sources.rs is expected to fail.

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Event, Sealing};
+use corvid_core::io::{Command, Event, Order, Sealing, Staged};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
 use corvid_core::time::{MINUTE, SECOND};
@@ -160,4 +160,23 @@ fn a_pack_is_offered_again_soon_after_a_full_peer_has_room() {
     pass(&mut bench, 1200);
     assert!(has_copy(&bench), "there is no second copy at all");
     assert!(is_soon, "the second copy waits for the sender's chores");
+}
+
+#[test]
+#[should_panic(expected = "it has escaped its release")]
+fn what_is_moved_out_of_a_rotten_pack_stays_released() {
+    let mut bench = Bench::new();
+    ["raw/1", "raw/2"].into_iter().for_each(|name| bench.put(5, name, name));
+    bench.link_all();
+    let plan = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw/1", "never"], false)]));
+    bench.run_until(|_| false);
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    let pack = bench.hosts[0].node.locate("raw/2").unwrap().1.pack;
+    bench.handle(0, Event::Salvaged { pack, index: 1, bytes: Staged(0) });
+    bench.handle(0, Event::Rotten(pack));
+    let tasks = std::iter::once(0..1).collect();
+    bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+    let is_gone =
+        |bench: &Bench| bench.hosts.iter().all(|host| host.node.locate("raw/2").is_none());
+    assert!(bench.run_until(is_gone), "it has escaped its release");
 }
