@@ -21,8 +21,7 @@ open. The fleet's panel has a term from the start, which replaces its dead. I sc
   lander with `near` on every rover would get four rovers and a panel with no term yet, which is K2 again. I did not measure it.
 - Passing over retired nodes: two nodes may have heard of different retirements.
 
-**What is left.** A fleet that began with fewer than four nodes gains first witnesses as nodes are added. Two nodes with different
-editions of its file can then still differ. Founders alone would leave a fleet that began with two unable to lose either, for good.
+A fleet that began with fewer than four nodes [needed a fix of its own](growing-fleet-splits-plan.md).
 
 **Tests.** In `sim/tests/sim/first_witnesses.rs`, `one_file_is_one_plan_on_both_sides_of_a_cut_and_the_team_is_told_what_to_add`
 and, for K2, `a_rover_whose_neighbours_have_just_died_still_has_its_plan_accepted` failed before. Four tests asserted the old

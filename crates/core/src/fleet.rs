@@ -96,7 +96,7 @@ impl Fleet {
     }
 
     /// The same on every node: landers, then archives, then rovers, in the fleet file's order.
-    /// Nodes that were added come last, since some nodes have yet to hear of them.
+    /// Some nodes have yet to hear of one that was added, so that counts only beside a lone founder.
     pub fn first_witnesses(&self) -> Vec<NodeId> {
         let mut nodes: Vec<NodeId> = self.ids().collect();
         nodes.sort_by_key(|&node| match self.role(node) {
@@ -105,7 +105,7 @@ impl Fleet {
             Role::Archive => 1,
             Role::Rover => 2,
         });
-        nodes.truncate(WITNESSES);
+        nodes.truncate(self.founders.clamp(2, WITNESSES));
         nodes
     }
 

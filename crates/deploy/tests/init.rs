@@ -265,17 +265,12 @@ fn a_node_that_lacks_its_earlier_fleet_file_takes_unsigned_programs_for_old_ones
     assert!(is_absent());
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "one file can become two plans")]
-    fn a_fleet_that_began_with_three_nodes_keeps_its_first_witnesses() {
-        let desk = Desk::new();
-        let [before, after] = [&["a", "b", "c"][..], &["a", "b", "c", "d"]].map(|names| {
-            desk.init(names, Request::default()).unwrap();
-            Setup::read(desk.settings("a")).unwrap().fleet.first_witnesses()
-        });
-        assert_eq!(before, after, "one file can become two plans");
-    }
+#[test]
+fn a_fleet_that_began_with_three_nodes_keeps_its_first_witnesses() {
+    let desk = Desk::new();
+    let [before, after] = [&["a", "b", "c"][..], &["a", "b", "c", "d"]].map(|names| {
+        desk.init(names, Request::default()).unwrap();
+        Setup::read(desk.settings("a")).unwrap().fleet.first_witnesses()
+    });
+    assert_eq!(before, after, "one file can become two plans");
 }

@@ -61,6 +61,11 @@ fn id(index: usize) -> NodeId {
 
 impl Bench {
     pub fn new() -> Self {
+        Self::founded_by(NODES)
+    }
+
+    /// The other nodes were added to the fleet file later.
+    pub fn founded_by(founders: usize) -> Self {
         let spec = |index| NodeSpec {
             name: format!("node-{index}"),
             role: if index < 2 { Role::Lander } else { Role::Rover },
@@ -76,7 +81,7 @@ impl Bench {
             max_drift_ppm: 100,
             silence: 48 * HOUR,
             nodes: (0..NODES).map(spec).collect(),
-            founders: NODES,
+            founders,
             kinds: [(KIND.into(), Kind::default())].into(),
         });
         let (hosts, lanes, runs, accepted, finals, slow_jobs) = Default::default();

@@ -238,6 +238,7 @@ impl AcceptanceMut<'_> {
         let choosing = Choosing {
             quorum: self.cx.habits.quorum,
             homes: panel.header(&self.cx.ledger).map_or(&[], |header| &header.homes),
+            has_outgrown: self.selection().has_outgrown(&terms.witnesses),
             term_age: self.cx.now - panel.opened.1,
             candidates: &|| self.selection().candidates(),
             share_fate: &|a, b| self.selection().share_fate(a, b),

@@ -45,6 +45,8 @@ pub struct Choosing<'a> {
     pub quorum: Quorum,
     /// Those of the panel's foremost plan.
     pub homes: &'a [NodeId],
+    /// The witnesses are the fleet's default, and few only because it had no more at first.
+    pub has_outgrown: bool,
     /// How long this start has known the open term, or has run if it knows none.
     pub term_age: Millis,
     /// All other nodes that are not retired, nearest first.
@@ -189,9 +191,10 @@ impl Attendance {
             (!is_witness(*node), !is_home, seen.role != Role::Lander, !voters.contains(node))
         });
         // A planner who names few witnesses may want them to accept by themselves.
+        let are_few = witnesses.len() < LEAST_MEMBERS && !choosing.has_outgrown;
         let are_all_here = witnesses.iter().all(|&node| self.present(node).is_some());
         let size = match witnesses.len() {
-            few if few < LEAST_MEMBERS && are_all_here => few,
+            few if are_few && are_all_here => few,
             many if many > LEAST_MEMBERS => many.max(choosing.quorum.deputies + 1),
             _ => choosing.quorum.deputies + 1,
         };
@@ -214,7 +217,7 @@ impl Attendance {
         }
         // Few named witnesses must stay a majority. Any others keep four members, however long one
         // is silent, since it may be a present one that is destroyed.
-        let most = if witnesses.len() < LEAST_MEMBERS { 2 * members.len() } else { usize::MAX };
+        let most = if are_few { 2 * members.len() } else { usize::MAX };
         let least = LEAST_MEMBERS.min(size).min(most.saturating_sub(1));
         while members.len() < least {
             let absent = all().filter(|(node, _)| is_new(&members, *node));

@@ -60,7 +60,7 @@ impl Selection<'_> {
                 self.names_of(&advised),
             ));
         }
-        if witnesses.len() < WITNESSES {
+        if witnesses.len() < WITNESSES && !self.has_outgrown(&witnesses) {
             warnings.push(format!(
                 "with {} witnesses, losing one can stop results from being accepted; four can lose \
                  any one",
@@ -79,6 +79,11 @@ impl Selection<'_> {
 
     fn first_witnesses(&self, named: &[NodeId]) -> Vec<NodeId> {
         sorted(if named.is_empty() { self.cx.fleet.first_witnesses() } else { named.into() })
+    }
+
+    /// Whether they are the fleet's default, and it has gained enough nodes for a whole panel.
+    pub(super) fn has_outgrown(&self, witnesses: &[NodeId]) -> bool {
+        self.cx.fleet.nodes.len() >= WITNESSES && witnesses == self.first_witnesses(&[])
     }
 
     fn names_of<'n>(&self, nodes: impl IntoIterator<Item = &'n NodeId>) -> Vec<&str> {
@@ -158,13 +163,17 @@ impl Selection<'_> {
         self.cx.fleet.role(node) == Role::Lander
     }
 
-    /// Whether they have opened a term, which replaces retired members, or enough are left to.
+    /// Whether enough are left of their open term, or else of themselves, to open the next.
     fn can_open_term(&self, witnesses: &[NodeId]) -> bool {
+        let witnesses = sorted(witnesses.into());
+        let base = self.cx.ledger.terms(PanelId::of(&witnesses)).and_then(|it| it.base.clone());
+        let terms = Terms { base, ..Terms::of(witnesses) };
         let is_retired = |node| self.cx.is_retired(node);
-        let answer = |node| (!is_retired(node)).then(|| Sighting::unknown_start(node));
-        !witnesses.iter().copied().any(is_retired)
-            || self.voters_of(witnesses).is_some()
-            || Terms::of(witnesses.to_vec()).are_settled_by(answer, is_retired)
+        let start = |node| terms.opened().and_then(|term| term.start_of(node));
+        let answer = |node| {
+            (!is_retired(node)).then(|| start(node).unwrap_or(Sighting::unknown_start(node)))
+        };
+        !terms.voters().into_iter().any(is_retired) || terms.are_settled_by(answer, is_retired)
     }
 
     /// Who votes for these witnesses now, if they have opened a term.

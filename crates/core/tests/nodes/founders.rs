@@ -1,0 +1,42 @@
+//! The default witnesses of a fleet that began small and has grown.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Command;
+use corvid_core::time::HOUR;
+
+use crate::bench::{Bench, NODES};
+use crate::{block, plan};
+
+fn lose(bench: &mut Bench, node: usize) {
+    (0..NODES).for_each(|peer| bench.cut(node, peer));
+}
+
+#[test]
+fn a_grown_fleet_can_lose_any_of_its_founders() {
+    for founders in 1..4 {
+        for lost in 0..founders {
+            let mut bench = Bench::founded_by(founders);
+            bench.link_all();
+            bench.run_until(|_| false);
+            lose(&mut bench, lost);
+            let plan = bench.submit(4, &plan(0..0, vec![block("t", 1, &[], false)]));
+            let is_final = |bench: &Bench| bench.finals.contains(&TaskId { plan, index: 0 });
+            assert!(bench.run_until(is_final), "node {lost} of {founders}");
+        }
+    }
+}
+
+#[test]
+fn a_plan_is_refused_once_its_witnesses_term_has_lost_too_many() {
+    let mut bench = Bench::founded_by(2);
+    bench.link(0, 1);
+    bench.run_until(|_| false);
+    lose(&mut bench, 1);
+    bench.wait(HOUR);
+    bench.command(0, Command::Retire(NodeId(1))).unwrap();
+    (2..NODES).for_each(|node| bench.link(0, node));
+    bench.run_until(|_| false);
+    let submit = Command::Submit(plan(0..0, vec![block("t", 1, &[], false)]));
+    let refusal = bench.command(0, submit).unwrap_err().to_string();
+    assert!(refusal.contains("witnesses = ["), "{refusal}");
+}
