@@ -11,6 +11,7 @@ served them.
 
 **Test.** `a_withdrawal_reaches_a_node_that_has_only_the_equal_twin` in crates/core/tests/nodes/names/sources.rs.
 
-**Cost.** None. While the withdrawn twin is not accepted, only nodes that have its bytes know that they are equal.
+**What that left.** A withdrawn result that was never accepted had no such word in the ledger. Now a node that holds it, and knows the twin's accepted bytes to be equal, files the pair as *alike*. It cannot file them as
+twins, since another run may yet be accepted, and the mismatch would then go unflagged. `a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin` failed before.
 
-**Still open.** `known_issues::a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin` in crates/core/tests/nodes/names/sources.rs is expected to fail.
+**Cost.** One more range in the ledger where two plans make one name and one is accepted first. A node hears of the pair as of any fact, so the withdrawal can reach it a contact earlier.

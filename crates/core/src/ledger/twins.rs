@@ -1,6 +1,7 @@
 //! Which accepted results are known to equal another plan's result of the same name.
 //!
 //! Such a name is read only once its results have been compared. With this, one copy is enough.
+//! A pair is filed under its lesser task. Under the greater, it says only that the two are *alike*.
 
 use std::ops::Range;
 
@@ -23,7 +24,7 @@ impl Lattice for Twins {
 }
 
 impl Ledger {
-    /// The tasks of the batch whose results equal those of that plan, which has the greater id.
+    /// The tasks of the batch whose results equal, or are like, those of that plan.
     pub fn twins(&self, batch: BatchId, other: PlanId) -> &[Range<u32>] {
         match self.unfolded(ShardKey::Twins(batch, other)) {
             Some(Shard::Twins(twins)) => &twins.0,
@@ -32,13 +33,28 @@ impl Ledger {
     }
 
     pub fn are_twins(&self, a: TaskId, b: TaskId) -> bool {
-        let (first, other) = (a.min(b), a.max(b));
-        self.twins(BatchId::of(first), other.plan).iter().any(|tasks| tasks.contains(&first.index))
+        self.has_pair(a.min(b), a.max(b))
     }
 
     pub fn add_twins(&mut self, a: TaskId, b: TaskId) {
-        let (first, other) = (a.min(b), a.max(b));
-        let twins = Shard::Twins(Shared::new(Twins(vec![first.alone()])));
-        self.add(ShardKey::Twins(BatchId::of(first), other.plan), twins);
+        self.add_pair(a.min(b), a.max(b));
+    }
+
+    /// Whether a run of one, accepted or not, gave the accepted bytes of the other.
+    pub fn are_alike(&self, a: TaskId, b: TaskId) -> bool {
+        self.has_pair(a.max(b), a.min(b))
+    }
+
+    pub fn add_alike(&mut self, a: TaskId, b: TaskId) {
+        self.add_pair(a.max(b), a.min(b));
+    }
+
+    fn has_pair(&self, task: TaskId, other: TaskId) -> bool {
+        self.twins(BatchId::of(task), other.plan).iter().any(|tasks| tasks.contains(&task.index))
+    }
+
+    fn add_pair(&mut self, task: TaskId, other: TaskId) {
+        let twins = Shard::Twins(Shared::new(Twins(vec![task.alone()])));
+        self.add(ShardKey::Twins(BatchId::of(task), other.plan), twins);
     }
 }

@@ -178,6 +178,11 @@ impl AcceptanceMut<'_> {
                 Some(true) => self.cx.ledger.add_twins(task, rival),
                 Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
                 None => {
+                    // A withdrawal of this task must reach equal bytes, though it may never be accepted.
+                    let own = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
+                    if self.lookup().accepted_print(name, rival).is_some_and(|it| it.bytes == own) {
+                        self.cx.ledger.add_alike(task, rival);
+                    }
                     // This task may yet be accepted, or another node be the first to compare them.
                     [task, rival].into_iter().for_each(|it| self.acceptance.watch.add(it, name));
                     self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));

@@ -217,12 +217,15 @@ impl<'a> Inspector<'a> {
         here.or_else(|| self.equal_results(dataset).find_map(|task| self.withdrawal(task)))
     }
 
-    /// The tasks whose accepted results are known to equal an accepted one, wherever their bytes are.
+    /// The tasks with a result that is known to equal an accepted one, wherever its bytes are.
     fn equal_results(&self, dataset: &Dataset) -> impl Iterator<Item = TaskId> {
         let (name, lookup) = (&dataset.item.name, self.node.lookup());
         let own = maker(dataset.item).filter(|_| dataset.firmness == Firmness::Accepted);
         self.node.plans.producers(name).filter(move |&other| {
-            own.is_some_and(|own| lookup.are_equal(NameKey::of(name), own, other) == Some(true))
+            own.is_some_and(|own| {
+                lookup.are_equal(NameKey::of(name), own, other) == Some(true)
+                    || lookup.cx.ledger.are_alike(own, other)
+            })
         })
     }
 }

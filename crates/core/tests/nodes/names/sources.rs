@@ -176,6 +176,29 @@ fn a_fingerprint_is_kept_for_a_twin_that_has_yet_to_run() {
     assert!(is_flagged(&bench, 5, first) && is_flagged(&bench, 5, second));
 }
 
+#[test]
+fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
+    let mut bench = Bench::new();
+    // Node 4 is away throughout, so the first plan accepts nothing.
+    let first = bench.submit(0, &plan(3..5, vec![near(0, map("same"))]));
+    let second = PlanDef { name: "second".into(), ..plan(0..3, vec![near(5, map("same"))]) };
+    let second = bench.submit(5, &second);
+    assert!(bench.finish(0, false) && bench.finish(5, false));
+    bench.link_among(0..3);
+    bench.link(2, 5);
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(second, 0))));
+    let order = Order::Withdraw { reason: "bad build".into(), successor: None };
+    let tasks = vec![task(first, 0).alone()];
+    bench.command(0, Command::Order { plan: first, tasks, order }).unwrap();
+    pass(&mut bench, 2);
+    let is_withdrawn = |node: usize| {
+        let view = bench.hosts[node].node.inspect(0);
+        view.choose(MAP, None).is_ok_and(|it| view.withdrawal_of(&it).is_some())
+    };
+    assert!(is_withdrawn(0));
+    assert!(is_withdrawn(5), "the withdrawn bytes are served");
+}
+
 mod known_issues {
     use corvid_core::io::Staged;
     use corvid_core::pack::Blob;
@@ -198,29 +221,5 @@ mod known_issues {
         pass(&mut bench, 2);
         assert!(bench.hosts[5].node.locate(MAP).is_some());
         assert!(read(&bench, 5, MAP).is_ok(), "it is read only by its hash");
-    }
-
-    #[test]
-    #[should_panic(expected = "the withdrawn bytes are served")]
-    fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
-        let mut bench = Bench::new();
-        // Node 4 is away throughout, so the first plan accepts nothing.
-        let first = bench.submit(0, &plan(3..5, vec![near(0, map("same"))]));
-        let second = PlanDef { name: "second".into(), ..plan(0..3, vec![near(5, map("same"))]) };
-        let second = bench.submit(5, &second);
-        assert!(bench.finish(0, false) && bench.finish(5, false));
-        bench.link_among(0..3);
-        bench.link(2, 5);
-        assert!(bench.run_until(|bench| bench.finals.contains(&task(second, 0))));
-        let order = Order::Withdraw { reason: "bad build".into(), successor: None };
-        let tasks = vec![task(first, 0).alone()];
-        bench.command(0, Command::Order { plan: first, tasks, order }).unwrap();
-        pass(&mut bench, 2);
-        let is_withdrawn = |node: usize| {
-            let view = bench.hosts[node].node.inspect(0);
-            view.choose(MAP, None).is_ok_and(|it| view.withdrawal_of(&it).is_some())
-        };
-        assert!(is_withdrawn(0));
-        assert!(is_withdrawn(5), "the withdrawn bytes are served");
     }
 }
