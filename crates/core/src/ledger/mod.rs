@@ -68,7 +68,7 @@ pub struct Ledger {
     /// The encodings of plans of which any part is here.
     definitions: BTreeSet<definitions::Definition>,
     abridging: abridge::Abridging,
-    pins: FxHashMap<NodeId, pins::Book>,
+    pins: FxHashMap<(NodeId, pins::Series), pins::Book>,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
 }
@@ -122,7 +122,7 @@ impl Ledger {
             }
         };
         if let (ShardKey::PinPage(node, number), Shard::PinPage(page)) = (key, &news) {
-            self.pins.entry(node).or_default().read(number, page);
+            self.pins.entry((node, pins::Series::of_page(number))).or_default().read(number, page);
         }
         self.count_change(key);
         news.for_each_range(|range| match self.changes.last_mut() {

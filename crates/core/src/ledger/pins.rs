@@ -17,6 +17,27 @@ pub const PINS: usize = 100_000;
 /// A writer begins a new page after this many names.
 const PAGE_NAMES: usize = 1024;
 
+/// Orders of two series cannot be put in order, so a name is pinned if either series says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Series {
+    Dated,
+    /// Those that came from [`OldPins`], and the unpins that answer them.
+    Counted,
+}
+
+impl Series {
+    fn first_page(self) -> u32 {
+        match self {
+            Self::Dated => 0,
+            Self::Counted => 1 << 31,
+        }
+    }
+
+    pub(super) fn of_page(number: u32) -> Self {
+        if number < Self::Counted.first_page() { Self::Dated } else { Self::Counted }
+    }
+}
+
 /// The last order for a name. Of two with one revision, the one that keeps the data holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pin {
@@ -46,7 +67,7 @@ impl PinPage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OldPins(pub BTreeMap<String, Pin>);
 
-/// What one node's pages say together.
+/// What one node's pages of one series say together.
 #[derive(Debug, Default)]
 pub(super) struct Book {
     /// Each name's last order, and the page that has it.
@@ -66,18 +87,26 @@ impl Book {
 }
 
 impl Ledger {
-    pub fn pin(&self, node: NodeId, name: NameKey) -> Option<Pin> {
-        Some(self.pins.get(&node)?.names.get(&name)?.0)
+    pub fn pin(&self, node: NodeId, series: Series, name: NameKey) -> Option<Pin> {
+        Some(self.pins.get(&(node, series))?.names.get(&name)?.0)
+    }
+
+    fn keeps(&self, node: NodeId, series: Series, name: NameKey) -> bool {
+        self.pin(node, series, name).is_some_and(|pin| pin.keep)
     }
 
     pub fn is_pinned(&self, node: NodeId, name: NameKey) -> bool {
-        self.pin(node, name).is_some_and(|pin| pin.keep)
+        self.keeps(node, Series::Dated, name) || self.keeps(node, Series::Counted, name)
     }
 
     /// The names that are pinned on the node, in no particular order.
     pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
-        let names = self.pins.get(&node).into_iter().flat_map(|book| &book.names);
-        names.filter(|(_, (pin, _))| pin.keep).map(|(&name, _)| name)
+        let kept = move |series| {
+            let names = self.pins.get(&(node, series)).into_iter().flat_map(|book| &book.names);
+            names.filter(|(_, (pin, _))| pin.keep).map(|(&name, _)| name)
+        };
+        let counted = kept(Series::Counted).filter(move |&it| !self.keeps(node, Series::Dated, it));
+        kept(Series::Dated).chain(counted)
     }
 
     /// The names that have an order on this page.
@@ -90,9 +119,14 @@ impl Ledger {
     }
 
     /// Files each order on the page that has its name, or else on the last.
-    pub fn add_pins(&mut self, node: NodeId, pins: impl IntoIterator<Item = (NameKey, Pin)>) {
-        let book = self.pins.entry(node).or_default();
-        let (mut last, mut length) = book.last_page;
+    pub fn add_pins(
+        &mut self,
+        node: NodeId,
+        series: Series,
+        pins: impl IntoIterator<Item = (NameKey, Pin)>,
+    ) {
+        let book = self.pins.entry((node, series)).or_default();
+        let (mut last, mut length) = book.last_page.max((series.first_page(), 0));
         let mut pages = BTreeMap::<u32, PinPage>::new();
         for (name, pin) in pins {
             let number = book.names.get(&name).map(|&(_, number)| number).unwrap_or_else(|| {

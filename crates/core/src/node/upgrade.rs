@@ -6,7 +6,7 @@ use super::Node;
 use super::submit::plan_id;
 use crate::ids::{NameKey, NodeId, PlanId};
 use crate::io::Write;
-use crate::ledger::pins::{OldPins, Pin};
+use crate::ledger::pins::{OldPins, Pin, Series};
 use crate::ledger::{Shard, ShardKey};
 use crate::plan::Plan;
 use crate::record::{Record, RecordKey};
@@ -28,7 +28,11 @@ impl Node {
     pub(super) fn refile_pins(&mut self, node: NodeId, pins: &OldPins) {
         self.cx.write(Write::Delete(RecordKey::Shard(ShardKey::OldPins(node))));
         let telling = pins.0.iter().filter(|&(_, &pin)| pin != Pin { revision: 1, keep: false });
-        self.cx.ledger.add_pins(node, telling.map(|(name, &pin)| (NameKey::of(name), pin)));
+        self.cx.ledger.add_pins(
+            node,
+            Series::Counted,
+            telling.map(|(name, &pin)| (NameKey::of(name), pin)),
+        );
     }
 
     /// Files the parts of plans under their digests, given the records in the order of their keys.

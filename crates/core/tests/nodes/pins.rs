@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::Command;
+use corvid_core::ledger::pins::{OldPins, Pin};
+use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
 use corvid_core::time::MINUTE;
@@ -122,4 +124,24 @@ fn a_pin_crosses_busy_nodes_ahead_of_a_later_release() {
     assert_eq!(bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1"), [ON]);
     bench.wait(MINUTE);
     assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
+}
+
+/// Starts the node on a disk of format 1.4, where the first name has had this many orders to pin it.
+fn upgrade(bench: &mut Bench, node: usize, revision: u32) {
+    let pins = OldPins(names(0..1).into_iter().zip([Pin { revision, keep: true }]).collect());
+    let record = Record::Shard(ShardKey::OldPins(ON), Shard::OldPins(pins.into()));
+    bench.restart(node, [(record.key(), record)].into());
+}
+
+#[test]
+fn an_unpin_ends_only_those_undated_pins_that_its_node_had_heard_of() {
+    for (revision, stands) in [(1, false), (2, true)] {
+        let mut bench = Bench::new();
+        upgrade(&mut bench, 0, 1);
+        assert!(order(&mut bench, 0, 0..1, false));
+        upgrade(&mut bench, 5, revision);
+        assert_eq!(is_pinned_in_the_end(&mut bench), [stands; NODES]);
+        assert!(order(&mut bench, 1, 0..1, false));
+        assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+    }
 }

@@ -3,7 +3,7 @@
 use crate::ids::{NameKey, NodeId};
 use crate::io::Refusal;
 use crate::ledger::cards::dated_revision;
-use crate::ledger::pins::{PINS, Pin};
+use crate::ledger::pins::{PINS, Pin, Series};
 use crate::node::access::NamesMut;
 use crate::plan::check_name;
 
@@ -29,11 +29,17 @@ impl NamesMut<'_> {
             names.retain(|&name| ledger.is_pinned(node, name));
         }
         let order = |name| {
-            let known = ledger.pin(node, name).map(|pin| pin.revision);
+            let known = ledger.pin(node, Series::Dated, name).map(|pin| pin.revision);
             (name, Pin { revision: dated_revision(known, now), keep })
         };
+        let undoing = |&name: &NameKey| {
+            let old = ledger.pin(node, Series::Counted, name).filter(|old| old.keep && !keep)?;
+            Some((name, Pin { revision: old.revision.saturating_add(1), keep }))
+        };
+        let undone: Vec<_> = names.iter().filter_map(undoing).collect();
         let orders: Vec<_> = names.into_iter().map(order).collect();
-        self.cx.ledger.add_pins(node, orders);
+        self.cx.ledger.add_pins(node, Series::Dated, orders);
+        self.cx.ledger.add_pins(node, Series::Counted, undone);
         Ok(())
     }
 }
