@@ -6,7 +6,7 @@
 
 **Cause.** Where the file system is smaller than `storage`, eviction keeps a margin free, which fetches did not respect. And a put reaches the disk before the node hears of it, so it could displace nothing.
 
-**Fix.** A fetch leaves twice that margin. A put that the file system could not take is announced first (`Command::ExpectPuts`), and waits up to 5 s for the room.
+**Fix.** A fetch leaves twice that margin, [since lowered](small-file-system-fetches-nothing.md). A put that the file system could not take is announced first (`Command::ExpectPuts`), and waits up to 5 s for the room.
 
 **Wrong guess.** I first asked only for the bytes that were yet to come. The node's measurement can be half a second old, and a fast stream had by then used the room that it showed.
 

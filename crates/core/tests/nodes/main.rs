@@ -16,6 +16,7 @@ mod orders;
 mod packs;
 mod pins;
 mod puts;
+mod room;
 mod seals;
 mod urgency;
 

@@ -84,15 +84,14 @@ impl StorageMut<'_> {
 
     /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
     pub(super) fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
-        // Fetched into the margin, it would be deleted and fetched again without end.
-        let margin = self.storage.file_system_margin(self.cx).filter(|_| tenant == Tenant::Asked);
-        let bytes = bytes.saturating_add(margin.map_or(0, |ample| ample / 2));
+        let margin = if tenant == Tenant::Asked { self.storage.fetch_margin(self.cx) } else { 0 };
+        let bytes = bytes.saturating_add(margin);
         if bytes > self.storage.room_for(self.cx, tenant) {
             self.free_stowed_room(bytes);
         }
         let most = self.storage.room_for(self.cx, tenant);
         if bytes > most {
-            return Err(most);
+            return Err(most.saturating_sub(margin));
         }
         let short =
             |this: &Self, bytes: u64| this.taken_bytes() + bytes > this.storage.capacity(this.cx);
@@ -121,7 +120,7 @@ impl StorageMut<'_> {
             }
         }
         if short(self, bytes) {
-            Err(self.storage.capacity(self.cx).saturating_sub(self.taken_bytes()))
+            Err(self.storage.capacity(self.cx).saturating_sub(self.taken_bytes() + margin))
         } else {
             Ok(())
         }

@@ -83,6 +83,11 @@ impl Storage {
         Some(self.reserve(cx).clamp(bytes / 4, bytes / 2))
     }
 
+    /// What a fetch leaves free, or its copy would be deleted and fetched again without end.
+    pub(super) fn fetch_margin(&self, cx: &Context) -> u64 {
+        self.file_system_margin(cx).map_or(0, |ample| ample / 3)
+    }
+
     /// The room that is kept for this node's own instrument and outputs.
     pub(super) fn reserve(&self, cx: &Context) -> u64 {
         let spec = cx.spec();
@@ -134,11 +139,13 @@ impl Storage {
         let free = self.capacity(cx).saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity(cx) / RESULTS_SHARE);
+        // A guest can never be deleted, so it must leave room for a fetch too.
+        let above_guests = self.reserve(cx).max(self.fetch_margin(cx) + self.reserve(cx) / 2);
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve(cx) / 4,
-            Tenant::GuestResult | Tenant::Repair => self.reserve(cx),
+            Tenant::GuestResult | Tenant::Repair => above_guests,
             // The reserve has a share for results already.
-            Tenant::Guest => self.reserve(cx) + self.awaited_room(cx).saturating_sub(share),
+            Tenant::Guest => above_guests + self.awaited_room(cx).saturating_sub(share),
             Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,
             Tenant::Asked | Tenant::Output => self.reserve(cx) / 4,
             // Only raw data can displace cache while it arrives, and peers may send it without end.
