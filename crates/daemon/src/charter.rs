@@ -41,10 +41,12 @@ pub struct Terms {
     pub programs: BTreeMap<String, String>,
 }
 
-/// What a node knows of its own programs. It is not signed and does not travel.
+/// What a node keeps from its earlier fleet files. It is not signed and does not travel.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Notes {
+    /// Stands in for [`Terms::founders`] in an unsigned file.
+    pub founders: Option<usize>,
     /// The kinds that earlier fleet files had, since one may come back with another version.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub removed: BTreeMap<String, Removed>,
@@ -77,12 +79,13 @@ impl Charter {
         let signed = without(source.text(), &[SIGNATURE, OUTDATED, NOTED]);
         let mut fleet = parse_fleet(&Source::new(source.path(), &signed))?;
         let terms: Terms = read_marked(source, TERM)?;
-        fleet.founders = terms.founders.unwrap_or(fleet.founders);
+        let notes: Notes = read_marked(source, NOTED)?;
+        fleet.founders = terms.founders.or(notes.founders).unwrap_or(fleet.founders);
         Ok(Self {
             fleet,
             terms,
             outdated: read_marked(source, OUTDATED)?,
-            notes: read_marked(source, NOTED)?,
+            notes,
             signed,
             signature: marked(source.text(), SIGNATURE).trim().into(),
         })
@@ -116,6 +119,19 @@ impl Charter {
     /// one folder signed them. Between two copies of that folder, it never drops a node.
     pub fn rank(&self) -> (usize, Option<Timestamp>) {
         (self.fleet.nodes.len(), self.terms.at)
+    }
+
+    /// Refuses roles that would give `fleet` other first witnesses. A plan's id covers them, so
+    /// nodes with either file would make two plans of one.
+    pub fn check_roles_of(&self, fleet: &Fleet) -> Result<(), String> {
+        let first = Fleet { founders: self.fleet.founders, ..fleet.clone() }.first_witnesses();
+        let out = self.fleet.first_witnesses().into_iter().find(|node| !first.contains(node));
+        out.map_or(Ok(()), |out| {
+            let name = &self.fleet.node(out).name;
+            Err(format!(
+                "these roles would take {name} from the fleet's first witnesses; keep the roles"
+            ))
+        })
     }
 
     /// Why this cannot take the place of `old`, whose node numbers are in every store.

@@ -66,6 +66,10 @@ impl Setup {
         {
             let credentials = Credentials::load(&settings.keys)?;
             if !charter.verifies(&credentials) {
+                held.check_roles_of(&charter.fleet)
+                    .map_err(|cause| SettingsError::new(&settings.fleet, cause))?;
+                let founders = held.fleet.founders;
+                (charter.fleet.founders, charter.notes.founders) = (founders, Some(founders));
                 programs::carry_over_by_hand(&held, &mut charter);
             } else if held.verifies(&credentials) && held.rank() > charter.rank() {
                 charter = held;

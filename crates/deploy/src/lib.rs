@@ -223,15 +223,8 @@ impl<'a> Deployment<'a> {
     }
 
     fn compare(&self, old: &Charter, terms: &Terms) -> Result<(), String> {
-        // A plan's id covers them, so nodes with either file would make two plans of one.
-        let founded = Fleet { founders: old.fleet.founders, ..self.fleet.clone() };
-        let first = founded.first_witnesses();
-        if let Some(&out) = old.fleet.first_witnesses().iter().find(|node| !first.contains(node)) {
-            let name = &self.fleet.node(out).name;
-            return Err(format!(
-                "these roles would take {name} from the fleet's first witnesses; keep the roles"
-            ));
-        } else if self.fleet.name != old.fleet.name {
+        old.check_roles_of(&self.fleet)?;
+        if self.fleet.name != old.fleet.name {
             return Err(format!(
                 "the fleet's name must stay {}, which is in every store",
                 old.fleet.name

@@ -274,3 +274,32 @@ fn a_fleet_that_began_with_three_nodes_keeps_its_first_witnesses() {
     });
     assert_eq!(before, after, "one file can become two plans");
 }
+
+#[test]
+fn an_unsigned_fleet_file_never_changes_the_first_witnesses() {
+    let desk = Desk::new();
+    let text = |landers: &[usize], count| {
+        let role = |k| if landers.contains(&k) { "lander" } else { "rover" };
+        let node =
+            |k| format!("[[node]]\nname='n{k}'\nrole='{}'\nstorage='1 GB'\nslots=1\n", role(k));
+        format!("name='f'\nmax_drift_ppm=200\n{}", String::from_iter((0..count).map(node)))
+    };
+    for count in [5, 6] {
+        init(&desk.file("fleet.toml", &text(&[5], count)), &desk.dir(), &Request::default())
+            .unwrap();
+    }
+    let path = desk.settings("n0").fleet;
+    let start = || {
+        let setup = Setup::read(desk.settings("n0"))?;
+        fs::write(path.with_added_extension("held"), setup.charter.local_text()).unwrap();
+        Ok::<_, corvid_daemon::Error>(setup.fleet.first_witnesses())
+    };
+    let signed = start().unwrap();
+    fs::write(&path, text(&[5], 6)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(start().unwrap(), signed);
+    }
+    fs::write(&path, text(&[4, 5], 6)).unwrap();
+    let error = start().unwrap_err().to_string();
+    assert!(error.contains("take n3 from the fleet's first witnesses"), "{error}");
+}
