@@ -35,7 +35,7 @@ file was read, and its test was not run again. "Text" means that only the manual
 | G19 | Duplicates go uncompared after a lost home | **bug** | [After a release](#mismatch-unflagged-after-lost-home), and [30 sols after one](#mismatch-unflagged-after-30-sols) with any home | nodes |
 | G20 | A node that restarts alone needs `--stale` | forced | [Old disks](#old-disks) | nodes |
 | G21 | Nodes out of touch can bind one name twice | forced | [News](#news) | text |
-| G22 | One file becomes two plans | ended; bug | [K10](k10-one-file-two-plans.md). A known issue for a fleet that grows from under four nodes | journal |
+| G22 | One file becomes two plans | ended | [K10](k10-one-file-two-plans.md), and 3aeee0b for a fleet that grows | journal |
 | G23 | Some clashes of raw names are never found | **bug** | [A release hides one](#raw-clash-hidden-by-release). So does the end of a node's 40,000 names. | nodes; code: `departed.rs` |
 | G24 | A minority of the witnesses waits | forced | [K8](k8-acceptance-waits-for-witnesses.md), a known issue | journal |
 | G25 | One witness lost, one cut off, and a restart | bug | K8. The home's second seat makes it come sooner than it must. | journal |
@@ -87,6 +87,13 @@ file was read, and its test was not run again. "Text" means that only the manual
 | G71 | What the swarm excuses | condition | | text |
 | G72 | Evidence is not synced | condition | | text |
 | G73 | Real runs are scaled | condition | | text |
+
+## The contradictions
+
+The same manual contradicted itself in 20 places. These needed more than a change of words:
+
+- A fleet of three, four or five real nodes accepts a result after its home is killed. One of two does not. The manual had the rule only for six witnesses.
+- Without a release, a differing run is flagged though the home is destroyed. So that caveat now names released results alone.
 
 ## The arguments
 
