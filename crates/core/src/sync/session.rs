@@ -7,7 +7,7 @@ use std::iter::repeat;
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
 use super::scope::Scope;
-use super::withheld::{Withheld, has_findings};
+use super::withheld::{Withheld, comes_last};
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -273,8 +273,7 @@ pub fn send_facts(
     // release without the pins that hold it back, nor findings without their tasks.
     shards.sort_by_key(|(key, _)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
-        ShardKey::Release(_) => 2,
-        _ if has_findings(*key) => 2,
+        _ if comes_last(*key) => 2,
         _ => 1,
     });
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();

@@ -1,14 +1,16 @@
-//! Terms and answers, which a peer is sent only after the token state that they were drawn from.
+//! Terms, answers and releases, which a peer is sent only after all that was known before them.
 //!
-//! Their findings say that a task is accepted, and not by which run, and no term accepts such a task
+//! A release must not get ahead of the pins and plans that hold it back.
+//!
+//! Findings say that a task is accepted, and not by which run, and no term accepts such a task
 //! again. If they got ahead of that run and its only knower were lost, the task would never be final.
 
 use std::collections::BTreeMap;
 
 use crate::ledger::{Ledger, Shard, ShardKey};
 
-pub fn has_findings(key: ShardKey) -> bool {
-    matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..))
+pub fn comes_last(key: ShardKey) -> bool {
+    matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_))
 }
 
 /// The ledger's own versions would not do: they can be ahead of what has been pushed.
@@ -22,13 +24,13 @@ impl Withheld {
     /// Keeps those among the `listed` shards as they are now.
     pub fn among(ledger: &Ledger, listed: impl Iterator<Item = ShardKey>) -> Self {
         let copy = |key| Some((key, ledger.shard(key)?.into_owned()));
-        let listed = listed.filter(|&key| has_findings(key)).filter_map(copy).collect();
+        let listed = listed.filter(|&key| comes_last(key)).filter_map(copy).collect();
         Self { listed, pushed: BTreeMap::new() }
     }
 
     /// Takes them out of a push.
     pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
-        self.pushed.extend(news.extract_if(.., |(key, _)| has_findings(*key)));
+        self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
     }
 
     /// Those that were pushed, and those that it takes out of the `owed`.
@@ -37,7 +39,7 @@ impl Withheld {
         owed: &mut Vec<ShardKey>,
     ) -> impl Iterator<Item = (ShardKey, Shard)> + use<> {
         let Self { mut listed, pushed } = self;
-        let asked = owed.extract_if(.., |key| has_findings(*key));
+        let asked = owed.extract_if(.., |key| comes_last(*key));
         let mut all: BTreeMap<_, _> = asked.filter_map(|key| listed.remove_entry(&key)).collect();
         all.extend(pushed);
         all.into_iter()

@@ -145,3 +145,21 @@ fn an_unpin_ends_only_those_undated_pins_that_its_node_had_heard_of() {
         assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
     }
 }
+
+#[test]
+fn a_release_in_the_opening_of_a_contact_follows_the_pins_before_it() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(5, "raw/1", "one");
+    bench.run_until(|_| false);
+    (0..NODES).for_each(|peer| bench.cut(5, peer));
+    let pin = Command::Pin { node: NodeId(0), names: vec!["raw/1".into()], keep: true };
+    bench.command(5, pin).unwrap();
+    bench.link(0, 5);
+    while bench.deliver(0, 5) {}
+    bench.command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    while bench.deliver(5, 0) {}
+    bench.cut(0, 5);
+    bench.run_until(|_| false);
+    assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
+}
