@@ -124,8 +124,8 @@ pub struct Orphan {
     pub overdue: Millis,
     /// The lead inputs were made here, and the tokens never came: the holder cannot run them.
     pub misplaced: bool,
-    /// Other nodes than its home want the results.
-    pub delivers: bool,
+    /// Of the nodes to which the results are to be delivered, the one that was last heard of.
+    pub reader: Option<NodeId>,
     /// Every input is here.
     pub complete: bool,
 }

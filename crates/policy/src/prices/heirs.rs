@@ -99,8 +99,15 @@ pub fn abandoned(view: &View<'_>, standing: &Standing<'_>, orphans: &[Orphan]) -
             && due <= view.now
             && standing.is_home_away(orphan)
             && silence > span / 2 + grace;
+        // Whatever the holder does beyond the cut, a reader on this side has no more time to wait for it.
+        let needed = !connected
+            && orphan.complete
+            && silence > span / 8
+            && orphan.reader.is_some_and(|reader| view.silence(reader) < span / 8)
+            && due + grace <= view.now + span / 4 + (orphan.work as f64 / rate) as Millis;
         orphan.holder == view.me
             || homeless
+            || needed
             || orphan.misplaced
             || (unaware || retired) && orphan.overdue >= grace
             || lost
@@ -193,7 +200,7 @@ impl Desk<'_> {
         let view = self.view;
         let is_open = |&(index, orphan): &(usize, &Orphan)| {
             view.now < orphan.urgency.due
-                && (orphan.delivers || !standing.is_home_away(orphan))
+                && (orphan.reader.is_some() || !standing.is_home_away(orphan))
                 && standing.missed_for(orphan.holder, orphan) > 0
                 && taken.binary_search_by_key(&index, |&(taken, _)| taken).is_err()
         };

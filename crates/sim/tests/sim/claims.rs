@@ -52,6 +52,30 @@ fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome
 }
 
 #[test]
+fn a_cut_off_team_claims_in_time_what_is_to_be_delivered_to_it() -> Outcome {
+    let keys = "runtime = '10s'\ndeadline = '6h'\ninputs = ['frame', 'gain']\nnear = 'rover-7'\n\
+        deliver = ['rover-1']";
+    let script = Script::new().rovers(7, "64 GB").landers(2);
+    let mut world = script.submit("lander-1", &task(keys)).start();
+    let all = connect_fleet(&mut world);
+    let ([holder], team) = (world.ids(["rover-7"]), world.ids(["rover-1", "rover-2", "rover-3"]));
+    world.run_for(MINUTE)?;
+    world.put_now(holder, "frame", MB)?;
+    world.command(team[0], Command::Fetch(vec!["frame".into()]))?;
+    world.run_for(10 * MINUTE)?;
+    world.inject(holder, FaultKind::Destroy);
+    world.cut_all(&all);
+    world.connect_all(&team, FAST);
+    world.put_now(team[0], "gain", MB)?;
+    world.run_for(3 * HOUR)?;
+    assert!(world.audit().runners("t").is_empty(), "the cut could still have ended in time");
+    world.run_for(2 * HOUR + 30 * MINUTE)?;
+    assert!(world.node(team[0]).unwrap().locate("t").is_some());
+    assert_eq!(world.audit().runners("t").len(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_gather_is_claimed_though_its_first_input_is_sealed_out() -> Outcome {
     let keys = "runtime = '2h'\ndeadline = '12h'\ninputs = ['raw/rover-3/{0..9}']\ngather = true";
     let script = Script::new().rovers(3, "64 GB").landers(2);

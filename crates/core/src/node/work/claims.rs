@@ -153,6 +153,7 @@ impl WorkMut<'_> {
             let parts = self.by_keepers(plan, tasks).into_iter();
             parts.map(move |(tasks, keepers)| (tasks, inputs, keepers))
         });
+        let silence = |&node: &NodeId| self.cx.clocks.silence(node, self.cx.now);
         by_keepers.map(move |(tasks, inputs, keepers)| {
             // Any node may be the heir of a stranded task, but a keeper does not lose its place.
             let is_open = cell.sites.is_stranded() && !keepers.contains(&Some(self.cx.me));
@@ -165,7 +166,7 @@ impl WorkMut<'_> {
                 runtime,
                 keepers: heirs.unwrap_or(keepers),
                 span,
-                delivers: !known.plan.deliver(tasks.start).is_empty(),
+                reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
                 misplaced: self.is_misplaced(known, tasks.start, cell),
                 complete: inputs == Inputs::All,
