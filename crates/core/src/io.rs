@@ -100,7 +100,8 @@ pub enum Event {
     Rotten(PackId),
     /// The next step is this start's last.
     Stopping,
-    /// What the metadata store takes up, and what the file system has left, in real bytes.
+    /// What the metadata store takes up, and what the file system has left, in real bytes. What is
+    /// staged or partly fetched counts as left, since the node asks room for the whole of it.
     Disk {
         metadata_bytes: u64,
         free_bytes: u64,

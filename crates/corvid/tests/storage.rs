@@ -12,6 +12,7 @@ use corvid_daemon::event_log::Event;
 use corvid_harness::{Links, LocalFleet, LocalNode, Options};
 use corvid_kinds::synthetic::raw_item;
 use corvid_store::Inspection;
+use futures_util::{StreamExt, stream};
 use tempfile::TempDir;
 
 use crate::tmpfs::{Tmpfs, in_own_namespace};
@@ -220,6 +221,41 @@ async fn a_disk_that_fills_during_a_transfer_acknowledges_nothing_and_resumes() 
 
     std::fs::remove_file(tmpfs.filler()).unwrap();
     until_it_has(rover, &["raw/large".into()], 8 * MB).await;
+}
+
+#[tokio::test]
+async fn what_has_come_of_a_pack_does_not_count_against_its_rest() {
+    if !in_own_namespace() {
+        return;
+    }
+    let links = Links::Trace(corvid_emulator::always_up(2, 100_000));
+    let options = Options { links, time_scale: 200.0, ..Options::new(CORVID) };
+    let Basin { fleet, _dir } = basin("1 GB", 1, options).await;
+    let (_tmpfs, _) = move_to_tmpfs(&fleet).await;
+    put(&fleet.node("lander-1").client().await.unwrap(), "raw/large", 8 * MB).await.unwrap();
+    fleet.rejoin("rover");
+    until("most has crossed", async || fleet.emulator().traffic().payload_bytes >= 7 * MB).await;
+    fleet.isolate("rover");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fleet.rejoin("rover");
+    until_it_has(fleet.node("rover"), &["raw/large".into()], 8 * MB).await;
+}
+
+#[tokio::test]
+async fn what_has_come_of_a_put_does_not_count_against_it() {
+    if !in_own_namespace() {
+        return;
+    }
+    let Basin { fleet, _dir } = basin("1 GB", 1, quick()).await;
+    let (_tmpfs, client) = move_to_tmpfs(&fleet).await;
+    let slowly = async |part: Vec<u8>| {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        Ok::<_, std::io::Error>(part)
+    };
+    let parts = Vec::from_iter(raw_item("raw/large", 10 * MB).chunks(1 << 20).map(Vec::from));
+    let body = corvid_api::Body::wrap_stream(stream::iter(parts).then(slowly));
+    client.put(&NewDataset::named("raw/large"), false, body).await.unwrap();
+    assert!(reads(&client, "raw/large", 10 * MB).await);
 }
 
 #[tokio::test]

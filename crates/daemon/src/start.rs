@@ -207,7 +207,7 @@ fn start_node(
     handle: &Handle,
     policy: Box<dyn Policy>,
     records: Vec<Record>,
-    Usage { metadata_bytes, free_bytes }: Usage,
+    usage: Usage,
 ) -> Node {
     let boot = Boot {
         fleet: setup.fleet.clone(),
@@ -230,6 +230,7 @@ fn start_node(
     }
 
     let mut node = Node::start(boot, policy, records);
+    let (metadata_bytes, free_bytes) = (usage.metadata_bytes, usage.unshelved_bytes());
     node.handle(handle.now(), Event::Disk { metadata_bytes, free_bytes });
     missing.into_iter().for_each(|pack| handle.send(Input::Rotten(pack)));
     node

@@ -93,7 +93,8 @@ impl Writer {
             tracing::warn!(%error, "cannot give freed room back");
         }
         self.committer.catch_up()?;
-        let Usage { metadata_bytes, free_bytes } = self.committer.usage()?;
+        let usage @ Usage { metadata_bytes, free_bytes, staged_bytes, .. } =
+            self.committer.usage()?;
         let data = self.handle.settings().data.display();
         match (std::mem::replace(&mut self.full, free_bytes == 0), self.full) {
             (false, true) => tracing::warn!(%data, "the file system is full; refusing new data"),
@@ -101,8 +102,8 @@ impl Writer {
             _ => {}
         }
         self.handle.counters().metadata_bytes.set(metadata_bytes);
-        self.handle.counters().free_bytes.set(free_bytes);
-        self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
+        self.handle.counters().free_bytes.set(free_bytes + staged_bytes);
+        self.handle.tell(Event::Disk { metadata_bytes, free_bytes: usage.unshelved_bytes() });
         Ok(())
     }
 }

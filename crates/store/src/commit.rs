@@ -34,6 +34,17 @@ pub struct Usage {
     pub metadata_bytes: u64,
     /// What the file system has left for packs.
     pub free_bytes: u64,
+    /// What is written but in no pack yet, as of a put that is under way.
+    pub staged_bytes: u64,
+    /// What has come of the packs that are not whole.
+    pub partial_bytes: u64,
+}
+
+impl Usage {
+    /// The room beside the node's own and whole packs. It has yet to ask room for the rest.
+    pub fn unshelved_bytes(self) -> u64 {
+        self.free_bytes + self.staged_bytes + self.partial_bytes
+    }
 }
 
 impl Committer {
@@ -181,11 +192,15 @@ impl Committer {
     }
 
     pub fn usage(&self) -> Result<Usage> {
-        let backup_bytes = self.store.0.state.lock().backup_bytes();
+        let state = self.store.0.state.lock();
+        let (backup_bytes, partial_bytes) = (state.backup_bytes(), state.partial_bytes());
+        drop(state);
         let metadata_bytes = self.table.bytes()
             + self.reserve.held()
             + backup_bytes
             + self.store.0.heap.slack_bytes();
-        Ok(Usage { metadata_bytes, free_bytes: self.store.0.heap.room()? })
+        let (staged_bytes, free_bytes) =
+            (self.store.0.heap.loose_bytes(), self.store.0.heap.room()?);
+        Ok(Usage { metadata_bytes, free_bytes, staged_bytes, partial_bytes })
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
@@ -98,6 +99,8 @@ pub struct Heap {
     pub dir: PathBuf,
     /// What bytes must leave free, so that the records can always be written.
     headroom: u64,
+    /// What regions have written, and nothing has claimed.
+    loose_bytes: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -162,7 +165,7 @@ impl Heap {
                 state.garbage.push(gap);
             }
         }
-        Self { dir, headroom, state: Mutex::new(state) }
+        Self { dir, headroom, loose_bytes: 0.into(), state: Mutex::new(state) }
     }
 
     /// How many more bytes the heap would take.
@@ -217,6 +220,10 @@ impl Heap {
     /// Has these backups zeroed, so that no repair brings their packs back.
     pub fn erase(&self, backups: Vec<Span>) {
         self.state.lock().obsolete.extend(backups);
+    }
+
+    pub fn loose_bytes(&self) -> u64 {
+        self.loose_bytes.load(SeqCst)
     }
 
     pub fn slack_bytes(&self) -> u64 {
@@ -309,6 +316,7 @@ impl Region {
         assert!(self.written + len <= self.end, "a write past its region would hit a neighbour");
         self.bytes.write(bytes, self.written)?;
         self.written += len;
+        self.heap.loose_bytes.fetch_add(len, SeqCst);
         Ok(())
     }
 
@@ -330,12 +338,14 @@ impl Region {
     pub fn claim(&mut self) -> Span {
         let span = Span::of(self.bytes.file.number, self.start..self.written);
         self.start = self.written;
+        self.heap.loose_bytes.fetch_sub(span.len, SeqCst);
         span
     }
 }
 
 impl Drop for Region {
     fn drop(&mut self) {
+        self.heap.loose_bytes.fetch_sub(self.written - self.start, SeqCst);
         self.heap.free([Span::of(self.bytes.file.number, self.start..self.end)]);
     }
 }

@@ -232,6 +232,12 @@ impl State {
         self.stowed_backup_bytes += forgotten.map(|pack| pack.layout.backup_bytes()).sum::<u64>();
     }
 
+    pub fn partial_bytes(&self) -> u64 {
+        let partial =
+            self.packs.values().filter(|p| p.manifest.is_none() && p.open_items.is_empty());
+        partial.map(|pack| pack.layout.end()).sum()
+    }
+
     pub fn backup_bytes(&self) -> u64 {
         let backups =
             self.packs.values().flat_map(|p| p.open_backups.iter().chain(&p.layout.backup));

@@ -79,13 +79,13 @@ impl Room {
         if size > UNASKED_BYTES && size > self.expected {
             // A stream of unknown length is announced in steps, each ahead of its bytes.
             self.expected = size.max(self.taken.saturating_mul(2));
-            self.clear(self.expected).await?;
+            self.clear(self.expected.saturating_add(all() - size)).await?;
         }
         Ok(())
     }
 
-    /// Has the node delete spare copies now, if the file system could not take the bytes. Its last
-    /// measurement may be older than those that are staged already, so they count too.
+    /// Has the node delete spare copies now, if the file system could not take the bytes of all
+    /// puts, which include those that are staged already.
     async fn clear(&self, bytes: u64) -> Result<()> {
         let (handle, began) = (&self.api.handle, Instant::now());
         let is_short = || handle.counters().free_bytes.get() < bytes;

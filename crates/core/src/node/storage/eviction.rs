@@ -58,7 +58,7 @@ impl StorageMut<'_> {
     fn clear_file_system(&mut self) {
         let Some(ample) = self.storage.file_system_margin(self.cx) else { return };
         let file_system_bytes = self.storage.capacity(self.cx);
-        if self.storage.shelf.used_bytes + ample > file_system_bytes {
+        if self.taken_bytes() + ample > file_system_bytes {
             self.free_stowed_room(ample);
         }
         for (reach, free) in [
@@ -67,7 +67,7 @@ impl StorageMut<'_> {
             (Reach::Pinned, ample / 4),
             (Reach::Announced, ample / 16),
         ] {
-            let short = |this: &Self| this.storage.shelf.used_bytes + free > file_system_bytes;
+            let short = |this: &Self| this.taken_bytes() + free > file_system_bytes;
             if short(self) {
                 self.evict_while(reach, short);
             }
