@@ -7,6 +7,7 @@ mod bench;
 mod dead_ends;
 mod definitions;
 mod failures;
+mod fetches;
 mod founders;
 mod known_issues;
 mod lateness;

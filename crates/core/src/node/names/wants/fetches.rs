@@ -6,16 +6,19 @@ use crate::ids::NameKey;
 use crate::io::Write;
 use crate::node::context::Context;
 use crate::record::{Record, RecordKey};
-use crate::time::Millis;
+use crate::time::{HOUR, Millis};
+
+/// A request that is renewed stands this much longer, so that not every renewal takes a write.
+const LEEWAY: Millis = HOUR;
 
 #[derive(Debug, Default)]
 pub struct Fetches {
     /// Until when each stands, on the local clock.
     until: BTreeMap<NameKey, Millis>,
-    /// Those that are in no record yet.
+    /// Those that no record has for as long as they stand.
     unwritten: Vec<NameKey>,
-    /// The names in each record. It is deleted once none of them stands.
-    written: BTreeMap<u64, Vec<NameKey>>,
+    /// The end of each record, and its names. It is deleted then, or once none of them stands.
+    written: BTreeMap<u64, (Millis, Vec<NameKey>)>,
 }
 
 impl Fetches {
@@ -29,8 +32,11 @@ impl Fetches {
 
     /// Tells whether the name is new.
     pub fn add(&mut self, name: NameKey, until: Millis) -> bool {
-        let known = self.until.insert(name, self.until(name).unwrap_or(0).max(until));
-        self.unwritten.extend(known.is_none().then_some(name));
+        let known = self.until(name);
+        if known < Some(until) {
+            self.until.insert(name, until + known.map_or(0, |_| LEEWAY));
+            self.unwritten.push(name);
+        }
         known.is_none()
     }
 
@@ -40,8 +46,10 @@ impl Fetches {
 
     /// Takes in a record whose requests stand until then on the local clock.
     pub fn load(&mut self, number: u64, until: Millis, names: Vec<NameKey>) {
-        self.until.extend(names.iter().map(|&name| (name, until)));
-        self.written.insert(number, names);
+        for &name in &names {
+            self.until.insert(name, self.until(name).unwrap_or(0).max(until));
+        }
+        self.written.insert(number, (until, names));
     }
 
     pub fn write_new(&mut self, cx: &mut Context) {
@@ -50,15 +58,16 @@ impl Fetches {
         let number = self.written.last_key_value().map_or(0, |(last, _)| last + 1);
         let until = cx.mission_time() + last.saturating_sub(cx.now);
         cx.write(Write::Put(Record::Fetches(number, until, names.clone())));
-        self.written.insert(number, names);
+        self.written.insert(number, (last, names));
     }
 
     /// Ends the requests whose time is over.
     pub fn expire(&mut self, cx: &mut Context) {
         self.until.retain(|_, until| cx.now < *until);
-        let is_spent =
-            |_: &u64, names: &mut Vec<NameKey>| !names.iter().any(|it| self.until.contains_key(it));
-        for (number, _) in self.written.extract_if(.., is_spent) {
+        let is_spent = |_: &u64, (end, names): &mut (Millis, Vec<NameKey>)| {
+            *end <= cx.now || !names.iter().any(|it| self.until.contains_key(it))
+        };
+        for (number, _) in Vec::from_iter(self.written.extract_if(.., is_spent)) {
             cx.write(Write::Delete(RecordKey::Fetches(number)));
         }
     }
