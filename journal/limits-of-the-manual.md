@@ -165,6 +165,8 @@ A differing run that comes 31 sols after the release is not flagged, where one a
 
 ### cut-off-team-waits-to-claim
 
+[It has since been fixed](cut-off-team-waits-to-claim.md).
+
 A team of three has every input of a task, is its witnesses, and is to be delivered its result. The holder is dead, and its lease has ended.
 The task is due in 6 hours. It runs after 1.4 hours if the team is in touch with the fleet, and after 48.2 if it is cut off.
 
@@ -180,6 +182,8 @@ A rover takes tokens only if it or a neighbour holds one (`Scope::covers`), and 
 lander could take its peers' plans.
 
 ### wait-hangs-behind-other-plan
+
+[It has since been fixed](wait-hangs-behind-other-plan.md).
 
 A task reads the output of a failed task of another plan. `why` says that it is stuck, but `wait` goes on waiting. Within one plan it exits 1.
 `stuck_tasks` starts only from its own plan's failures, where `stuck_behind` follows inputs into other plans.

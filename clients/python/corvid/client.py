@@ -201,9 +201,10 @@ class Client:
         """Returns once every task is that far, or is skipped.
 
         Raises `TimeoutError`, or `RuntimeError` when the only tasks left have failed
-        or been cancelled, or depend on one in the plan that has.
+        or been cancelled, or depend on one that has.
         """
         node = self._within(timeout)
+        before = None
         for _ in _attempts(timeout, f"plan {plan} is not {until}"):
             if view := node._unless_catching_up("GET", "status", {"plan": plan}):
                 status: PlanStatus = view["answer"]
@@ -212,7 +213,10 @@ class Client:
                 left = status["tasks"] - counts["accepted"] - counts["skipped"] - saved
                 if left == 0:
                     break
-                if stopped := counts["failed"] + counts["cancelled"]:
+                stopped = counts["failed"] + counts["cancelled"]
+                # The failure of another plan's task changes no count of this one.
+                is_still, before = counts == before and not counts["unknown"], counts
+                if stopped or is_still:
                     stuck = node.call("GET", "stuck", {"plan": plan})["answer"]
                     results = 0 if until == "saved" else stuck["local"] + stuck["saved"]
                     barred = stopped + stuck["stuck"] + results

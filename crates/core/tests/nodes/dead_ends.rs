@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Event, Order, Staged};
+use corvid_core::needs::Needs;
 use corvid_core::node::inspect::{DeadEnd, Stage, Wait};
 use corvid_core::pack::Blob;
-use corvid_core::plan::BlockDef;
+use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::MINUTE;
 
 use crate::bench::{Bench, KIND, NODES};
@@ -31,6 +32,14 @@ fn half_verified(readers: Vec<BlockDef>) -> (Bench, PlanId) {
     bench.drain();
     assert_eq!(stages(&bench, id)[0], Stage::Saved);
     (bench, id)
+}
+
+/// Tells whether the node had a job to fail.
+fn fail(bench: &mut Bench, node: usize) -> bool {
+    let Some(job) = bench.hosts[node].jobs.pop() else { return false };
+    let blob = Blob { hash: Hash::of(b"log"), size: 3, tree: false };
+    bench.handle(node, Event::Failed { job: job.id, log: Staged(0), blob });
+    true
 }
 
 /// Ends all runs for a while, each with other bytes.
@@ -100,9 +109,7 @@ fn a_task_fails_if_all_nodes_but_one_fail_to_verify_it() {
     let (mut bench, id) = half_verified(vec![]);
     for _ in 0..2 * NODES {
         for node in 0..NODES {
-            let Some(job) = bench.hosts[node].jobs.pop() else { continue };
-            let blob = Blob { hash: Hash::of(b"log"), size: 3, tree: false };
-            bench.handle(node, Event::Failed { job: job.id, log: Staged(0), blob });
+            fail(&mut bench, node);
         }
         bench.wait(MINUTE);
         bench.drain();
@@ -116,4 +123,55 @@ fn a_task_whose_votes_are_split_for_good_has_failed() {
     assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
     let wait = bench.hosts[0].node.inspect(bench.now).wait(task);
     assert_eq!(wait, Wait::Replacement(DeadEnd::SplitVotes));
+}
+
+#[test]
+fn a_task_that_only_two_nodes_may_verify_ends_whichever_runs_fail() {
+    for (first, failures, end) in [
+        (2, 1, Stage::Accepted),
+        (2, 2, Stage::Accepted),
+        (2, 99, Stage::Failed),
+        (3, 1, Stage::Accepted),
+        (3, 99, Stage::Failed),
+    ] {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.slow_jobs = true;
+        let keys =
+            Needs { nodes: Some(vec![NodeId(2), NodeId(3)]), ..Needs::default() }.into_keys();
+        let near = Some(format!("node-{first}"));
+        let id =
+            bench.submit(0, &plan(0..4, vec![BlockDef { keys, near, ..block("t", 1, &[], true) }]));
+        let mut failed = 0;
+        for _ in 0..200 {
+            bench.wait(5 * MINUTE);
+            bench.drain();
+            bench.finish(3, false);
+            match failed < failures {
+                true => failed += u32::from(fail(&mut bench, 2)),
+                false => _ = bench.finish(2, false),
+            }
+        }
+        assert_eq!((stages(&bench, id), failed), (vec![end], failures.min(3)), "first on {first}");
+    }
+}
+
+#[test]
+fn a_task_is_stuck_behind_the_stopped_tasks_of_other_plans() {
+    let mut bench = Bench::new();
+    let mut submit = |node, name: &str, made, input| {
+        let def =
+            PlanDef { name: name.into(), ..plan(0..4, vec![block(made, 1, &[input], false)]) };
+        bench.submit(node, &def)
+    };
+    let makers = [submit(0, "p", "mesh", "raw/go"), submit(5, "twin", "mesh", "raw/go")];
+    let [_, reader] = [submit(0, "q", "map", "mesh/1"), submit(0, "r", "route", "map/1")];
+    bench.link_all();
+    bench.run_until(|_| false);
+    for (plan, expected) in makers.into_iter().zip([&[][..], &[0]]) {
+        let tasks = std::iter::once(0..1).collect();
+        bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+        let view = bench.hosts[0].node.inspect(bench.now);
+        assert_eq!(view.with_suppliers(view.plan_state(reader).unwrap()).stuck_tasks(), expected);
+    }
 }

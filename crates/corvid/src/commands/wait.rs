@@ -31,6 +31,9 @@ pub struct Args {
     connection: Connection,
 }
 
+/// The failure of another plan's task changes no count of this one.
+const RECOUNT: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Goal {
     /// Fsynced on two nodes
@@ -58,7 +61,7 @@ pub fn run(args: Args) -> Outcome {
         let mut patience = Patience::new(args.timeout);
         let mut stuck = Stuck { stuck: 0, local: 0, saved: 0, counts: Counts::default() };
         let bar = output::count_bar(0);
-        let mut answered = None;
+        let (mut answered, mut counted) = (None, Instant::now());
         let (view, exit) = loop {
             let view = match client.status(&query).await {
                 Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
@@ -80,10 +83,12 @@ pub fn run(args: Args) -> Outcome {
             if reached == tasks {
                 break (view, Exit::Done);
             }
-            // Counting the stuck tasks is costly, so an old count serves until it says to give up.
+            // Counting the stuck tasks is costly, so an old count serves for a while.
             let hopeless =
                 |stuck: Stuck| reached + stopped(counts) + args.until.barred(stuck) >= tasks;
-            if stopped(counts) != stopped(stuck.counts) || hopeless(stuck) {
+            let is_old = counted.elapsed() > RECOUNT && counts.unknown == 0;
+            if stopped(counts) != stopped(stuck.counts) || hopeless(stuck) || is_old {
+                counted = Instant::now();
                 stuck = match client.stuck(&query).await {
                     Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
                     view => view?.answer,

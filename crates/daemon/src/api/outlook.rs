@@ -55,11 +55,11 @@ pub async fn preview_orders(
     let orders = actions.into_iter().map(orders::check).collect::<Result<Vec<_>>>()?;
     let take = move |node: &Inspector| {
         let Some(repeats) = repeats::find(node, &plan)? else {
-            return view::defined_plan(node, &plan);
+            return view::supplied_plan(node, &plan);
         };
         let unmade =
             || refuse(Code::NotHere, format!("{plan} has not been made yet, so it has no outlook"));
-        view::defined_plan(node, &repeats.made.first().ok_or_else(unmade)?.to_string())
+        view::supplied_plan(node, &repeats.made.first().ok_or_else(unmade)?.to_string())
     };
     let supposed = api.study(stale, take, move |(mut state, plan), _| {
         let tasks = orders::select(&plan, &tasks)?;
@@ -89,7 +89,7 @@ pub async fn preview_orders(
 
 impl Api {
     pub async fn outlook(&self, plan: String, stale: bool) -> Answer<model::Outlook> {
-        let take = move |node: &Inspector| view::defined_plan(node, &plan);
+        let take = move |node: &Inspector| view::supplied_plan(node, &plan);
         let found = self.study(stale, take, |(state, plan), _| (with_stuck(state), plan));
         let ((state, stuck), plan) = found.await?.answer;
         let take = move |node: &Inspector| {

@@ -110,12 +110,12 @@ pub fn counts(progress: &Progress) -> Counts {
     }
 }
 
-/// Count the tasks that depend on a failed or cancelled task of the same plan
+/// Count the tasks that depend on a failed or cancelled task
 ///
 /// Unlike the status, this takes time for each such task.
 #[utoipa::path(get, path = "/v1/stuck", params(PlanQuery), responses((status = 200, body = View<Stuck>)))]
 pub async fn stuck(State(api): State<Api>, Query(query): Query<PlanQuery>) -> Answer<Stuck> {
-    let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
+    let take = move |node: &Inspector| view::supplied_plan(node, &query.plan);
     let stuck = api.study(query.stale, take, |(plan, _), _| {
         let stuck = plan.count(&ranges_of(plan.stuck_tasks()));
         let count = |stage| stuck.get(&stage).copied().unwrap_or(0);
@@ -137,7 +137,8 @@ pub async fn tasks(State(api): State<Api>, Query(query): Query<TasksQuery>) -> A
     let from = from.map_err(|_| invalid("after must be the `next` of an earlier page"))?;
     let filter = task_filter(&api, &query)?;
     let TaskFilter { stage, holder, .. } = filter;
-    let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
+    let find = if filter.stuck.is_some() { view::supplied_plan } else { view::defined_plan };
+    let take = move |node: &Inspector| find(node, &query.plan);
     let found = api.study(query.stale, take, move |(plan, _), _| {
         let indices = plan.search(from, &filter);
         Vec::from_iter(indices.take(limit + 1).map(|index| TaskId { plan: plan.id, index }))

@@ -51,6 +51,11 @@ pub fn defined_plan(node: &Inspector, key: &str) -> Result<(PlanState, Arc<Plan>
     Ok((state, definition))
 }
 
+/// The same, ready to be asked for its stuck tasks.
+pub fn supplied_plan(node: &Inspector, key: &str) -> Result<(PlanState, Arc<Plan>)> {
+    defined_plan(node, key).map(|(state, plan)| (node.with_suppliers(state), plan))
+}
+
 /// The plan with this id, or else the one plan with this name.
 pub fn find_plan(node: &Inspector, key: &str) -> Result<PlanState> {
     let state = |id| node.plan_state(id).inspect(|_| node.ask_about(id));

@@ -17,6 +17,7 @@ mod plan_state;
 mod preview;
 mod stage;
 mod standing;
+mod stuck;
 mod taint;
 mod tasks;
 mod why;

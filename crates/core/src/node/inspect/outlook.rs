@@ -75,7 +75,7 @@ impl<'a> Inspector<'a> {
 
     /// All of that in one step, for a driver that has no other thread.
     pub fn outlook(&self, id: PlanId) -> Option<Outlook> {
-        let state = self.plan_state(id)?;
+        let state = self.with_suppliers(self.plan_state(id)?);
         self.inquire(&state, &ranges_of(state.stuck_tasks())).map(Inquiry::answer)
     }
 

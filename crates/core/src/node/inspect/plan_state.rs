@@ -1,7 +1,7 @@
 //! Questions about all of a plan's tasks. They take a pass over up to millions of runs, so they are
 //! put to a snapshot, away from the node's thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -36,6 +36,8 @@ pub struct PlanState {
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
     chances: Chances,
+    /// Empty but [on request](Inspector::with_suppliers).
+    pub(super) suppliers: Vec<PlanState>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,6 +80,26 @@ impl Inspector<'_> {
         self.bare_state(id).map(|state| self.defined(state))
     }
 
+    /// Adds the plans on which it may wait, however indirectly, for [`PlanState::stuck_tasks`].
+    pub fn with_suppliers(&self, state: PlanState) -> PlanState {
+        let plans = &self.node.plans;
+        let open = |id: &PlanId| plans.get(id).filter(|known| !known.open_batches.is_empty());
+        let (mut readers, mut found) = (vec![state.id], BTreeSet::from([state.id]));
+        while let Some(reader) = readers.pop() {
+            let Some(known) = open(&reader) else { continue };
+            let makers = plans.makers_under(known.plan.inputs_outline().prefixes());
+            readers.extend(makers.into_iter().filter(|&maker| found.insert(maker)));
+        }
+        found.remove(&state.id);
+        // A finished plan matters only where it has made what an open one could not.
+        let any_is_open = found.iter().any(|id| open(id).is_some());
+        let defined = |id| {
+            Some(PlanState { definition: Some(self.plan(id)?.clone()), ..self.bare_state(id)? })
+        };
+        let suppliers = found.into_iter().take_while(|_| any_is_open);
+        PlanState { suppliers: suppliers.filter_map(defined).collect(), ..state }
+    }
+
     /// Oldest first.
     pub fn plan_states(&self) -> Vec<PlanState> {
         self.bare_states().into_iter().map(|state| self.defined(state)).collect()
@@ -115,6 +137,7 @@ impl Inspector<'_> {
             batches,
             base: self.base(id).cloned(),
             chances,
+            suppliers: Vec::new(),
         })
     }
 
@@ -278,32 +301,5 @@ impl PlanState {
             let flagged = runs.filter(|(_, cell)| cell.is_some_and(TaskCell::flagged));
             flagged.flat_map(|(tasks, _)| tasks).map(|index| plan.name(index))
         })
-    }
-
-    /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one, sorted.
-    pub fn stuck_tasks(&self) -> Vec<u32> {
-        let Some(plan) = &self.definition else { return Vec::new() };
-        let mut hopeful = vec![false; plan.task_count() as usize];
-        let mut stopped = Vec::new();
-        for (tasks, stage) in self.stages(0..plan.task_count()) {
-            if stage.is_on_its_way() {
-                hopeful[tasks.start as usize..tasks.end as usize].fill(true);
-            } else if stage.is_stopped() {
-                stopped.extend(tasks);
-            }
-        }
-        let mut stuck = Vec::new();
-        while let Some(task) = stopped.pop() {
-            plan.consumers(&plan.name(task), |consumers, _| {
-                for consumer in consumers {
-                    if std::mem::take(&mut hopeful[consumer as usize]) {
-                        stopped.push(consumer);
-                        stuck.push(consumer);
-                    }
-                }
-            });
-        }
-        stuck.sort_unstable();
-        stuck
     }
 }

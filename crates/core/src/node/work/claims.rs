@@ -185,7 +185,7 @@ impl WorkMut<'_> {
         let is_own =
             cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
         let can_run = self.work.can_run(self.cx, block)
-            && !(is_own && self.has_had_turn(demand, cell))
+            && !(is_own && self.has_had_turn(self.cx.me, demand, cell))
             && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
         if is_told || block.input_count == 0 && !is_own || can_run {
@@ -277,7 +277,8 @@ impl WorkMut<'_> {
                 copies.filter_map(|place| Some(self.storage.shelf().item(place).lineage()?.run));
             cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.cx.me)
         };
-        let may_claim = !tried || self.could_rescue(cell);
+        let may_claim = !self.has_had_turn(self.cx.me, block.demand(&self.cx.fleet), cell)
+            || self.could_rescue(cell);
         let parts = known.by_inputs(tasks, block);
         let having = |inputs: Inputs| {
             let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());

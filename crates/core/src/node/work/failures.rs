@@ -81,9 +81,10 @@ impl Failures {
         now: Millis,
     ) -> Vec<TaskId> {
         let streak = self.streaks.entry(block.kind.clone()).or_default();
-        let is_news = streak.length + 1 == Trouble::STREAK;
-        streak.length = (streak.length + 1).min(Trouble::STREAK);
-        streak.runs.insert(task, run);
+        // One task that fails again and again says nothing of the node.
+        let is_another = streak.runs.insert(task, run).is_none();
+        let is_news = is_another && streak.length + 1 == Trouble::STREAK;
+        streak.length = (streak.length + u8::from(is_another)).min(Trouble::STREAK);
         if streak.length == Trouble::STREAK {
             streak.rest(appetite, block, now);
         }
@@ -353,7 +354,7 @@ impl WorkMut<'_> {
         };
         let trouble = self.trouble(node, block);
         if load.slots == 0
-            || cell.tried_on(node)
+            || self.has_had_turn(node, block.demand(&self.cx.fleet), cell)
             || block.demand(&self.cx.fleet).rules_out(node)
             || trouble.is_some_and(|trouble| trouble.appetite == Appetite::Nothing)
             || !peer.kinds.contains(&kind_digest(&block.kind, &block.kind_version))

@@ -15,11 +15,16 @@ use crate::time::Millis;
 const MOST_HOPS: u32 = 16;
 
 impl WorkMut<'_> {
-    /// Whether this node has had its turn at a task. One that has failed on every node that can run
-    /// it has its remaining attempts on those again.
-    pub(in crate::node::work) fn has_had_turn(&self, demand: Demand, cell: &TaskCell) -> bool {
-        cell.tried_on(self.cx.me)
-            && (cell.results().any(|run| run.id.start.node == self.cx.me)
+    /// Whether a node has had its turn at a task. Once all that can run it have, its remaining
+    /// attempts are for those that failed.
+    pub(in crate::node::work) fn has_had_turn(
+        &self,
+        node: NodeId,
+        demand: Demand,
+        cell: &TaskCell,
+    ) -> bool {
+        cell.tried_on(node)
+            && (cell.results().any(|run| run.id.start.node == node)
                 || self.cx.hosts(demand).any(|host| !cell.tried_on(host)))
     }
 
@@ -32,8 +37,9 @@ impl WorkMut<'_> {
     ) -> Option<NodeId> {
         let hop = cell.token?.hop;
         let kind = kind_digest(&block.kind, &block.kind_version);
-        let hosts = self.cx.hosts(block.demand(&self.cx.fleet));
-        let others = hosts.filter(|&host| host != self.cx.me && !cell.tried_on(host));
+        let demand = block.demand(&self.cx.fleet);
+        let others = (self.cx.hosts(demand))
+            .filter(|&host| host != self.cx.me && !self.has_had_turn(host, demand, cell));
         let summary = self.summary();
         let order = |&host: &NodeId| {
             let peer = self.transport.peers().get(&host).filter(|peer| peer.load.is_some());

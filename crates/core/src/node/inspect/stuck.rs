@@ -1,0 +1,70 @@
+//! Finding the tasks that wait behind one that has stopped.
+
+use super::PlanState;
+use crate::plan::Plan;
+
+/// What becomes of a task, as far as has been traced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    /// It is finished, or not followed here.
+    Other,
+    Hopeful,
+    Stopped,
+    Stuck,
+}
+
+impl PlanState {
+    /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one, sorted.
+    pub fn stuck_tasks(&self) -> Vec<u32> {
+        let states = Vec::from_iter([self].into_iter().chain(&self.suppliers));
+        let Some(plans): Option<Vec<&Plan>> =
+            states.iter().map(|state| state.definition.as_deref()).collect()
+        else {
+            return Vec::new();
+        };
+        let mut fates = Vec::from_iter(states.iter().map(|state| state.fates()));
+        let mut ended = Vec::new();
+        for (at, fates) in fates.iter().enumerate() {
+            let stopped = (0..).zip(fates).filter(|&(_, &fate)| fate == Fate::Stopped);
+            ended.extend(stopped.map(|(task, _)| (at, task)));
+        }
+        while let Some((maker, task)) = ended.pop() {
+            let name = plans[maker].name(task);
+            let makers = Vec::from_iter(plans.iter().map(|plan| plan.producer(&name)));
+            let none_will = makers.iter().zip(&fates).all(|(task, fates)| {
+                task.is_none_or(|task| matches!(fates[task as usize], Fate::Stopped | Fate::Stuck))
+            });
+            // A task reads its own plan's result, and without one any other plan's.
+            for at in
+                (0..plans.len()).filter(|&at| at == maker || none_will && makers[at].is_none())
+            {
+                plans[at].consumers(&name, |readers, _| {
+                    for reader in readers {
+                        if fates[at][reader as usize] == Fate::Hopeful {
+                            fates[at][reader as usize] = Fate::Stuck;
+                            ended.push((at, reader));
+                        }
+                    }
+                });
+            }
+        }
+        (0..)
+            .zip(&fates[0])
+            .filter(|&(_, &fate)| fate == Fate::Stuck)
+            .map(|(task, _)| task)
+            .collect()
+    }
+
+    fn fates(&self) -> Vec<Fate> {
+        let mut fates = Vec::new();
+        for (tasks, stage) in self.stages(self.all()) {
+            let fate = match stage {
+                _ if stage.is_on_its_way() => Fate::Hopeful,
+                _ if stage.is_stopped() => Fate::Stopped,
+                _ => Fate::Other,
+            };
+            fates.resize(tasks.end as usize, fate);
+        }
+        fates
+    }
+}
