@@ -71,17 +71,16 @@ impl Scope {
         !carries_plan && !parties.any(|party| self.near.contains(party))
     }
 
-    /// Whether it covers the shard whatever that holds. Kinds not named here reach every node.
+    /// Whether it covers the shard whatever that holds. Kinds not named here reach every node, as
+    /// any order must, since any node may give it.
     pub fn names(&self, key: ShardKey) -> bool {
         match key {
             ShardKey::Tasks(batch) => self.plans.contains(&batch.plan),
             ShardKey::Packs(series) => self.around.contains(series.start.node),
             // Carriers need these to find any dataset, and a way to any node.
-            ShardKey::Wants(node)
-            | ShardKey::PinPage(node, _)
-            | ShardKey::Profile(node)
-            | ShardKey::Throttles(node)
-            | ShardKey::Troubles(node) => self.crossing.is_some() || self.around.contains(node),
+            ShardKey::Wants(node) | ShardKey::Profile(node) | ShardKey::Troubles(node) => {
+                self.crossing.is_some() || self.around.contains(node)
+            }
             ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
             ShardKey::Terms(_) | ShardKey::Answer(..) => self.crossing.is_some(),
             _ => true,

@@ -10,6 +10,7 @@ mod failures;
 mod fetches;
 mod founders;
 mod known_issues;
+mod large;
 mod lateness;
 mod manifests;
 mod names;

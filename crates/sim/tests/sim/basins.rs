@@ -392,3 +392,24 @@ fn a_far_basin_s_result_calls_the_token_of_a_task_whose_lead_input_it_is() -> Ou
     audited(chain.world);
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the plan does not get there")]
+    fn a_plan_reaches_the_end_of_a_long_chain_of_rovers() {
+        let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nruntime = '10s'\n\
+            output_size = '1 kB'\ndeadline = '2h'\nnear = 'rover-6'";
+        let mut world =
+            Script::new().rovers(126, "64 GB").landers(3).submit("lander-1", task).start();
+        let landers = world.ids(["lander-1", "lander-2", "lander-3"]);
+        let chain = world
+            .ids(["lander-1", "rover-1", "rover-2", "rover-3", "rover-4", "rover-5", "rover-6"]);
+        world.connect_all(&landers, FAST);
+        chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+        world.put_now(chain[6], "raw/a", MB).unwrap();
+        let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t")).unwrap();
+        assert!(is_final, "the plan does not get there");
+    }
+}

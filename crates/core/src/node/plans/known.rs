@@ -35,6 +35,8 @@ pub struct Known {
     pub open_batches: BTreeSet<u32>,
     /// For each gathering task, the positions of the inputs that will never exist.
     voids: FxHashMap<u32, BTreeSet<u32>>,
+    /// Those of them that are left with no input.
+    emptied: BTreeSet<u32>,
     /// Tasks that have an input here only from a source that they may not read.
     pub held_back: BTreeSet<u32>,
     /// For tasks that this node may [bid](super::sites) for, the bytes that it has of their inputs.
@@ -124,6 +126,7 @@ impl Known {
             round_deadlines: deadlines.len() > EXACT_DEADLINES,
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
+            emptied: BTreeSet::new(),
             bare_batches: BTreeSet::new(),
             held_back: BTreeSet::new(),
             side_bytes: BTreeMap::new(),
@@ -187,7 +190,8 @@ impl Known {
         let count =
             presence.map_or(0, |presence| presence.counts.get((index % BATCH_TASKS) as usize));
         let voids = if block.gather { self.voids.get(&index).map_or(0, BTreeSet::len) } else { 0 };
-        if (count & !LEAD) + voids as u32 == block.input_count {
+        let has_none = voids > 0 && voids as u32 == block.input_count;
+        if (count & !LEAD) + voids as u32 == block.input_count && !has_none {
             if self.held_back.contains(&index) { Inputs::Lead } else { Inputs::All }
         } else if count & LEAD != 0 || voids > 0 && self.is_void(index, block.lead) {
             Inputs::Lead
@@ -225,9 +229,8 @@ impl Known {
         inputs.filter(move |&(_, position)| !self.is_void(index, position))
     }
 
-    /// Takes an input away from gathering tasks, even if it is `counted` as here. Gives those that
-    /// are left with none.
-    pub fn do_without(&mut self, tasks: Range<u32>, position: u32, counted: bool) -> Vec<u32> {
+    /// Takes an input away from gathering tasks, even if it is `counted` as here.
+    pub fn do_without(&mut self, tasks: Range<u32>, position: u32, counted: bool) {
         if counted {
             self.count_input(tasks.clone(), position, false);
         }
@@ -240,7 +243,11 @@ impl Known {
             let voids = self.voids.entry(index).or_default();
             voids.insert(position) && voids.len() == all
         };
-        tasks.filter(emptied).collect()
+        self.emptied.extend(tasks.filter(emptied));
+    }
+
+    pub fn emptied(&self, tasks: Range<u32>) -> Vec<u32> {
+        self.emptied.range(tasks).copied().collect()
     }
 
     /// What a task needs for itself.

@@ -46,6 +46,7 @@ impl PlansMut<'_> {
 
     /// Voids the outputs of those of these tasks that are skipped, for one plan or for all.
     pub fn void_skipped(&mut self, plan: PlanId, tasks: Range<u32>, only: Option<PlanId>) {
+        self.skip_emptied(plan, tasks.clone());
         let Some(known) = self.plans.get(&plan) else { return };
         let end = tasks.end.min(known.plan.task_count());
         let tasks = tasks.start.min(end)..end;
@@ -64,12 +65,17 @@ impl PlansMut<'_> {
         names.iter().for_each(|name| self.void(name, only));
     }
 
+    /// Skips those of these gathers that have no input left. Their tokens can come later than the seal.
+    fn skip_emptied(&mut self, plan: PlanId, tasks: Range<u32>) {
+        for task in self.plans.get(&plan).map(|known| known.emptied(tasks)).unwrap_or_default() {
+            self.cx.ledger.apply(plan, task..task + 1, skip);
+        }
+    }
+
     fn void(&mut self, name: &str, only: Option<PlanId>) {
         // The shelf tells whether the name has been counted only if the counts are up to date.
         self.count_names();
         let counted = self.storage.shelf().holds(NameKey::of(name));
-        // This leaves a revived task as it is, since this node may have yet to hear why it was.
-        let skip = |_, cell: &TaskCell| (!cell.is_over()).then(|| TaskCell::of_skip(Skip::FIRST));
         for (plan, tasks, position) in self.plans.uses_of(name, only) {
             if self.plans.may_yet_be_made(self.cx, plan, name) {
                 continue;
@@ -78,12 +84,16 @@ impl PlansMut<'_> {
             if !known.plan.block(tasks.start).gather {
                 self.cx.ledger.apply(plan, tasks, skip);
             } else {
-                for task in known.do_without(tasks.clone(), position, counted) {
-                    self.cx.ledger.apply(plan, task..task + 1, skip);
-                }
+                known.do_without(tasks.clone(), position, counted);
+                self.skip_emptied(plan, tasks.clone());
                 self.cx.signal(Signal::InputsLost(plan, tasks.clone()));
                 self.cx.signal(Signal::DutiesStale(plan, tasks));
             }
         }
     }
+}
+
+/// This leaves a revived task as it is, since this node may have yet to hear why it was.
+fn skip(_: Range<u32>, cell: &TaskCell) -> Option<TaskCell> {
+    (!cell.is_over()).then(|| TaskCell::of_skip(Skip::FIRST))
 }

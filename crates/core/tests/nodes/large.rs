@@ -1,0 +1,62 @@
+//! A chain of nodes in a fleet so large that each takes only the state that concerns it.
+
+use std::sync::Arc;
+
+use corvid_core::fleet::NodeSpec;
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::{Command, Sealing};
+use corvid_core::plan::BlockDef;
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+/// The other nodes, of which one is a lander, are never heard of.
+fn chain(nodes: &[usize]) -> Bench {
+    let mut bench = Bench::new();
+    let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
+    for k in NODES..130 {
+        let like = specs[if k == NODES { 0 } else { 2 }].clone();
+        specs.push(NodeSpec { name: format!("node-{k}"), slots: 0, ..like });
+    }
+    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    nodes.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
+    bench.run_until(|_| false);
+    bench
+}
+
+fn on_the_last(block: BlockDef) -> BlockDef {
+    BlockDef { near: Some("node-5".into()), ..block }
+}
+
+#[test]
+fn a_pin_passes_every_relay_that_a_release_passes() {
+    let mut bench = chain(&[0, 1, 2, 3, 4]);
+    bench.put(0, "raw/1", "one");
+    bench.run_until(|_| false);
+    let pin = Command::Pin { node: NodeId(0), names: vec!["raw/1".into()], keep: true };
+    bench.command(4, pin).unwrap();
+    bench.run_until(|_| false);
+    assert_eq!(bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1"), [NodeId(0)]);
+}
+
+#[test]
+fn a_gather_that_loses_its_last_input_before_its_token_comes_is_skipped() {
+    let mut bench = chain(&[0, 1, 2, 5]);
+    let sum = BlockDef { gather: true, ..block("sum", 1, &["raw/{0..9}"], false) };
+    let plan = bench.submit(0, &plan(0..2, vec![on_the_last(sum)]));
+    for pair in [0, 1, 2, 5].windows(2) {
+        while bench.deliver(pair[0], pair[1]) {}
+    }
+    let view = bench.hosts[5].node.inspect(bench.now);
+    let task = TaskId { plan, index: 0 };
+    assert!(view.plan(plan).is_some() && bench.hosts[5].node.ledger().task(task).is_none());
+    let seal = Sealing { prefix: "raw/".into(), empty: true, partial: false };
+    bench.command(5, Command::Seal(seal)).unwrap();
+    // The home does not hear of the seal.
+    while bench.deliver(1, 0) {}
+    while bench.deliver(0, 1) {}
+    bench.cut(0, 1);
+    bench.run_until(|_| false);
+    assert!(bench.runs.is_empty(), "it has run on nothing");
+    assert!(bench.hosts[5].node.ledger().task(task).unwrap().skipped());
+}
