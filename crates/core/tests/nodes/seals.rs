@@ -3,7 +3,7 @@
 pub mod cost;
 
 use corvid_core::ids::{PlanId, TaskId};
-use corvid_core::io::{Command, Refusal, Reply, Sealing};
+use corvid_core::io::{Command, Event, Refusal, Reply, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, MINUTE, SOL};
@@ -319,4 +319,22 @@ fn a_name_that_a_seal_left_out_is_late_though_an_outer_seal_lists_it() {
     bench.command(4, Command::Seal(outer)).unwrap();
     let tasks = read_past_a_seal(&mut bench);
     assert_the_seal_is_undone(&mut bench, tasks);
+}
+
+#[test]
+fn a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved() {
+    let mut bench = Bench::new();
+    for name in ["raw/1", "raw/2"] {
+        bench.put(ROVER, name, name);
+        bench.command(ROVER, Command::Flush).unwrap();
+    }
+    let rot = |bench: &mut Bench, name| {
+        let pack = bench.hosts[ROVER].node.locate(name).unwrap().1.pack;
+        bench.handle(ROVER, Event::Rotten(pack));
+    };
+    rot(&mut bench, "raw/1");
+    bench.link_all();
+    rest(&mut bench);
+    rot(&mut bench, "raw/2");
+    assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
 }
