@@ -1,9 +1,13 @@
-//! How long a request for a dataset stands.
+//! Getting a dataset to the node that wants it.
 
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::Command;
-use corvid_core::time::HOUR;
+use corvid_core::needs::Needs;
+use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::time::{HOUR, MINUTE};
 
 use crate::bench::Bench;
+use crate::{block, plan};
 
 #[test]
 fn a_fetch_that_is_asked_for_again_stands_a_day_from_then_over_a_restart() {
@@ -18,4 +22,46 @@ fn a_fetch_that_is_asked_for_again_stands_a_day_from_then_over_a_restart() {
     }
     bench.link(0, 5);
     assert!(bench.run_until(|bench| bench.hosts[5].node.locate("raw/1").is_some()));
+}
+
+#[test]
+fn a_delivered_result_that_is_released_stays_for_its_time_to_be_read() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    let near = Some("node-0".into());
+    let task = BlockDef { near, deliver: vec!["node-5".into()], ..block("t", 1, &[], false) };
+    bench.submit(0, &plan(0..4, vec![task]));
+    bench.run_until(|_| false);
+    bench.command(0, Command::Release { prefixes: vec!["t/".into()], names: vec![] }).unwrap();
+    bench.link_all();
+    bench.drain();
+    let has_it = |bench: &Bench| bench.hosts[5].node.locate("t/1").is_some();
+    for minute in 0..9 {
+        bench.wait(MINUTE);
+        bench.drain();
+        assert!(has_it(&bench), "it is gone after minute {minute}");
+    }
+    assert!(bench.run_until(|bench| !has_it(bench)));
+}
+
+#[test]
+fn a_task_runs_on_the_equal_twin_of_its_input() {
+    let mut bench = Bench::new();
+    let on = |node, block| {
+        let keys = Needs { nodes: Some(vec![NodeId(node)]), ..Needs::default() }.into_keys();
+        BlockDef { keys, near: Some(format!("node-{node}")), ..block }
+    };
+    let (mesh, map) = (block("mesh", 1, &[], false), block("map", 1, &["mesh/1", "go"], false));
+    bench.submit(5, &plan(0..4, vec![on(5, mesh.clone())]));
+    let other = PlanDef { name: "q".into(), ..plan(0..4, vec![on(0, mesh), on(5, map)]) };
+    let plan = bench.submit(0, &other);
+    assert!(bench.finish(5, false));
+    bench.messages_of_a_meeting(5, 0);
+    assert!(bench.transfer(5, 0));
+    bench.cut(5, 0);
+    bench.link_among(0..5);
+    bench.run_until(|_| false);
+    bench.link_all();
+    bench.put(5, "go", "go");
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 1 })));
 }

@@ -71,6 +71,12 @@ impl<'a> Lookup<'a> {
             .is_some_and(|lineage| self.cx.is_accepted(lineage))
     }
 
+    /// Whether this is another plan's accepted result, and is known to equal the task's.
+    fn is_twin_of(self, task: TaskId, place: Place) -> bool {
+        let own = maker(self.storage.shelf().item(place));
+        self.is_accepted_copy(place) && own.is_some_and(|own| self.cx.ledger.are_twins(own, task))
+    }
+
     /// That of the task's accepted result, if that is here or has been.
     pub fn accepted_print(self, name: NameKey, task: TaskId) -> Option<Print> {
         let place = self.best_copy_by(name, Some(task)).filter(|&it| self.is_accepted_copy(it));
@@ -115,7 +121,9 @@ impl<'a> Lookup<'a> {
         let key = NameKey::of(name);
         let source = self.plans.own_producer(plan, name);
         if let Some(task) = source.map_or_else(|| self.decider(name), |own| Ok(Some(own)))? {
-            let place = self.best_copy_by(key, Some(task)).ok_or(Unreadable::Absent)?;
+            let twin = || self.best_copy(key).filter(|&place| self.is_twin_of(task, place));
+            let place =
+                self.best_copy_by(key, Some(task)).or_else(twin).ok_or(Unreadable::Absent)?;
             let is_sound = source.is_some() || !self.is_disputed(self.storage.shelf().item(place));
             return is_sound.then_some(place).ok_or(Unreadable::Ambiguous);
         }
@@ -146,11 +154,7 @@ impl<'a> Lookup<'a> {
         let is_final = |task| match self.best_copy_by(name, Some(task)) {
             Some(place) if self.cx.is_closed(task) => self.is_accepted_copy(place),
             Some(_) => self.runs_to_compare(task).into_iter().all(|run| has_run(task, run)),
-            None => {
-                let is_twin =
-                    |own| self.is_accepted_copy(best) && self.cx.ledger.are_twins(own, task);
-                !self.cx.has_result(task) || maker(item).is_some_and(is_twin)
-            }
+            None => !self.cx.has_result(task) || self.is_twin_of(task, best),
         };
         maker(item).into_iter().chain(self.plans.producers(&item.name)).all(is_final)
     }

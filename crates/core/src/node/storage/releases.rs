@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::eviction::TIME_TO_READ;
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::fleet::Role;
@@ -237,6 +238,7 @@ impl StorageMut<'_> {
             return;
         };
         let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
+        let is_fresh = stored.announced.is_some_and(|at| self.cx.now < at + TIME_TO_READ);
         // This node's token will say for good that it had the pack, so its disk must have had it.
         let was_stored = stored.usage.arrived < self.storage.releases.last_poll;
         if !cell.released && cell.kept_by(self.cx.me) && was_stored {
@@ -246,7 +248,7 @@ impl StorageMut<'_> {
                 self.cx.ledger.add_to_pack(pack, cell.clone());
             }
         }
-        if !cell.released || self.work.slots().reads(pack) {
+        if !cell.released || is_fresh || self.work.slots().reads(pack) {
             return;
         }
         if manifest.items.iter().any(|item| self.is_wanted_after_all(item)) {
