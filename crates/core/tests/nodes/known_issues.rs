@@ -3,8 +3,7 @@
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Event, Order, Sealing, Staged};
 use corvid_core::plan::BlockDef;
-use corvid_core::record::Record;
-use corvid_core::time::{MINUTE, SECOND};
+use corvid_core::time::MINUTE;
 
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
@@ -132,34 +131,6 @@ fn a_restored_disk_brings_no_released_data_back() {
     bench.restart(5, backup);
     bench.link_all();
     assert!(bench.run_until(is_gone), "released data is back");
-}
-
-/// The sender forgets a refusal only in its chores, which an idle node does every ten minutes.
-#[test]
-#[should_panic(expected = "the second copy waits for the sender's chores")]
-fn a_pack_is_offered_again_soon_after_a_full_peer_has_room() {
-    let mut bench = Bench::new();
-    let disk = |free_bytes| Event::Disk { metadata_bytes: 0, free_bytes };
-    let pass = |bench: &mut Bench, seconds| {
-        for _ in 0..seconds {
-            bench.wait(SECOND);
-            bench.drain();
-        }
-    };
-    let has_copy = |bench: &Bench| {
-        bench.hosts[0].disk.values().any(|record| matches!(record, Record::Pack(_)))
-    };
-    bench.link(2, 0);
-    pass(&mut bench, 30);
-    bench.handle(0, disk(0));
-    bench.put(2, "raw/a", "a");
-    pass(&mut bench, 2);
-    bench.handle(0, disk(10_000_000_000));
-    pass(&mut bench, 300);
-    let is_soon = has_copy(&bench);
-    pass(&mut bench, 1200);
-    assert!(has_copy(&bench), "there is no second copy at all");
-    assert!(is_soon, "the second copy waits for the sender's chores");
 }
 
 #[test]

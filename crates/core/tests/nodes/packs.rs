@@ -10,7 +10,7 @@ use corvid_core::ledger::copies::{CopyToken, PackCell};
 use corvid_core::pack::{Blob, Label, Origin, SharedManifest};
 use corvid_core::plan::BlockDef;
 use corvid_core::record::Record;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_core::wire::{Message, Outcome};
 
 use crate::bench::{Bench, Disk};
@@ -193,4 +193,35 @@ fn a_node_that_is_entrusted_with_a_pack_takes_a_token_only_if_it_has_the_bytes()
         assert_eq!(stored, Some(has_bytes));
         assert_eq!(node.keepers(pack).contains(&NodeId(index as u16)), has_bytes);
     }
+}
+
+/// Whether a pack has its second copy five minutes after the peer, which was full, has room again.
+fn is_copied_soon(full_for_s: u64) -> bool {
+    let mut bench = Bench::new();
+    let disk = |free_bytes| Event::Disk { metadata_bytes: 0, free_bytes };
+    let pass = |bench: &mut Bench, seconds| {
+        for _ in 0..seconds {
+            bench.wait(SECOND);
+            bench.drain();
+        }
+    };
+    bench.link(2, 0);
+    pass(&mut bench, 30);
+    bench.handle(0, disk(0));
+    pass(&mut bench, full_for_s - 2);
+    bench.put(2, "raw/a", "a");
+    pass(&mut bench, 2);
+    bench.handle(0, disk(10_000_000_000));
+    pass(&mut bench, 300);
+    packs(&mut bench.hosts[0].disk).next().is_some()
+}
+
+#[test]
+fn a_pack_is_offered_again_soon_after_a_full_peer_has_room() {
+    assert!(is_copied_soon(2));
+}
+
+#[test]
+fn a_pack_is_offered_soon_after_a_peer_that_said_it_was_full_has_room() {
+    assert!(is_copied_soon(1200));
 }

@@ -139,8 +139,7 @@ impl TransportMut<'_> {
         let Some(peer) = self.transport.peers.get_mut(&from) else { return };
         self.transport.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
-        peer.load = Some(load.bounded());
-        peer.courier.retry_declined(self.cx.now);
+        peer.courier.hear_load(peer.load.insert(load.bounded()), self.cx.now);
     }
 
     pub fn hear_handed(&mut self, from: NodeId, work: Millis) {

@@ -3,6 +3,7 @@
 mod dispatch;
 mod links;
 mod lore;
+mod room;
 mod sweeps;
 mod waybills;
 mod window;
@@ -14,8 +15,10 @@ use rustc_hash::FxHashMap;
 
 pub use self::dispatch::Shipping;
 pub use self::lore::LinkLore;
+use self::room::PeerRoom;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
+use crate::policy::Load;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::{Holding, Outcome};
 
@@ -46,8 +49,7 @@ pub struct Courier {
     pauses: FxHashMap<PackId, Millis>,
     /// When the peer took each pack that it has lately taken as cache.
     cached: FxHashMap<PackId, Millis>,
-    /// The smallest pack that the peer has lately had no room for.
-    no_room_for: Option<u64>,
+    room: PeerRoom,
     /// Every pressing pack has been considered.
     swept: bool,
     /// How many more of the other packs that may have to travel are to be.
@@ -65,6 +67,10 @@ enum Stock {
     /// It has the pack, and has been asked to take a token if that was wanted.
     Receipted,
     Declined,
+}
+
+fn longer_pause(pause: Millis) -> Millis {
+    (2 * pause).clamp(SECOND, LONGEST_PAUSE)
 }
 
 impl Courier {
@@ -106,9 +112,8 @@ impl Courier {
             && self.window.since(pack).is_none()
     }
 
-    /// Whether the peer has lately had no room for a pack of about this size.
     pub fn is_too_large(&self, bytes: u64) -> bool {
-        self.no_room_for.is_some_and(|refused| bytes >= refused / 2)
+        self.room.is_too_large(bytes)
     }
 
     /// For how long the peer has owed an answer or a receipt.
@@ -129,14 +134,23 @@ impl Courier {
         // What it has put off stays put off, or each round would begin the quick tries again.
         self.stock.extend(self.declined.iter().map(|&(pack, _)| (pack, Stock::Declined)));
         self.pauses.retain(|pack, _| self.stock.contains_key(pack));
-        (self.swept, self.no_room_for) = (false, None);
+        self.room.forget();
+        self.swept = false;
     }
 
     pub fn sweep_again(&mut self) {
         self.swept = false;
     }
 
-    pub fn retry_declined(&mut self, now: Millis) {
+    /// Takes up again what the peer has put off, or has had no room for.
+    pub fn hear_load(&mut self, load: &Load, now: Millis) {
+        if self.room.hear(load, now) {
+            self.forget(now);
+        }
+        self.retry_declined(now);
+    }
+
+    fn retry_declined(&mut self, now: Millis) {
         for (pack, _) in self.declined.extract_if(.., |&mut (_, at)| at <= now) {
             self.stock.remove(&pack);
             self.pending.push(pack);
@@ -246,13 +260,11 @@ impl Courier {
                 Stock::Receipted
             }
             Outcome::NoRoom => {
-                self.no_room_for = Some(self.no_room_for.map_or(bytes, |least| least.min(bytes)));
+                self.room.note_refusal(bytes);
                 Stock::Declined
             }
             Outcome::NotNow => {
-                let double =
-                    |pause: &mut Millis| *pause = (2 * *pause).clamp(SECOND, LONGEST_PAUSE);
-                let pause = self.pauses.entry(pack).and_modify(double);
+                let pause = self.pauses.entry(pack).and_modify(|it| *it = longer_pause(*it));
                 self.declined.push((pack, now + *pause.or_default()));
                 Stock::Declined
             }
