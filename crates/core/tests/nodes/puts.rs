@@ -1,10 +1,10 @@
 //! Putting the same bytes again, beside releases that the node may not have heard of.
 
 use corvid_core::ids::TaskId;
-use corvid_core::io::{Command, Refusal, Staged};
+use corvid_core::io::{Command, Event, Refusal, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
-use corvid_core::record::Record;
+use corvid_core::record::{Record, RecordKey};
 
 use crate::bench::Bench;
 use crate::{block, plan};
@@ -91,6 +91,41 @@ fn the_bytes_of_a_result_cannot_be_put_under_its_name() {
         attributes: vec![],
     };
     assert!(matches!(bench.command(0, put), Err(Refusal::NameTaken(_))));
+}
+
+/// The rover's first pack is unreadable, so it stays there. `raw/1` is moved out of it, and saved.
+fn saved_beside_a_bad_sector() -> Bench {
+    let mut bench = Bench::new();
+    put_again(&mut bench);
+    let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+    bench.handle(ROVER, Event::Salvaged { pack, index: 0, bytes: Staged(0) });
+    assert!(is_unsaved(&bench));
+    bench.hosts[ROVER].disk.remove(&RecordKey::Pack(pack));
+    bench.command(ROVER, Command::Flush).unwrap();
+    bench.messages_of_a_meeting(ROVER, 0);
+    for _ in 0..2 {
+        assert!(bench.transfer(ROVER, 0));
+    }
+    while bench.deliver(0, ROVER) {}
+    assert_eq!(bench.hosts[0].node.inspect(0).copies("raw/1").len(), 1);
+    bench
+}
+
+fn is_unsaved(bench: &Bench) -> bool {
+    bench.hosts[ROVER].node.inspect(0).datasets("raw/1")[0].unsaved
+}
+
+#[test]
+fn what_is_moved_out_of_an_unreadable_pack_is_saved_with_its_new_one() {
+    assert!(!is_unsaved(&saved_beside_a_bad_sector()));
+}
+
+#[test]
+fn a_put_is_not_saved_on_the_word_of_a_copy_that_was_moved_before_it() {
+    let mut bench = saved_beside_a_bad_sector();
+    put_again(&mut bench);
+    assert!(is_unsaved(&bench));
+    assert_eq!(bench.hosts[ROVER].node.inspect(0).copies("raw/1").len(), 3);
 }
 
 mod known_issues {

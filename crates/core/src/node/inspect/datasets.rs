@@ -63,12 +63,14 @@ impl<'a> Inspector<'a> {
     }
 
     /// Raw data that is put again is stored anew, and the older copy may be deleted at any time. So it
-    /// is as safe as a put here that has yet to be saved, or else as the copies that no release covers.
+    /// is as safe as the last put here if that has yet to be saved, or else as the copies that no
+    /// release covers.
     fn recency(&self, Dataset { item, extent, tokens, .. }: &Dataset) -> u8 {
-        let cx = &self.node.cx;
+        let (cx, storage) = (&self.node.cx, &self.node.storage);
+        let is_last_put = || !storage.has_made_since(cx, item, extent.pack);
         match item.is_raw() {
-            true if self.node.storage.releases().dooms(cx, &item.name, extent.pack) => 0,
-            true if extent.pack.start.node == cx.me && tokens.len() < 2 => 2,
+            true if storage.releases().dooms(cx, &item.name, extent.pack) => 0,
+            true if extent.pack.start.node == cx.me && tokens.len() < 2 && is_last_put() => 2,
             _ => 1,
         }
     }

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::Storage;
 use super::room::Tenant;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
 use crate::node::access::StorageMut;
+use crate::node::context::Context;
 use crate::node::names::EarlierBytes;
 use crate::node::plans::check_priority;
 use crate::node::signals::Signal;
@@ -60,6 +62,22 @@ pub struct Leftover {
     pub item: Item,
 }
 
+impl Storage {
+    /// Whether this node is sure to have stored the item again since it made `pack`, and no known
+    /// release covers that copy. Starts have no order, and packs of two priorities fill side by side.
+    pub fn has_made_since(&self, cx: &Context, item: &Item, pack: PackId) -> bool {
+        let Some(old) = self.shelf.get(pack) else { return false };
+        self.shelf.usable(NameKey::of(&item.name)).any(|place| {
+            let Manifest { id, label, .. } = &*self.shelf.pack_at(place).manifest;
+            let is_later = match id.start == pack.start {
+                true => id.seq > pack.seq && label.priority == old.manifest.label.priority,
+                false => id.start == cx.start,
+            };
+            is_later && self.shelf.item(place) == item && !self.releases.dooms(cx, &item.name, *id)
+        })
+    }
+}
+
 impl StorageMut<'_> {
     pub fn put(
         &mut self,
@@ -95,11 +113,14 @@ impl StorageMut<'_> {
         };
         let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
         let unsaved = || raw().map(|(pack, _)| pack).filter(is_unsaved);
+        let stands_for_it = |(pack, item)| {
+            is_unsaved(&pack)
+                && self.storage.packing.unshared.contains(pack)
+                && !self.storage.has_made_since(self.cx, item, pack)
+        };
         match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
             Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
-            Some(_) if unsaved().any(|pack| self.storage.packing.unshared.contains(pack)) => {
-                return Ok(false);
-            }
+            Some(_) if raw().any(stands_for_it) => return Ok(false),
             Some(_) if self.plans.producer_of(name).is_some() && raw().next().is_none() => {
                 return Err(Refusal::NameTaken(name.into()));
             }
