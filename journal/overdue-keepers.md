@@ -51,8 +51,8 @@ The survey of 63 nodes, on three seeds, with the same program but for the furthe
 | The home lander is down for 14 hours | 2,237, 2,109, 2,121 | 2,297, 2,242, 2,208 | 0 | 0 | |
 
 So the rovers' ordinary cuts cost nothing, and a lost lander costs 3 to 6% more bytes. An outage that looks like a loss costs as much, in vain.
-Tasks on time changed by between -21 and +441. Few packs are ever on one disk, because the rovers still cache most of a first sol. The long waits were
-not traced. They are as long as the cuts, so they are probably packs whose last copy is on a cut-off rover.
+Tasks on time changed by between -21 and +441. Few packs are ever on one disk, because the rovers still cache most of a first sol. We put the long waits down to
+cuts, but the longest were of [rovers that waited for a lander](k13-a-last-copy-waited-for-a-lander.md).
 
 Only the surviving keeper sends the copy, so that it crosses one link once.
 

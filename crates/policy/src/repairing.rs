@@ -9,11 +9,12 @@ use corvid_core::time::{MINUTE, Millis};
 /// second copies of new data.
 const FRESH_SHARE: u64 = 8;
 /// A lander is worth waiting for if the mean wait is under one part in this many of the `silence`.
+/// A rover waits for no longer than that from when the other keeper was first missed.
 const WAIT_SHARE: u64 = 8;
 
 /// Whether this peer should take the place of an overdue keeper, or of this one because it is full.
 /// Only a keeper that is present asks, so that the pack crosses one link once. It asks a rover only
-/// if it meets no lander or archive that would do.
+/// if it meets no lander or archive that would do, or is a rover that has waited too long for one.
 pub fn wants_further_copy(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Cargo<'_>) -> bool {
     let is_overdue = |node| view.absences.is_overdue(node);
     let mine = &view.load;
@@ -25,11 +26,16 @@ pub fn wants_further_copy(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Ca
     {
         return false;
     }
+    let patience = view.fleet.silence / WAIT_SHARE;
+    // A rover's few last copies fit on its team. A lander's would take the team's room for new data.
+    let can_wait = view.role(view.me) > Role::Rover
+        || cargo.cell.keepers().all(|keeper| view.absences.missed_for(keeper) < patience);
     let would_do = |&(node, wait_min): &(NodeId, u16)| {
-        view.role(node) > Role::Rover
+        can_wait
+            && view.role(node) > Role::Rover
             && !is_overdue(node)
             && !cargo.cell.kept_by(node)
-            && Millis::from(wait_min) * MINUTE < view.fleet.silence / WAIT_SHARE
+            && Millis::from(wait_min) * MINUTE < patience
     };
     view.role(peer) > Role::Rover
         || load.room_bytes > view.fleet.node(peer).storage_bytes / FRESH_SHARE

@@ -104,3 +104,24 @@ fn a_repair_does_not_hold_up_a_result_on_its_way_home() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_rover_with_a_last_copy_waits_only_hours_for_a_lander_that_it_usually_meets() -> Outcome {
+    let mut world = Script::new().rovers(4, "64 GB").landers(2).start();
+    let nodes: Vec<_> = world.scenario().fleet.ids().collect();
+    let (maker, lost, usual) = (nodes[0], nodes[4], nodes[5]);
+    world.connect_all(&nodes, FAST);
+    world.run_for(100 * HOUR)?;
+    world.cut_all(&nodes);
+    world.connect(maker, lost, FAST);
+    world.put_now(maker, "raw/0", ITEM_BYTES)?;
+    world.run_for(10 * MINUTE)?;
+    world.inject(lost, FaultKind::Destroy);
+    world.connect_all(&nodes[..4], FAST);
+    nodes[1..4].iter().for_each(|&rover| world.connect(rover, usual, FAST));
+    world.run_for(4 * HOUR)?;
+    assert!(!is_repaired(&world), "it did not wait for the lander");
+    assert!(world.wait_for(3 * HOUR, is_repaired)?, "it waits for the lander without end");
+    audited(world);
+    Ok(())
+}
