@@ -36,7 +36,15 @@ impl Node {
         };
         match message {
             Message::Hello { start, wall, kinds } if start.node == from => {
-                self.transport_mut().hear_hello(from, wall, kinds)
+                let was_outvoted = self.cx.wall.outvoted(self.cx.now).1 > 0;
+                self.transport_mut().hear_hello(from, wall, kinds);
+                let (time, votes) = self.cx.wall.outvoted(self.cx.now);
+                for &peer in self.transport.peers().keys().filter(|_| was_outvoted || votes > 0) {
+                    self.cx.send(peer, Message::Outvoted { time, votes });
+                }
+            }
+            Message::Outvoted { time, votes } => {
+                self.cx.wall.hear_majority(from, time, votes, self.cx.now)
             }
             Message::Hello { .. } => {}
             Message::Clocks(beacons) => {

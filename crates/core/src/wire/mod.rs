@@ -84,6 +84,12 @@ pub enum Message {
         pack: PackId,
         outcome: Outcome,
     },
+    /// The sender's wall clock is outvoted: so many around it say that this is the mission time.
+    /// With no votes, it no longer is.
+    Outvoted {
+        time: Millis,
+        votes: u32,
+    },
 }
 
 /// How much of a pack a node has.
@@ -158,7 +164,7 @@ impl Message {
     /// A name under which to count its bytes.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Hello { .. } | Self::Clocks(_) => "clocks",
+            Self::Hello { .. } | Self::Clocks(_) | Self::Outvoted { .. } => "clocks",
             Self::Sync(SyncMessage::Summary(_) | SyncMessage::Choices(_)) => "summary",
             Self::Sync(SyncMessage::Part(_)) => "plans",
             Self::Sync(SyncMessage::Compare(_)) => "compare",

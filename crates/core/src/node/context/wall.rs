@@ -12,13 +12,25 @@ const SHORT_STOP: Millis = 4 * HOUR;
 /// A start that meets nobody waits this long before it trusts its disk and its clock.
 pub const ALONE: Millis = 30 * MINUTE;
 
+/// What most of some clocks say, as a correction of this node's.
+#[derive(Clone, Copy, Debug, Default)]
+struct Majority {
+    correction: i64,
+    /// The same, but siding with the slower clocks if the vote is tied.
+    least_correction: i64,
+    votes: u32,
+}
+
 #[derive(Debug)]
 pub struct WallClock {
     /// Mission time at this start, by the wall clock.
     wall: Millis,
-    correction: i64,
-    /// The same, but siding with the slower clocks if the vote is tied.
-    least_correction: i64,
+    /// Among this node and its neighbours.
+    own: Majority,
+    /// Those that have outvoted neighbours. Each rests on uncorrected clocks, so none can uphold itself.
+    told: BTreeMap<NodeId, Majority>,
+    /// The one of all those with the most votes.
+    followed: Majority,
     /// When an earlier start last wrote its profile.
     on_disk: Option<Millis>,
     /// How far each neighbour's wall clock is ahead of this one.
@@ -27,7 +39,8 @@ pub struct WallClock {
 
 impl WallClock {
     pub fn new(wall: Millis) -> Self {
-        Self { wall, correction: 0, least_correction: 0, on_disk: None, skews: BTreeMap::new() }
+        let (own, told, followed, on_disk, skews) = Default::default();
+        Self { wall, own, told, followed, on_disk, skews }
     }
 
     /// Mission time by this node's own wall clock, which its neighbours may outvote.
@@ -36,7 +49,7 @@ impl WallClock {
     }
 
     pub fn mission_time(&self, now: Millis) -> Millis {
-        self.wall_time(now).saturating_add_signed(self.correction)
+        self.wall_time(now).saturating_add_signed(self.followed.correction)
     }
 
     pub fn recall(&mut self, written: Millis) {
@@ -48,20 +61,54 @@ impl WallClock {
         let by_disk = self.on_disk.map_or(Millis::MAX, |written| written + SHORT_STOP + now);
         let by_others = match self.skews.is_empty() && now < ALONE {
             true => 0,
-            false => self.wall_time(now).saturating_add_signed(self.least_correction),
+            false => self.wall_time(now).saturating_add_signed(self.followed.least_correction),
         };
         self.mission_time(now).min(by_disk.max(by_others))
     }
 
     /// Follows the majority of its neighbours if this node started with a wrong wall clock.
     pub fn compare_walls(&mut self, peer: NodeId, their_wall: Millis, now: Millis) {
-        let skew = their_wall.wrapping_sub(self.wall_time(now)) as i64;
-        self.skews.insert(peer, skew);
+        self.skews.insert(peer, self.skew_of(their_wall, now));
+        self.told.remove(&peer);
         let mut skews: Vec<i64> = self.skews.values().copied().chain([0]).collect();
         skews.sort_unstable();
         let middle = [skews[(skews.len() - 1) / 2], skews[skews.len() / 2]];
         let median = middle.into_iter().min_by_key(|skew| skew.unsigned_abs()).unwrap_or(0);
-        let beyond = |skew: i64| if skew.saturating_abs() > TOLERATED_SKEW { skew } else { 0 };
-        (self.correction, self.least_correction) = (beyond(median), beyond(middle[0]));
+        let votes = skews.iter().filter(|&&skew| beyond(skew.saturating_sub(median)) == 0).count();
+        self.own = Majority {
+            correction: beyond(median),
+            least_correction: beyond(middle[0]),
+            votes: votes as u32,
+        };
+        self.follow();
     }
+
+    /// The time by this node's neighbours, with their votes if they have outvoted it, or else none.
+    pub fn outvoted(&self, now: Millis) -> (Millis, u32) {
+        let Majority { correction, votes, .. } = self.own;
+        (
+            self.wall_time(now).saturating_add_signed(correction),
+            if correction == 0 { 0 } else { votes },
+        )
+    }
+
+    /// Takes what a neighbour has of [`Self::outvoted`].
+    pub fn hear_majority(&mut self, peer: NodeId, time: Millis, votes: u32, now: Millis) {
+        let correction = beyond(self.skew_of(time, now));
+        self.told.insert(peer, Majority { correction, least_correction: correction, votes });
+        self.follow();
+    }
+
+    fn follow(&mut self) {
+        let all = self.told.values().chain([&self.own]);
+        self.followed = all.max_by_key(|it| it.votes).copied().unwrap_or_default();
+    }
+
+    fn skew_of(&self, time: Millis, now: Millis) -> i64 {
+        time.wrapping_sub(self.wall_time(now)) as i64
+    }
+}
+
+fn beyond(skew: i64) -> i64 {
+    if skew.saturating_abs() > TOLERATED_SKEW { skew } else { 0 }
 }

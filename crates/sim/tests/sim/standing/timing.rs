@@ -111,6 +111,31 @@ fn a_wrong_wall_clock_gets_no_repeat_accepted_before_it_begins() -> Outcome {
 }
 
 #[test]
+fn wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them() -> Outcome {
+    for sols in [-2, 2] {
+        let mut world = beats("lander-1", "1 sol", 1)?;
+        let (landers, rovers) =
+            (world.ids(["lander-1", "lander-2"]), world.ids(["rover-1", "rover-2", "rover-3"]));
+        world.run_until(3 * SOL + 2 * HOUR)?;
+        world.cut_all(&rovers);
+        // A start forgets the clocks of those that it no longer meets.
+        rovers.iter().for_each(|&rover| world.inject(rover, FaultKind::Crash { lasting: MINUTE }));
+        for lander in landers {
+            world.inject(lander, FaultKind::ClockJump { by_ms: sols * SOL as i64 });
+            world.inject(lander, FaultKind::Crash { lasting: MINUTE });
+        }
+        world.run_for(HOUR)?;
+        let [lander, rover] = [landers[0], rovers[0]].map(|node| world.node(node).unwrap());
+        let gap = lander.inspect(0).mission_time().abs_diff(rover.inspect(0).mission_time());
+        assert!(gap < HOUR, "they are {} hours apart", gap / HOUR);
+        assert!(!world.audit().was_accepted("beat/4/1"));
+        world.run_until(4 * SOL + HOUR)?;
+        assert!(world.audit().is_final("beat/4/1"));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_wall_clock_that_is_set_back_does_not_prolong_a_throttle() -> Outcome {
     let plan = "[[tasks]]\nname = 't'\nkind = 'work'\nruntime = '10s'\noutput_size = '1 kB'\n\
                 deadline = '9 sols'\ninputs = ['raw/go']";
