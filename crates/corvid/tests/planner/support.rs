@@ -145,7 +145,8 @@ impl Basin {
     /// Cuts a node off, and returns once it has noticed.
     pub fn isolate(&self, node: &str) {
         self.fleet.isolate(node);
-        self.until(node, "nodes --json", |ran| ran.json()["as_of"]["links"] == 0);
+        // One that has only just started may be cut off before it has caught up.
+        self.until(node, "nodes --json --stale", |ran| ran.json()["as_of"]["links"] == 0);
     }
 
     /// Restarts a node on a changed copy of its fleet file. The others keep theirs.
