@@ -3,7 +3,7 @@
 //! A node's pins are cut into numbered pages, so that no message and no later order carries them
 //! all. Writers that are apart may file one name on two pages. Its latest order holds, on whichever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,11 @@ impl Ledger {
         };
         let counted = kept(Series::Counted).filter(move |&it| !self.keeps(node, Series::Dated, it));
         kept(Series::Dated).chain(counted)
+    }
+
+    /// The nodes that have had pins. This node's fleet file may not have them yet.
+    pub fn pinning_nodes(&self) -> BTreeSet<NodeId> {
+        self.pins.keys().map(|&(node, _)| node).collect()
     }
 
     /// The names that have an order on this page.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::Command;
 use corvid_core::ledger::pins::{OldPins, Pin};
@@ -160,6 +162,24 @@ fn a_release_in_the_opening_of_a_contact_follows_the_pins_before_it() {
     bench.command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
     while bench.deliver(5, 0) {}
     bench.cut(0, 5);
+    bench.run_until(|_| false);
+    assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
+}
+
+#[test]
+fn a_pin_holds_for_a_node_that_the_keepers_have_yet_to_hear_of() {
+    let mut bench = Bench::new();
+    bench.link(0, 1);
+    bench.put(0, "raw/1", "one");
+    bench.run_until(|_| false);
+    bench.messages_of_a_meeting(0, 5);
+    let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
+    specs.push(NodeSpec { name: "added".into(), ..specs[5].clone() });
+    bench.restart(5, bench.hosts[5].disk.clone());
+    let pin = Command::Pin { node: NodeId(NODES as u16), names: vec!["raw/1".into()], keep: true };
+    bench.command(5, pin).unwrap();
+    bench.command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    bench.link_all();
     bench.run_until(|_| false);
     assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
 }

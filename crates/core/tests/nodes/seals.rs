@@ -338,3 +338,31 @@ fn a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved() {
     rot(&mut bench, "raw/2");
     assert_eq!(seal(&mut bench).unwrap(), ["raw/2"]);
 }
+
+mod known_issues {
+    use corvid_core::record::Record;
+
+    use super::*;
+
+    /// Disk format 1.4 kept nothing of a deleted result.
+    #[test]
+    #[should_panic(expected = "nothing says that it is short")]
+    fn a_short_gather_that_was_deleted_before_an_upgrade_is_known_to_be_short() {
+        let mut bench = lose_a_frame_unnoticed();
+        let task = TaskId { plan: submit_survey(&mut bench), index: MAP };
+        seal(&mut bench).unwrap();
+        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+        let prefixes = ["mesh/", "tile/", "map/"].map(String::from).into();
+        bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+        assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
+        for node in 0..NODES {
+            let mut disk = bench.hosts[node].disk.clone();
+            disk.retain(|_, record| !matches!(record, Record::Prints(..)));
+            bench.restart(node, disk);
+        }
+        bench.link_all();
+        rest(&mut bench);
+        let cell = bench.hosts[0].node.ledger().task(task).unwrap();
+        assert!(cell.is_short(), "nothing says that it is short");
+    }
+}

@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Outcome {
         }
         let exit = output.show(&all, |text| {
             let datasets = words::count(all.datasets, "matching dataset");
-            text.line(format!("released; this node had {datasets}, and deleted {}", all.deleted));
+            text.line(format!("released; this node had {datasets}"));
         });
         output.note("Other nodes follow once they hear of it.");
         exit

@@ -269,7 +269,7 @@ impl StorageMut<'_> {
         let is_marked = |place| {
             self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
         };
-        let mut nodes = self.cx.fleet.ids();
+        let mut nodes = self.cx.ledger.pinning_nodes().into_iter();
         (nodes.any(|node| self.cx.ledger.is_pinned(node, name) && !self.cx.is_retired(node))
             || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
             && shelf.usable(name).all(is_marked)
@@ -298,7 +298,8 @@ impl StorageMut<'_> {
         if !self.cx.caught_up() || self.plans.undefined().any(may_come) {
             return None;
         }
-        let nodes = self.cx.fleet.ids().filter(|&node| !self.cx.is_retired(node));
+        let nodes =
+            self.cx.ledger.pinning_nodes().into_iter().filter(|&it| !self.cx.is_retired(it));
         Some(nodes.flat_map(|node| self.cx.ledger.pins(node)).collect())
     }
 
