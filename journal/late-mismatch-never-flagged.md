@@ -9,8 +9,8 @@ With an *equal* run, work that was built on it was never accepted (K3).
 
 **Fix.** When a lander, an archive, a keeper or a home deletes an accepted result, for whatever reason, it keeps a *print* of it on its own disk (`names/prints`): 8 bytes of
 its hash, 4 of its inputs, and the positions of the inputs that it did without. A print stands in for the manifest wherever a run is compared or grounded, and the outcome is
-published as before. A late run travels to the home and drains to the landers, so it meets one. Prints go once every node that is not retired has been in touch for four sols,
-and after 30 sols in any case. The swarm's excuse of f93562e is removed.
+published as before. A late run travels to the home and drains to the landers, so it meets one. Prints go once every node that is not retired has been in touch for four sols.
+The swarm's excuse of f93562e is removed.
 
 **Options that lost.**
 - Prints in the ledger would let any node compare. But they do not compress, so they would add about a third to all metadata, and stay for good on every rover.
@@ -18,10 +18,10 @@ and after 30 sols in any case. The swarm's excuse of f93562e is removed.
 - Flagging every run that can no longer be compared needs no state, and raises a false flag for each honest duplicate.
 - Holding the release until every node has been heard lets one absent rover keep the landers full.
 
-**What is left.** A run that comes more than 30 sols after the deletion is not compared. Results that a728b13 deleted have no prints.
+**What is left.** A bound of 30 sols [has been removed](mismatch-unflagged-after-30-sols.md). Results that a728b13 deleted have no prints.
 
 **Tests.** `a_duplicate_is_compared_with_a_result_that_has_been_released` in crates/core/tests/nodes/names/verdicts.rs, and for K3
 `work_on_a_duplicate_is_accepted_though_the_accepted_run_has_been_released` in crates/sim/tests/sim/releasing.rs. That one asserted the bug before, and now requires acceptance in all three of its cases.
 
-**Cost.** No metadata on the links. By arithmetic, 16 bytes of memory for each deleted result, so 3.2 MB a sol on a node that deletes all 200,000: about 13 MB, and up to 96 MB while a dead node
+**Cost.** No metadata on the links. By arithmetic, 16 bytes of memory for each deleted result, so 3.2 MB a sol on a node that deletes all 200,000: about 13 MB, and more each sol while a dead node
 is not retired. A new record in disk format 1.5.

@@ -32,11 +32,11 @@ file was read, and its test was not run again. "Text" means that only the manual
 | G16 | Split votes | bug | [K9](k9-split-votes.md), a known issue. The task now fails where it hung. | journal |
 | G17 | A gather on a short seal stays accepted | forced | [K24](k24-short-seal-after-a-wipe.md), a known issue | journal |
 | G18 | Two lost witnesses, or a living one retired | condition; forced | Two losses. [K12](k12-retiring-a-living-witness.md), a known issue | journal |
-| G19 | Duplicates go uncompared after a lost home | **bug** | [After a release](#mismatch-unflagged-after-lost-home), and [30 sols after one](#mismatch-unflagged-after-30-sols) with any home | nodes |
+| G19 | Duplicates go uncompared after a lost home | ended | [K11](k11-uncompared-after-a-lost-home.md), and [no bound of 30 sols](mismatch-unflagged-after-30-sols.md) | nodes |
 | G20 | A node that restarts alone needs `--stale` | forced | [Old disks](#old-disks) | nodes |
 | G21 | Nodes out of touch can bind one name twice | forced | [News](#news) | text |
 | G22 | One file becomes two plans | ended | [K10](k10-one-file-two-plans.md), and 3aeee0b for a fleet that grows | journal |
-| G23 | Some clashes of raw names are never found | **bug** | [A release hides one](#raw-clash-hidden-by-release). So does the end of a node's 40,000 names. | nodes; code: `departed.rs` |
+| G23 | Some clashes of raw names are never found | ended; **bug** | [A release hides none](raw-clash-hidden-by-release.md) with what was put by then. A name that is used again long after it was released can still go unflagged. | nodes; code: `departed.rs` |
 | G24 | A minority of the witnesses waits | forced | [K8](k8-acceptance-waits-for-witnesses.md), a known issue | journal |
 | G25 | One witness lost, one cut off, and a restart | bug | K8. The home's second seat makes it come sooner than it must. | journal |
 | G26 | A lease's end forces no claim | forced | [Silence](#silence) | code: `heirs.rs` |
@@ -140,28 +140,19 @@ can exceed a contact, and tokens that waited for it would miss their 60 seconds.
 
 ## The bugs
 
-No fix was tried for these. The first six showed twice on real nodes, and did not show with the trigger left out.
+No fix had been tried when these were listed. The first six showed twice on real nodes, and did not show with the trigger left out.
 
 ### raw-clash-hidden-by-release
 
-Two rovers put other bytes under one name while they are apart. A task reads the first, which is released before the second comes in.
-Nothing is flagged: `get` gives the second bytes, and the accepted result was built on the first. Without the release both are refused.
-
-A pack's names are published only if a rival is on the same shelf or was published before (`audience_of` in `names/rolls.rs`), and a lander
-keeps nothing of raw data that it deletes. It could keep a fingerprint, as it does of a result.
+This has since been [fixed](raw-clash-hidden-by-release.md).
 
 ### mismatch-unflagged-after-lost-home
 
-This is [K11](k11-uncompared-after-a-lost-home.md). In a fleet of eight rovers, an accepted result is released and its home destroyed. A differing
-run then reaches the new home, and is not flagged. It is flagged without the release, and in a fleet with landers.
-
-Only landers, archives, and the keepers and homes of the moment keep a fingerprint (`keep_prints`). The keeper that is left has one, but the late
-run is never sent there. A home that cannot compare a run could publish that run's fingerprint.
+This has since been [fixed](k11-uncompared-after-a-lost-home.md).
 
 ### mismatch-unflagged-after-30-sols
 
-A differing run that comes 31 sols after the release is not flagged, where one after 3 sols is. `forget_old_prints` drops a fingerprint after
-30 sols, though a node that is not retired is still away. Without that bound, a dead node would [cost memory](late-mismatch-never-flagged.md) until it is retired.
+This has since been [fixed](mismatch-unflagged-after-30-sols.md).
 
 ### cut-off-team-waits-to-claim
 

@@ -11,7 +11,7 @@ use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
-use crate::node::{Prints, PrintsKey};
+use crate::node::{Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
 
@@ -64,6 +64,8 @@ pub enum Record {
     Prints(PrintsKey, Prints),
     /// Names that this node is asked to fetch, numbered in order, and until when in mission time.
     Fetches(u64, Millis, Vec<NameKey>),
+    /// What is left of a pack of raw data that was released here.
+    Remains(PackId, Remains),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ pub enum RecordKey {
     Waits,
     Prints(PrintsKey),
     Fetches(u64),
+    Remains(PackId),
 }
 
 impl Record {
@@ -112,6 +115,7 @@ impl Record {
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Prints(key, _) => RecordKey::Prints(*key),
             Self::Fetches(number, ..) => RecordKey::Fetches(*number),
+            Self::Remains(pack, _) => RecordKey::Remains(*pack),
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,

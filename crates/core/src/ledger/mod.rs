@@ -18,6 +18,7 @@ mod history;
 pub mod late;
 pub mod old_panel;
 pub mod pins;
+pub mod posts;
 mod recurring;
 pub mod rolls;
 pub mod runs;

@@ -13,6 +13,7 @@ use super::estimates::Estimates;
 use super::late::Late;
 use super::old_panel::OldPanel;
 use super::pins::{OldPins, PinPage};
+use super::posts::Posts;
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Lattice, Runs, Shared, digest_of};
 use super::standing::StandingOrders;
@@ -118,6 +119,7 @@ pub enum ShardKey {
     PinPage(NodeId, u32),
     /// With the plan that their results are compared with.
     Twins(BatchId, PlanId),
+    Posts(BatchId),
 }
 
 /// A shard's state, or any part of it. Cheap to clone.
@@ -149,6 +151,7 @@ pub enum Shard {
     Throttles(Shared<Throttles>),
     PinPage(Shared<PinPage>),
     Twins(Shared<Twins>),
+    Posts(Shared<Posts>),
 }
 
 impl Shard {
@@ -173,6 +176,7 @@ impl Shard {
             | (ShardKey::Estimates, Self::Estimates(_))
             | (ShardKey::Throttles(_), Self::Throttles(_))
             | (ShardKey::Late(_), Self::Late(_))
+            | (ShardKey::Posts(_), Self::Posts(_))
             | (ShardKey::Twins(..), Self::Twins(_))
             | (ShardKey::Seal(_) | ShardKey::Omitted(_), Self::Seal(_))
             | (ShardKey::Roll(..), Self::Roll(_))
@@ -207,6 +211,7 @@ impl Shard {
             Self::Estimates(value) => value.digest(),
             Self::Throttles(value) => value.digest(),
             Self::Late(value) => value.digest(),
+            Self::Posts(value) => value.digest(),
             Self::Twins(value) => value.digest(),
             Self::Seal(value) => value.digest(),
             Self::Roll(value) => value.digest(),
@@ -239,6 +244,7 @@ impl Shard {
             (Self::Takeovers(a), Self::Takeovers(b)) => a.joined(b).map(Self::Takeovers),
             (Self::Estimates(a), Self::Estimates(b)) => a.joined(b).map(Self::Estimates),
             (Self::Throttles(a), Self::Throttles(b)) => a.joined(b).map(Self::Throttles),
+            (Self::Posts(a), Self::Posts(b)) => a.joined(b).map(Self::Posts),
             (Self::Twins(a), Self::Twins(b)) => a.joined(b).map(Self::Twins),
             (Self::Late(a), Self::Late(b)) => a.joined(b).map(Self::Late),
             (Self::StandingOrders(a), Self::StandingOrders(b)) => {

@@ -89,6 +89,12 @@ pub struct Run {
     pub marks: Marks,
 }
 
+impl Run {
+    pub(super) fn is_passed_over(&self) -> bool {
+        self.marks.has(Marks::EXCUSED) && !self.marks.has(Marks::GROUNDED)
+    }
+}
+
 /// Facts about a run that, once true, stay true.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Marks(pub u8);
@@ -104,6 +110,7 @@ impl Marks {
     /// failed run: a planner asked for a retry, so it no longer counts.
     pub const REFUSED: Self = Self(8);
     /// On a failed run: the evidence shows that the task was not at fault, so it does not count.
+    /// On another: it may never be grounded, so until it is, the task runs again. Its votes stand.
     pub const EXCUSED: Self = Self(16);
     /// On a failed run: its node went down, or could not carry it out.
     pub const LOST: Self = Self(32);
@@ -344,6 +351,7 @@ impl TaskCell {
         self.runs.iter().filter(|run| {
             !run.marks.has(Marks::FAILED)
                 && !run.marks.has(Marks::REFUSED)
+                && !run.is_passed_over()
                 && (run.marks.has(Marks::SAVED) || run.epoch >= self.epoch())
         })
     }

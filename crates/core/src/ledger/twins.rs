@@ -23,6 +23,12 @@ impl Lattice for Twins {
     }
 }
 
+impl Twins {
+    pub fn has(&self, index: u32) -> bool {
+        self.0.iter().any(|tasks| tasks.contains(&index))
+    }
+}
+
 impl Ledger {
     /// The tasks of the batch whose results equal, or are like, those of that plan.
     pub fn twins(&self, batch: BatchId, other: PlanId) -> &[Range<u32>] {
@@ -50,7 +56,8 @@ impl Ledger {
     }
 
     fn has_pair(&self, task: TaskId, other: TaskId) -> bool {
-        self.twins(BatchId::of(task), other.plan).iter().any(|tasks| tasks.contains(&task.index))
+        let shard = self.unfolded(ShardKey::Twins(BatchId::of(task), other.plan));
+        matches!(shard, Some(Shard::Twins(twins)) if twins.has(task.index))
     }
 
     fn add_pair(&mut self, task: TaskId, other: TaskId) {

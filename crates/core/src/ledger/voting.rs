@@ -24,7 +24,7 @@ impl TaskCell {
         self.votes.iter().filter(|vote| !self.marked(vote.run, Marks::REFUSED))
     }
 
-    /// The vote that this member should now cast. It has one for each task in each term.
+    /// The vote that this member should now cast. It backs one result of a task in each term.
     ///
     /// It need not wait for the term to open, since [`Self::verdict`] holds every vote against the
     /// base. The `finding` of the highest base that it knows only keeps it from wasting the vote.
@@ -35,10 +35,21 @@ impl TaskCell {
         let run = match has_voted {
             _ if self.closed => None,
             _ if Bug::VoteTwice.is_planted() => self.unbacked_by(voter),
-            true => None,
+            true => self.stand_in(voter),
             false => self.choice(term, finding, verify),
         };
         run.map(|run| Vote { voter: node, run, term })
+    }
+
+    /// A grounded run that is the same as the one that this member voted for, if that is passed over.
+    /// It needs a vote of its own, which goes on binding if the other is refused.
+    fn stand_in(&self, Voter { node, term }: Voter) -> Option<RunId> {
+        let own = || self.standing_votes().filter(|vote| vote.voter == node && vote.term >= term);
+        let is_in_vain = |vote: &Vote| {
+            vote.term == term && self.runs.iter().any(|it| it.id == vote.run && it.is_passed_over())
+        };
+        let equals = self.equals_of(own().next().filter(|_| own().all(is_in_vain))?.run);
+        self.saved_runs().find(|&run| equals.contains(&run) && self.marked(run, Marks::GROUNDED))
     }
 
     fn saved_runs(&self) -> impl Iterator<Item = RunId> {

@@ -38,6 +38,7 @@ impl Node {
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
                 Record::Prints(key, prints) => self.names_mut().load_prints(key, prints),
+                Record::Remains(pack, remains) => self.names_mut().load_remains(pack, remains),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)
                 }

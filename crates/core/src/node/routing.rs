@@ -75,9 +75,11 @@ impl Node {
             Signal::PackLeft(manifest) => {
                 self.names_mut().note_departure(&manifest);
                 self.names_mut().keep_prints(&manifest);
+                self.names_mut().keep_remains(&manifest);
             }
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
+                self.names_mut().review_remains(name, place);
                 self.recall_acceptance(place);
                 self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
@@ -87,6 +89,7 @@ impl Node {
                 self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);
                 self.names_mut().review_outputs(plan);
+                self.acceptance_mut().wake_watchers_of_twins(plan);
                 self.storage_mut().await_results_of(plan);
             }
             Signal::OutputFound(name) => {
@@ -142,6 +145,7 @@ impl Node {
             }
             ShardKey::Late(_) | ShardKey::Throttles(_) => {}
             ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
+            ShardKey::Posts(batch) => self.acceptance_mut().review_posts(batch.plan, batch.tasks()),
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Release(id) => self.storage_mut().release_heard(id),
             ShardKey::Seal(prefix) => {
@@ -167,6 +171,7 @@ impl Node {
         self.acceptance_mut().count_votes(plan, tasks.clone());
         self.plans_mut().void_skipped(plan, tasks.clone(), None);
         self.acceptance_mut().review_results(plan, tasks.clone());
+        self.acceptance_mut().review_posts(plan, tasks.clone());
         self.plans_mut().note_orders(plan, tasks.clone());
         self.names_mut().ask_for_new_results(plan, tasks.clone());
         self.plans_mut().review_bids(plan, tasks.clone());

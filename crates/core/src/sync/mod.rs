@@ -178,6 +178,11 @@ impl Sync {
         self.interest.iter_mut().for_each(|interest| interest.follow(plan, holder));
     }
 
+    /// Whether this node is told when that rover was last heard of.
+    pub fn hears_of(&self, rover: NodeId) -> bool {
+        self.is_carrier() || self.interest.as_ref().is_none_or(|it| it.scope.follows(rover))
+    }
+
     /// The scope that the peer has stated in this session.
     pub fn scope_of(&self, peer: NodeId) -> Option<&Scope> {
         self.sessions.get(&peer)?.scope.as_deref()

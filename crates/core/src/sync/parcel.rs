@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
+use crate::ledger::posts::Post;
 use crate::ledger::runs::{Lattice, Runs};
 use crate::ledger::{Shard, ShardKey};
 
@@ -45,6 +46,7 @@ fn most_bytes(shard: &Shard) -> usize {
         Shard::ExactRelease(release) => OTHER_SHARD_BYTES + release.most_bytes(),
         Shard::Sequel(sequel) => OTHER_SHARD_BYTES + sequel.release.most_bytes(),
         Shard::PinPage(page) => page.most_bytes(),
+        Shard::Posts(posts) => OTHER_SHARD_BYTES + posts.0.len() * size_of::<(u32, Post)>(),
         Shard::Twins(twins) => OTHER_SHARD_BYTES + twins.0.len() * CELL_BYTES,
         Shard::Terms(terms) => OTHER_SHARD_BYTES + terms.most_bytes(),
         Shard::Answer(answer) => OTHER_SHARD_BYTES + answer.most_bytes(),

@@ -87,24 +87,28 @@ impl Bench {
         let (hosts, lanes, runs, accepted, finals, slow_jobs) = Default::default();
         let mut bench =
             Self { fleet, now: 0, hosts, lanes, runs, accepted, finals, slow_jobs, starts: 0 };
-        bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new())).collect();
+        bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();
         (0..NODES).for_each(|index| bench.poll(index));
         bench
     }
 
-    fn boot(&mut self, index: usize, disk: Disk) -> Host {
-        Host { node: self.start(index, &disk), disk, jobs: Vec::new(), born: self.now }
+    fn boot(&mut self, index: usize, disk: Disk, wall: Millis) -> Host {
+        Host { node: self.start_at(index, &disk, wall), disk, jobs: Vec::new(), born: self.now }
     }
 
     /// A node that has not been polled yet, and that the bench does not drive.
     pub fn start(&mut self, index: usize, disk: &Disk) -> Node {
+        self.start_at(index, disk, self.now)
+    }
+
+    fn start_at(&mut self, index: usize, disk: &Disk, wall: Millis) -> Node {
         self.starts += 1;
         let boot = Boot {
             fleet: self.fleet.clone(),
             forecast: Arc::default(),
             // Multiplying keeps the order of starts from following their age.
             start: StartId { node: id(index), nonce: [self.starts.wrapping_mul(167); 6] },
-            wall: self.now,
+            wall,
             data_scale: 1,
             vault: Arc::new(corvid_core::vault::NoVault),
         };
@@ -113,8 +117,12 @@ impl Bench {
     }
 
     pub fn restart(&mut self, index: usize, disk: Disk) {
+        self.restart_with_wall(index, disk, self.now);
+    }
+
+    pub fn restart_with_wall(&mut self, index: usize, disk: Disk, wall: Millis) {
         (0..NODES).for_each(|peer| self.cut(index, peer));
-        self.hosts[index] = self.boot(index, disk);
+        self.hosts[index] = self.boot(index, disk, wall);
         self.poll(index);
     }
 

@@ -1,5 +1,6 @@
 //! Names that get a second source while nodes are out of touch.
 
+mod released;
 mod sources;
 mod verdicts;
 
@@ -41,6 +42,10 @@ fn pass(bench: &mut Bench, hours: u64) {
         bench.wait(5 * MINUTE);
         bench.drain();
     }
+}
+
+fn order(bench: &mut Bench, task: TaskId, order: Order) {
+    bench.command(0, Command::Order { plan: task.plan, tasks: vec![task.alone()], order }).unwrap();
 }
 
 /// Has the name deleted on the first so many nodes, and restarts them.

@@ -10,6 +10,7 @@ use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::late::Timing;
 use corvid_core::ledger::pins::{Pin, PinPage};
+use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
 use corvid_core::ledger::task::{Closing, Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
@@ -175,6 +176,7 @@ fn terms() {
 fn cards() {
     is_lattice(header());
     is_lattice(vec(0..2u8, 0..3).prop_map(Part));
+    is_lattice((0..4u32).prop_map(|index| Posts([(index, Post::Asked)].into())));
     is_lattice(
         (0..6u32, 1..3u32)
             .prop_map(|(first, count)| Twins(Vec::from_iter(Some(first..first + count)))),

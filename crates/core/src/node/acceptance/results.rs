@@ -15,11 +15,12 @@ use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::BatchId;
+use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
 use crate::node::context::Context;
-use crate::node::names::{Print, REQUEST_LIFE, Unreadable, maker};
+use crate::node::names::{REQUEST_LIFE, Unreadable, maker};
 use crate::node::plans::Plans;
 use crate::node::signals::Signal;
 use crate::node::storage::Place;
@@ -39,6 +40,14 @@ impl Watch {
         if names.last() != Some(&name) {
             names.push(name);
         }
+    }
+
+    pub fn has(&self, task: TaskId) -> bool {
+        self.0.contains_key(&task)
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.0.keys().copied()
     }
 }
 
@@ -102,48 +111,15 @@ impl AcceptanceMut<'_> {
         }
         self.compare(name, task);
         self.judge(name);
+        self.review_posts(task.plan, task.alone());
         // Results built on this task may have waited to learn its accepted hash.
         if self.cx.is_closed(task) {
             self.wake_watchers(task.plan, task.alone());
         }
     }
 
-    fn output_of(&self, task: TaskId) -> Option<NameKey> {
+    pub(super) fn output_of(&self, task: TaskId) -> Option<NameKey> {
         Some(NameKey::of(&self.plans.plan_of(task)?.plan.name(task.index)))
-    }
-
-    /// Publishes whether the task's runs that are stored here agree.
-    fn compare(&mut self, name: NameKey, task: TaskId) {
-        if self.storage.shelf().copies(name).len() < 2 {
-            return;
-        }
-        let items =
-            self.storage.shelf().copies(name).iter().map(|&place| self.storage.shelf().item(place));
-        let runs: Vec<(&Lineage, Hash)> = items
-            .filter_map(|item| Some((item.lineage().filter(|l| l.task == task)?, item.blob.hash)))
-            .collect();
-        let mut facts = TaskCell::default();
-        for &(lineage, hash) in &runs {
-            let twins =
-                runs.iter().filter(|(other, h)| *h == hash && other.inputs == lineage.inputs);
-            let first = twins.map(|(twin, _)| twin.run).min().filter(|&first| first != lineage.run);
-            facts.same.extend(first.map(|first| (first, lineage.run)));
-            // Runs that were built on rival results of one input are expected to differ.
-            let comparable = |other: &Lineage| {
-                other.inputs == lineage.inputs
-                    || other.provisional.is_empty() && lineage.provisional.is_empty()
-            };
-            let mut hashes: Vec<_> =
-                runs.iter().filter(|(o, _)| comparable(o)).map(|(_, h)| h).collect();
-            hashes.sort_unstable();
-            hashes.dedup();
-            if hashes.len() > 1 {
-                facts.mismatches = facts.mismatches.max(hashes.len().try_into().unwrap_or(u8::MAX));
-            }
-        }
-        facts.same.sort_unstable();
-        facts.same.dedup();
-        self.cx.publish_comparison(task, facts);
     }
 
     /// Flags each task whose result differs from what another plan, or an instrument, gave the
@@ -222,9 +198,9 @@ impl AcceptanceMut<'_> {
                 continue;
             };
             let accepted = self.lookup().accepted_print(name, task);
-            accepted
-                .into_iter()
-                .for_each(|print| self.compare_with_accepted(print, hash, &lineage));
+            if let Some(accepted) = accepted {
+                self.compare_with_accepted(task, accepted, (run, Print::of(hash, &lineage)));
+            }
             let cell = self.cx.ledger.task(task);
             let is_wrong = accepted.is_some_and(|it| it.bytes != Fingerprint::of(hash));
             if is_wrong || cell.is_some_and(|cell| cell.marked(run, Marks::REFUSED)) {
@@ -252,19 +228,6 @@ impl AcceptanceMut<'_> {
         }
         if let Some(&place) = places.first().filter(|_| self.plans.has_held_back) {
             self.cx.signal(Signal::NameJudged(self.storage.shelf().item(place).name.clone()));
-        }
-    }
-
-    /// Publishes whether a run agrees with the accepted one, whose bytes may be gone.
-    fn compare_with_accepted(&mut self, accepted: Print, hash: Hash, made: &Lineage) {
-        let cell = self.cx.ledger.task(made.task).filter(|cell| !cell.accepts(made.run));
-        let Some(&first) = cell.and_then(|cell| cell.accepted.first()) else { return };
-        let own = Print::of(hash, made);
-        if own == accepted {
-            let same = [(first.min(made.run), first.max(made.run))].into();
-            self.cx.publish_comparison(made.task, TaskCell { same, ..TaskCell::default() });
-        } else if own.bytes != accepted.bytes && own.inputs == accepted.inputs {
-            self.cx.flag(made.task);
         }
     }
 
@@ -325,12 +288,46 @@ impl AcceptanceMut<'_> {
                     if let Some(input) = input.filter(|_| may_fetch) {
                         self.cx.signal(Signal::Wanted(input, REQUEST_LIFE));
                     }
+                    if input.is_none() && task.plan != lineage.task.plan {
+                        self.look_for_twins(name, &lineage, task, read, may_fetch);
+                    }
                     // One at a time, or a task with many inputs would be judged once for each.
                     return self.acceptance.watch.add(task, name);
                 }
             }
         }
         self.mark(lineage.task, lineage.run, Marks::GROUNDED);
+    }
+
+    /// Has a result made again if another plan has accepted the bytes that it `read` of an undecided
+    /// `input`, which may never be decided. It cannot be grounded on those: elsewhere it may be
+    /// refused for the input's own verdict, and its votes would then go to a second result.
+    fn look_for_twins(
+        &mut self,
+        name: NameKey,
+        made: &Lineage,
+        input: TaskId,
+        read: Option<Fingerprint>,
+        may_fetch: bool,
+    ) {
+        let known = self.plans.plan_of(input).filter(|_| !self.cx.is_closed(input));
+        let Some(input_name) = known.map(|known| known.plan.name(input.index)) else { return };
+        let key = NameKey::of(&input_name);
+        for twin in self.plans.producers(&input_name).filter(|&twin| twin != input) {
+            self.cx.sync.take_plan(twin.plan);
+            match self.lookup().accepted_print(key, twin) {
+                Some(it) if Some(it.bytes) == read => {
+                    self.mark(made.task, made.run, Marks::EXCUSED)
+                }
+                Some(_) => {}
+                None => {
+                    if may_fetch && self.cx.is_closed(twin) {
+                        self.cx.signal(Signal::Wanted(key, REQUEST_LIFE));
+                    }
+                    self.acceptance.watch.add(twin, name);
+                }
+            }
+        }
     }
 
     pub fn review_results(&mut self, plan: PlanId, tasks: Range<u32>) {
@@ -380,10 +377,26 @@ impl AcceptanceMut<'_> {
         }
     }
 
-    fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
+    pub(super) fn wake_watchers(&mut self, plan: PlanId, tasks: Range<u32>) {
         let woken = self.acceptance.watch.0.extract_if(TaskId::range(plan, tasks), |_, _| true);
         let names: Vec<NameKey> = woken.flat_map(|(_, names)| names).collect();
         names.into_iter().for_each(|name| self.judge(name));
+    }
+
+    /// Takes a new plan, which may make the names of tasks that are watched.
+    pub fn wake_watchers_of_twins(&mut self, id: PlanId) {
+        let plan = &self.plans[&id].plan;
+        let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
+        for rival in rivals.into_iter().filter(|&rival| rival != id) {
+            let other = &self.plans[&rival].plan;
+            let watched =
+                self.acceptance.watch.0.range(TaskId::range(rival, 0..other.task_count()));
+            let twins =
+                watched.filter(|(task, _)| plan.producer(&other.name(task.index)).is_some());
+            for task in Vec::from_iter(twins.map(|(&task, _)| task)) {
+                self.wake_watchers(rival, task.alone());
+            }
+        }
     }
 
     /// Files the copies of a name that were here before a plan that makes it.

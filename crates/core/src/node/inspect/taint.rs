@@ -2,7 +2,7 @@
 //!
 //! Only the causes carry a mark. What was built on them is found by following the plans from there.
 //! That can reach millions of tasks, so it is done away from the node's thread, and again only when
-//! a cause or a plan comes.
+//! a cause, a plan or a pair of twins comes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,15 +15,19 @@ use rustc_hash::FxHashMap;
 
 use super::Inspector;
 use crate::ids::{NameKey, PlanId, TaskId};
-use crate::ledger::runs::{Runs, ranges_of};
+use crate::ledger::runs::{Runs, Shared, ranges_of};
 use crate::ledger::task::{TaskCell, Withdrawal};
+use crate::ledger::twins::Twins;
 use crate::ledger::{BatchId, Shard, ShardKey};
 use crate::plan::{Plan, Prefixes};
+
+type AllTwins = BTreeMap<(BatchId, PlanId), Shared<Twins>>;
 
 /// How far the withdrawals and flags that one start of a node knows of reach.
 #[derive(Default)]
 pub struct Taint {
     marked: BTreeMap<BatchId, Marked>,
+    twins: AllTwins,
     /// For each task that was built on a withdrawn one, such a one.
     on_withdrawn: RangeMap<TaskId, TaskId>,
     /// For each task that was built on a flagged name, such a name.
@@ -53,6 +57,8 @@ pub struct Untraced {
     earlier: Arc<Taint>,
     /// The batches whose marks differ from the earlier ones.
     batches: Vec<(BatchId, Arc<Runs<TaskCell>>)>,
+    /// Those that have changed.
+    twins: AllTwins,
     disputed: Vec<String>,
     /// The names under which raw data is known to have been put, sorted.
     bound: Box<[NameKey]>,
@@ -67,12 +73,15 @@ impl Marked {
             let marked = runs.within(batch.tasks()).filter(|(_, cell)| test(cell));
             ranges_of(marked.flat_map(|(tasks, _)| tasks))
         };
+        fn made_nothing(cell: &TaskCell) -> bool {
+            cell.skipped() && cell.results().next().is_none()
+        }
         Self {
-            withdrawn: those(|c| c.withdrawn().is_some()),
+            withdrawn: those(|c| c.withdrawn().is_some() && !made_nothing(c)),
             flagged: those(TaskCell::flagged),
             decided: those(|c| c.flagged() && c.closed),
             short: those(TaskCell::is_short),
-            skipped: those(|c| c.skipped() && c.results().next().is_none()),
+            skipped: those(made_nothing),
         }
     }
 
@@ -107,27 +116,38 @@ impl<'a> Inspector<'a> {
             (ShardKey::Tasks(batch), Shard::Tasks(runs)) => {
                 Marked::of(batch, runs) != *taint.marked.get(&batch).unwrap_or(&Marked::default())
             }
+            (ShardKey::Twins(batch, other), Shard::Twins(twins)) => {
+                taint.twins.get(&(batch, other)) != Some(twins)
+            }
             _ => false,
         };
         let checked = taint.checked.load(Relaxed);
         let changed = (checked != ledger.version()).then(|| ledger.changed_among(checked, differs));
-        let batch = |(key, _)| match key {
-            ShardKey::Tasks(batch) => Some((batch, ledger.batch(batch)?.clone())),
-            _ => None,
-        };
-        let batches: Vec<_> = changed.into_iter().flatten().filter_map(batch).collect();
+        let (mut batches, mut twins) = (Vec::new(), AllTwins::new());
+        for (key, _) in changed.into_iter().flatten() {
+            match (key, ledger.shard(key).as_deref()) {
+                (ShardKey::Tasks(batch), Some(Shard::Tasks(runs))) => {
+                    batches.push((batch, runs.clone()))
+                }
+                (ShardKey::Twins(batch, other), Some(Shard::Twins(pairs))) => {
+                    twins.insert((batch, other), pairs.clone());
+                }
+                _ => {}
+            }
+        }
         let disputes = node.names.rolls().clashes.len() + node.names.seals().late.count();
         let has_causes = disputes > 0
             || taint.has_causes
             || batches.iter().any(|(batch, runs)| Marked::of(*batch, runs).has_causes());
         let new_plan = has_causes && node.plans.len() != taint.plans;
-        if batches.is_empty() && disputes == taint.disputes && !new_plan {
+        if batches.is_empty() && twins.is_empty() && disputes == taint.disputes && !new_plan {
             taint.checked.store(ledger.version(), Relaxed);
             return None;
         }
         Some(Untraced {
             earlier: taint.clone(),
             batches,
+            twins,
             disputed: self.disputed_names(),
             bound: node.names.rolls().bound_names().take_while(|_| has_causes).collect(),
             disputes,
@@ -169,6 +189,8 @@ impl Untraced {
     pub fn trace(&self) -> Taint {
         let mut marked = self.earlier.marked.clone();
         marked.extend(self.batches.iter().map(|(batch, runs)| (*batch, Marked::of(*batch, runs))));
+        let mut twins = self.earlier.twins.clone();
+        twins.extend(self.twins.clone());
         let (mut on_withdrawn, mut on_flagged) = (RangeMap::new(), RangeMap::new());
         let mut readers = Prefixes::default();
         self.plans.iter().for_each(|(&id, plan)| readers.insert(plan.inputs_outline(), id));
@@ -182,7 +204,7 @@ impl Untraced {
             })
         };
         for (task, name) in named(|it| &it.withdrawn) {
-            self.spread(&marked, &readers, Some(task.plan), &name, task, &mut on_withdrawn);
+            self.spread(&marked, &twins, &readers, (Some(task), name), task, &mut on_withdrawn);
         }
         // The first cause found is the one kept, so the names that readers are refused go first.
         let mut acceptances = FxHashMap::<_, u32>::default();
@@ -195,32 +217,39 @@ impl Untraced {
         let flagged = named(|it| &it.short).chain(contested).chain(open);
         let flagged = flagged.chain(named(|it| &it.flagged));
         let disputed = self.disputed.iter().map(|name| (None, name.clone()));
-        for (maker, name) in disputed.chain(flagged.map(|(task, name)| (Some(task.plan), name))) {
-            self.spread(&marked, &readers, maker, &name, Arc::from(&*name), &mut on_flagged);
+        let none = AllTwins::new();
+        for source in disputed.chain(flagged.map(|(task, name)| (Some(task), name))) {
+            let cause = Arc::from(&*source.1);
+            self.spread(&marked, &none, &readers, source, cause, &mut on_flagged);
         }
         let (plans, disputes, checked) = (self.plans.len(), self.disputes, self.version.into());
         let has_causes = marked.values().any(Marked::has_causes);
-        Taint { marked, on_withdrawn, on_flagged, plans, disputes, has_causes, checked }
+        Taint { marked, twins, on_withdrawn, on_flagged, plans, disputes, has_causes, checked }
     }
 
-    /// Gives `cause` to every task that has none, and stands on this name as that plan made it.
+    /// Gives `cause` to every task that has none, and stands on this name as that task, or one of
+    /// its `twins`, made it.
     fn spread<C: Clone + Eq>(
         &self,
         marked: &BTreeMap<BatchId, Marked>,
+        twins: &AllTwins,
         readers: &Prefixes,
-        maker: Option<PlanId>,
-        name: &str,
+        (mut maker, mut name): (Option<TaskId>, String),
         cause: C,
         reached: &mut RangeMap<TaskId, C>,
     ) {
         let mut unfollowed: Vec<Range<TaskId>> = Vec::new();
-        let (mut maker, mut name) = (maker, name.to_owned());
+        let is_filed = |a: TaskId, b: TaskId| {
+            twins.get(&(BatchId::of(a), b.plan)).is_some_and(|it| it.has(a.index))
+        };
+        let are_equal = |a, b| a == b || is_filed(a, b) || is_filed(b, a);
         loop {
             for plan in BTreeSet::from_iter(readers.above(name.as_bytes())) {
                 let definition = &self.plans[&plan];
                 definition.consumers(&name, |readers, _| {
                     // A plan that makes the name too reads its own result.
-                    if maker == Some(plan) || definition.producer(&name).is_none() {
+                    let own = definition.producer(&name).map(|index| TaskId { plan, index });
+                    if own.is_none_or(|own| maker.is_some_and(|maker| are_equal(maker, own))) {
                         let gaps: Vec<_> = reached.gaps(&TaskId::range(plan, readers)).collect();
                         gaps.iter().for_each(|gap| reached.insert(gap.clone(), cause.clone()));
                         unfollowed.extend(gaps);
@@ -238,7 +267,7 @@ impl Untraced {
                     break task;
                 }
             };
-            (maker, name) = (Some(task.plan), self.plans[&task.plan].name(task.index));
+            (maker, name) = (Some(task), self.plans[&task.plan].name(task.index));
         }
     }
 }

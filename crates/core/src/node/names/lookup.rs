@@ -7,8 +7,8 @@
 
 use smallvec::SmallVec;
 
-use super::Print;
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
+use crate::ledger::posts::Print;
 use crate::node::access::Lookup;
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};

@@ -5,6 +5,7 @@ mod invariants;
 mod lookup;
 mod pins;
 mod prints;
+mod remains;
 mod revival;
 mod rolls;
 mod seals;
@@ -17,7 +18,8 @@ use std::collections::BTreeSet;
 pub use self::departed::EarlierBytes;
 pub use self::lookup::{Unreadable, maker};
 use self::prints::AllPrints;
-pub use self::prints::{Print, Prints, PrintsKey};
+pub use self::prints::{Prints, PrintsKey};
+pub use self::remains::Remains;
 use self::rolls::Rolls;
 use self::seals::Seals;
 use self::stems::StemIndex;
@@ -35,7 +37,7 @@ pub struct Names {
     prints: AllPrints,
     /// The tasks without a result that make the name of a skipped one.
     stand_ins: BTreeSet<TaskId>,
-    /// Since when no node has been silent for long, in mission time.
+    /// Since when no node has been silent for long, on the local clock.
     all_heard_since: Option<Millis>,
 }
 

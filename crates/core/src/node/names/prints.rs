@@ -3,7 +3,8 @@
 //! Token state names runs and holds no hashes, so a run is compared where the bytes are. A duplicate
 //! can come long after a release or an eviction has taken those. So the nodes to which results
 //! drain keep enough of each to compare, until every node has had time to bring its runs in,
-//! and every other plan that makes the name has been compared with it.
+//! and every other plan that makes the name has been compared with it. Another node gets
+//! one by [asking](crate::ledger::posts).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,41 +12,27 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::Role;
-use crate::ids::{Hash, PackId, PlanId, StartId, TaskId};
+use crate::ids::{Hash, NameKey, PackId, PlanId, StartId, TaskId};
 use crate::io::Write;
-use crate::ledger::rolls::Fingerprint;
-use crate::ledger::runs::{digest_of, ranges_of};
+use crate::ledger::posts::{Post, Print};
+use crate::ledger::runs::ranges_of;
+use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::{Lookup, NamesMut};
-use crate::pack::{Lineage, Manifest};
+use crate::pack::{Item, Lineage, Manifest};
 use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SOL};
 
 /// How long a node's runs are given to come in, once it is in touch.
 const GRACE: Millis = 4 * SOL;
-/// A node that is neither heard of nor retired is waited for this long.
-const LONGEST: Millis = 30 * SOL;
 
 /// The start that ran some results, their plan, and the pack that held them.
 pub type PrintsKey = (StartId, PlanId, PackId);
 
-/// What comparing a result takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Print {
-    pub bytes: Fingerprint,
-    pub inputs: u32,
-}
-
-impl Print {
-    pub fn of(hash: Hash, made: &Lineage) -> Self {
-        Self { bytes: Fingerprint::of(hash), inputs: digest_of(&made.inputs) as u32 }
-    }
-}
-
 /// Those under one key, by their tasks' indices.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Prints {
-    /// In mission time.
-    deleted: Millis,
+    /// Since when this start has had them. The wall clock may be wrong, and has no say.
+    since: Millis,
     results: Vec<(u32, Print)>,
     /// The positions of the inputs that each gather did without.
     voids: Vec<(u32, Vec<Range<u32>>)>,
@@ -55,17 +42,33 @@ pub(super) type AllPrints = BTreeMap<PrintsKey, Prints>;
 
 impl<'a> Lookup<'a> {
     fn prints_of(self, task: TaskId) -> impl Iterator<Item = &'a Prints> {
-        let accepted = self.cx.ledger.task(task).into_iter().flat_map(|cell| &cell.accepted);
-        accepted.flat_map(move |run| {
-            let from = self.names.prints.range((run.start, task.plan, PackId::default())..);
-            from.take_while(move |(key, _)| (key.0, key.1) == (run.start, task.plan)).map(|it| it.1)
-        })
+        let (all, cell) = (&self.names.prints, self.cx.ledger.task(task));
+        let by_run = cell.into_iter().flat_map(|cell| &cell.accepted).flat_map(move |run| {
+            let from = all.range((run.start, task.plan, PackId::default())..);
+            from.take_while(move |(key, _)| (key.0, key.1) == (run.start, task.plan))
+        });
+        let is_abridged = cell.is_some_and(|cell| cell.closing.abridged);
+        let by_plan = all.iter().take_while(move |_| is_abridged);
+        by_run.chain(by_plan.filter(move |(key, _)| key.1 == task.plan)).map(|it| it.1)
     }
 
-    /// That of the task's accepted result, if this node has deleted it.
+    /// That of the task's accepted result, if this node has deleted it or it has been posted.
     pub(super) fn kept_print(self, task: TaskId) -> Option<Print> {
         let mut results = self.prints_of(task).flat_map(|prints| &prints.results);
-        results.find(|(index, _)| *index == task.index).map(|&(_, print)| print)
+        let own = results.find(|(index, _)| *index == task.index).map(|&(_, print)| print);
+        own.or_else(|| self.cx.ledger.posted_print(task))
+    }
+
+    /// Whether a run that has left the shelf has yet to be compared, and no copy of it is left here.
+    fn is_unjudged(self, item: &Item, made: &Lineage) -> bool {
+        let (name, shelf) = (NameKey::of(&item.name), self.storage.shelf());
+        let mut here = shelf.copies(name).iter().filter_map(|&it| shelf.item(it).lineage());
+        self.cx.ledger.task(made.task).is_some_and(|cell| {
+            !cell.closing.abridged
+                && !cell.accepts(made.run)
+                && !cell.marked(made.run, Marks::REFUSED)
+        }) && !here.any(|other| (other.task, other.run) == (made.task, made.run))
+            && self.accepted_print(name, made.task).is_none()
     }
 
     /// Whether another plan's result of the task's name has yet to be compared with it.
@@ -106,35 +109,60 @@ impl NamesMut<'_> {
             prints.voids.extend((!voids.is_empty()).then_some((task.index, voids)));
         }
         for (key, mut prints) in all {
-            prints.deleted = self.cx.mission_time();
             prints.results.shrink_to_fit();
             self.cx.write(Write::Put(Record::Prints(key, prints.clone())));
             self.load_prints(key, prints);
         }
+        if self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released) {
+            self.post_unjudged(pack);
+        }
+    }
+
+    /// Takes a released pack. Its runs may yet be accepted, or meet one that is.
+    fn post_unjudged(&mut self, pack: &Manifest) {
+        let mut posts = Vec::new();
+        for (item, made) in pack.items.iter().filter_map(|item| Some((item, item.lineage()?))) {
+            let Lineage { task, run, .. } = *made;
+            if self.lookup().is_unjudged(item, made) {
+                posts.push((task, Post::Deleted(run, Print::of(item.blob.hash, made))));
+                // Only its manifest told what it was built on.
+                if self.cx.ledger.task(task).is_some_and(|it| !it.marked(run, Marks::GROUNDED)) {
+                    self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::EXCUSED));
+                }
+            }
+        }
+        self.cx.ledger.post(posts);
     }
 
     pub fn load_prints(&mut self, key: PrintsKey, prints: Prints) {
-        self.names.prints.insert(key, prints);
+        self.names.prints.insert(key, Prints { since: self.cx.now, ..prints });
     }
 
     pub fn forget_old_prints(&mut self) {
-        if self.names.prints.is_empty() || !self.cx.caught_up() {
+        if self.names.prints.is_empty() && self.names.rolls.remains.is_empty()
+            || !self.cx.caught_up()
+        {
             return;
         }
-        let living = self.cx.fleet.ids().filter(|&node| !self.cx.is_retired(node));
-        let silence = living.map(|node| self.cx.clocks.silence(node, self.cx.now)).max();
-        let now = self.cx.mission_time();
-        let heard = now.saturating_sub(silence.unwrap_or(0));
+        let (cx, now) = (&*self.cx, self.cx.now);
+        let is_awaited = |&node: &_| {
+            !cx.is_retired(node) && (cx.fleet.role(node) > Role::Rover || cx.sync.hears_of(node))
+        };
+        let silence = cx.fleet.ids().filter(is_awaited).map(|it| cx.clocks.silence(it, now)).max();
+        let silence = silence.unwrap_or(0);
         // A node that has just come back has yet to bring its runs in.
         self.names.all_heard_since = match self.names.all_heard_since {
-            _ if heard + GRACE < now => None,
+            _ if silence > GRACE => None,
             since => since.or(Some(now)),
         };
-        let is_calm = self.names.all_heard_since.is_some_and(|since| since + GRACE < now);
+        if self.names.all_heard_since.is_none_or(|since| now <= since + GRACE) {
+            return;
+        }
+        let before = now.saturating_sub(silence + GRACE);
+        self.names.rolls.remains.forget_before(before, &mut self.cx.step.writes);
         let is_spent = |&(&(_, plan, _), it): &(&PrintsKey, &Prints)| {
             let mut tasks = it.results.iter().map(|&(index, _)| TaskId { plan, index });
-            (is_calm && it.deleted + GRACE < heard || it.deleted + LONGEST < now)
-                && !tasks.any(|task| self.lookup().awaits_twin(task))
+            it.since < before && !tasks.any(|task| self.lookup().awaits_twin(task))
         };
         for key in Vec::from_iter(self.names.prints.iter().filter(is_spent).map(|(&key, _)| key)) {
             self.names.prints.remove(&key);

@@ -5,19 +5,26 @@
 //! - a seal leaves out one of its names, or a plan makes one;
 //! - one of its names is also bound to other bytes, or was used by its maker before; or, for keepers only,
 //! - another node may have used one of its names, by their [stems](super::stems).
+//!
+//! The last two also hold for the [remains](super::remains) of a pack that was released.
 
 use std::collections::BTreeSet;
 
 use super::departed::EarlierBytes;
 use super::lookup::maker;
+use super::remains::{AllRemains, Remains};
+use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, NodeId, PackId};
-use crate::io::Refusal;
+use crate::io::{Refusal, Write};
+use crate::ledger::posts::Post;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
 use crate::ledger::runs::Shared;
 use crate::ledger::{SeriesId, Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
+use crate::node::storage::Place;
 use crate::pack::{Item, Manifest};
 use crate::plan::Plan;
+use crate::record::Record;
 
 #[derive(Debug, Default)]
 pub struct Rolls {
@@ -32,6 +39,7 @@ pub struct Rolls {
     /// Packs to review, and prefixes under which to review all.
     unreviewed: BTreeSet<PackId>,
     unsearched: BTreeSet<Box<str>>,
+    pub(super) remains: AllRemains,
 }
 
 impl Rolls {
@@ -52,7 +60,14 @@ impl Rolls {
 
     /// Whether other bytes than these have been put under the name.
     pub fn contradict(&self, name: NameKey, hash: Hash) -> bool {
-        self.bindings(name).any(|(bytes, _)| bytes != Fingerprint::of(hash))
+        let bytes = Fingerprint::of(hash);
+        self.bindings(name).any(|(other, _)| other != bytes)
+            || self.remains.rivals(name, bytes).next().is_some()
+    }
+
+    /// Has the released packs reviewed that had other bytes than these under the name.
+    fn review_rivals(&mut self, name: NameKey, bytes: Fingerprint) {
+        self.unreviewed.extend(self.remains.rivals(name, bytes));
     }
 }
 
@@ -126,14 +141,35 @@ impl NamesMut<'_> {
         // Of a name that left under disk format 1.2, only the keepers still know the hash.
         let had = |item: &Item| self.names.seals.departed.had(&item.name, item.blob.hash);
         if pack.raw().any(|item| had(item) == Some(EarlierBytes::Unknown)) {
-            self.publish_roll(pack, Audience::Fleet);
+            self.publish_roll(pack.id, Roll::of(pack), Audience::Fleet);
         }
     }
 
-    fn publish_roll(&mut self, pack: &Manifest, audience: Audience) {
-        self.cx
-            .ledger
-            .add(ShardKey::Roll(pack.id, audience), Shard::Roll(Shared::new(Roll::of(pack))));
+    /// Takes a pack that has left the shelf.
+    pub fn keep_remains(&mut self, pack: &Manifest) {
+        let is_released = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released);
+        // Raw data is released only once it has drained off the rovers.
+        if is_released
+            && self.cx.spec().role > Role::Rover
+            && let Some(remains) = Remains::of(pack)
+        {
+            self.cx.write(Write::Put(Record::Remains(pack.id, remains.clone())));
+            self.load_remains(pack.id, remains);
+        }
+    }
+
+    pub fn load_remains(&mut self, pack: PackId, remains: Remains) {
+        self.names.rolls.remains.insert(pack, remains, self.cx.now);
+    }
+
+    /// Takes a dataset that has just been stored.
+    pub fn review_remains(&mut self, name: NameKey, place: Place) {
+        let bytes = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
+        self.names.rolls.review_rivals(name, bytes);
+    }
+
+    fn publish_roll(&mut self, pack: PackId, roll: Roll, audience: Audience) {
+        self.cx.ledger.add(ShardKey::Roll(pack, audience), Shard::Roll(Shared::new(roll)));
     }
 
     /// A node that keeps a pack which this one has forgotten, and has yet to say what is in it.
@@ -161,6 +197,7 @@ impl NamesMut<'_> {
                 self.names.rolls.clashes.insert(name.clone());
             }
             self.names.rolls.bindings.insert((key, *bytes, pack.start.node));
+            self.names.rolls.review_rivals(key, *bytes);
             let copies = self
                 .storage
                 .shelf()
@@ -211,13 +248,31 @@ impl NamesMut<'_> {
                 return self.cx.ledger.version() != version;
             };
             let Some(stored) = self.storage.shelf().get(pack).filter(|stored| !stored.open) else {
+                self.review_released(pack);
                 continue;
             };
             let manifest = stored.manifest.clone();
             self.add_stems(&manifest);
             if let Some(audience) = self.audience_of(&manifest) {
-                self.publish_roll(&manifest, audience);
+                self.publish_roll(pack, Roll::of(&manifest), audience);
             }
+            // Raw data under a task's name can be read by it only if it equals the accepted result.
+            let tasks = manifest.raw().flat_map(|item| self.plans.producers(&item.name));
+            self.cx.ledger.post(tasks.map(|task| (task, Post::Asked)));
+        }
+    }
+
+    fn review_released(&mut self, pack: PackId) {
+        let Some(roll) = self.names.rolls.remains.roll(pack) else { return };
+        let clashes = |(name, bytes): &(Box<str>, Fingerprint)| {
+            let (name, shelf) = (NameKey::of(name), self.storage.shelf());
+            let here = shelf.usable(name).map(|it| Fingerprint::of(shelf.item(it).blob.hash));
+            here.chain(self.names.rolls.bindings(name).map(|it| it.0)).any(|it| it != *bytes)
+        };
+        if roll.0.iter().any(clashes) {
+            self.publish_roll(pack, roll, Audience::Fleet);
+        } else if roll.names().any(|name| self.may_be_shared(name, pack.start.node)) {
+            self.publish_roll(pack, roll, Audience::Keepers);
         }
     }
 
@@ -226,8 +281,11 @@ impl NamesMut<'_> {
         if prefixes.is_empty() {
             return;
         }
-        let concerned =
-            |item: &Item| prefixes.iter().any(|prefix| item.name.starts_with(&**prefix));
+        let is_under = |name: &str| prefixes.iter().any(|prefix| name.starts_with(&**prefix));
+        if self.names.stems.compares {
+            self.names.rolls.unreviewed.extend(self.names.rolls.remains.with(is_under));
+        }
+        let concerned = |item: &Item| is_under(&item.name);
         let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
         self.names
             .rolls

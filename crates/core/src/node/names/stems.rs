@@ -31,7 +31,7 @@ const FEW_KEEPERS: usize = 3;
 #[derive(Debug)]
 pub struct StemIndex {
     /// Whether this node compares its raw data with other nodes'.
-    compares: bool,
+    pub(super) compares: bool,
     makers: BTreeMap<Box<str>, SmallVec<[NodeId; 1]>>,
 }
 

@@ -5,7 +5,7 @@ use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::{BlockDef, PlanDef};
 
-use super::{MAP, map, near, pass, read, release, split_fleet, task};
+use super::{MAP, map, near, order, pass, read, release, split_fleet, task};
 use crate::bench::Bench;
 use crate::{block, plan};
 
@@ -197,6 +197,53 @@ fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
     };
     assert!(is_withdrawn(0));
     assert!(is_withdrawn(5), "the withdrawn bytes are served");
+}
+
+fn withdrawal() -> Order {
+    Order::Withdraw { reason: "bad build".into(), successor: None }
+}
+
+#[test]
+fn a_withdrawal_reaches_what_was_built_on_an_equal_twin() {
+    for (arg, withdrawn) in [("same", 0), ("same", 1), ("other", 0)] {
+        let maps = |arg| vec![map(arg), block("mid", 1, &[MAP], false)];
+        let second = [maps(arg), vec![block("route", 1, &["mid/1"], false)]].concat();
+        let (mut bench, plans) = split_fleet(maps("same"), second);
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(plans[1], 2))));
+        order(&mut bench, task(plans[0], withdrawn), withdrawal());
+        // The withdrawal is traced before the twins are known, and again after.
+        bench.messages_of_a_meeting(0, 5);
+        let earlier = bench.hosts[5].node.inspect(0).taint().clone();
+        bench.link_all();
+        pass(&mut bench, 2);
+        let view = bench.hosts[5].node.inspect(0);
+        let taint = view.outdates(&earlier).map_or(earlier, |untraced| untraced.trace().into());
+        let cause = view.with_taint(taint).withdrawal(task(plans[1], 2)).map(|(task, _)| task);
+        assert_eq!(cause, (arg == "same").then_some(task(plans[0], withdrawn)), "{arg}");
+    }
+}
+
+#[test]
+fn work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is() {
+    ["a", "b", "c", "d", "e", "f"].into_iter().for_each(build_on_cancelled_twin);
+}
+
+fn build_on_cancelled_twin(name: &str) {
+    let mut bench = Bench::new();
+    let first = bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true))]));
+    let second =
+        PlanDef { name: name.into(), ..plan(2..6, vec![near(5, block("map", 1, &[], false))]) };
+    let second = bench.submit(5, &second);
+    let route =
+        task(bench.submit(0, &plan(0..4, vec![near(0, block("route", 1, &[MAP], false))])), 0);
+    assert!(bench.finish(0, false) && bench.finish(0, false));
+    order(&mut bench, task(first, 0), Order::Cancel);
+    bench.link_among(0..4);
+    pass(&mut bench, 1);
+    assert!(!bench.hosts[0].node.ledger().task(route).unwrap().votes.is_empty());
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&route)), "plan {name}");
+    assert_eq!(bench.accepted[&route].inputs[0].1, bench.accepted[&task(second, 0)].hash);
 }
 
 mod known_issues {

@@ -24,7 +24,7 @@ fn withdraw(bench: &mut Bench, plan: PlanId, index: u32, reason: &str) {
 }
 
 /// Node 5 runs the map while it is cut off, and the others claim it and accept their own run.
-fn run_on_both_sides(bench: &mut Bench, wrong: bool) -> PlanId {
+pub fn run_on_both_sides(bench: &mut Bench, wrong: bool) -> PlanId {
     bench.link_all();
     bench.slow_jobs = true;
     let id = bench.submit(0, &plan(0..4, vec![near(5, map("a"))]));
@@ -173,8 +173,9 @@ fn a_gather_does_not_stand_on_the_inputs_of_a_task_that_was_skipped() {
     let mosaic = BlockDef { gather: true, ..block("mosaic", 1, &["class/{1..2}"], false) };
     let id = bench.submit(0, &plan(0..4, vec![block("calib", 2, &[], false), class, mosaic]));
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 4))));
-    for (calib, reaches) in [(1, false), (0, true)] {
-        withdraw(&mut bench, id, calib, "bad gain");
+    // The input of the skipped task, that task itself, and the input of the other.
+    for (index, reaches) in [(1, false), (3, false), (0, true)] {
+        withdraw(&mut bench, id, index, "bad gain");
         assert_eq!(bench.hosts[0].node.inspect(0).withdrawal(task(id, 4)).is_some(), reaches);
     }
 }

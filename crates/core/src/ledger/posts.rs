@@ -1,0 +1,98 @@
+//! The few fingerprints of results that must travel, since their bytes no longer can.
+//!
+//! A node keeps the fingerprints of the accepted results that it deletes to itself. It posts one
+//! here only when asked, or if the run had not been judged when it was released.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::rolls::Fingerprint;
+use super::runs::{Lattice, Shared, digest_of};
+use super::{BatchId, Ledger, Shard, ShardKey};
+use crate::ids::{Hash, PlanId, RunId, TaskId};
+use crate::pack::Lineage;
+
+/// What comparing a result takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Print {
+    pub bytes: Fingerprint,
+    pub inputs: u32,
+}
+
+impl Print {
+    pub fn of(hash: Hash, made: &Lineage) -> Self {
+        Self { bytes: Fingerprint::of(hash), inputs: digest_of(&made.inputs) as u32 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Post {
+    /// Some node has bytes to compare with the accepted result.
+    Asked,
+    Accepted(Print),
+    /// It was neither accepted nor refused when it was released.
+    Deleted(RunId, Print),
+}
+
+/// Those of one batch, by their tasks' indices.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Posts(pub BTreeSet<(u32, Post)>);
+
+impl Lattice for Posts {
+    fn join(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+    }
+}
+
+impl Ledger {
+    fn posts_among(&self, plan: PlanId, tasks: Range<u32>) -> impl Iterator<Item = &(u32, Post)> {
+        let posts =
+            move |(batch, tasks): (_, Range<u32>)| match self.unfolded(ShardKey::Posts(batch))? {
+                Shard::Posts(posts) if !tasks.is_empty() => {
+                    Some(posts.0.range((tasks.start, Post::Asked)..(tasks.end, Post::Asked)))
+                }
+                _ => None,
+            };
+        BatchId::covering(plan, tasks).filter_map(posts).flatten()
+    }
+
+    pub fn posts(&self, task: TaskId) -> impl Iterator<Item = Post> {
+        self.posts_among(task.plan, task.alone()).map(|&(_, post)| post)
+    }
+
+    /// Those of these tasks that have any.
+    pub fn posted_tasks(&self, plan: PlanId, tasks: Range<u32>) -> BTreeSet<TaskId> {
+        self.posts_among(plan, tasks).map(|&(index, _)| TaskId { plan, index }).collect()
+    }
+
+    pub fn is_print_asked_for(&self, task: TaskId) -> bool {
+        self.posts(task).any(|post| post == Post::Asked)
+    }
+
+    /// That of the task's accepted result.
+    pub fn posted_print(&self, task: TaskId) -> Option<Print> {
+        self.posts(task).find_map(|post| match post {
+            Post::Asked => None,
+            Post::Accepted(print) => Some(print),
+            Post::Deleted(run, print) => self.task(task)?.accepts(run).then_some(print),
+        })
+    }
+
+    pub fn deleted_runs(&self, task: TaskId) -> impl Iterator<Item = (RunId, Print)> {
+        self.posts(task).filter_map(|post| match post {
+            Post::Deleted(run, print) => Some((run, print)),
+            Post::Asked | Post::Accepted(_) => None,
+        })
+    }
+
+    pub fn post(&mut self, posts: impl IntoIterator<Item = (TaskId, Post)>) {
+        let mut posts = Vec::from_iter(posts);
+        posts.sort_unstable();
+        for batch in posts.chunk_by(|a, b| BatchId::of(a.0) == BatchId::of(b.0)) {
+            let posts = Posts(batch.iter().map(|&(task, post)| (task.index, post)).collect());
+            self.add(ShardKey::Posts(BatchId::of(batch[0].0)), Shard::Posts(Shared::new(posts)));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Comparing a task's runs with each other, whether their bytes are here or only their fingerprints.
+
+use std::ops::Range;
+
+use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
+use crate::ledger::posts::{Post, Print};
+use crate::ledger::task::TaskCell;
+use crate::node::access::AcceptanceMut;
+use crate::pack::Lineage;
+
+/// What is known of one run's result.
+#[derive(Clone, Copy)]
+struct Seen<'a> {
+    run: RunId,
+    print: Print,
+    stored: Option<(Hash, &'a Lineage)>,
+}
+
+impl Seen<'_> {
+    fn had_the_inputs_of(&self, other: &Self) -> bool {
+        match self.stored.zip(other.stored) {
+            Some(((_, a), (_, b))) => a.inputs == b.inputs,
+            None => self.print.inputs == other.print.inputs,
+        }
+    }
+
+    fn equals(&self, other: &Self) -> bool {
+        self.print == other.print
+            && self.stored.zip(other.stored).is_none_or(|(a, b)| a.0 == b.0)
+            && self.had_the_inputs_of(other)
+    }
+
+    /// Runs that were built on rival results of one input are expected to differ.
+    fn is_comparable_with(&self, other: &Self) -> bool {
+        let is_firm = |it: &Self| it.stored.is_some_and(|(_, made)| made.provisional.is_empty());
+        self.had_the_inputs_of(other) || is_firm(self) && is_firm(other)
+    }
+}
+
+impl AcceptanceMut<'_> {
+    /// Publishes whether the task's runs that are stored here, or posted as deleted, agree.
+    pub(super) fn compare(&mut self, name: NameKey, task: TaskId) {
+        let (shelf, ledger) = (self.storage.shelf(), &self.cx.ledger);
+        if shelf.copies(name).len() + ledger.deleted_runs(task).count() < 2 {
+            return;
+        }
+        let stored = shelf.copies(name).iter().filter_map(|&place| {
+            let item = shelf.item(place);
+            let (hash, made) = (item.blob.hash, item.lineage().filter(|it| it.task == task)?);
+            Some(Seen { run: made.run, print: Print::of(hash, made), stored: Some((hash, made)) })
+        });
+        let deleted =
+            ledger.deleted_runs(task).map(|(run, print)| Seen { run, print, stored: None });
+        let runs = Vec::from_iter(stored.chain(deleted));
+        let mut facts = TaskCell::default();
+        for seen in &runs {
+            let first = runs.iter().filter(|it| it.equals(seen)).map(|it| it.run).min();
+            facts.same.extend(first.filter(|&it| it != seen.run).map(|first| (first, seen.run)));
+            let rivals = runs.iter().filter(|it| it.is_comparable_with(seen));
+            let mut outputs = Vec::from_iter(rivals.map(|it| it.print.bytes));
+            outputs.sort_unstable();
+            outputs.dedup();
+            if outputs.len() > 1 {
+                facts.mismatches =
+                    facts.mismatches.max(outputs.len().try_into().unwrap_or(u8::MAX));
+            }
+        }
+        facts.same.sort_unstable();
+        facts.same.dedup();
+        self.cx.publish_comparison(task, facts);
+    }
+
+    /// Publishes whether a run agrees with the accepted one. The bytes of either may be gone.
+    pub(super) fn compare_with_accepted(
+        &mut self,
+        task: TaskId,
+        accepted: Print,
+        (run, own): (RunId, Print),
+    ) {
+        let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.accepts(run)) else {
+            return;
+        };
+        if let Some(&first) = cell.accepted.first().filter(|_| own == accepted) {
+            let same = [(first.min(run), first.max(run))].into();
+            self.cx.publish_comparison(task, TaskCell { same, ..TaskCell::default() });
+        } else if own.bytes != accepted.bytes && own.inputs == accepted.inputs {
+            self.cx.flag(task);
+        }
+    }
+
+    /// Compares what is posted of these tasks with what is here, and answers the questions.
+    pub fn review_posts(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let count = self.plans.get(&plan).map_or(0, |known| known.plan.task_count());
+        let mut answers = Vec::new();
+        for task in self.cx.ledger.posted_tasks(plan, tasks.start..tasks.end.min(count)) {
+            let Some(name) = self.output_of(task) else { continue };
+            self.compare(name, task);
+            let Some(accepted) = self.lookup().accepted_print(name, task) else { continue };
+            for deleted in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {
+                self.compare_with_accepted(task, accepted, deleted);
+            }
+            if self.names.rolls().bindings(name).any(|(bytes, _)| bytes != accepted.bytes) {
+                self.cx.flag(task);
+            }
+            let ledger = &self.cx.ledger;
+            if ledger.is_print_asked_for(task) && ledger.posted_print(task).is_none() {
+                answers.push((task, Post::Accepted(accepted)));
+            }
+            self.wake_watchers(plan, task.alone());
+        }
+        self.cx.ledger.post(answers);
+    }
+
+    /// Asks for the fingerprints of the accepted results that this node waits for in vain, since
+    /// they were released before it had them.
+    pub fn ask_for_prints(&mut self) {
+        let is_gone = |&task: &TaskId| {
+            let name = || Some(self.plans.plan_of(task)?.plan.name(task.index));
+            self.cx.ledger.task(task).is_some_and(|cell| !cell.accepted.is_empty())
+                && !self.cx.ledger.is_print_asked_for(task)
+                && name().is_some_and(|name| {
+                    self.storage.releases().known.matches(&name)
+                        && self.lookup().accepted_print(NameKey::of(&name), task).is_none()
+                })
+        };
+        let mut tasks = Vec::from_iter(self.acceptance.watch.tasks().filter(is_gone));
+        // What waited may have been settled elsewhere.
+        tasks.iter().for_each(|task| self.wake_watchers(task.plan, task.alone()));
+        tasks.retain(|&task| self.acceptance.watch.has(task));
+        self.cx.ledger.post(tasks.into_iter().map(|task| (task, Post::Asked)));
+    }
+}

@@ -1,0 +1,175 @@
+//! A release deletes bytes, and hides no mismatch.
+
+use std::sync::Arc;
+
+use corvid_core::fleet::{Fleet, NodeSpec, Role};
+use corvid_core::io::{Command, Order};
+use corvid_core::node::inspect::Unreadable;
+use corvid_core::plan::BlockDef;
+use corvid_core::time::SOL;
+
+use super::verdicts::run_on_both_sides;
+use super::{MAP, map, near, order, pass, read, release, task};
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+fn fleet_of(role: Role) -> Bench {
+    let mut bench = Bench::new();
+    let nodes = bench.fleet.nodes.iter().map(|spec| NodeSpec { role, ..spec.clone() }).collect();
+    bench.fleet = Arc::new(Fleet { nodes, ..Fleet::clone(&bench.fleet) });
+    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    bench
+}
+
+#[test]
+fn raw_data_is_compared_with_raw_data_that_has_been_released() {
+    for (text, sols) in [("second", 0), ("second", 40), ("first", 0)] {
+        let mut bench = Bench::new();
+        bench.put(5, "raw/1", text);
+        bench.link_among(0..5);
+        bench.put(2, "raw/1", "first");
+        let id = bench.submit(0, &plan(0..4, vec![block("map", 1, &["raw/1"], false)]));
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
+        release(&mut bench, "raw/1", 5);
+        pass(&mut bench, 1);
+        bench.wait(sols * SOL);
+        pass(&mut bench, 1);
+        bench.link_all();
+        pass(&mut bench, 2);
+        let differs = text != "first";
+        for node in [0, 5] {
+            assert_eq!(bench.hosts[node].node.inspect(0).has_flag("raw/1"), differs, "{text}");
+            assert_eq!(read(&bench, node, "raw/1").is_err(), differs);
+        }
+        assert_eq!(read(&bench, 0, MAP).err(), differs.then_some(Unreadable::BuiltOnFlagged));
+        let has_remains =
+            |bench: &Bench| format!("{:?}", bench.hosts[0].disk.keys()).contains("Remains");
+        assert!(has_remains(&bench));
+        (0..3).for_each(|_| _ = bench.run_until(|_| false));
+        assert!(!has_remains(&bench));
+    }
+}
+
+#[test]
+fn raw_data_is_compared_with_what_other_landers_have_released() {
+    // The two makers get the same stem for the first name, and the earlier a shorter one for the second.
+    for name in ["raw/x", "raw/node-5/x"] {
+        let mut bench = fleet_of(Role::Lander);
+        bench.link_among(0..3);
+        bench.link_among(3..6);
+        bench.put(0, "raw/other", "other");
+        pass(&mut bench, 1);
+        bench.put(0, name, "first");
+        bench.put(5, name, "second");
+        pass(&mut bench, 1);
+        release(&mut bench, name, 3);
+        bench.link(2, 3);
+        pass(&mut bench, 2);
+        assert!(bench.hosts[0].node.locate(name).is_none());
+        assert_eq!(read(&bench, 5, name), Err(Unreadable::Ambiguous), "{name}");
+    }
+}
+
+#[test]
+fn a_result_is_compared_with_raw_data_that_has_been_released() {
+    let mut bench = Bench::new();
+    let id = bench.submit(5, &plan(0..4, vec![near(5, map(""))]));
+    assert!(bench.finish(5, false));
+    bench.link_among(0..5);
+    bench.put(2, MAP, "by hand");
+    pass(&mut bench, 1);
+    release(&mut bench, MAP, 5);
+    bench.link_all();
+    pass(&mut bench, 2);
+    assert!(bench.hosts[5].node.inspect(0).is_flagged(task(id, 0)));
+    assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous));
+}
+
+#[test]
+fn a_duplicate_is_compared_after_any_absence() {
+    let mut bench = Bench::new();
+    let id = run_on_both_sides(&mut bench, true);
+    release(&mut bench, MAP, 5);
+    pass(&mut bench, 1);
+    bench.wait(100 * SOL);
+    pass(&mut bench, 1);
+    bench.link_all();
+    pass(&mut bench, 2);
+    assert!(bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)));
+}
+
+#[test]
+fn a_wrong_wall_clock_deletes_no_fingerprint() {
+    let mut bench = Bench::new();
+    let id = run_on_both_sides(&mut bench, true);
+    release(&mut bench, MAP, 5);
+    for (lander, rover) in [(0, 2), (1, 3)] {
+        let disk = bench.hosts[lander].disk.clone();
+        bench.restart_with_wall(lander, disk, bench.now + 40 * SOL);
+        bench.link(lander, rover);
+        pass(&mut bench, 1);
+        bench.restart(lander, bench.hosts[lander].disk.clone());
+    }
+    bench.link(0, 5);
+    pass(&mut bench, 2);
+    assert!(bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)));
+}
+
+#[test]
+fn a_home_that_has_lost_its_disk_has_a_duplicate_compared_with_a_released_result() {
+    for (wrong, is_released_too) in [(false, false), (true, false), (true, true)] {
+        let mut bench = fleet_of(Role::Rover);
+        let id = run_on_both_sides(&mut bench, wrong);
+        pass(&mut bench, 1);
+        release(&mut bench, MAP, 5);
+        bench.restart(0, Disk::new());
+        bench.link(0, 5);
+        pass(&mut bench, 2);
+        if is_released_too {
+            // They hear of the acceptance, and no pack moves.
+            bench.messages_of_a_meeting(0, 1);
+            bench.cut(0, 1);
+            let names = vec![MAP.into()];
+            bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
+            assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate(MAP).is_none())));
+        }
+        bench.link_among(0..5);
+        pass(&mut bench, 2);
+        assert_eq!(bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)), wrong);
+        assert_eq!(read(&bench, 0, MAP).is_ok(), !wrong);
+    }
+}
+
+#[test]
+fn a_task_that_is_retried_after_its_first_run_was_released_finishes() {
+    for wrong in [false, true] {
+        let mut bench = Bench::new();
+        let id = bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true))]));
+        assert!(bench.finish(0, wrong));
+        order(&mut bench, task(id, 0), Order::Cancel);
+        bench.link_all();
+        pass(&mut bench, 1);
+        release(&mut bench, MAP, NODES);
+        order(&mut bench, task(id, 0), Order::Retry);
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))), "wrong: {wrong}");
+        assert!(!bench.accepted[&task(id, 0)].wrong);
+        assert_eq!(bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)), wrong);
+    }
+}
+
+#[test]
+fn a_retried_task_finishes_though_its_run_was_released_before_its_input_was_accepted() {
+    let mut bench = Bench::new();
+    let route = near(0, block("route", 1, &[MAP], false));
+    let blocks: Vec<BlockDef> = vec![near(0, block("map", 1, &[], true)), route];
+    let id = bench.submit(0, &plan(0..4, blocks));
+    assert!(bench.finish(0, false) && bench.finish(0, false));
+    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Cancel));
+    bench.link_all();
+    pass(&mut bench, 1);
+    let names = vec![MAP.into(), "route/1".into()];
+    bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
+    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("route/1").is_none())));
+    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Retry));
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
+}

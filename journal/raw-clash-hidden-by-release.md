@@ -1,0 +1,23 @@
+# raw-clash-hidden-by-release
+
+**Found by** a model that [read the manual's limits](limits-of-the-manual.md) against the code, and shown on real nodes. It is in 0.3.0 too.
+
+**How it showed.** Two rovers put other bytes under one name while they were apart. A task read the first, which was released before the second came in.
+Nothing was flagged: `get` gave the second bytes, and the accepted result was built on the first.
+
+**Cause.** A pack's roll was published only if a rival was on the same shelf or in another roll, and a lander kept nothing of the raw data that it deleted.
+
+**Fix.** A lander or archive that deletes a released pack keeps its roll on its own disk (`names/remains`), for as long as it keeps the fingerprints of results. It publishes
+the roll if other bytes come under one of the names, if another roll binds one, or if another node's stems call for it. Meanwhile it refuses a put of other bytes.
+The same mistake hid a clash between released raw data and a task's later result.
+
+**Tests.** `raw_data_is_compared_with_raw_data_that_has_been_released`, `raw_data_is_compared_with_what_other_landers_have_released` and
+`a_result_is_compared_with_raw_data_that_has_been_released` in crates/core/tests/nodes/names/released.rs.
+
+**Options that lost.** Short hashes of the names would take half the memory, but a roll needs the names, and the node with the shorter stem must publish its own.
+
+**Cost.** By arithmetic, about 70 bytes of memory for each released item, for about five sols, and for as long as any node is neither heard of nor retired. At 120,000 items a sol
+that is 28 MB on each of three landers, and 6 MB more a sol while a dead node is not retired. A new record in disk format 1.5.
+
+**What is left.** Other bytes that are put once every node has been in touch for four sols after the release meet nothing, unless they are put on the same node. Nor does a repair copy
+these rolls, so a clash can be missed if the one keeper that the two packs would have had in common has lost its disk.

@@ -1,0 +1,22 @@
+# reader-of-cancelled-twin-never-accepted
+
+**Found by** a tester that is a model, on real nodes, before the release of 0.4.0.
+
+**How it showed.** Two plans made `mesh`, and a third built `map` on the first one's provisional result. The first was cancelled, and the second accepted the same bytes. `map` stayed `saved` for good.
+
+**Cause.** `ground` waits for the one task that a lineage names.
+
+**Fix.** Such a run is *passed over*: until it is grounded it does not count as a result, so the task runs again, on the accepted input. Its votes stand. A witness that voted for it also
+votes for a grounded run that is known to be the same, so it still backs one result.
+
+**Options that lost.** Grounding the run on the other plan's bytes needs no second run, and breaks promise 3. A cut-off group can accept other bytes for the first plan's task and refuse the run,
+which frees its votes for a second result. Refusing the run fails in the same way.
+
+**Test.** `work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is` in crates/core/tests/nodes/names/sources.rs.
+
+**Wrong guess.** The first fix passed by the order of the plans' ids alone, as nothing judged the reader again when the second plan became known. The test now tries six pairs.
+
+**Cost.** One more run of each such reader, also where the first plan is only slower. The mark is `EXCUSED`, which only failed runs had.
+
+**What is left.** If the accepted bytes differ from those that the run read, it still waits for the cancelled task. Retry that task, or redo the reader. The same holds for a passed-over run
+that has votes and differs from its successor.
