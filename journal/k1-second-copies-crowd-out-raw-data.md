@@ -1,6 +1,6 @@
 # Second copies crowd out new raw data (K1)
 
-Seen in [simulated thirty-sol runs](fifty-machines.md#thirty-sols-with-a-lander-lost). **It is open.** No change was tried, and those runs were not repeated.
+Seen in [simulated thirty-sol runs](fifty-machines.md#thirty-sols-with-a-lander-lost). **It is lessened, and still open.** All figures here are simulated, one run each.
 
 **A small case.** Two rovers of 1 GB meet no lander, and each takes 800 MB. Apart they take it all. Linked, they save each other's data, and later refuse new data. That takes under a second to simulate:
 `keeping::known_issues::a_team_takes_all_the_raw_data_that_one_copy_would_fit`, with `rovers_that_meet_nobody_take_all_that_their_disks_hold` as its control.
@@ -8,5 +8,41 @@ Seen in [simulated thirty-sol runs](fifty-machines.md#thirty-sols-with-a-lander-
 **Why no rule ends it.** Promise 2 forbids deleting a second copy until a third node has the data. Take any node that makes one, and let the cut last until one copy of everything would just fill the disks. It then refuses
 data that one copy would have fitted. At the time of the copy, it could not tell that cut from a short one. So only a team that never saves anything refuses nothing, and a cut-off pair is promised that it can save.
 
-**What could lessen it.** Guests now stop where two days of a rover's own data are left free. Stopping them sooner, once the backlog is more than a long cut explains, would put off the first refusal and leave data unsaved for
-longer. For a rover of 64 GB that makes 8 GB a day, stopping at half the disk would hold about 48 GB of distinct data, against 42 now and 64 with no second copies. That is arithmetic, and was not measured.
+**The cause that could be removed.** A full team already stops making second copies, since its rovers take no guests. But its links out carried unsaved data first. So the old packs, with both copies in the team, never left.
+
+**Fix.** A rover that its backlog has nearly filled sends raw data by the room that it frees. Packs with both copies in the team go first, then unsaved ones, then those that have a keeper on the way out.
+A backlog that keeps growing thus comes to have one copy, and is listed as unsaved. No rule of deletion changes, and repairs and raw data of priority 8 or 9 keep their places.
+
+**Test.** `draining::a_team_that_is_short_of_links_gives_the_room_of_second_copies_to_new_data`. Its two rovers refused data from the 160th round. They now do from the 249th, when one copy about fills their disks.
+
+## What it gains and costs
+
+Each case is 15 rovers cut out of the thirty-sol scenarios, with their contacts, the landers and the archives. With a loss, they are rovers 1 to 15 of seed 41, and `lander-2` is destroyed at sol 0.3. With none, they are rovers 11 to 25
+of seed 42. The cases without plans have 100 items of 88 MB a rover a sol, and take under a minute.
+
+| Case | Items | Refused | Unsaved at the end | Hours to save: median, p95, p99 | Tasks on time |
+| --- | --: | --: | --: | --- | --: |
+| A loss, no plans, 24 sols | 36,000 | 1,840 | 1,011 | 0.28, 73, 104 | |
+| With the fix | | 871 | 3,402 | 0.26, 186, 209 | |
+| A loss, with plans, 16 sols | 480,013 | 22,097 | 15,371 | 0.24, 58, 139 | 722,955 |
+| With the fix | | 15,559 | 39,058 | 0.22, 21, 151 | 732,863 |
+| No loss, no plans, 24 sols, either way | 36,000 | 0 | 0 | 0.16, 10, 21 | |
+| No loss, with plans, 12 sols, either way | 360,013 | 0 | 1,143 | 0.14, 7, 18 | 561,864 |
+
+The times leave out what was still unsaved at the end. Every audit was clean. The runs with the fix also had [the retry after a full moment](second-copy-waits-after-a-full-moment.md).
+
+So such a team has about three times as much data with one copy, some of it for eight sols. That data is lost only if its rover is, and refused data is lost for certain. The rule acts on any rover that is nearly full of backlog,
+whether or not a lander was lost.
+
+**The two thirty-sol runs at full size were started, and stopped before they ended.** So the 4 to 6% has not been measured again. Why the case with plans gains less was not traced.
+
+## What lost
+
+These were tried on the first case.
+
+| Rule | Refused | Why |
+| --- | --: | --- |
+| Make no second copy between rovers that are both half full of backlog | 1,667 | The old second copies stay |
+| Send unsaved packs after all saved ones | 1,591 | The backlog has one copy, but less of it leaves. Probably both keepers send each pack out |
+| The order that was chosen, from half the disk | 884 | No better than from nearly full, and it would touch more ordinary sols |
+| That order and the first rule together | 864 | The first rule adds next to nothing |

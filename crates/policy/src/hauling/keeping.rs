@@ -30,6 +30,8 @@ const LANDED_WAITS: u64 = 6;
 const PATIENCE_SHARE: u64 = 4;
 /// The usual way out is evidently closed to a pack that has waited for this share of the `silence`.
 const STUCK_SHARE: u64 = 24;
+/// A keeper under this percentage of a crowded rover's delay to a lander is past what holds it up.
+const PAST_PERCENT: u64 = 80;
 
 /// Why a peer should take a copy token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,9 +68,27 @@ fn is_backlogged(view: &View<'_>) -> bool {
     view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / BACKLOGGED
 }
 
+/// Whether this is raw data on a rover that its backlog has all but filled. Room then goes before
+/// second copies: one lost rover might cost the unsaved data, but a full one is sure to cost the new.
+fn is_crowded(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
+    view.role(view.me) == Role::Rover
+        && !cargo.label.is_results()
+        && is_backlogged(view)
+        && is_nearly_full(view)
+}
+
+/// Whether the duty takes its turn by the room that it frees. A repair never does.
+pub fn goes_by_room(view: &View<'_>, cargo: &Cargo<'_>, duty: Duty) -> bool {
+    is_crowded(view, cargo)
+        && (duty == Duty::Relay || duty == Duty::SecondCopy && !cargo.cell.was_saved())
+}
+
 /// Raw data first, since it cannot be made again, and then by priority. A backlog then goes by how
 /// far its other keepers are from a higher role, so that short links are not spent on what a better
 /// placed keeper will deliver anyway. Without one, packs stay in the order that tasks read them in.
+///
+/// A crowded rover's unsaved pack goes after those with both copies in the team, which free twice
+/// the room for the same bytes, and before those that have a way out already.
 pub fn order(routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> u64 {
     let lowness = MAX_PRIORITY.saturating_sub(cargo.label.priority);
     let order = u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32;
@@ -77,7 +97,10 @@ pub fn order(routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> u64 {
     }
     let above = Target::Above(view.role(view.me));
     let others = cargo.cell.keepers().filter(|&keeper| keeper != view.me);
-    let delay = others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min);
+    let delay = match goes_by_room(view, cargo, Duty::SecondCopy) {
+        true => routes.delay(view, view.me, above) * PAST_PERCENT / 100,
+        false => others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min),
+    };
     order | ((FAR - delay) / MINUTE)
 }
 

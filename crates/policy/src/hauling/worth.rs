@@ -261,6 +261,7 @@ impl Question<'_> {
                 let order = lowness(cargo.label.priority) << 52 | ((1 << 52) - 1);
                 return Some(Rank { tier: Tier::AtStake, order });
             }
+            duty if keeping::goes_by_room(view, cargo, duty) => Tier::Drain,
             Duty::SecondCopy => {
                 // A result that is home but has one copy waits for nothing else to be accepted.
                 let timely = cargo.results.iter().filter(|stake| view.now < stake.due);

@@ -220,3 +220,32 @@ fn a_fetched_copy_stays_to_be_read_while_a_keeper_fades() -> Outcome {
     audited(world);
     Ok(())
 }
+
+/// Two rovers of 1 GB make about 1.75 GB more than their short contacts with a lander carry away.
+#[test]
+fn a_team_that_is_short_of_links_gives_the_room_of_second_copies_to_new_data() -> Outcome {
+    let mut world = Script::new().rovers(2, "1 GB").landers(2).start();
+    let all @ [one, other, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    world.connect(one, other, FAST);
+    world.connect(near, far, FAST);
+    let mut refused = 0;
+    for round in 0..220 {
+        for (side, rover) in [one, other].into_iter().enumerate() {
+            for k in 0..4 {
+                let name = format!("raw/{round}/{side}/{k}");
+                refused += usize::from(world.put_now(rover, &name, 5 * MB).is_err());
+                world.run_for(15 * MINUTE)?;
+            }
+            world.connect(rover, near, 1_000_000);
+            world.run_for(130 * SECOND)?;
+            world.cut(rover, near);
+        }
+    }
+    assert_eq!(refused, 0);
+    assert!(!has(&world, other, "raw/219/0/3"), "the team was never short of room");
+    world.connect_all(&all, FAST);
+    world.run_for(2 * HOUR)?;
+    let raw = audited(world).raw;
+    assert_eq!((raw.items, raw.saved), (1760, 1760));
+    Ok(())
+}
