@@ -16,6 +16,9 @@ each call or serving the folder through FUSE. So a disk that goes from over 1 Mi
 patrols, 100 ms apart, is missed if the program also ignores the error on a file of its own. Quotas and I/O errors on
 such files are not seen either.
 
+Later fixes [made standard output a file again](suspension-cuts-accepted-output.md), and caught
+[a task that fills and frees the disk itself](own-scratch-hides-full-disk.md).
+
 **Test.** In `crates/runner/tests/tasks`: `a_run_on_a_full_disk_gives_no_result`.
 
 **Cost.** One `statvfs` in each patrol. A run that wrote nothing while the disk was full is repeated too.

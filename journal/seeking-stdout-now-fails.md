@@ -18,10 +18,12 @@ descriptor 1, whatever it led to.
 **Options that lost, and where else I looked.** Swapping the file in under the running program leaves other holders of the
 pipe writing out of order. Always using a file brings back the unnoticed failed write.
 
-**What stays open.** A seek through another descriptor, such as one from `dup` or `/dev/stdout`, fails as on any pipe, and a
-program that ignores that is accepted. Holding up seeks on every descriptor would catch it, but a signal makes a held call
+[A later fix](suspension-cuts-accepted-output.md) replaced all this with a file, changed the tests, and closed what follows.
+
+**What stayed open.** A seek through another descriptor, such as one from `dup` or `/dev/stdout`, failed as on any pipe, and a
+program that ignored that was accepted. Holding up seeks on every descriptor would catch it, but a signal makes a held call
 return `EINTR`, so sound programs would misread their inputs now and then.
-`known_issues::a_failed_seek_through_another_descriptor_goes_unnoticed` shows it. A program that picks its format by `fstat`
+A program that picks its format by `fstat`
 writes what it would into a shell's pipe.
 
 **Test.** In `crates/runner/tests/tasks/outputs.rs`: `a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_one`,

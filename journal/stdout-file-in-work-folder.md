@@ -22,4 +22,5 @@ descriptor 1 into a call that does nothing (`a_program_that_would_not_wait_for_i
 **Test.** In `crates/runner/tests/tasks`: `standard_output_is_no_file_of_the_program`.
 
 **Cost.** One more copy of the bytes, not measured. A program could not seek in its standard output, until
-[a later fix](seeking-stdout-now-fails.md), which also replaced that seccomp rule.
+[a later fix](seeking-stdout-now-fails.md), which also replaced that seccomp rule. The pipe had more faults, and
+[gave way to a file](suspension-cuts-accepted-output.md) outside the working folder.

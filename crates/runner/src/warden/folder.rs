@@ -1,5 +1,5 @@
-//! A slot's files: `in`, which tasks can only read, `work`, in which they run, and `output`, which
-//! the warden writes.
+//! A slot's files: `in`, which tasks can only read, `work`, in which they run, and `out`, which
+//! holds their standard output.
 //!
 //! The warden's own working directory is `work`, so it names files as its tasks do.
 
@@ -19,10 +19,10 @@ use crate::protocol::{INPUTS, InputFile, InputForm, OUTPUT, OutputForm, Verdict}
 const SMALL_BYTES: u64 = 64 << 10;
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 const ENTRY_BYTES: u64 = 512;
+/// The folder of [`WRITTEN`], which the sandbox lets a task open but not replace.
+pub const OUT: &str = "../out";
 /// The task's standard output, or the archive of its folder.
-const WRITTEN: &str = "../output";
-/// With less than this free, a program's writes may have failed.
-const FULL_BYTES: u64 = 1 << 20;
+pub const WRITTEN: &str = "../out/output";
 
 pub struct Folder {
     root: PathBuf,
@@ -34,6 +34,7 @@ impl Folder {
         fs::create_dir(folder.work())?;
         env::set_current_dir(folder.work())?;
         fs::create_dir(INPUTS)?;
+        fs::create_dir(OUT)?;
         Ok(folder)
     }
 
@@ -64,15 +65,6 @@ impl Folder {
             io::copy(&mut bytes, &mut io::sink())?;
         }
         Ok(())
-    }
-
-    /// Returns the file that standard output goes to, if that is the task's output.
-    pub fn prepare_output(&self, form: OutputForm) -> io::Result<Option<File>> {
-        match form {
-            OutputForm::Path => Ok(None),
-            OutputForm::Folder => fs::create_dir(OUTPUT).map(|()| None),
-            OutputForm::Stdout => File::create_new(WRITTEN).map(Some),
-        }
     }
 
     /// Takes the output. No process of the task is left to swap it for a link meanwhile.
@@ -110,11 +102,11 @@ impl Folder {
         Ok(Verdict::Spooled(Blob { hash, size, tree }))
     }
 
-    /// A task can change the mode of its working folder, its slot's and the runner's.
+    /// A task can change the mode of the runner's folder, its slot's, and those in that.
     fn unlock(&self) -> io::Result<()> {
         let work = self.work();
         let folders: Vec<_> = work.ancestors().take(3).collect();
-        folders.into_iter().rev().try_for_each(unlock)
+        folders.into_iter().rev().chain([Path::new(OUT)]).try_for_each(unlock)
     }
 
     /// Leaves nothing for the next task to find.
@@ -125,14 +117,9 @@ impl Folder {
 
     pub fn clear_all_but_inputs(&self) -> io::Result<()> {
         self.unlock()?;
-        fs::remove_file(self.root.join("output")).or_else(ignore_missing)?;
+        fs::remove_file(WRITTEN).or_else(ignore_missing)?;
         empty(&self.work())
     }
-}
-
-pub fn disk_is_full() -> bool {
-    let disk = rustix::fs::statvfs("/proc/self/cwd");
-    disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FULL_BYTES)
 }
 
 /// Names and modes are the task's doing. Any other error of the file system is this machine's.

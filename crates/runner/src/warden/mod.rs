@@ -1,44 +1,46 @@
 //! The process that supervises one slot's tasks, one after another.
 
 mod family;
-mod file_calls;
 mod folder;
 mod keeper;
 mod log;
 mod memory;
 mod open;
+mod openings;
 mod program;
 mod read_only;
+mod room;
 mod sandbox;
-mod seekable;
 mod shared;
 mod stdout;
 mod sys;
 mod watch;
 
 use std::cell::LazyCell;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use corvid_kinds::synthetic;
 use seccompiler::BpfProgram;
 
-use self::file_calls::FileCalls;
 use self::folder::Folder;
 pub use self::folder::empty as empty_folder;
 use self::log::Log;
 pub use self::program::find as find_program;
 use self::read_only::ReadOnly;
+use self::room::Room;
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
-use self::seekable::Seekable;
 use self::shared::SharedMemory;
 use self::stdout::Stdout;
 use self::sys::Launch;
 use self::watch::Watch;
-use crate::protocol::{self, GO, ORDER, Order, OutputForm, Program, Verdict};
+use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, Program, Verdict};
+
+const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
+    be given it here; have it write to {output} instead";
 
 /// Why a run gave no output.
 enum Fault {
@@ -48,8 +50,8 @@ enum Fault {
     Host(io::Error),
     /// The disk cannot hold the archive of an output of this size.
     NoRoom(u64),
-    /// The program needs a file as its standard output.
-    Seeks,
+    /// The program opened its standard output again, which may have truncated it.
+    Reopened,
     /// The node closed the socket.
     Dismissed,
 }
@@ -73,7 +75,8 @@ struct Warden {
     shared: SharedMemory,
     read_only: ReadOnly,
     null: File,
-    file_calls: LazyCell<Option<BpfProgram>>,
+    openings: LazyCell<Option<BpfProgram>>,
+    events: Option<OwnedFd>,
     has_keeper: bool,
 }
 
@@ -87,7 +90,8 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         shared: SharedMemory::default(),
         read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
-        file_calls: LazyCell::new(file_calls::filter),
+        openings: LazyCell::new(openings::filter),
+        events: None,
         has_keeper: false,
     };
     loop {
@@ -124,9 +128,9 @@ impl Warden {
             Ok(verdict) => verdict,
             Err(Fault::Dismissed) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
-            Err(Fault::Seeks) => unreachable!("it is run again with a file"),
+            Err(Fault::Reopened) => Verdict::Failed(format!("{REOPENED}\n{log}")),
             Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
-            Err(Fault::Task(reason)) if folder::disk_is_full() => {
+            Err(Fault::Task(reason)) if room::disk_is_full() => {
                 Verdict::Aborted(format!("the disk is full: {reason}"))
             }
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
@@ -192,47 +196,60 @@ impl Warden {
         self.shared.provide(Some(order.limits.memory_bytes), needed.collect())
     }
 
-    /// Standard output is a pipe, unless the program turns out to seek in it, or that cannot be told.
+    /// Openings are held up only if the program turns out to open its standard output again, or if
+    /// that cannot be told.
     fn supervise_with_fit_output(
         &mut self,
         order: &Order,
         program: &Path,
         log: &mut Log,
     ) -> Result<(), Fault> {
-        if order.output == OutputForm::Stdout && self.file_calls.is_some() {
+        if order.output != OutputForm::Stdout {
+            return self.supervise(order, program, false, log);
+        }
+        self.events = self.events.take().or_else(stdout::events);
+        if self.events.is_some() {
             let inputs = order.access.is_none().then(folder::state_of_inputs);
-            match self.supervise(order, program, true, log) {
-                Err(Fault::Seeks) => {}
+            let is_unspoilt = || inputs.as_ref().is_none_or(|it| *it == folder::state_of_inputs());
+            match self.supervise(order, program, false, log) {
+                Err(Fault::Reopened) if self.openings.is_some() && is_unspoilt() => {}
                 ended => return ended,
-            }
-            if inputs.is_some_and(|before| before != folder::state_of_inputs()) {
-                return Err(seekable::unfit("changes its inputs"));
             }
             self.shared.clear()?;
             self.folder.clear_all_but_inputs()?;
             *log = Log::new(order.limits.log_bytes);
+        } else if self.openings.is_none() {
+            return Err(io::Error::other("this user has no inotify instance left").into());
         }
-        self.supervise(order, program, false, log)
+        self.supervise(order, program, true, log)
     }
 
     fn supervise(
         &mut self,
         order: &Order,
         program: &Path,
-        is_piped: bool,
+        holds_openings: bool,
         log: &mut Log,
     ) -> Result<(), Fault> {
         let ruleset = match &order.access {
             Some(access) => {
-                Some(self.sandbox.ruleset(program, access, self.shared.is_private())?)
+                let is_synthetic = matches!(order.program, Program::Synthetic(_));
+                Some(self.sandbox.ruleset(
+                    program,
+                    access,
+                    self.shared.is_private(),
+                    is_synthetic,
+                )?)
             }
             None => None,
         };
         let (printed, printer) = io::pipe()?;
-        let mut file = self.folder.prepare_output(order.output)?;
-        let (stdout, pipe) = file.take_if(|_| is_piped).map(Stdout::into_file).transpose()?.unzip();
-        let seekable = file.map(Seekable::into_file).transpose()?;
-        let redirected = pipe.as_ref().map(AsFd::as_fd).or(seekable.as_ref().map(Seekable::writer));
+        if order.output == OutputForm::Folder {
+            fs::create_dir(OUTPUT)?;
+        }
+        let create = || Stdout::create(self.events.as_ref().map(AsFd::as_fd), holds_openings);
+        let (stdout, redirected) =
+            (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let work = self.folder.work();
         let mut environment = order.environment.clone();
         environment.extend(["HOME", "TMPDIR"].map(|key| format!("{key}={}", work.display())));
@@ -241,7 +258,7 @@ impl Warden {
         let launch = Launch {
             environment: &environment,
             stdin: self.null.as_fd(),
-            stdout: redirected.unwrap_or(printer.as_fd()),
+            stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
             // One byte over, so that a program that ignores the failed write is still found out. The
             // kernel holds files in shared memory to the same size.
@@ -249,7 +266,8 @@ impl Warden {
                 .then(|| limits.output_bytes.max(limits.memory_bytes).saturating_add(1)),
             ruleset,
         };
-        let filter = is_piped.then(|| self.file_calls.as_deref()).flatten();
+        let filter = holds_openings.then(|| self.openings.as_deref()).flatten();
+        let room = limits.patrol.then(Room::measure);
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {
@@ -261,10 +279,9 @@ impl Warden {
             ErrorKind::WouldBlock | ErrorKind::OutOfMemory => Fault::Host(error),
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
-        let calls = listener.zip(pipe).map(|(listener, pipe)| FileCalls::new(listener, pipe));
-        let calls = calls.transpose()?;
+        drop(redirected);
         let (node, shared) = (&mut self.node, &self.shared);
-        Watch { leader, printed, stdout, calls, seekable, work: &work, node, limits, shared, log }
+        Watch { leader, printed, stdout, listener, room, work: &work, node, limits, shared, log }
             .until_over()
     }
 }

@@ -1,14 +1,14 @@
 //! What a task may touch. Landlock confines its files and signals, and seccomp denies it a network.
 //!
-//! Both are costly to build and cheap to inherit. So the warden installs the seccomp filter on
-//! itself once, and keeps the Landlock ruleset for as long as its tasks need the same one.
+//! The warden installs the seccomp filter on itself once, and tasks inherit it. A Landlock rule binds
+//! to an inode, and any file can be replaced, as `ldconfig` does its cache. So each run of a command
+//! gets a new ruleset. Only the synthetic program, which loads nothing, uses one again.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{env, fs, io, iter};
+use std::{env, fs, io};
 
 use landlock::{
     ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset,
@@ -19,7 +19,7 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::shared;
+use super::{folder, shared};
 use crate::protocol::{Access, INPUTS};
 
 /// The first version that stops a task from truncating the node's files.
@@ -63,7 +63,7 @@ const RUNTIME_SETTINGS: &[&str] = &[
     "python",
 ];
 
-/// Settings of other programs, which lie among the installed ones.
+/// Settings of other programs, which lie among the installed ones. An operator can open them.
 const SYSTEM_PRIVATE: &str = "/usr/local/etc";
 
 /// The other way to open sockets, and kernel objects that the node shares or that would
@@ -101,15 +101,12 @@ pub struct Sandbox {
     last: Option<(Grants, OwnedFd)>,
 }
 
-/// All that a ruleset depends on.
 #[derive(PartialEq)]
 struct Grants {
     program: PathBuf,
     access: Access,
     /// Whether `/dev/shm` is the run's own.
     shared_memory: bool,
-    /// Rules bind to inodes, so a program that is installed anew needs new ones.
-    inodes: Vec<Option<u64>>,
 }
 
 impl Sandbox {
@@ -119,18 +116,15 @@ impl Sandbox {
         program: &Path,
         access: &Access,
         shared_memory: bool,
+        is_synthetic: bool,
     ) -> io::Result<BorrowedFd<'_>> {
         if !self.filtered {
             install_filter().map_err(io::Error::other)?;
             self.filtered = true;
         }
-        let paths = access.readable.iter().chain(&access.writable).map(PathBuf::as_path);
-        let inode = |path| fs::metadata(path).ok().map(|metadata| metadata.ino());
-        let inodes = iter::once(program).chain(paths).map(inode).collect();
-        let grants =
-            Grants { program: program.to_owned(), access: access.clone(), shared_memory, inodes };
+        let grants = Grants { program: program.to_owned(), access: access.clone(), shared_memory };
         let current = match self.last.take() {
-            Some(last) if last.0 == grants => last,
+            Some(last) if is_synthetic && last.0 == grants => last,
             _ => {
                 let ruleset = build_ruleset(&grants).map_err(io::Error::other)?;
                 (grants, ruleset)
@@ -150,9 +144,7 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
         .create()
 }
 
-fn build_ruleset(
-    Grants { program, access, shared_memory, .. }: &Grants,
-) -> Result<OwnedFd, Failure> {
+fn build_ruleset(Grants { program, access, shared_memory }: &Grants) -> Result<OwnedFd, Failure> {
     let read = AccessFs::from_read(WANTED_ABI);
     let writable = access.writable.iter().cloned().chain([".".into(), "/dev/null".into()]);
     let writable = writable.chain(shared_memory.then(|| shared::FOLDER.into()));
@@ -165,6 +157,8 @@ fn build_ruleset(
     };
     allow(program, read)?;
     allow(Path::new(INPUTS), read)?;
+    // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
+    allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
     for path in readable(access) {
         allow(&path, read)?;
     }
@@ -180,10 +174,11 @@ pub fn can_read(path: &Path, access: Option<&Access>) -> bool {
 }
 
 fn readable(access: &Access) -> impl Iterator<Item = PathBuf> {
-    let private = access.private.iter().map(PathBuf::as_path).chain([Path::new(SYSTEM_PRIVATE)]);
-    let private: Vec<_> = private.flat_map(fs::canonicalize).collect();
-    let granted = system_paths().chain(access.readable.iter().cloned());
-    granted.flat_map(move |path| without(&path, &private))
+    let private: Vec<_> = access.private.iter().flat_map(fs::canonicalize).collect();
+    let unless_named =
+        Vec::from_iter(private.iter().cloned().chain(fs::canonicalize(SYSTEM_PRIVATE)));
+    let system = system_paths().flat_map(move |path| without(&path, &unless_named));
+    system.chain(access.readable.iter().flat_map(move |path| without(path, &private)))
 }
 
 fn system_paths() -> impl Iterator<Item = PathBuf> {

@@ -1,49 +1,105 @@
 //! Standard output, where that is the task's output.
 //!
-//! The program gets a pipe, and the warden writes the file. So the program can neither see nor
-//! truncate it, a failed write cannot go unnoticed, and the pipe's end shows that all is written.
+//! It is a file, since a pipe cannot seek, and a signal cuts a write to one short. A file has two
+//! faults of its own. Opening it again, as by `/dev/stdout`, truncates it, so that is watched for.
+//! A write can fail for lack of room, so room is set aside ahead of the program.
 
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use rustix::io::ioctl_fionread;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
-pub struct Stdout {
-    /// Until every process has closed the other end.
-    pipe: Option<PipeReader>,
-    file: File,
-    bytes: u64,
+use super::Fault;
+use super::folder::WRITTEN;
+
+/// How much a program can write between two patrols, even if others fill the disk meanwhile.
+const AHEAD_BYTES: u64 = 1 << 20;
+
+/// A warden keeps its source of events, since closing one takes milliseconds.
+pub fn events() -> Option<OwnedFd> {
+    inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()
 }
 
-impl Stdout {
-    /// Also gives the program's end.
-    pub fn into_file(file: File) -> io::Result<(Self, PipeWriter)> {
-        let (reader, writer) = io::pipe()?;
-        Ok((Self { pipe: Some(reader), file, bytes: 0 }, writer))
+pub struct Stdout<'a> {
+    file: File,
+    /// The source of events, and this file's number in it.
+    watch: Option<(BorrowedFd<'a>, i32)>,
+    /// Whether `file` is a copy of the program's descriptor.
+    is_shared: bool,
+    is_closed: bool,
+}
+
+impl<'a> Stdout<'a> {
+    /// Also gives the program's descriptor. If the warden is to hand out copies of that, it shares
+    /// it, and so cannot learn when the task has closed it.
+    pub fn create(events: Option<BorrowedFd<'a>>, is_shared: bool) -> io::Result<(Self, File)> {
+        let theirs = File::create_new(WRITTEN)?;
+        let (file, mask) = if is_shared {
+            (theirs.try_clone()?, WatchFlags::CLOSE_WRITE)
+        } else {
+            (File::options().write(true).open(WRITTEN)?, WatchFlags::CLOSE_WRITE | WatchFlags::OPEN)
+        };
+        let watch = events.map(|it| inotify::add_watch(it, WRITTEN, mask).map(|id| (it, id)));
+        let stdout = Self { file, watch: watch.transpose()?, is_shared, is_closed: false };
+        stdout.set_room_aside()?;
+        Ok((stdout, theirs))
     }
 
-    pub fn pipe(&self) -> Option<&PipeReader> {
-        self.pipe.as_ref()
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.bytes
+    pub fn events(&self) -> Option<BorrowedFd<'_>> {
+        self.watch.map(|(events, _)| events)
     }
 
-    /// All that the task has written, whether or not it has been copied.
-    pub fn position(&self) -> io::Result<u64> {
-        Ok(self.bytes + self.pipe.as_ref().map_or(Ok(0), ioctl_fionread)?)
+    /// Whether it is known that no process of the task has it open.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
-    /// Call it only when the pipe is ready to be read.
-    pub fn copy_some(&mut self) -> io::Result<()> {
-        let Some(pipe) = &mut self.pipe else { return Ok(()) };
-        let mut buffer = [0; 64 << 10];
-        let length = pipe.read(&mut buffer)?;
-        if length == 0 {
-            self.pipe = None;
+    pub fn bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    pub fn set_room_aside(&self) -> io::Result<()> {
+        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, self.bytes()?, AHEAD_BYTES) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(errno.into()),
         }
-        self.bytes += length as u64;
-        self.file.write_all(&buffer[..length])
+    }
+
+    /// Fails if the file was opened again.
+    pub fn take_events(&mut self) -> Result<(), Fault> {
+        let Some((events, id)) = self.watch else { return Ok(()) };
+        let mut buffer = [MaybeUninit::uninit(); 512];
+        let mut reader = inotify::Reader::new(events, &mut buffer);
+        loop {
+            match reader.next() {
+                Err(Errno::AGAIN) => return Ok(()),
+                Err(errno) => return Err(errno.into()),
+                Ok(event) if event.wd() != id => {}
+                Ok(event) if self.is_shared || event.events().contains(ReadFlags::OPEN) => {
+                    return Err(Fault::Reopened);
+                }
+                Ok(_) => self.is_closed = true,
+            }
+        }
+    }
+
+    /// Gives back the room that was not used. Call it when no process of the task is left.
+    pub fn trim(&self) -> io::Result<()> {
+        self.file.set_len(self.bytes()?)
+    }
+}
+
+impl Drop for Stdout<'_> {
+    fn drop(&mut self) {
+        // It is gone already if the file is.
+        let _ = self.watch.map(|(events, id)| inotify::remove_watch(events, id));
     }
 }

@@ -124,9 +124,14 @@ pub fn split() -> io::Result<Option<Pid>> {
 pub fn listen(filter: BpfProgramRef) -> io::Result<OwnedFd> {
     let program =
         libc::sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut().cast() };
-    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
     // SAFETY: the call only reads the steps, which have the kernel's layout.
-    let result = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program) };
+    let install = |flags: libc::c_ulong| unsafe {
+        let flags = flags | libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program)
+    };
+    // Since Linux 5.19, no signal need interrupt a call that the warden has begun to answer.
+    let result = install(libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
+    let result = if result < 0 { install(0) } else { result };
     // SAFETY: the descriptor is new, so it has no other owner.
     check(result as c_int).map(|listener| unsafe { OwnedFd::from_raw_fd(listener) })
 }
@@ -141,11 +146,31 @@ pub fn next_call(listener: BorrowedFd) -> io::Result<Option<libc::seccomp_notif>
     Ok(is_awaited(result)?.then_some(call))
 }
 
-/// Makes a held call return this result, or else lets the kernel carry it out.
-pub fn end_call(listener: BorrowedFd, id: u64, result: Option<u64>) -> io::Result<()> {
-    let flags = if result.is_some() { 0 } else { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 };
-    let mut answer =
-        libc::seccomp_notif_resp { id, val: result.unwrap_or(0) as i64, error: 0, flags };
+/// Makes a held call return a new copy of this descriptor.
+pub fn end_call_with(
+    listener: BorrowedFd,
+    id: u64,
+    file: BorrowedFd,
+    flags: i32,
+) -> io::Result<()> {
+    let answer = libc::seccomp_notif_addfd {
+        id,
+        flags: libc::SECCOMP_ADDFD_FLAG_SEND as u32,
+        srcfd: file.as_raw_fd() as u32,
+        newfd: 0,
+        newfd_flags: flags as u32,
+    };
+    // SAFETY: the request reads a value of this type.
+    let result = unsafe {
+        libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ADDFD, &raw const answer)
+    };
+    is_awaited(result).map(drop)
+}
+
+/// Lets the kernel carry out a held call.
+pub fn continue_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
+    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+    let mut answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
     // SAFETY: the request reads a value of this type.
     let result = unsafe {
         libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut answer)

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, PipeReader, Read};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
@@ -12,12 +12,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
-use super::file_calls::FileCalls;
 use super::log::Log;
-use super::seekable::Seekable;
+use super::room::Room;
 use super::shared::SharedMemory;
 use super::stdout::Stdout;
-use super::{Fault, family, folder, memory, open};
+use super::{Fault, family, folder, memory, open, openings};
 use crate::protocol::{Limits, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
@@ -36,9 +35,11 @@ const LEFT_A_WRITER: &str = ": the program ended, but left a process that may st
 pub struct Watch<'a> {
     pub leader: Pid,
     pub printed: PipeReader,
-    pub stdout: Option<Stdout>,
-    pub calls: Option<FileCalls>,
-    pub seekable: Option<Seekable>,
+    pub stdout: Option<Stdout<'a>>,
+    /// Where the task's openings arrive, if they are held up.
+    pub listener: Option<OwnedFd>,
+    /// `None` if the task is not patrolled.
+    pub room: Option<Room>,
     /// The working folder, as `/proc` names it.
     pub work: &'a Path,
     pub node: &'a mut BufReader<File>,
@@ -54,15 +55,13 @@ impl Watch<'_> {
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         watched?;
         while self.read_log()? {}
+        self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
-        if let Some(seekable) = &self.seekable {
-            self.check_output(seekable.bytes()? > self.limits.output_bytes)?;
-        }
         if !status.success() {
             self.check_memory(self.shared.used_bytes())?;
         }
         refuse_if(!status.success(), || format!("ended with {status}"))?;
-        self.seekable.map_or(Ok(()), Seekable::keep)
+        Ok(self.stdout.as_ref().map_or(Ok(()), Stdout::trim)?)
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
@@ -81,8 +80,8 @@ impl Watch<'_> {
                 Some(self.node.get_ref().as_fd()),
                 (!has_ended).then(|| exit.as_fd()),
                 Some(self.printed.as_fd()),
-                self.stdout.as_ref().and_then(Stdout::pipe).map(AsFd::as_fd),
-                self.calls.as_ref().map(FileCalls::listener),
+                self.stdout.as_ref().and_then(Stdout::events),
+                self.listener.as_ref().map(AsFd::as_fd),
             ];
             let mut events: Vec<_> =
                 sources.iter().flatten().map(|it| PollFd::new(it, PollFlags::IN)).collect();
@@ -93,12 +92,10 @@ impl Watch<'_> {
             let mut ready = events.iter().map(PollFd::revents);
             let [others @ .., called] = sources
                 .map(|source| source.and_then(|_| ready.next()).unwrap_or(PollFlags::empty()));
-            let [spoke, exited, has_printed, has_output] = others.map(|it| !it.is_empty());
+            let [spoke, exited, has_printed, has_events] = others.map(|it| !it.is_empty());
             self.answer_call(called)?;
-            if let Some(stdout) = self.stdout.as_mut().filter(|_| has_output) {
-                stdout.copy_some()?;
-                let bytes = stdout.bytes();
-                self.check_output(bytes > limits.output_bytes)?;
+            if let Some(stdout) = self.stdout.as_mut().filter(|_| has_events) {
+                stdout.take_events()?;
             }
             if exited {
                 let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -110,14 +107,14 @@ impl Watch<'_> {
             }
             let now = started.elapsed();
             let is_late = now >= limits.time;
-            if has_ended && self.stdout.as_ref().is_some_and(|stdout| stdout.pipe().is_none()) {
+            if has_ended && self.stdout.as_ref().is_some_and(Stdout::is_closed) {
                 return Ok(());
             }
-            // Without a pipe, any process may yet open the output, so only the end of all will do.
+            // Otherwise any process may yet open the output, so only the end of all will do.
             if has_ended && (exited || is_late || now >= leftovers_at) {
                 family::reap_orphans(&family::descendants()?, self.leader);
                 let family = family::descendants()?;
-                if family.len() == 1 && self.stdout.is_none() {
+                if family.len() == 1 {
                     return Ok(());
                 }
                 family::end_idle_timers(&family, self.leader);
@@ -143,13 +140,13 @@ impl Watch<'_> {
         }
     }
 
-    fn answer_call(&mut self, listener: PollFlags) -> Result<(), Fault> {
-        let (Some(calls), Some(stdout)) = (&self.calls, &self.stdout) else { return Ok(()) };
-        if listener.contains(PollFlags::IN) && !calls.answer(|| stdout.position())? {
-            return Err(Fault::Seeks);
+    fn answer_call(&mut self, called: PollFlags) -> io::Result<()> {
+        let (Some(listener), Some(stdout)) = (&self.listener, &self.stdout) else { return Ok(()) };
+        if called.contains(PollFlags::IN) {
+            openings::answer(listener, stdout.file())?;
         }
-        if listener.contains(PollFlags::HUP) {
-            self.calls = None;
+        if called.contains(PollFlags::HUP) {
+            self.listener = None;
         }
         Ok(())
     }
@@ -200,20 +197,14 @@ impl Watch<'_> {
         Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
     }
 
-    /// A program need not notice a failed write, so no run counts during which the disk was full.
-    fn check_folder(&self, family: &[family::Process]) -> Result<(), Fault> {
+    fn check_folder(&mut self, family: &[family::Process]) -> Result<(), Fault> {
         let unnamed = open::unnamed(family, self.work.as_os_str().as_encoded_bytes());
-        let others = unnamed.map(|file| file.len()).chain(self.stdout.as_ref().map(Stdout::bytes));
-        self.check_output(folder::exceeds(self.limits.output_bytes, others)?)?;
-        if self.limits.patrol && folder::disk_is_full() {
-            return Err(io::Error::new(ErrorKind::StorageFull, "the disk is full").into());
-        }
-        Ok(())
-    }
-
-    fn check_output(&self, is_exceeded: bool) -> Result<(), Fault> {
+        let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
         let most = self.limits.output_bytes;
-        refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
+        let is_exceeded = folder::exceeds(most, unnamed.map(|file| file.len()).chain(printed))?;
+        refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))?;
+        self.room.as_mut().map_or(Ok(()), |room| room.check(family, most))?;
+        Ok(self.stdout.as_ref().map_or(Ok(()), Stdout::set_room_aside)?)
     }
 }
 

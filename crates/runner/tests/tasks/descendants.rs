@@ -22,13 +22,21 @@ const BROOD: &str = "
     until [ -e a -a -e b -a -e c ]; do :; done
 ";
 
-async fn brood_is_up(root: &Path) {
+pub async fn brood_is_up(root: &Path) {
     let sleepers = || processes_under(root).iter().filter(|it| is_named(it, "sleep")).count();
     until("the brood is up", || sleepers() == 4).await;
 }
 
-fn lingering() -> String {
+pub fn lingering() -> String {
     format!("{BROOD} exec sleep 600")
+}
+
+pub fn warden_under(root: &Path) -> Pid {
+    pid(processes_under(root).iter().find(|it| is_named(it, "corvid-warden")).unwrap())
+}
+
+pub fn pid(process: &Path) -> Pid {
+    Pid::from_raw(process.file_name().unwrap().to_str().unwrap().parse().unwrap()).unwrap()
 }
 
 async fn assert_slot_is_free(rig: &Rig) {
@@ -75,10 +83,7 @@ pub async fn none_survives_the_warden() {
     let rig = Rig::new();
     let strike = async {
         brood_is_up(rig.root.path()).await;
-        let all = processes_under(rig.root.path());
-        let warden = all.iter().find(|it| is_named(it, "corvid-warden")).unwrap();
-        let number = warden.file_name().unwrap().to_str().unwrap().parse().unwrap();
-        kill_process(Pid::from_raw(number).unwrap(), Signal::KILL).unwrap();
+        kill_process(warden_under(rig.root.path()), Signal::KILL).unwrap();
     };
     let script = lingering();
     let (outcome, ()) = tokio::join!(rig.sh(&script), strike);

@@ -45,7 +45,7 @@ pub async fn the_timer_of_a_watchdog_holds_nothing_up() {
 }
 
 /// Like most C programs, these do not look at what the calls return.
-pub fn careless(calls: &str) -> String {
+fn careless(calls: &str) -> String {
     format!("python3 -c 'import ctypes, os; c = ctypes.CDLL(None); {calls}'")
 }
 
@@ -55,6 +55,9 @@ pub async fn a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_
     for rig in [Rig::new(), Rig::with(|_, settings| settings.sandbox = false)] {
         for calls in [
             MENDS_ITS_HEADER,
+            r#"d = os.dup(1); c.write(d, b"?-body", 6); c.lseek(d, 0, 0); c.write(d, b"4", 1)"#,
+            r#"d = os.open("/dev/stdout", 1); c.write(d, b"?-body", 6); c.pwrite(d, b"4", 1, 0)"#,
+            r#"f = open("f", "w+"); f.truncate(5_000_000); os.sendfile(1, f.fileno(), 0, 5_000_000)"#,
             r#"c.write(1, b"?-body", 6); c.pwrite(1, b"4", 1, 0)"#,
             r#"c.write(1, b"4-body and more", 15); c.ftruncate(1, 6)"#,
             r#"c.write(1, b"body", 4); print(c.lseek(1, 0, 1)); os.fsync(1)"#,
@@ -68,18 +71,50 @@ pub async fn a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_
     }
 }
 
-pub async fn seeking_in_another_file_leaves_standard_output_a_pipe() {
+pub async fn seeking_in_another_file_leaves_standard_output_alone() {
     let script = format!("{} > f; cat f; echo > /dev/stdout", careless(MENDS_ITS_HEADER));
     assert_eq!(text(Rig::new().run(&bash(&script), &[]).await), "4-body\n");
 }
 
-pub async fn a_program_that_neither_a_pipe_nor_a_file_suits_is_told_the_way_out() {
-    let seeks = careless(MENDS_ITS_HEADER);
-    let reopens = bash(&format!("{seeks}; echo > /dev/stdout"));
-    fails(Rig::new().run(&reopens, &[]).await, "write to {output}");
-    let spoils = kind(&["sh", "-c", &format!("echo more >> $0; {seeks}"), "{inputs}"]);
+pub async fn no_signal_cuts_a_write_short() {
+    let write = r#"c.write(1, b"x" * 50_000_000, 50_000_000)"#;
+    let timer = "import signal as s; s.signal(14, lambda *_: 0); s.setitimer(0, 0.001, 0.001)";
+    let timed = careless(&format!("{timer}; {write}; s.setitimer(0, 0)"));
+    let stop_and_go = "while kill -STOP $!; do kill -CONT $!; done 2> /dev/null; true";
+    let suspended = format!("{} & {stop_and_go}", careless(write));
+    let rig = Rig::new();
+    for script in [timed, suspended] {
+        for first in ["true", "true > /dev/stdout"] {
+            let outcome = rig.run(&bash(&format!("{first}; {script}")), &[]).await;
+            assert_eq!(bytes(outcome).len(), 50_000_000, "{first}; {script}");
+        }
+    }
+}
+
+pub async fn opening_standard_output_again_goes_on_where_it_was() {
+    let seeks = careless(&format!("{MENDS_ITS_HEADER}; c.lseek(1, 0, 2)"));
+    let script = format!(
+        "{seeks}; echo 1 > /dev/stdout; echo 2 >> /proc/self/fd/1; ln -s /dev/stdout link
+        echo 3 > link; exec 5>&1; echo 4 | tee /dev/fd/5 > /dev/null; echo 5 > /proc/$$/fd/1
+        (echo lost > /dev/stdout) > file; echo 6; (sleep 0.5; echo 7 > /dev/stdout) &"
+    );
+    for rig in [Rig::new(), Rig::with(|_, settings| settings.sandbox = false)] {
+        assert_eq!(text(rig.run(&bash(&script), &[]).await), "4-body1\n2\n3\n4\n5\n6\n7\n");
+    }
+}
+
+pub async fn a_program_that_cannot_be_given_its_output_again_is_told_the_way_out() {
+    let by_stealth = bash("echo 1; cd /dev; echo 2 > ../dev/fd/1");
+    fails(Rig::new().run(&by_stealth, &[]).await, "write to {output}");
+    let spoils = kind(&["sh", "-c", "echo more >> $0; echo > /dev/stdout", "{inputs}"]);
     let open = Rig::with(|_, settings| settings.sandbox = false);
     fails(open.run(&spoils, &[("raw", b"bytes")]).await, "write to {output}");
+}
+
+pub async fn a_helper_without_standard_output_is_not_awaited() {
+    let script = format!("tail -f /dev/null > /dev/null & {}", careless(MENDS_ITS_HEADER));
+    let limits = Limits { time: Some(60_000), ..Limits::default() };
+    assert_eq!(text(Rig::new().run(&Kind { limits, ..bash(&script) }, &[]).await), "4-body");
 }
 
 pub async fn standard_output_is_no_file_of_the_program() {
@@ -113,9 +148,12 @@ pub fn intercept() -> Option<std::process::ExitCode> {
     let rig = Rig { runner, root: tempfile::tempdir().unwrap() };
     crate::block_on(async {
         let flood = "head -c 9000000 /dev/zero";
+        let scratch = "head -c 2500000 /dev/zero > f";
         for outcome in [
             rig.run(&bash(&format!("{flood}; true")), &[]).await,
             rig.sh(&format!("{flood} > $0; true")).await,
+            rig.run(&bash(&format!("{scratch}; cat f; rm f")), &[]).await,
+            rig.sh(&format!("{scratch}; cat f > $0; rm f")).await,
         ] {
             assert!(matches!(outcome, Outcome::Aborted(Error::Host(_))), "{outcome:?}");
         }

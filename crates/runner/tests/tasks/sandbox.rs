@@ -183,6 +183,24 @@ pub async fn a_replaced_script_stays_readable() {
     }
 }
 
+/// As `ldconfig` replaces its cache. The file has a rule of its own, since its folder holds keys.
+pub async fn a_replaced_file_of_a_readable_folder_stays_readable() {
+    let rig = node();
+    let table = rig.path("programs/table");
+    for version in ["1", "2"] {
+        fs::write(rig.path("draft"), version).unwrap();
+        fs::rename(rig.path("draft"), &table).unwrap();
+        assert_eq!(text(rig.sh(&format!("cat {} > $0", table.display())).await), version);
+    }
+}
+
+pub async fn the_settings_of_other_programs_are_closed_until_they_are_named() {
+    let list = sh("ls /usr/local/etc > $0");
+    fails(Rig::new().run(&list, &[]).await, "Permission denied");
+    let rig = Rig::with(|_, settings| settings.readable.push("/usr/local/etc".into()));
+    bytes(rig.run(&list, &[]).await);
+}
+
 pub async fn a_kernel_without_landlock_is_refused() {
     let on_an_old_kernel = || {
         let calls = [(libc::SYS_landlock_create_ruleset, Vec::new())].into();

@@ -1,0 +1,108 @@
+//! Gives a program that opens its standard output again a copy of the descriptor instead, so that
+//! it goes on where it was, as on a pipe or a terminal.
+//!
+//! A seccomp filter holds up each opening for writing until the warden has seen its path. A signal
+//! can interrupt a call that is held up, so only programs that need this are put under it.
+
+use std::error::Error;
+use std::ffi::{CStr, OsStr};
+use std::fs::{self, File};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{env, io};
+
+use libc::{O_ACCMODE, O_CLOEXEC, O_EXCL, O_RDWR, O_WRONLY};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+use super::sys;
+
+/// Each call, and which of its arguments are the path and the flags.
+const CALLS: &[(i64, u8, Option<u8>)] = &[
+    (libc::SYS_openat, 1, Some(2)),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_open, 0, Some(1)),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_creat, 0, None),
+];
+/// Folders that show each process its own descriptors.
+const OWN_DESCRIPTORS: [&str; 3] = ["/dev/fd", "/proc/self/fd", "/proc/thread-self/fd"];
+const MAX_LINKS: usize = 40;
+
+/// `None` if this machine cannot hold calls up.
+pub fn filter() -> Option<BpfProgram> {
+    compile().ok().filter(|filter| sys::succeeds_in_child(|| sys::listen(filter).is_ok()))
+}
+
+fn compile() -> Result<BpfProgram, Box<dyn Error>> {
+    let has_mode = |flags, mode: i32| {
+        let test = SeccompCmpOp::MaskedEq((O_ACCMODE | O_EXCL) as u64);
+        let condition = SeccompCondition::new(flags, SeccompCmpArgLen::Dword, test, mode as u64)?;
+        SeccompRule::new(vec![condition])
+    };
+    let rules = CALLS.iter().map(|&(call, _, flags)| {
+        let rules = flags.into_iter().flat_map(|at| [O_WRONLY, O_RDWR].map(|it| has_mode(at, it)));
+        rules.collect::<Result<_, _>>().map(|rules| (call, rules))
+    });
+    let (rules, arch) = (rules.collect::<Result<_, _>>()?, env::consts::ARCH.try_into()?);
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Log, arch)?;
+    let mut program = BpfProgram::try_from(filter)?;
+    for step in &mut program {
+        match step.k {
+            // The library has no name for this action.
+            libc::SECCOMP_RET_LOG => step.k = libc::SECCOMP_RET_USER_NOTIF,
+            // Programs for another processor may run where the sandbox is off.
+            libc::SECCOMP_RET_KILL_PROCESS => step.k = libc::SECCOMP_RET_ALLOW,
+            _ => {}
+        }
+    }
+    Ok(program)
+}
+
+/// Answers a waiting call. Call it only when the listener is ready to be read.
+pub fn answer(listener: &OwnedFd, stdout: BorrowedFd) -> io::Result<()> {
+    let listener = listener.as_fd();
+    let Some(call) = sys::next_call(listener)? else { return Ok(()) };
+    let held = CALLS.iter().find(|it| it.0 == i64::from(call.data.nr));
+    let &(_, path, flags) = held.expect("the filter holds up no other call");
+    let argument = |index: u8| call.data.args[usize::from(index)];
+    let process = PathBuf::from(format!("/proc/{}", call.pid));
+    let start = match argument(0) as i32 {
+        folder if path == 1 && folder != libc::AT_FDCWD => process.join(format!("fd/{folder}")),
+        _ => process.join("cwd"),
+    };
+    let path = read_path(&process, argument(path)).map(|path| follow(&process, start.join(path)));
+    let ours = rustix::fs::fstat(stdout)?;
+    let file = path.and_then(|path| rustix::fs::stat(path).ok());
+    if file.is_some_and(|it| (it.st_dev, it.st_ino) == (ours.st_dev, ours.st_ino)) {
+        let flags = flags.map_or(0, argument) as i32 & O_CLOEXEC;
+        if sys::end_call_with(listener, call.id, stdout, flags).is_ok() {
+            return Ok(());
+        }
+    }
+    sys::continue_call(listener, call.id)
+}
+
+fn read_path(process: &Path, address: u64) -> Option<PathBuf> {
+    let mut bytes = [0; libc::PATH_MAX as usize];
+    let length = File::open(process.join("mem")).ok()?.read_at(&mut bytes, address).ok()?;
+    let path = CStr::from_bytes_until_nul(&bytes[..length]).ok()?;
+    Some(OsStr::from_bytes(path.to_bytes()).into())
+}
+
+/// A path by which the warden reaches what the process would.
+fn follow(process: &Path, mut path: PathBuf) -> PathBuf {
+    for _ in 0..MAX_LINKS {
+        if let Some(rest) = OWN_DESCRIPTORS.iter().find_map(|it| path.strip_prefix(it).ok()) {
+            return process.join("fd").join(rest);
+        }
+        let Ok(target) = fs::read_link(&path) else { break };
+        path.pop();
+        path.push(target);
+    }
+    path
+}
