@@ -20,4 +20,5 @@ The same mistake hid a clash between released raw data and a task's later result
 that is 28 MB on each of three landers, and 6 MB more a sol while a dead node is not retired. A new record in disk format 1.5.
 
 **What is left.** Other bytes that are put once every node has been in touch for four sols after the release meet nothing, unless they are put on the same node. Nor does a repair copy
-these rolls, so a clash can be missed if the one keeper that the two packs would have had in common has lost its disk.
+these rolls, so a clash can be missed if the one keeper that the two packs would have had in common has lost its disk. To keep every name for good would cost a lander 2 GB of memory a year, or an index on its disk.
+`known_issues::a_name_that_is_used_again_long_after_its_release_is_refused_or_flagged` is expected to fail.

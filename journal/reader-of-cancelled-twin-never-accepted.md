@@ -19,4 +19,4 @@ which frees its votes for a second result. Refusing the run fails in the same wa
 **Cost.** One more run of each such reader, also where the first plan is only slower. The mark is `EXCUSED`, which only failed runs had.
 
 **What is left.** If the accepted bytes differ from those that the run read, it still waits for the cancelled task. Retry that task, or redo the reader. The same holds for a passed-over run
-that has votes and differs from its successor.
+that has votes and differs from its successor. `known_issues::work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs` is expected to fail.

@@ -122,3 +122,32 @@ impl TaskCell {
         runs.find(|&run| self.respects(run, finding))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::StartId;
+    use crate::ledger::runs::Lattice;
+
+    #[test]
+    fn a_vote_for_a_run_that_is_passed_over_extends_only_to_the_same_result_and_then_binds() {
+        let start = StartId { node: NodeId(1), nonce: [1; 6] };
+        let [first, same, other] = [0, 1, 2].map(|attempt| RunId { start, attempt });
+        let voter = Voter { node: NodeId(0), term: TermId { number: 1, proposer: [0; 6] } };
+        let mut cell = TaskCell::default();
+        let mut vote_after = |fact: TaskCell| {
+            cell.join(&fact);
+            let vote = cell.vote(voter, None, false)?;
+            cell.join(&TaskCell { votes: [vote].into(), ..TaskCell::default() });
+            Some(vote.run)
+        };
+        let firm = Marks::SAVED | Marks::GROUNDED;
+        assert_eq!(vote_after(TaskCell::run(first, 0, Marks::SAVED)), Some(first));
+        assert_eq!(vote_after(TaskCell::run(first, 0, Marks::EXCUSED)), None);
+        assert_eq!(vote_after(TaskCell::run(other, 0, firm)), None);
+        assert_eq!(vote_after(TaskCell::run(same, 0, firm)), None);
+        let comparison = TaskCell { same: [(first, same)].into(), ..TaskCell::default() };
+        assert_eq!(vote_after(comparison), Some(same));
+        assert_eq!(vote_after(TaskCell::run(first, 0, Marks::REFUSED)), None);
+    }
+}

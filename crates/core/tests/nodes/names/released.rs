@@ -173,3 +173,22 @@ fn a_retried_task_finishes_though_its_run_was_released_before_its_input_was_acce
     (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Retry));
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the name has had two contents")]
+    fn a_name_that_is_used_again_long_after_its_release_is_refused_or_flagged() {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(2, "raw/1", "first");
+        pass(&mut bench, 1);
+        release(&mut bench, "raw/1", NODES);
+        (0..3).for_each(|_| _ = bench.run_until(|_| false));
+        let is_refused = bench.try_put(5, "raw/1", "second").is_err();
+        pass(&mut bench, 2);
+        let is_flagged = bench.hosts[0].node.inspect(0).has_flag("raw/1");
+        assert!(is_refused || is_flagged, "the name has had two contents");
+    }
+}

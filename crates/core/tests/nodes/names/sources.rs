@@ -1,6 +1,6 @@
 //! Every node gives one verdict on a name with several sources, whichever of their bytes it has.
 
-use corvid_core::ids::PlanId;
+use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::{BlockDef, PlanDef};
@@ -223,27 +223,31 @@ fn a_withdrawal_reaches_what_was_built_on_an_equal_twin() {
     }
 }
 
-#[test]
-fn work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is() {
-    ["a", "b", "c", "d", "e", "f"].into_iter().for_each(build_on_cancelled_twin);
-}
-
-fn build_on_cancelled_twin(name: &str) {
+/// A third plan builds on the result of a task that is then cancelled. Its twin has that `arg`.
+fn build_on_cancelled_twin(name: &str, arg: &str) -> (Bench, TaskId) {
     let mut bench = Bench::new();
-    let first = bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true))]));
-    let second =
-        PlanDef { name: name.into(), ..plan(2..6, vec![near(5, block("map", 1, &[], false))]) };
-    let second = bench.submit(5, &second);
-    let route =
-        task(bench.submit(0, &plan(0..4, vec![near(0, block("route", 1, &[MAP], false))])), 0);
+    let first = BlockDef { verify: true, ..near(0, map("same")) };
+    let first = bench.submit(0, &plan(0..4, vec![first]));
+    bench.submit(5, &PlanDef { name: name.into(), ..plan(2..6, vec![near(5, map(arg))]) });
+    let route = near(0, block("route", 1, &[MAP], false));
+    let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
     assert!(bench.finish(0, false) && bench.finish(0, false));
     order(&mut bench, task(first, 0), Order::Cancel);
     bench.link_among(0..4);
     pass(&mut bench, 1);
     assert!(!bench.hosts[0].node.ledger().task(route).unwrap().votes.is_empty());
     bench.link_all();
-    assert!(bench.run_until(|bench| bench.finals.contains(&route)), "plan {name}");
-    assert_eq!(bench.accepted[&route].inputs[0].1, bench.accepted[&task(second, 0)].hash);
+    bench.run_until(|bench| bench.finals.contains(&route));
+    (bench, route)
+}
+
+#[test]
+fn work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is() {
+    for name in ["a", "b", "c", "d", "e", "f"] {
+        let (bench, route) = build_on_cancelled_twin(name, "same");
+        assert!(bench.finals.contains(&route), "plan {name}");
+        assert_eq!(read(&bench, 5, MAP), Ok(bench.accepted[&route].inputs[0].1));
+    }
 }
 
 mod known_issues {
@@ -251,6 +255,15 @@ mod known_issues {
     use corvid_core::pack::Blob;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it neither ends nor says that it is stuck")]
+    fn work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs() {
+        let (bench, route) = build_on_cancelled_twin("second", "other");
+        let state = bench.hosts[0].node.inspect(bench.now).plan_state(route.plan).unwrap();
+        let ends = bench.finals.contains(&route) || state.stuck_tasks().contains(&route.index);
+        assert!(ends, "it neither ends nor says that it is stuck");
+    }
 
     #[test]
     #[should_panic(expected = "it is read only by its hash")]
