@@ -14,7 +14,8 @@ every node, also before the task is accepted.
 `raw_data_under_the_name_of_a_flagged_task_is_refused_before_the_task_is_accepted` in
 crates/core/tests/nodes/names/sources.rs.
 
-**Cost.** One look-up of producers for each name in a roll. Raw data that equals a released result is still read only by
-its hash.
+**Cost.** One look-up of producers for each name in a roll.
 
-**Still open.** `known_issues::raw_data_that_equals_a_released_result_is_read_by_name` in crates/core/tests/nodes/names/sources.rs is expected to fail.
+**What that left.** Raw data that equalled a released result was read only by its hash, as its holder could not tell that they were equal. A holder of raw data under a task's name now
+[asks](k11-uncompared-after-a-lost-home.md) for the accepted fingerprint. Equal data is then given to readers and tasks, and a withdrawal of the result covers it.
+`raw_data_that_equals_a_released_result_is_read_by_name` failed before. It costs two entries in the ledger for each such name.

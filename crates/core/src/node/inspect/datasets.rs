@@ -165,7 +165,7 @@ impl<'a> Inspector<'a> {
 
     fn choose_side(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
         let mut candidates = self.datasets(name);
-        let decided = hash.is_none() && self.node.lookup().decider(name)?.is_some();
+        let decider = if hash.is_none() { self.node.lookup().decider(name)? } else { None };
         if let Some(hash) = hash {
             candidates.retain(|dataset| dataset.item.blob.hash.to_string().starts_with(hash));
         } else if candidates
@@ -176,8 +176,11 @@ impl<'a> Inspector<'a> {
         } else if candidates.iter().any(|dataset| dataset.firmness == Firmness::Accepted) {
             candidates.retain(|dataset| dataset.firmness == Firmness::Accepted);
         } else if !candidates.is_empty() {
-            candidates.retain(|dataset| !dataset.refused);
-            if decided || candidates.is_empty() {
+            let is_current = |it: &Dataset| {
+                decider.is_none_or(|task| self.node.lookup().is_raw_twin(it.item, task))
+            };
+            candidates.retain(|dataset| !dataset.refused && is_current(dataset));
+            if candidates.is_empty() {
                 return Err(Unreadable::Superseded);
             } else if candidates[0].flagged {
                 return Err(Unreadable::Ambiguous);
@@ -219,15 +222,16 @@ impl<'a> Inspector<'a> {
         here.or_else(|| self.equal_results(dataset).find_map(|task| self.withdrawal(task)))
     }
 
-    /// The tasks with a result that is known to equal an accepted one, wherever its bytes are.
+    /// The tasks with a result that is known to equal raw data or an accepted one, wherever its bytes are.
     fn equal_results(&self, dataset: &Dataset) -> impl Iterator<Item = TaskId> {
         let (name, lookup) = (&dataset.item.name, self.node.lookup());
         let own = maker(dataset.item).filter(|_| dataset.firmness == Firmness::Accepted);
         self.node.plans.producers(name).filter(move |&other| {
-            own.is_some_and(|own| {
-                lookup.are_equal(NameKey::of(name), own, other) == Some(true)
-                    || lookup.cx.ledger.are_alike(own, other)
-            })
+            lookup.is_raw_twin(dataset.item, other)
+                || own.is_some_and(|own| {
+                    lookup.are_equal(NameKey::of(name), own, other) == Some(true)
+                        || lookup.cx.ledger.are_alike(own, other)
+                })
         })
     }
 }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::Print;
+use crate::ledger::rolls::Fingerprint;
 use crate::node::access::Lookup;
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
@@ -71,10 +72,17 @@ impl<'a> Lookup<'a> {
             .is_some_and(|lineage| self.cx.is_accepted(lineage))
     }
 
-    /// Whether this is another plan's accepted result, and is known to equal the task's.
+    /// Whether this is raw data or another plan's accepted result, and is known to equal the task's.
     fn is_twin_of(self, task: TaskId, place: Place) -> bool {
-        let own = maker(self.storage.shelf().item(place));
-        self.is_accepted_copy(place) && own.is_some_and(|own| self.cx.ledger.are_twins(own, task))
+        let item = self.storage.shelf().item(place);
+        let are_twins = |own| self.is_accepted_copy(place) && self.cx.ledger.are_twins(own, task);
+        maker(item).map_or_else(|| self.is_raw_twin(item, task), are_twins)
+    }
+
+    /// Whether the item is raw data, and is known to equal the task's accepted result.
+    pub fn is_raw_twin(self, item: &Item, task: TaskId) -> bool {
+        let print = || self.accepted_print(NameKey::of(&item.name), task);
+        item.is_raw() && print().is_some_and(|it| it.bytes == Fingerprint::of(item.blob.hash))
     }
 
     /// That of the task's accepted result, if that is here or has been.

@@ -1,8 +1,9 @@
 //! Every node gives one verdict on a name with several sources, whichever of their bytes it has.
 
 use corvid_core::ids::{PlanId, TaskId};
-use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::node::inspect::Unreadable;
+use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef};
 
 use super::{MAP, map, near, order, pass, read, release, split_fleet, task};
@@ -199,6 +200,30 @@ fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
     assert!(is_withdrawn(5), "the withdrawn bytes are served");
 }
 
+#[test]
+fn raw_data_that_equals_a_released_result_is_read_by_name() {
+    let mut bench = Bench::new();
+    bench.link_among(0..5);
+    let id = bench.submit(0, &plan(0..4, vec![map("")]));
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
+    let blob = Blob { hash: bench.accepted[&task(id, 0)].hash, size: 1000, tree: false };
+    release(&mut bench, MAP, 5);
+    let (name, attributes) = (MAP.into(), Vec::new());
+    let put = Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes };
+    bench.command(5, put).unwrap();
+    bench.link_all();
+    pass(&mut bench, 2);
+    assert!(bench.hosts[5].node.locate(MAP).is_some());
+    assert!(read(&bench, 5, MAP).is_ok(), "it is read only by its hash");
+    let reader = bench.submit(0, &plan(0..4, vec![block("route", 1, &[MAP], false)]));
+    assert!(bench.run_until(|bench| bench.finals.contains(&task(reader, 0))));
+
+    order(&mut bench, task(id, 0), withdrawal());
+    pass(&mut bench, 1);
+    let view = bench.hosts[5].node.inspect(0);
+    assert!(view.withdrawal_of(&view.choose(MAP, None).unwrap()).is_some());
+}
+
 fn withdrawal() -> Order {
     Order::Withdraw { reason: "bad build".into(), successor: None }
 }
@@ -251,35 +276,15 @@ fn work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is() {
 }
 
 mod known_issues {
-    use corvid_core::io::Staged;
-    use corvid_core::pack::Blob;
-
     use super::*;
 
     #[test]
     #[should_panic(expected = "it neither ends nor says that it is stuck")]
     fn work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs() {
         let (bench, route) = build_on_cancelled_twin("second", "other");
-        let state = bench.hosts[0].node.inspect(bench.now).plan_state(route.plan).unwrap();
+        let view = bench.hosts[0].node.inspect(bench.now);
+        let state = view.with_suppliers(view.plan_state(route.plan).unwrap());
         let ends = bench.finals.contains(&route) || state.stuck_tasks().contains(&route.index);
         assert!(ends, "it neither ends nor says that it is stuck");
-    }
-
-    #[test]
-    #[should_panic(expected = "it is read only by its hash")]
-    fn raw_data_that_equals_a_released_result_is_read_by_name() {
-        let mut bench = Bench::new();
-        bench.link_among(0..5);
-        let id = bench.submit(0, &plan(0..4, vec![map("")]));
-        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
-        let blob = Blob { hash: bench.accepted[&task(id, 0)].hash, size: 1000, tree: false };
-        release(&mut bench, MAP, 5);
-        let (name, attributes) = (MAP.into(), Vec::new());
-        let put = Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes };
-        bench.command(5, put).unwrap();
-        bench.link_all();
-        pass(&mut bench, 2);
-        assert!(bench.hosts[5].node.locate(MAP).is_some());
-        assert!(read(&bench, 5, MAP).is_ok(), "it is read only by its hash");
     }
 }
