@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use corvid_core::ids::PackId;
 use corvid_core::time::{HOUR, MINUTE, Millis};
-use corvid_store::{CHUNK_BYTES, Reader, SCRUB_PLACE, Store};
+use corvid_store::{CHUNK_BYTES, Error, Reader, SCRUB_PLACE, Store};
 
 use crate::handle::{Handle, on_disk};
 
@@ -81,14 +81,19 @@ impl Scrub {
             };
             let len = reader.remaining().min(most - read).min(CHUNK_BYTES as u64);
             read += len;
-            if reader.chunk(len as usize).is_ok() && reader.remaining() > 0 {
-                self.reader = Some(reader);
-            } else {
-                finished = self.pack;
+            match reader.chunk(len as usize) {
+                Ok(_) if reader.remaining() > 0 => self.reader = Some(reader),
+                Ok(_) | Err(Error::Mismatch { .. }) => finished = self.pack,
+                Err(error) => {
+                    tracing::warn!(%error, "the scrub cannot read a pack");
+                    finished = self.pack;
+                }
             }
         }
         if let Some(Err(error)) = finished.map(|pack| self.keep_place(pack)) {
             tracing::warn!(%error, "cannot keep the scrub's place");
+            // Its sector may be bad, and the next place then goes in a new file.
+            std::fs::remove_file(&self.place).ok();
         }
         read
     }

@@ -16,6 +16,7 @@ use corvid_core::record::Record;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::directory;
 use crate::durable::Written;
 use crate::error::{At, Result};
 use crate::heap::{self, Heap, Place, Span};
@@ -37,6 +38,8 @@ pub struct Backups {
     pub packs: Vec<(SharedManifest, Layout)>,
     /// Each with the place of its backup.
     pub items: Vec<(Place, OpenItem)>,
+    /// A file could not be opened, and may have more.
+    pub is_incomplete: bool,
 }
 
 /// An item of an open pack, with where its own bytes lie.
@@ -109,12 +112,15 @@ pub fn find(
     let mut backups = Backups::default();
     let mut window = vec![0; WINDOW_BYTES + MAGIC.len() - 1];
     for gap in heap::unclaimed(files, claimed) {
-        let end = gap.end().min(files[&gap.file]);
-        if gap.offset >= end {
+        if gap.offset >= files[&gap.file] {
             continue;
         }
         let path = heap::file_path(dir, gap.file);
-        let file = File::open(&path).at(&path)?;
+        let Some(file) = directory::open_if_readable(&path)? else {
+            backups.is_incomplete = true;
+            continue;
+        };
+        let end = gap.end().min(file.metadata().at(&path)?.len());
         for start in (gap.offset..end).step_by(WINDOW_BYTES) {
             let len = (end - start).min(window.len() as u64) as usize;
             read_what_is_readable(&file, &mut window[..len], start);

@@ -9,7 +9,7 @@ use corvid_core::record::DISK_VERSION;
 use rustix::fs::Advice;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{At, Error, Result};
+use crate::error::{At, Error, Result, is_unreadable};
 
 /// The version of the directory's layout. The records in it have the core's `DISK_VERSION`.
 pub const STORE_VERSION: u32 = 1;
@@ -60,12 +60,20 @@ pub fn sync(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).at(path)
 }
 
+/// `None` if the disk refuses the whole file.
+pub fn open_if_readable(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if is_unreadable(&error) => Ok(None),
+        other => other.map(Some).at(path),
+    }
+}
+
 /// Makes later reads of a file give what is on the disk.
 ///
 /// A sync is not enough. Pages whose write-back failed stay in the cache, marked clean, and the
 /// error is told only once.
 pub fn settle(path: &Path) -> Result<()> {
-    let file = File::open(path).at(path)?;
+    let Some(file) = open_if_readable(path)? else { return Ok(()) };
     file.sync_all().at(path)?;
     rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).at(path)
 }
@@ -104,7 +112,9 @@ pub struct Owner {
 pub fn read_owner(dir: &Path) -> Result<Option<Owner>> {
     let path = dir.join(FORMAT);
     let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => {
+            return Ok(None);
+        }
         other => other.at(&path)?,
     };
     let (text, expected) = (String::from_utf8_lossy(&bytes), version(DISK_VERSION));

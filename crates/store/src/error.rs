@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
+use rustix::io::Errno;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -76,6 +77,12 @@ pub enum Damage {
     Missing(PackId),
     #[error("the index of stowed packs does not match their records or their bytes")]
     Stowed,
+}
+
+/// Whether the disk refuses a file or some of it. File systems report damaged metadata as `EBADMSG`
+/// or `EUCLEAN`. None of these shows that the bytes are wrong.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// Names the file in an error.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory;
 use crate::durable::{OpenFile, Written};
-use crate::error::{At, Error, Result};
+use crate::error::{At, Error, Result, is_unreadable};
 
 /// A region up to this size goes in the shared file.
 pub const SMALL_BYTES: u64 = 1 << 20;
@@ -71,7 +71,8 @@ pub fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:012}"))
 }
 
-/// The length of each file in a heap's directory, by its number.
+/// The length of each file in a heap's directory, by its number. One whose length the disk will not
+/// give is endless, so its number stays taken and none of its bytes count as missing.
 pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(dir).at(dir)? {
@@ -82,6 +83,7 @@ pub fn list(dir: &Path) -> Result<BTreeMap<u64, u64>> {
         match entry.metadata() {
             // An inspection can race with the node that owns the files.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            Err(error) if is_unreadable(&error) => files.insert(file, ENDLESS),
             other => files.insert(file, other.at(&entry.path())?.len()),
         };
     }

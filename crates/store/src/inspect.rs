@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use corvid_core::ids::PackId;
 use corvid_core::pack::{Extent, Item, Manifest, SharedManifest};
 use corvid_core::record::Record;
-use rusqlite::OpenFlags;
 
 use crate::census::Census;
 use crate::directory::{self, DATABASE, HEAP};
@@ -37,7 +36,7 @@ impl Inspection {
         let mut survey = Survey::begin(dir, owner.as_ref(), !list()?.is_empty())?;
         let (mut contents, mut missing) = Default::default();
         if database.metadata().is_ok_and(|file| file.len() > 0) {
-            let connection = table::connect(&database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            let connection = table::connect_to_inspect(dir)?;
             connection.execute_batch("BEGIN").at(&database)?;
             // The first read fixes the commit, and the files are listed after it. If it fails, so
             // does the survey's.

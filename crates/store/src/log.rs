@@ -10,10 +10,8 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::io::Errno;
-
 use crate::directory::with_suffix;
-use crate::error::{At, Damage, Result};
+use crate::error::{At, Damage, Result, is_unreadable};
 use crate::heap::BLOCK_BYTES;
 
 const HEADER_BYTES: usize = 32;
@@ -50,10 +48,6 @@ pub fn rewrite(database: &Path) -> Result<()> {
             Err(error) => return Err(error).at(&path),
         }
     }
-}
-
-pub fn is_unreadable(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 fn read(log: impl Read) -> io::Result<Option<Damage>> {
@@ -125,6 +119,8 @@ impl Checksum {
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
     use super::*;
 
     struct Failing(Errno);

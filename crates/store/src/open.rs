@@ -20,7 +20,7 @@ use crate::reserve::Reserve;
 use crate::restore::{Restored, claim, missing_packs, restore_packs};
 use crate::store::{Pack, Shared, State, Store};
 use crate::survey::{self, Survey};
-use crate::table::{Contents, Table, undecodable};
+use crate::table::{Changes, Contents, Table, undecodable};
 use crate::tally::{self, Tally};
 use crate::vault::Lookups;
 use crate::{log, rebuild, salvage};
@@ -85,7 +85,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     reserve.spend_on(|| log::rewrite(&database))?;
     let (table, mut contents) = reserve.spend_on(|| load(&database, &files, &mut survey))?;
     let mut restored = Restored::default();
-    let table = if survey.damage.is_empty() {
+    let mut table = if survey.damage.is_empty() {
         table
     } else {
         let (old, mut kept) = (table.connection(), take(&mut contents));
@@ -112,6 +112,11 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         again.damage.pop().map_or(Ok(table), |harm| Err(undecodable(harm))).at(&database)?
     };
     table.limit_log(options.log_bytes)?;
+    if contents.commits == 0 && !files.is_empty() {
+        // Formats before 1.5 have no count, so any older database of theirs would pass for this one.
+        contents.commits = 1;
+        reserve.spend_on(|| table.write(&Changes { commits: Some(1), ..Changes::default() }))?;
+    }
     // This writes again the pages of any checkpoint that failed, before anyone hears what they hold.
     reserve.spend_on(|| table.checkpoint())?;
     let tally = reserve.spend_on(|| Tally::set(dir, contents.commits))?;

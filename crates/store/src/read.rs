@@ -9,10 +9,9 @@ use std::sync::Arc;
 use corvid_core::ids::PackId;
 use corvid_core::pack::{Extent, Manifest};
 
-use crate::error::{At, Error, Result};
+use crate::error::{At, Error, Result, is_unreadable};
 use crate::heap;
 use crate::layout::Layout;
-use crate::log::is_unreadable;
 use crate::store::Pin;
 use crate::verify::{self, Verifier};
 

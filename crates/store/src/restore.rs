@@ -46,7 +46,8 @@ pub struct Restored {
     /// The whole packs that were read, and in which some item does not verify.
     pub flawed: BTreeSet<PackId>,
     /// The bytes and backups of packs of which the disk would read nothing. They may be intact, or
-    /// may never have reached it, so they are neither vouched for nor freed.
+    /// may never have reached it, so they are neither vouched for nor freed. If a file could not
+    /// be searched for backups, any bytes may be of such a pack.
     pub unread: Vec<Span>,
 }
 
@@ -98,6 +99,9 @@ pub fn restore_packs(
     for mut claim in claims {
         owned.award(&mut claim.parts);
         outcome.add(claim, &recorded, contents);
+    }
+    if backups.is_incomplete {
+        outcome.restored.unread = heap::unclaimed(files, [].into_iter());
     }
     directory::sync(heap_dir)?;
     Ok(outcome.apply(&recorded, &owned, contents))

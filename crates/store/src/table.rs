@@ -1,6 +1,7 @@
 //! The SQLite table, which holds records and layouts under checksums.
 
 use std::collections::BTreeMap;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
@@ -8,12 +9,13 @@ use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::PackSet;
 use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, Row, params};
+use rustix::fs::Access;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::census::Census;
-use crate::directory::with_suffix;
+use crate::directory::{DATABASE, with_suffix};
 use crate::error::{At, Damage, Error, Result};
 use crate::layout::Layout;
 use crate::vault;
@@ -214,6 +216,26 @@ pub fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     // The bundled SQLite reads a name that starts with `file:` as a URI.
     let absolute = std::path::absolute(path).at(path)?;
     Connection::open_with_flags(absolute, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX).at(path)
+}
+
+/// Opens a store's database for reading, also in a directory where SQLite cannot create the log and
+/// its index. A running node has both, so if one is missing there, nothing needs locking.
+pub fn connect_to_inspect(dir: &Path) -> Result<Connection> {
+    let (path, flags) = (&dir.join(DATABASE), OpenFlags::SQLITE_OPEN_READ_ONLY);
+    let [has_log, has_index] = ["-wal", "-shm"].map(|suffix| with_suffix(path, suffix).exists());
+    if has_log && has_index || rustix::fs::access(dir, Access::WRITE_OK).is_ok() {
+        return connect(path, flags);
+    }
+    let absolute = std::path::absolute(path).at(path)?;
+    let name: String =
+        absolute.as_os_str().as_bytes().iter().map(|b| format!("%{b:02x}")).collect();
+    // An immutable database is read without its log.
+    let uri = format!("file:{name}?{}", if has_log { "vfs=unix-none" } else { "immutable=1" });
+    let connection =
+        Connection::open_with_flags(uri, flags | OpenFlags::SQLITE_OPEN_URI).at(path)?;
+    // This keeps the log's index in memory.
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE").at(path)?;
+    Ok(connection)
 }
 
 /// Sets a pragma and reads it back. SQLite reports no error for a value that it does not take, as

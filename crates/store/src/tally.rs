@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::directory::TALLY;
+use crate::directory::{self, TALLY};
 use crate::error::{At, Result};
 
 /// The count and its complement.
@@ -34,6 +34,10 @@ impl Tally {
     /// Sets the count durably, but for the file's name.
     pub fn set(dir: &Path, commits: u64) -> Result<Self> {
         let path = dir.join(TALLY);
+        if read(dir).is_none() {
+            // A write to a sector that cannot be read would fail too.
+            directory::remove_if_present(&path)?;
+        }
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
         let mut tally = Self { path, file, commits, is_synced: false };

@@ -1,9 +1,13 @@
 //! Ext4 on a loop device that can lose its power, or fail to write. It needs root.
 
-use std::path::PathBuf;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tempfile::{TempDir, tempdir};
+
+use crate::support::overwrite;
 
 pub struct Device(TempDir);
 
@@ -40,6 +44,22 @@ impl Device {
     /// Drops a file's pages from the cache, as a lack of memory would.
     pub fn evict(&self, file: &str) {
         self.run(&format!("dd if=on/data/{file} iflag=nocache count=0 status=none"));
+    }
+
+    /// Changes a byte of a file's inode, or changes it back. Ext4 refuses a file whose inode fails
+    /// its checksum.
+    pub fn toggle_inode(&self, file: &Path) {
+        let file = file.strip_prefix(self.0.path().join("on")).unwrap().display();
+        self.run(&format!(
+            "umount on
+            set -- $(debugfs -R 'imap /{file}' box/disk 2> /dev/null | grep located | tr -d ,)
+            echo $(($4 * 4096 + $6 + 8)) > at"
+        ));
+        let at = fs::read_to_string(self.0.path().join("at")).unwrap().trim().parse().unwrap();
+        let (image, mut byte) = (self.0.path().join("box/disk"), [0]);
+        fs::File::open(&image).unwrap().read_exact_at(&mut byte, at).unwrap();
+        overwrite(&image, at, &[byte[0] ^ 1]);
+        self.run("mount -o loop box/disk on");
     }
 
     pub fn heal(&self) {

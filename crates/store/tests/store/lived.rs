@@ -45,11 +45,15 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 
 pub fn copy(from: &Path) -> TempDir {
     let to = tempdir().unwrap();
-    fs::create_dir(to.path().join("bytes")).unwrap();
-    for file in files(from) {
-        fs::copy(from.join(&file), to.path().join(file)).unwrap();
-    }
+    copy_into(from, to.path());
     to
+}
+
+fn copy_into(from: &Path, to: &Path) {
+    fs::create_dir(to.join("bytes")).unwrap();
+    for file in files(from) {
+        fs::copy(from.join(&file), to.join(file)).unwrap();
+    }
 }
 
 /// The store as a kill leaves it, and as a stop does.
@@ -180,6 +184,44 @@ fn a_log_that_is_cut_short_is_named_and_an_ordinary_start_brings_nothing_back() 
     assert_eq!(start(killed.path(), "no damage"), []);
     assert!(sound_items(dir.path()).is_superset(&names(KEPT)));
     assert_eq!(sound_items(killed.path()), names(KEPT.into_iter().chain([30])));
+}
+
+#[test]
+fn an_older_database_is_noticed_after_an_upgrade_that_no_put_follows() {
+    let dir = tempdir().unwrap();
+    let database = dir.path().join("records.db");
+    // Format 1.4 has no count of commits.
+    let [older, newer] = [2, 3].map(|seq| {
+        Disk::open(dir.path()).put(&sample(seq));
+        let connection = rusqlite::Connection::open(&database).unwrap();
+        assert_eq!(connection.execute("DELETE FROM entry WHERE key = x'02'", []), Ok(1));
+        drop(connection);
+        fs::remove_file(dir.path().join("commits")).unwrap();
+        fs::write(dir.path().join("FORMAT"), "corvid store 1.4\nrover-1\n").unwrap();
+        fs::read(&database).unwrap()
+    });
+    assert_ne!(older, newer);
+    (0..2).for_each(|_| assert_eq!(Disk::open(dir.path()).damage, []));
+    fs::write(&database, older).unwrap();
+    assert_eq!(Disk::open(dir.path()).packs(), [2, 3].into());
+}
+
+#[test]
+fn a_store_on_a_read_only_file_system_can_be_inspected() {
+    if !in_own_namespace() {
+        return;
+    }
+    let [killed, stopped] = lived();
+    let without_index = copy(killed.path());
+    fs::remove_file(without_index.path().join("records.db-shm")).unwrap();
+    for original in [stopped, killed, without_index] {
+        let mount = tempfile::Builder::new().prefix("a?b#c%41 ").tempdir().unwrap();
+        let tmpfs = Tmpfs::mount(mount.path());
+        copy_into(original.path(), mount.path());
+        tmpfs.make_read_only();
+        assert_eq!(Inspection::open(mount.path()).unwrap().damage, []);
+        assert_eq!(sound_items(mount.path()), names(KEPT));
+    }
 }
 
 #[test]

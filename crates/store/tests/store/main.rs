@@ -13,4 +13,5 @@ mod reuse;
 mod support;
 mod tmpfs;
 mod transfers;
+mod unreadable;
 mod vault;

@@ -1,0 +1,94 @@
+//! Files that the disk refuses to read. Their bytes are not known to be wrong.
+
+use std::fs;
+use std::path::PathBuf;
+
+use corvid_store::{Damage, Error, Inspection};
+use tempfile::tempdir;
+
+use crate::device::Device;
+use crate::support::*;
+
+fn sample(seq: u32) -> Sample {
+    Sample::new(seq, &[[2 * MB, KB][seq as usize % 2]])
+}
+
+/// Stores a pack with a file of its own, and one in the file that has the backups of both. Gives
+/// those files.
+fn fill(device: &Device) -> [PathBuf; 2] {
+    let mut disk = Disk::open(&device.data());
+    (0..2).for_each(|seq| disk.put(&sample(seq)));
+    drop(disk);
+    [0, 1].map(|seq| Inspection::open(&device.data()).unwrap().place(id(seq), 0).unwrap().0)
+}
+
+/// The sweep fails on a file that it cannot open, and goes on with the others.
+fn put_and_sweep(disk: &mut Disk) {
+    disk.store.apply(storing(&disk.store, &sample(2)).unwrap());
+    disk.committer.commit().unwrap();
+    disk.committer.collect().ok();
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_pack_with_a_bad_inode_is_reported_as_unreadable_and_stops_no_start() {
+    let device = Device::new();
+    let [file, _] = fill(&device);
+    device.toggle_inode(&file);
+    let checked = Inspection::open(&device.data()).unwrap().verify(&sample(0).manifest);
+    assert!(matches!(checked, Err(Error::Mismatch { .. })), "{checked:?}");
+
+    let mut disk = Disk::open(&device.data());
+    put_and_sweep(&mut disk);
+    assert_eq!(disk.read(id(1)).unwrap(), sample(1).bytes);
+    disk.read(id(0)).unwrap_err();
+    assert_eq!(disk.rotten.try_recv(), Ok(id(0)));
+    let found = disk.store.salvage(id(0)).unwrap();
+    assert_eq!((found.wrong, found.unreadable.len()), (0, 1));
+    drop(disk);
+
+    device.toggle_inode(&file);
+    assert_eq!(Disk::open(&device.data()).read(id(0)).unwrap(), sample(0).bytes);
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_repair_frees_nothing_that_a_file_with_a_bad_inode_may_hold_or_name() {
+    for hit in 0..2 {
+        let device = Device::new();
+        let file = &fill(&device)[hit];
+        fs::remove_file(device.data().join("records.db")).unwrap();
+        device.toggle_inode(file);
+        put_and_sweep(&mut Disk::open(&device.data()));
+        device.toggle_inode(file);
+        let disk = Disk::open(&device.data());
+        (0..3).for_each(|seq| assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes));
+    }
+}
+
+/// A known issue: ext4 lets nobody remove or replace such a file, and the store needs its name.
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+#[should_panic = "Bad message"]
+fn a_bad_inode_of_a_file_with_a_fixed_name_stops_no_start() {
+    let device = Device::new();
+    fill(&device);
+    device.toggle_inode(&device.data().join("commits"));
+    Disk::open(&device.data());
+}
+
+#[test]
+fn a_small_file_that_cannot_be_read_or_written_is_replaced() {
+    for (name, damage) in [("FORMAT", Damage::FormatFile), ("commits", Damage::Tally)] {
+        let dir = tempdir().unwrap();
+        Disk::open(dir.path()).put(&sample(1));
+        fs::remove_file(dir.path().join(name)).unwrap();
+        // No process has memory at address 0, so this gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", dir.path().join(name)).unwrap();
+        let damage = [damage];
+        assert_eq!(Inspection::open(dir.path()).unwrap().damage, damage);
+        assert_eq!(Disk::open(dir.path()).damage, damage);
+        let disk = Disk::open(dir.path());
+        assert_eq!((disk.read(id(1)).unwrap(), disk.damage), (sample(1).bytes, vec![]));
+    }
+}
