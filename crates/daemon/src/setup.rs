@@ -58,8 +58,12 @@ pub(crate) fn read_latest(settings: &Settings) -> Option<Timestamp> {
 
 impl Setup {
     pub fn read(settings: Settings) -> Result<Self, Error> {
-        let mut charter = Charter::read(&settings.fleet)?;
         let held = held_path(&settings);
+        let mut charter = match Charter::read(&settings.fleet) {
+            Ok(charter) => charter,
+            // A copy may have been cut short. The running node says so in its log.
+            Err(error) => return Self::on(Charter::read(&held).or(Err(error))?, settings),
+        };
         if held.exists()
             && let Ok(held) = Charter::read(&held)
                 .inspect_err(|error| tracing::warn!(%error, "cannot read the last fleet file"))

@@ -49,6 +49,8 @@ pub struct Succession {
     /// When the fleet file and the absent programs had last changed, as of the last look.
     fleet_stamp: Option<(i64, i64)>,
     program_stamps: BTreeMap<String, Look>,
+    /// Why the fleet file could not be read at the last look.
+    fleet_error: Option<corvid_formats::Error>,
 }
 
 impl Succession {
@@ -72,6 +74,7 @@ impl Succession {
             latest,
             fleet_stamp,
             program_stamps,
+            fleet_error: None,
         }
     }
 
@@ -189,7 +192,12 @@ impl Succession {
         if self.fleet_stamp == stamp {
             return Ok(None);
         }
-        let (old, Ok(new)) = (&self.setup.charter, Charter::read(path)) else { return Ok(None) };
+        let new = Charter::read(path);
+        let known = std::mem::replace(&mut self.fleet_error, new.as_ref().err().cloned());
+        if let Some(error) = self.fleet_error.as_ref().filter(|&it| Some(it) != known.as_ref()) {
+            tracing::warn!(%error, "cannot read the fleet file, so running on the last good one");
+        }
+        let (old, Ok(new)) = (&self.setup.charter, new) else { return Ok(None) };
         let (is_signed, mut next) = (new.verifies(&self.setup.links.credentials), None);
         if is_signed && new.rank() > old.rank() {
             next = self.prepare(new)?;
