@@ -9,6 +9,7 @@ mod programs;
 mod record;
 mod share;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -81,17 +82,22 @@ pub fn node_dir(dir: &Path, node: &str) -> PathBuf {
 /// Gives a node's folder the keys and the API credential that `settings` name, if it lacks them.
 /// Returns whether it made keys.
 pub fn equip(authority: &Authority, dir: &Path, settings: &Settings) -> Result<bool, KeyError> {
-    let credential = dir.join(&settings.api.credential);
-    if !credential.exists() {
-        let [high, low]: [u128; 2] = rand::random();
-        write_private(&credential, &format!("{high:032x}{low:032x}\n"))?;
-    }
+    give_credential(dir, settings)?;
     let keys = dir.join(&settings.keys);
     let missing = !Credentials::exist_in(&keys);
     if missing {
         authority.issue(&settings.name)?.save(&keys)?;
     }
     Ok(missing)
+}
+
+fn give_credential(dir: &Path, settings: &Settings) -> Result<(), KeyError> {
+    let credential = dir.join(&settings.api.credential);
+    if !credential.exists() {
+        let [high, low]: [u128; 2] = rand::random();
+        write_private(&credential, &format!("{high:032x}{low:032x}\n"))?;
+    }
+    Ok(())
 }
 
 /// Makes or updates the deployment in `dir`.
@@ -111,6 +117,9 @@ struct Deployment<'a> {
     copies: Vec<(PathBuf, Source)>,
     programs: Vec<Program>,
     settings: Vec<Settings>,
+    new_keys: BTreeMap<String, Credentials>,
+    /// The signed fleet file.
+    charter: String,
     amended: bool,
     warnings: Vec<String>,
 }
@@ -151,7 +160,7 @@ impl<'a> Deployment<'a> {
         }
 
         let revoked = Revoked::load(&dir.join(REVOKED))?;
-        let (settings, amended) = Default::default();
+        let (settings, new_keys, charter, amended) = Default::default();
         let mut deployment = Self {
             dir,
             request,
@@ -162,30 +171,56 @@ impl<'a> Deployment<'a> {
             copies,
             programs,
             settings,
+            new_keys,
+            charter,
             amended,
             warnings,
         };
-        deployment.revoke()?;
-        deployment.sign(&fleet_source, &hosts)?;
+        deployment.retire()?;
         deployment.settings = (deployment.fleet.ids())
             .filter(|&id| !deployment.is_retired(id))
             .map(|id| deployment.settings_of(id, &hosts))
             .collect::<Result<_, _>>()?;
+        deployment.issue_keys()?;
+        deployment.sign(&fleet_source, &hosts)?;
         Ok(deployment)
     }
 
-    fn revoke(&mut self) -> Result<(), Error> {
+    fn retire(&mut self) -> Result<(), Error> {
         let Request { retire, rekey, .. } = self.request;
         if let Some(name) = retire.iter().chain(rekey).find(|n| self.fleet.find(n).is_none()) {
             return Err(Error::Refused(format!("the fleet has no node {name:?}")));
         }
         retire.iter().for_each(|name| self.revoked.insert(name.clone()));
-        for name in rekey {
-            if self.revoked.contains(name) {
-                return Err(Error::Refused(format!("{name} is retired, so it gets no new key")));
+        if let Some(name) = rekey.iter().find(|name| self.revoked.contains(name)) {
+            return Err(Error::Refused(format!("{name} is retired, so it gets no new key")));
+        }
+        Ok(())
+    }
+
+    /// Each certificate is recorded before it is in a folder, so that a rekey can revoke them all.
+    fn issue_keys(&mut self) -> Result<(), Error> {
+        for Settings { name, keys, .. } in &self.settings {
+            let keys = node_dir(self.dir, name).join(keys);
+            let issued = self.record.certificates.entry(name.clone()).or_default();
+            let found = Credentials::fingerprint_in(&keys).ok();
+            if found.clone().is_some_and(|found| issued.fingerprints.insert(found)) {
+                issued.lacks_one = false;
             }
-            let old = Credentials::fingerprint_in(&node_dir(self.dir, name).join("keys"))?;
-            self.revoked.insert(old);
+            let is_rekeyed = self.request.rekey.contains(name);
+            if is_rekeyed && issued.lacks_one {
+                let cause = format!("copy the node.pem that {name} uses here, to have it revoked");
+                return Err(refusal(&keys, cause));
+            } else if is_rekeyed {
+                issued.fingerprints.iter().for_each(|old| self.revoked.insert(old.clone()));
+            }
+            // The run that revoked the key may have been interrupted.
+            let is_revoked = found.is_some_and(|found| self.revoked.contains(&found));
+            if is_rekeyed || is_revoked || !Credentials::exist_in(&keys) {
+                let new = self.authority.issue(name)?;
+                issued.fingerprints.insert(new.fingerprint());
+                self.new_keys.insert(name.clone(), new);
+            }
         }
         Ok(())
     }
@@ -218,7 +253,7 @@ impl<'a> Deployment<'a> {
         if text.len() > FILE_BYTES {
             self.warnings.push("the fleet file is over 1 MB, so copy it to each node".into());
         }
-        self.copies.push((FLEET.into(), Source::new(FLEET, &text)));
+        self.charter = text;
         Ok(())
     }
 
@@ -277,15 +312,18 @@ impl<'a> Deployment<'a> {
         Ok(settings)
     }
 
+    fn write_programs(&self, dir: &Path) -> Result<(), KeyError> {
+        self.programs.iter().try_for_each(|it| write_program(&dir.join(&it.path), &it.bytes))
+    }
+
     fn write(self) -> Result<Summary, Error> {
         let Self { dir, authority, record, .. } = &self;
         authority.save(&dir.join(AUTHORITY))?;
-        for Program { path, bytes, .. } in &self.programs {
-            write_program(&dir.join(path), bytes)?;
-        }
+        self.write_programs(dir)?;
         for (name, source) in &self.copies {
             write_private(&dir.join(name), source.text())?;
         }
+        write_private(&dir.join(FLEET), &self.charter)?;
         let revoked: String = self.revoked.entries().flat_map(|entry| [entry, "\n"]).collect();
         write_private(&dir.join(REVOKED), &revoked)?;
         write_private(&dir.join(RECORD), &to_toml(record)?)?;
@@ -293,22 +331,18 @@ impl<'a> Deployment<'a> {
         // A folder takes a dozen fsyncs, which a disk serves faster together.
         let write_folder = |settings: &Settings| {
             let (name, folder) = (&settings.name, node_dir(dir, &settings.name));
-            let keys = folder.join(&settings.keys);
-            // The run that revoked the key may have been interrupted.
-            let rekeyed = self.request.rekey.contains(name)
-                || Credentials::fingerprint_in(&keys).is_ok_and(|it| self.revoked.contains(&it));
-            if rekeyed {
-                authority.issue(name)?.save(&keys)?;
-            }
-            let keyed = equip(authority, &folder, settings)? || rekeyed;
+            let keys = self.new_keys.get(name);
+            keys.map_or(Ok(()), |keys| keys.save(&folder.join(&settings.keys)))?;
+            give_credential(&folder, settings)?;
             add_revoked(&self.revoked, &folder.join(REVOKED))?;
-            // A node that runs from this folder acts on the fleet file, so that comes last.
-            let programs = self.programs.iter().map(|program| program.path.as_path());
-            for file in programs.chain(record.forecast.as_deref()).chain([Path::new(FLEET)]) {
+            self.write_programs(&folder)?;
+            if let Some(file) = &record.forecast {
                 link_or_copy(&dir.join(file), &folder.join(file))?;
             }
+            // A node that runs from this folder acts on the fleet file, so that comes last.
+            write_private(&folder.join(FLEET), &self.charter)?;
             write_private(&folder.join(settings::FILE_NAME), &to_toml(settings)?)?;
-            Ok(keyed.then(|| name.clone()))
+            Ok(keys.map(|_| name.clone()))
         };
         let keyed: Result<Vec<_>, Error> = self.settings.par_iter().map(write_folder).collect();
         let keyed = keyed?.into_iter().flatten().collect();
@@ -341,6 +375,7 @@ fn add_revoked(revoked: &Revoked, path: &Path) -> Result<(), Error> {
 }
 
 /// Links rather than copies where it can, for a forecast can be megabytes and nodes a thousand.
+/// It is not for a file that an operator copies over, since that would change every link.
 fn link_or_copy(original: &Path, path: &Path) -> Result<(), KeyError> {
     let replace = || -> io::Result<()> {
         let draft = path.with_added_extension("draft");

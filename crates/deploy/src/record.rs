@@ -1,5 +1,6 @@
 //! `deployment.toml`, in which one run leaves its choices for the next.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use corvid_core::fleet::Fleet;
@@ -21,6 +22,19 @@ pub struct Record {
     /// Its name in each node's folder, which keeps the extension of the original.
     pub forecast: Option<PathBuf>,
     pub rehearsal: Option<Rehearsal>,
+    /// By node. A node may be using one that is no longer in its folder.
+    #[serde(default)]
+    pub certificates: BTreeMap<String, Certificates>,
+}
+
+/// All that one node has been given.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificates {
+    pub fingerprints: BTreeSet<String>,
+    /// It also got one from a release that kept no record, and no run has seen that since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_one: bool,
 }
 
 impl Record {
@@ -33,6 +47,7 @@ impl Record {
             radio: false,
             forecast: None,
             rehearsal: None,
+            certificates: BTreeMap::new(),
         }
     }
 
@@ -50,6 +65,10 @@ impl Record {
         } else {
             self.nodes.len()
         });
+        for (k, name) in names.iter().enumerate() {
+            let unseen = Certificates { lacks_one: k < self.nodes.len(), ..Default::default() };
+            self.certificates.entry(name.clone()).or_insert(unseen);
+        }
         self.nodes = names;
         self.radio |= request.radio;
         if request.time_scale.is_some() || request.data_scale.is_some() {

@@ -303,3 +303,93 @@ fn an_unsigned_fleet_file_never_changes_the_first_witnesses() {
     let error = start().unwrap_err().to_string();
     assert!(error.contains("take n3 from the fleet's first witnesses"), "{error}");
 }
+
+#[test]
+fn a_rekey_revokes_every_certificate_that_the_node_was_given() {
+    for removed in ["nodes/a/keys/node.key", "nodes/a"] {
+        let desk = Desk::new();
+        desk.init(&["a", "b"], Request::default()).unwrap();
+        let first = desk.fingerprint("a");
+        fs::rename(desk.dir().join(removed), desk.0.path().join("shipped")).unwrap();
+        desk.init(&["a", "b"], Request::default()).unwrap();
+        let second = desk.fingerprint("a");
+        desk.init(&["a", "b"], Request { rekey: vec!["a".into()], ..Request::default() }).unwrap();
+        let revoked = Setup::read(desk.settings("b")).unwrap().charter.terms.revoked.clone();
+        assert_eq!(revoked, [first, second].into());
+    }
+}
+
+#[test]
+fn a_rekey_is_refused_until_a_certificate_that_was_never_recorded_is_back() {
+    let desk = Desk::new();
+    desk.init(&["a"], Request::default()).unwrap();
+    let (first, keys) = (desk.fingerprint("a"), desk.settings("a").keys);
+    // As 0.3.0 left it.
+    let record = desk.dir().join("deployment.toml");
+    let text = fs::read_to_string(&record).unwrap();
+    fs::write(record, text.split("[certificates").next().unwrap()).unwrap();
+    let shipped = desk.0.path().join("shipped");
+    fs::rename(&keys, &shipped).unwrap();
+    desk.init(&["a"], Request::default()).unwrap();
+
+    let rekey = || desk.init(&["a"], Request { rekey: vec!["a".into()], ..Request::default() });
+    assert!(rekey().unwrap_err().to_string().contains("node.pem"));
+    fs::copy(shipped.join("node.pem"), keys.join("node.pem")).unwrap();
+    rekey().unwrap();
+    assert!(Revoked::load(&desk.dir().join("revoked.txt")).unwrap().contains(&first));
+}
+
+#[test]
+fn a_file_that_is_copied_over_one_node_s_reaches_no_other() {
+    let desk = Desk::new();
+    desk.file("run.sh", "#!/bin/sh");
+    let text = "name='f'\nmax_drift_ppm=1\nkind.k.command=['./run.sh']
+        node=[{name='n{1..2}',role='rover',storage='1 GB',slots=1}]";
+    let run = || init(&desk.file("fleet.toml", text), &desk.dir(), &Request::default()).unwrap();
+    let [given, other] = ["n1", "n2"].map(|node| node_dir(&desk.dir(), node));
+    for (file, was_linked) in ["fleet.toml", "run.sh"].map(|it| [(it, false), (it, true)]).concat()
+    {
+        run();
+        if was_linked {
+            // As 0.3.0 left it.
+            fs::remove_file(given.join(file)).unwrap();
+            fs::hard_link(desk.dir().join(file), given.join(file)).unwrap();
+            run();
+        }
+        let others = || [&other, &desk.dir()].map(|dir| fs::read(dir.join(file)).unwrap());
+        let before = others();
+        fs::write(given.join(file), "trial").unwrap();
+        assert!(others() == before, "{file}");
+    }
+}
+
+#[test]
+fn a_node_whose_fleet_file_is_cut_short_starts_on_the_one_that_it_holds() {
+    let desk = Desk::new();
+    desk.init(&["a", "b"], Request::default()).unwrap();
+    let path = desk.settings("a").fleet;
+    let signed = fs::read_to_string(&path).unwrap();
+    for len in [0, signed.find("rover").unwrap()] {
+        let held = path.with_added_extension("held");
+        fs::write(&path, &signed[..len]).unwrap();
+        assert!(Setup::read(desk.settings("a")).is_err());
+        fs::write(&held, &signed).unwrap();
+        let setup = Setup::read(desk.settings("a")).unwrap();
+        assert!(setup.is_signed && setup.charter.text() == signed);
+        fs::remove_file(held).unwrap();
+    }
+}
+
+/// A known issue: nothing tells such a copy from an unsigned file that was put there on purpose.
+#[test]
+#[should_panic = "it runs on half a file"]
+fn a_copy_that_is_cut_between_two_tables_is_not_taken_for_an_unsigned_file() {
+    let desk = Desk::new();
+    let text = "name='f'\nmax_drift_ppm=1\nnode=[{name='a',role='rover',storage='1 GB',slots=1}]
+        [kind.k]\ncommand=['cat']";
+    init(&desk.file("fleet.toml", text), &desk.dir(), &Request::default()).unwrap();
+    let path = desk.settings("a").fleet;
+    fs::rename(&path, path.with_added_extension("held")).unwrap();
+    fs::write(&path, text.split("[kind").next().unwrap()).unwrap();
+    assert!(Setup::read(desk.settings("a")).unwrap().is_signed, "it runs on half a file");
+}
