@@ -138,6 +138,15 @@ pub fn duty(
             Some(landed) => sends_last_copy(view, landed, peer, cargo).then_some(Duty::Relay),
         };
     }
+    // Only by way of another rover can a lander that meets no other free the rover that keeps it too.
+    if keeper && theirs < mine && is_stuck(view, cargo) && usual_time(view, view.me, view.me) == 0 {
+        let mut delay = |node| routes.delay(view, node, Target::AboveBut(theirs, view.me));
+        let other = cargo.cell.keepers().find(|&other| view.role(other) == theirs);
+        let is_exit =
+            |node| node != view.me && view.role(node) > theirs && !view.absences.is_overdue(node);
+        let is_nearer = other.is_some_and(|other| delay(peer) < delay(other));
+        return (is_nearer && view.fleet.ids().any(is_exit)).then_some(Duty::Relay);
+    }
     let has_no_way_up = || {
         let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
         let is_dead_end = |node| cargo.cell.kept_by(node) && usual_time(view, node, node) == 0;

@@ -278,6 +278,18 @@ fn data_that_is_put_on_a_lander_crosses_rovers_to_the_other() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn data_crosses_a_lander_that_meets_the_other_only_by_way_of_a_rover() -> Outcome {
+    let (mut world, [maker, first, _, second]) =
+        chain(["rover-1", "lander-1", "rover-2", "lander-2"]);
+    world.put_now(maker, "raw/0", MB)?;
+    world.run_for(12 * HOUR)?;
+    let keepers = BTreeSet::from_iter(inspect(&world, first).datasets("raw/0")[0].keepers.clone());
+    assert_eq!(keepers, [first, second].into());
+    audited(world);
+    Ok(())
+}
+
 /// A cut-off rover is given a plan that reads `raw/0`, which the landers have released and deleted.
 fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>> {
     let plan = "name = 'late'\n[[tasks]]\nname = 'out/0'\nkind = 'work'\ninputs = ['raw/0', 'last']\n\

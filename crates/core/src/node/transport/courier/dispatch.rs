@@ -274,8 +274,11 @@ impl TransportMut<'_> {
                     .wanted_packs()
                     .chain(self.work.earmarks().get(&to).into_iter().flat_map(Earmarks::packs)),
             );
-            // Copies drain upwards, so a peer of a lower role takes none of the backlog.
-            let takes_backlog = self.cx.fleet.role(to) >= self.cx.fleet.role(self.cx.me);
+            // Copies drain upwards, so a peer of a lower role takes the backlog only if no other can.
+            let is_lower = |node| self.cx.fleet.role(node) < self.cx.spec().role;
+            let mut met = self.transport.contacts.meetings.keys();
+            let takes_backlog =
+                !is_lower(to) || met.all(|&it| is_lower(it) || self.cx.absences.is_overdue(it));
             peer.courier.allow_backlog(if takes_backlog {
                 self.storage.custody().outbound.len()
             } else {
