@@ -65,6 +65,23 @@ class FaultTest(unittest.TestCase):
             self.faulty.put("again/stream", whole)
         self.assertEqual(self.node.put("again/stream", whole)["size"], len(FRAME))
 
+    def test_a_stream_that_reads_as_empty_once_closed_is_spent_too(self):
+        class Download(Stream):
+            def read(self, size=-1):
+                return b"" if self.closed else super().read(size)
+
+        spent = Download(FRAME)
+        self.fail_midway(spent)
+        with self.assertRaisesRegex(ValueError, "closed"):
+            self.node.put("again/download", spent)
+
+    def test_the_path_of_a_pipe_is_refused(self):
+        reader, writer = os.pipe()
+        self.addCleanup(os.close, reader)
+        os.close(writer)
+        with self.assertRaisesRegex(ValueError, "stream"):
+            self.node.put("again/path", Path(f"/dev/fd/{reader}"))
+
     def test_a_stream_that_only_claims_to_seek_is_spent_too(self):
         packed = gzip.compress(FRAME)
         spent, whole = (gzip.GzipFile(fileobj=Pipe(packed)) for _ in range(2))

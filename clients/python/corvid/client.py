@@ -95,8 +95,13 @@ class Client:
         query = {"name": name, "priority": priority, "attributes": described}
         if not isinstance(data, Path):
             return cast(Stored, self._json("PUT", "data", query, data))
-        # A folder is packed first, so that a file which cannot be read binds no name.
         is_tree = data.is_dir()
+        if not is_tree and data.exists() and not data.is_file():
+            # A repeat would open it anew, and store what the first call left.
+            raise ValueError(
+                f"{data} can be read only once; open it, and pass the stream"
+            )
+        # A folder is packed first, so that a file which cannot be read binds no name.
         with tempfile.TemporaryFile() if is_tree else data.open("rb") as file:
             body = cast(BinaryIO, file)
             if is_tree:

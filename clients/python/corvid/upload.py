@@ -21,6 +21,9 @@ class Upload:
             data = bytes(body or b"")
             self._file = io.BytesIO(data)
             self.headers["Content-Length"] = str(len(data))
+        elif getattr(body, "closed", False):
+            # Not every closed stream raises: a download reads as empty.
+            raise ValueError("the file is closed")
         else:
             self._file = body
         self._start = self._file.tell() if self._file.seekable() else None
