@@ -12,7 +12,7 @@ kept if the file is the same, was neither written to nor moved, and still has it
 
 **Options that lost, and where else I looked.** A hash at the end misses a swap and a swap back. A watch for every run would
 use up the user's 128 inotify instances. Counting such runs as failures would fail a program that worked before. A program that
-writes to its own file is still thrown away each time, as it cannot be told from a swap. The lead that the new seccomp filter
+writes to its own file was still thrown away each time, until [a later fix](own-write-rerun-for-ever.md). The lead that the new seccomp filter
 breaks setuid helpers is not a regression: a728b13 already sets `no_new_privs` for every task. The manual now says so.
 
 **Test.** `a_program_that_sets_its_own_mode_and_times_still_gives_a_result` in `crates/corvid/tests/planner/charters.rs`. The

@@ -22,6 +22,9 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 /// that it can be shared, or give way to a more urgent one.
 const SLOT_PATIENCE: Duration = Duration::from_millis(50);
 
+const WRITES_ITSELF: &str = "the program changed during each of several runs in a row; one that \
+    writes to its own file gives no result";
+
 #[derive(Debug, thiserror::Error)]
 enum JobError {
     #[error("the fleet file has no kind {0}")]
@@ -166,10 +169,15 @@ async fn run(
     }
     let store = handle.store();
     let stop = async { drop(stopped.await) };
-    let outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
+    let mut outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
     taken.lock().take();
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
-    if !handle.0.programs.is_unchanged(&job.kind, kind, program) {
+    let has_changed = !handle.0.programs.is_unchanged(&job.kind, kind, program);
+    let may_write = handle.settings().sandbox == Some(false);
+    let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
+    if may_write && has_ended && handle.0.programs.spoils_itself(&job.name, has_changed) {
+        outcome = Outcome::Failed(WRITES_ITSELF.to_owned());
+    } else if has_changed {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     match outcome {

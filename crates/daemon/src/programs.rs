@@ -19,6 +19,12 @@ use rustix::io::ioctl_fionread;
 
 use crate::charter::{Charter, Removed};
 
+/// Paths that lead to the node's own files, such as its log. Like folders, they change with no
+/// installation.
+const VIEWS: [&str; 5] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
+/// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
+const MOST_SPOILT_RUNS: u32 = 3;
+
 /// As a charter gives it.
 fn hash(kind: &Kind) -> Option<String> {
     let file = File::open(path(kind)?).ok()?;
@@ -30,7 +36,10 @@ fn hash(kind: &Kind) -> Option<String> {
 pub fn stamp(kind: &Kind) -> Option<i64> {
     let program = path(kind).filter(|path| path.is_file())?;
     let words = kind.command.iter().flatten().skip(1).filter(|word| word.starts_with('/'));
-    let files = words.map(PathBuf::from).chain([program]).filter_map(|path| path.metadata().ok());
+    let named = words
+        .map(PathBuf::from)
+        .filter(|path| path.is_file() && !VIEWS.iter().any(|view| path.starts_with(view)));
+    let files = named.chain([program]).filter_map(|path| path.metadata().ok());
     let times = files.map(|file| file.mtime().wrapping_mul(1_000_000_000) ^ file.mtime_nsec());
     Some(times.fold(0, i64::wrapping_add))
 }
@@ -138,13 +147,15 @@ pub struct Guard {
     /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
     /// Only a watch can tell that from a write, and watches are too scarce for every run.
     restless: Mutex<BTreeSet<String>>,
+    /// For each task, how many runs in a row its program has changed under.
+    spoilt: Mutex<BTreeMap<String, u32>>,
     refused: AtomicBool,
 }
 
 impl Guard {
     pub fn new(charter: &Arc<Charter>) -> Self {
-        let (verified, restless, refused) = Default::default();
-        Self { charter: charter.clone(), verified, restless, refused }
+        let (verified, restless, spoilt, refused) = Default::default();
+        Self { charter: charter.clone(), verified, restless, spoilt, refused }
     }
 
     pub fn baseline(&self, name: &str, kind: &Kind) -> Baseline {
@@ -165,6 +176,16 @@ impl Guard {
             && since.writes.is_some_and(|writes| ioctl_fionread(writes) == Ok(0))
             // A write through a mapping, or from another machine, gives no event.
             && self.allows(name, now)
+    }
+
+    /// Notes how a run went that could write to its program, and gives whether it is taken to do so.
+    pub fn spoils_itself(&self, task: &str, has_changed: bool) -> bool {
+        let mut spoilt = self.spoilt.lock();
+        let runs = spoilt.remove(task).unwrap_or(0) + 1;
+        if has_changed && runs < MOST_SPOILT_RUNS {
+            spoilt.insert(task.to_owned(), runs);
+        }
+        has_changed && runs >= MOST_SPOILT_RUNS
     }
 
     /// Whether the kind may run, for as long as its program has this identity.
@@ -235,6 +256,14 @@ mod tests {
                 ["two", "one"].iter().for_each(|text| fs::write(&program, text).unwrap());
             }
             assert!(!guard.is_unchanged("k", kind, baseline));
+        }
+
+        let log = File::create(dir.path().join("log")).unwrap();
+        let by_descriptor = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&log));
+        for word in [&by_descriptor, dir.path().to_str().unwrap()] {
+            let raised = follow(Some(&follow(None, 1, word, None)), 2, word, None);
+            File::open(word).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert!(!runs(&raised), "{word} is no program");
         }
 
         let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], ""));

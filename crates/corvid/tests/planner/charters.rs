@@ -91,6 +91,19 @@ impl Deployed {
         (output, lineage["answer"]["node"].as_str().unwrap().into())
     }
 
+    fn restart_without_sandbox(&self, from: &str, name: &str) {
+        self.0.fleet.kill_all();
+        ["fleet.toml", "bin"].iter().for_each(|file| self.copy(&format!("{from}/{file}"), name));
+        let node = self.0.fleet.node(name);
+        let settings = Settings {
+            fleet: "fleet.toml".into(),
+            sandbox: Some(false),
+            ..node.settings().clone()
+        };
+        fs::write(node.dir().join("node.toml"), settings.to_toml().unwrap()).unwrap();
+        self.0.restart(name);
+    }
+
     fn until_settled(&self, node: &str, starts: usize) {
         let started = || self.file_of(node, "node.log").matches("\"started\"").count();
         self.until(node, "status", |_| started() >= starts);
@@ -323,14 +336,19 @@ fn a_program_that_sets_its_own_mode_and_times_still_gives_a_result() {
     let fleet = Deployed::of(1, 1);
     fleet.0.write("bin/shout", "#!/bin/sh\nsleep 0.1; chmod +x $0 && touch $0 && echo done\n");
     fleet.init("desk", 1, SHOUT);
-    fleet.0.fleet.kill_all();
-    ["desk/fleet.toml", "desk/bin"].iter().for_each(|file| fleet.copy(file, "r1"));
-    let node = fleet.0.fleet.node("r1");
-    let settings =
-        Settings { fleet: "fleet.toml".into(), sandbox: Some(false), ..node.settings().clone() };
-    fs::write(node.dir().join("node.toml"), settings.to_toml().unwrap()).unwrap();
-    fleet.0.restart("r1");
+    fleet.restart_without_sandbox("desk", "r1");
     assert_eq!(fleet.run_task("r1", "own", "shout", "r1").0, "done\n");
+}
+
+#[test]
+fn a_program_that_writes_to_its_own_file_fails_and_says_so() {
+    let fleet = Deployed::of(1, 1);
+    fleet.0.write("bin/shout", "#!/bin/sh\nsleep 0.1; printf '#' 1<> $0; echo done\n");
+    fleet.init("desk", 1, SHOUT);
+    fleet.restart_without_sandbox("desk", "r1");
+    fleet.0.put("r1", "raw", "quiet\n");
+    fleet.0.submit("r1", "own", &[("own", "shout", "inputs = ['raw']")]).exits(0);
+    fleet.until("r1", "logs own --timeout 1s", |ran| ran.mentions("writes to its own file"));
 }
 
 #[test]
