@@ -70,6 +70,21 @@ fn idle_strangers_make_way_and_those_with_the_credential_stay() {
 }
 
 #[test]
+fn a_put_of_a_part_or_an_encoding_of_the_bytes_is_refused() {
+    let basin = Basin::of(2);
+    for header in ["content-range: bytes 6-10/11", "content-encoding: gzip"] {
+        let (mut socket, credential) = (basin.connect(), basin.credential("r1"));
+        let head = "PUT /v1/data?name=raw HTTP/1.1\r\nconnection: close\r\ncontent-length: 5";
+        let request = format!("{head}\r\nauthorization: {credential}\r\n{header}\r\n\r\nframe");
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.1 400", "{header}");
+    }
+    basin.put("r1", "raw", "whole frame");
+}
+
+#[test]
 fn a_put_that_has_gone_silent_gives_its_room_to_the_next() {
     const SIZE: usize = 120_000_000;
     let basin = Basin::of(2);

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE};
 use corvid_api::{Done, Names, NewDataset, Pin, PutOutcome, PutQuery, Stored, frames, limits};
 use corvid_core::io::Command;
 use corvid_core::ledger::decrees::Seal;
@@ -30,8 +32,10 @@ use crate::{Put, StageError};
 pub async fn put(
     State(api): State<Api>,
     Query(query): Query<PutQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Stored>> {
+    check_is_whole(&headers)?;
     let attributes = extract::attributes(query.attributes.as_deref())?;
     let new = NewDataset { name: query.name, priority: query.priority, attributes };
     check(&new)?;
@@ -100,6 +104,17 @@ pub async fn put_batch(State(api): State<Api>, body: Body) -> Result<Json<Vec<Pu
         outcome.map_or_else(|no| PutOutcome::Refused(no.0), PutOutcome::Stored)
     };
     Ok(Json(outcomes.into_iter().map(told).collect()))
+}
+
+/// Each of these headers says that the body is not the dataset's bytes.
+fn check_is_whole(headers: &HeaderMap) -> Result<()> {
+    let is_set = |name: &_| headers.get_all(name).iter().any(|value| value != "identity");
+    match [CONTENT_RANGE, CONTENT_ENCODING].into_iter().find(is_set) {
+        Some(name) => {
+            Err(invalid(format!("a put takes no {name}; send all the bytes as they are")))
+        }
+        None => Ok(()),
+    }
 }
 
 fn check(NewDataset { name, priority, attributes }: &NewDataset) -> Result<()> {
