@@ -149,6 +149,15 @@ impl<'t> Row<'t> {
         (!cell.is_empty()).then_some(cell)
     }
 
+    /// The column after this one, if the row has more cells than the header and fills both. A
+    /// delimiter that was meant as part of the first cell has that effect.
+    pub fn spills_from(&self, column: &str) -> Option<&'t str> {
+        let columns = &self.table.columns;
+        let next = columns.get(self.table.position(column)? + 1)?;
+        let is_long = self.cells.len() > columns.len();
+        (is_long && self.get(column).and(self.get(next)).is_some()).then_some(next)
+    }
+
     pub fn text(&self, column: &str) -> Result<&'t str, String> {
         self.get(column).ok_or_else(|| format!("{column}: the cell is empty"))
     }

@@ -35,6 +35,17 @@ fn a_quote_that_is_left_open_swallows_no_row() {
 }
 
 #[test]
+fn a_list_without_quotes_spills_into_no_other_column() {
+    let header = "name,kind,runtime,output_size,deadline,inputs,args,notes";
+    for row in ["a@,raw/0,raw/1,,", "a@,raw/0,x,y,"] {
+        assert_eq!(sheet(&[header, row]), Err(2), "{row}");
+    }
+    assert_eq!(sheet(&[header, "a@,\"raw/0,raw/1\",x,y", "b@,raw/0,,,,"]).unwrap(), ["a", "b"]);
+    let early = "name,inputs,kind,runtime,output_size,deadline";
+    assert_eq!(sheet(&[early, "a,raw/0@,"]).unwrap(), ["a"]);
+}
+
+#[test]
 fn two_stray_quotes_in_an_early_column_swallow_no_row() {
     let sheet =
         |rows: &[&str]| sheet(&[&["name,notes,kind,runtime,output_size,deadline"], rows].concat());

@@ -64,7 +64,13 @@ fn flag(row: &Row, column: &str) -> Result<bool, String> {
 /// Reads a cell of words, or a JSON list, whose words may hold anything.
 fn list(row: &Row, column: &str, separates: impl Fn(char) -> bool) -> Result<Vec<String>, String> {
     let Some(cell) = row.get(column) else { return Ok(Vec::new()) };
-    if cell.starts_with('[') {
+    // A required cell that was pushed aside is refused for what stands in its place.
+    if let Some(next) = row.spills_from(column).filter(|next| !REQUIRED.contains(next)) {
+        Err(format!(
+            "{column}: the row has more cells than the header, so this list may run on into \
+             {next:?}; put it in quotes, or remove the last delimiter"
+        ))
+    } else if cell.starts_with('[') {
         let words: Vec<Word> = serde_json::from_str(&keep_in_json(cell))
             .map_err(|error| format!("{column}: not a JSON list: {}", json_cause(&error)))?;
         Ok(words.into_iter().map(|Word(word)| word).collect())
