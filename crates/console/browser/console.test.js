@@ -131,6 +131,8 @@ browserTest("a node asks for its credential, and says what it cannot know", asyn
   await follow(page, "Flags");
   await page.locator(".side").nth(1).waitFor();
   await sees(page, HOSTILE, "flags");
+  await follow(page, "Plans");
+  await sees(page, "flagged raw data is not counted");
 
   await follow(page, "Only one copy");
   await sees(page, "Every known pack is on two nodes");

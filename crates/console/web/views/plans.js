@@ -110,7 +110,8 @@ function attention(source, plans, nodes, unsaved) {
     tile(
       "Flagged tasks",
       digits(flagged),
-      undetected(source.report) || (flagged ? "runs gave different bytes" : "no mismatch is known"),
+      undetected(source.report) ||
+        (flagged ? "runs gave different bytes" : "flagged raw data is not counted"),
       { link: href("flags"), alert: flagged > 0 || source.report?.undetected > 0 },
     ),
   ];
