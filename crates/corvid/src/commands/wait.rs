@@ -66,6 +66,7 @@ pub fn run(args: Args) -> Outcome {
             let view = match client.status(&query).await {
                 Err(error) if is_restart(&error, answered) && patience.pause().await => continue,
                 Err(error) if error.code() == Some(Code::CatchingUp) && patience.pause().await => {
+                    answered = Some(Instant::now());
                     bar.set_message("the node is catching up");
                     continue;
                 }

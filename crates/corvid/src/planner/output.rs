@@ -41,9 +41,12 @@ impl Table {
     }
 
     fn print(&self) -> io::Result<()> {
-        let mut columns = TabWriter::new(io::BufWriter::new(Stdout));
+        let mut sink = io::BufWriter::new(Stdout);
+        let mut columns = TabWriter::new(&mut sink);
         columns.write_all(self.0.as_bytes())?;
-        columns.flush()
+        // This stops short of the writer below it.
+        columns.flush()?;
+        sink.flush()
     }
 }
 
@@ -173,7 +176,7 @@ impl Output {
         };
         let error = match exit::code_of(&error) {
             Exit::Unreachable if upload::has_spent_input() => Exit::Failed.because(anyhow!(
-                "{error:#}; part of the input has been read, so put it again only from its start"
+                "{error:#}; the input has been read from, so put it again only from its start"
             )),
             _ => error,
         };

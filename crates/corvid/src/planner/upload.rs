@@ -19,8 +19,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 static SPENT: AtomicBool = AtomicBool::new(false);
 
-/// Whether bytes that are not stored may have been taken from a pipe. A repeat of the command would
-/// then bind the name to the rest.
+/// Whether bytes may have been taken from a pipe. A repeat of the command would then bind the name
+/// to the rest.
 pub fn has_spent_input() -> bool {
     SPENT.load(Ordering::Relaxed)
 }
@@ -140,7 +140,6 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
     let stored = client.put(new, tree, Body::wrap_stream(ReceiverStream::new(body))).await;
     let hash = read.try_recv().ok().transpose().or_bad_input()?;
     let stored = stored?;
-    SPENT.store(false, Ordering::Relaxed);
     let intact = hash.is_some_and(|hash| hash.to_hex().as_str() == stored.hash);
     ensure!(intact, "{} was stored with other bytes than were sent", stored.name);
     Ok(stored)

@@ -141,6 +141,8 @@ fn each_command_prints_one_value_and_keeps_its_code_when_nobody_reads() {
     for sink in [Stdio::from(full), closed.into()] {
         assert_eq!(basin.command("get raw/1").stdout(sink).status().unwrap().code(), Some(1));
     }
+    let listed = basin.command("ls").stdout(File::create("/dev/full").unwrap()).status();
+    assert_eq!(listed.unwrap().code(), Some(1));
     assert_eq!(basin.run("r1", "wait p --timeout 5 --json").exits(2).json()["error"]["exit"], 2);
 }
 
@@ -191,6 +193,8 @@ fn a_repeated_put_of_standard_input_stores_all_of_it_or_is_not_invited() {
         reader
     };
     assert_eq!(put(&format!("put pipe - {dying}"), pipe().into()), Some(1));
+    let lost_later = basin.relay("/v1/data/flush");
+    assert_eq!(put(&format!("put waits - --wait {lost_later}"), pipe().into()), Some(1));
     let kept = pipe();
     basin.fleet.node("r1").kill();
     assert_eq!(put("put pipe -", kept.try_clone().unwrap().into()), Some(4));
@@ -282,6 +286,50 @@ fn an_amendment_of_repeats_that_is_refused_changes_nothing() {
     basin.run("r1", "amend daily --prefix t/0/a/ --priority 9 --deadline 100h").exits(2);
     let task = &basin.run("r1", "why t/0/a/1 --json").json()["answer"]["task"];
     assert!(task["priority"] != 9 && task["due_in_s"].as_f64().unwrap() <= 3_600.0, "{task}");
+}
+
+#[test]
+fn wait_goes_on_through_a_short_absence_of_a_node_that_is_catching_up() {
+    let basin = Basin::cut_off();
+    basin.restart("r1");
+    let credential = basin.credential("r1");
+    let (status, refusal) = basin.http("GET /v1/status?plan=p", Some(&credential), b"");
+    assert!(refusal.contains("catching_up"), "{refusal}");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let credential = basin.fleet.node("r1").settings().api.credential.display();
+    let words = format!("wait p --api {address} --credential {credential}");
+    let began = Instant::now();
+    let mut wait = basin.command(&words).spawn().unwrap();
+    // It answers the first question, and hangs up on the others.
+    std::thread::spawn(move || {
+        for (count, mut socket) in listener.incoming().flatten().enumerate() {
+            if socket.read(&mut [0; 4_096]).is_ok() && count == 0 {
+                let head = format!("HTTP/1.1 {status} No\r\nconnection: close\r\ncontent-length");
+                _ = write!(socket, "{head}: {}\r\n\r\n{refusal}", refusal.len());
+            }
+        }
+    });
+    assert_eq!(wait.wait().unwrap().code(), Some(4));
+    assert!(began.elapsed() > Duration::from_secs(4), "it gave up at once");
+}
+
+#[test]
+fn the_logs_of_a_name_are_those_of_each_plan_that_makes_it() {
+    let basin = Basin::of(3);
+    basin.isolate("r3");
+    // Whichever plan comes first, it has the task that does not fail for one of the names.
+    for (node, plan, fails, waits) in [("r1", "a", "x", "y"), ("r3", "b", "y", "x")] {
+        let blocks = [(fails, "broken", ""), (waits, "copy", "inputs = ['never']")];
+        basin.submit(node, plan, &blocks).exits(0);
+    }
+    basin.fleet.rejoin("r3");
+    for plan in ["a", "b"] {
+        basin.until("r1", &format!("status {plan}"), |ran| ran.code == 0);
+    }
+    for name in ["x", "y"] {
+        basin.until("r1", &format!("logs {name} --timeout 1s"), |ran| ran.mentions("== run"));
+    }
 }
 
 #[test]

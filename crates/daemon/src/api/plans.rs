@@ -189,8 +189,10 @@ pub async fn failures(
 ) -> Answer<Vec<Failure>> {
     api.view(query.stale, move |node| {
         let unknown = || refuse(Code::Unknown, format!("this node knows no task {:?}", query.name));
-        let task = node.producer(&query.name).ok_or_else(unknown)?;
-        let failures = node.failures(task, &query.name).into_iter().map(|(run, log)| Failure {
+        let tasks = node.producers(&query.name);
+        tasks.first().ok_or_else(unknown)?;
+        let failures = tasks.into_iter().flat_map(|task| node.failures(task, &query.name));
+        let failures = failures.map(|(run, log)| Failure {
             node: view::node_name(node, run.id.start.node),
             run: run.id.to_string(),
             log,

@@ -72,6 +72,11 @@ impl<'a> Inspector<'a> {
         self.node.plans.producer_of(name)
     }
 
+    /// The tasks of all plans that make the name.
+    pub fn producers(&self, name: &str) -> Vec<TaskId> {
+        self.node.plans.producers(name).collect()
+    }
+
     /// Whether it is flagged itself, or has a result that was built on a flagged name.
     pub fn is_flagged(&self, task: TaskId) -> bool {
         self.cell(task).is_some_and(|cell| {
