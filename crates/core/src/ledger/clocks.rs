@@ -116,6 +116,11 @@ impl Clocks {
             .min_by_key(|&(_, age)| age)
     }
 
+    /// At least this long has passed since another start was last heard of.
+    pub fn unheard_for(&self, start: StartId, now: Millis) -> Millis {
+        self.others.get(&start).map_or(0, |clock| self.bound_of(clock, now) - clock.reading)
+    }
+
     /// How long the node has been unheard of. One never heard of counts from this start.
     pub fn silence(&self, node: NodeId, now: Millis) -> Millis {
         self.last_heard(node, now).map_or(now, |(_, age)| age)

@@ -2,7 +2,7 @@
 
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
 use corvid_core::io::{Event, Job, Staged};
-use corvid_core::node::inspect::Stage;
+use corvid_core::node::inspect::{Stage, Wait};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, SECOND};
@@ -111,13 +111,21 @@ fn tasks_that_fail_everywhere_use_three_attempts_and_blame_no_node() {
 
 #[test]
 fn a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish() {
-    for (end, most) in [(End::Lost, 7), (End::TooLarge, 3), (End::Kills, 12)] {
+    for (end, most, retrial_waits) in
+        [(End::Lost, 7, 2), (End::TooLarge, 3, 0), (End::Kills, 12, 2)]
+    {
         let here = |block| BlockDef { near: Some("node-2".into()), ..block };
         let blocks =
             [block("t", 9, &[], false), block("bad", 1, &[], false), block("u", 9, &[], false)];
         let (mut bench, id) = linked(blocks.map(here).into());
-        let ill = play(&mut bench, 300, |_, job| if job.name == "bad/1" { end } else { End::Well });
+        let end = |_, job: &Job| if job.name == "bad/1" { end } else { End::Well };
+        let ill = play(&mut bench, 300, end);
         assert!(ill <= most, "{ill} runs");
+        assert_eq!(count(&bench, id, Stage::Accepted), 18);
+        for _ in 0..retrial_waits {
+            bench.wait(3 * HOUR);
+            play(&mut bench, 40, end);
+        }
         assert_eq!([Stage::Failed, Stage::Accepted].map(|stage| count(&bench, id, stage)), [1, 18]);
         let view = bench.hosts[0].node.inspect(0);
         assert!(view.failures(TaskId { plan: id, index: 9 }, "bad/1").len() >= 3);
@@ -129,7 +137,10 @@ fn a_task_that_was_lost_too_often_gets_one_more_round_hours_later() {
     for (end, stage, most) in [(End::Well, Stage::Accepted, 0), (End::Kills, Stage::Failed, 6)] {
         let (mut bench, id) = linked(vec![block("t", 1, &[], false)]);
         play(&mut bench, 100, |_, _| End::Kills);
-        assert_eq!(count(&bench, id, Stage::Failed), 1);
+        let task = TaskId { plan: id, index: 0 };
+        assert_eq!(bench.hosts[0].node.ledger().task(task).unwrap().failures().count(), 3);
+        assert_eq!(count(&bench, id, Stage::Waiting), 1, "it is given up on, but will run again");
+        assert_eq!(bench.hosts[0].node.inspect(0).wait(task), Wait::Retrial);
         let mut deaths = 0;
         for _ in 0..8 {
             bench.wait(3 * HOUR);
@@ -137,6 +148,60 @@ fn a_task_that_was_lost_too_often_gets_one_more_round_hours_later() {
         }
         assert!(deaths <= most && count(&bench, id, stage) == 1, "{deaths} deaths");
     }
+}
+
+#[test]
+fn it_gets_that_round_though_every_node_restarts_more_than_hourly() {
+    let (mut bench, id) = linked(vec![block("t", 1, &[], false)]);
+    play(&mut bench, 100, |_, _| End::Kills);
+    let has_finished = |_: &u32| {
+        bench.wait(3 * HOUR / 4);
+        for node in 0..NODES {
+            bench.handle(node, Event::Stopping);
+            bench.restart(node, bench.hosts[node].disk.clone());
+        }
+        bench.link_all();
+        play(&mut bench, 3, |_, _| End::Well);
+        count(&bench, id, Stage::Accepted) == 1
+    };
+    let hours = (1..=36).find(has_finished).map(|restarts| 3 * restarts / 4);
+    assert!(matches!(hours, Some(23..=25)), "it finished after {hours:?} hours");
+}
+
+#[test]
+fn that_round_is_kept_until_the_nodes_have_stopped_going_down() {
+    let (mut bench, id) = linked(vec![block("t", 1, &[], false)]);
+    for _ in 0..20 {
+        play(&mut bench, 5, |_, _| End::Kills);
+        bench.wait(HOUR / 2);
+        (1..NODES).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+        bench.link_all();
+    }
+    for _ in 0..2 {
+        bench.wait(3 * HOUR);
+        play(&mut bench, 40, |_, _| End::Well);
+    }
+    assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its nodes");
+}
+
+/// An open bug. Evidence against a node can come at any time, from any later plan.
+#[test]
+#[should_panic(expected = "it was reported as failed, and then finished")]
+fn a_task_that_failed_only_on_broken_nodes_does_not_fail_and_then_finish() {
+    let mut bench = Bench::new();
+    bench.slow_jobs = true;
+    bench.link_among(0..3);
+    bench.drain();
+    let here = |block| BlockDef { near: Some("node-0".into()), ..block };
+    let id = bench.submit(0, &plan(0..4, vec![here(block("t", 1, &[], false))]));
+    let end = |node, _: &Job| if node < 3 { End::Fails } else { End::Well };
+    play(&mut bench, 20, end);
+    let has_failed = count(&bench, id, Stage::Failed) == 1;
+    bench.link_all();
+    bench.submit(0, &plan(0..4, vec![block("u", 30, &[], false)]));
+    play(&mut bench, 120, end);
+    let has_finished = count(&bench, id, Stage::Accepted) == 1;
+    assert!(!(has_failed && has_finished), "it was reported as failed, and then finished");
 }
 
 #[test]

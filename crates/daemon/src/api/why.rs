@@ -107,7 +107,11 @@ fn about_task(
             let last = node.failures(task.id, &task.name).pop();
             let cause = last.and_then(|(run, _)| view::cause_of_failure(run.marks));
             let cause = cause.map_or(String::new(), |cause| format!(" ({cause})"));
-            format!("failed on {nodes}{cause}, and runs again only if it is retried")
+            format!("failed on {nodes}{cause}, and runs again only if it is retried, or one of them proves to be at fault")
+        }
+        Wait::Retrial => {
+            "is tried again some hours after nodes went down while it ran, or could not carry it out"
+.to_owned()
         }
         Wait::Replacement(DeadEnd::Version) => {
             let version = node.plan(task.id.plan).map(|it| &it.block(task.id.index).kind_version);

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, TaskId};
+use crate::ledger::runs::Lattice;
 use crate::ledger::task::{Marks, Phase, Run, TaskCell};
 use crate::ledger::terms::Base;
 use crate::node::context::Context;
 use crate::node::transport::kind_digest;
+use crate::node::work::retrial;
 use crate::plan::Block;
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
@@ -98,7 +100,17 @@ impl Chances {
         }
     }
 
+    /// Whether it has no attempt left until the fleet gives it back those that its nodes lost.
+    pub fn awaits_retrial(&self, cell: &TaskCell) -> bool {
+        cell.failures().count() >= self.attempts && retrial(cell, self.attempts).is_some()
+    }
+
     pub fn dead_end(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
+        let retried = retrial(cell, self.attempts).map(|mut fact| {
+            fact.join(cell);
+            fact
+        });
+        let cell = retried.as_ref().unwrap_or(cell);
         let Case { block, base } = case;
         let is_split =
             |(base, task): (&Base, _)| cell.is_split(&base.term, base.findings.of_task(task));

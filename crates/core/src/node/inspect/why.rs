@@ -18,6 +18,8 @@ pub enum Wait {
     Nothing,
     /// A planner's retry, after it failed on these nodes.
     Retry(Vec<NodeId>),
+    /// The further round of attempts that the fleet gives it by itself, hours after runs were lost.
+    Retrial,
     /// A new task in its place, since a retry would not help.
     Replacement(DeadEnd),
     /// Nothing: it is skipped, for lack of this input if this node can tell.
@@ -81,6 +83,7 @@ impl Inspector<'_> {
                 }
                 other => other.map_or(Wait::Nothing, Wait::Replacement),
             },
+            Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
             Stage::Waiting => self.wait_to_run(task),
             Stage::Local => standing_runs(cell)
                 .next()

@@ -2,7 +2,7 @@
 //!
 //! That happens to sound tasks too, so a lost run is excused until its task has a record of them. The
 //! task then runs alone, so that no neighbour can share the blame. Even that is no proof while nodes
-//! go down often, so some hours later any node gives the task one more round of attempts.
+//! go down often, so some hours later, when they stay up, any node gives the task one more round of attempts.
 //!
 //! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
 //! list to be durable, so one that takes the node down at once is missed. But the node then knows
@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::ids::{NodeId, RunId, TaskId};
+use crate::ids::{NodeId, RunId, StartId, TaskId};
 use crate::io::Write;
 use crate::ledger::task::{Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
@@ -24,14 +24,19 @@ const INNOCENT_LOSSES: usize = 2;
 /// the task that causes it is among them sooner or later.
 const CAREFUL_JOBS: u32 = 1024;
 
-/// A task is retried once its losses have stood from one look to the next.
+/// A task is retried once its losses have stood from one look to the next, or the starts that wrote
+/// them down have been gone for as long. Looks are forgotten at a restart, and clocks are not.
 const LOOKING_GAP: Millis = 3 * HOUR;
+/// The nodes that lost it must have stayed up, or away, for this long, or it would be lost again.
+const STEADY: Millis = HOUR;
+/// Some never do, so they are waited for no longer than this.
+const LONGEST_WAIT: Millis = 24 * HOUR;
 
 /// The tasks with lost runs that count, as of the last look.
 #[derive(Debug, Default)]
 struct LastLook {
     tasks: BTreeSet<TaskId>,
-    looked: Millis,
+    next: Millis,
 }
 
 /// The list on disk.
@@ -71,7 +76,7 @@ pub fn must_run_alone(cell: &TaskCell) -> bool {
 
 /// The fact that gives a task its attempts back, until it has had a whole round of them back. So a
 /// stray loss long ago does not use up the retrial.
-fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
+pub fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
     let is_lost = |run: &&Run| run.marks.has(Marks::LOST);
     if cell.runs.iter().filter(is_lost).filter(|run| run.marks.has(Marks::REFUSED)).count()
         >= attempts
@@ -84,7 +89,7 @@ fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
 
 impl WorkMut<'_> {
     pub(super) fn retry_lost_tasks(&mut self) {
-        if self.cx.now < self.work.roster.last_look.looked + LOOKING_GAP {
+        if self.cx.now < self.work.roster.last_look.next {
             return;
         }
         let mut found = Vec::new();
@@ -97,9 +102,19 @@ impl WorkMut<'_> {
         let tasks = found.iter().map(|&(task, _)| task).collect();
         let earlier = std::mem::replace(
             &mut self.work.roster.last_look,
-            LastLook { tasks, looked: self.cx.now },
+            LastLook { tasks, next: self.cx.now + LOOKING_GAP },
         );
-        found.retain(|(task, _)| earlier.tasks.contains(task));
+        let (clocks, now) = (&self.cx.clocks, self.cx.now);
+        let is_ripe = |task: &TaskId, start: StartId| {
+            let (age, latest) =
+                (clocks.unheard_for(start, now), clocks.last_heard(start.node, now));
+            let has_stood = earlier.tasks.contains(task) || age >= LOOKING_GAP;
+            let is_steady = latest.is_none_or(|(latest, silence)| {
+                silence.max(clocks.bound(latest, now) - silence) >= STEADY
+            });
+            has_stood && is_steady || age >= LONGEST_WAIT
+        };
+        found.retain(|(task, fact)| fact.runs.iter().all(|run| is_ripe(task, run.id.start)));
         found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));
     }
 

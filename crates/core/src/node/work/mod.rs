@@ -18,6 +18,7 @@ use self::execute::Slots;
 pub use self::execute::{LOGS, log_name, logged_task};
 use self::failures::Failures;
 use self::lost_runs::Roster;
+pub use self::lost_runs::retrial;
 pub use self::sharing::Earmarks;
 use self::throttles::Throttling;
 use crate::ids::NodeId;
