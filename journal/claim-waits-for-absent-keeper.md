@@ -21,6 +21,6 @@ was submitted was still waited for past the deadline.
 **Cost.** A keeper and the added heir may both claim a stranded task. One sol of the reference basin (seed 41) gives the same summary
 with and without the fix: 190,082 tasks on time, and 0.65% of slot time in duplicates. It says little of fleets with many slotless or throttled keepers.
 
-**Still open.** A second run whose holder is lost misses its deadline if the only keeper in reach made the first run.
-Letting that keeper mark the task did not help, and was taken out. The likely reason is that the policy chooses the heir without knowing
-who has had a turn. `a_second_run_is_claimed_though_the_keeper_in_reach_made_the_first` shows it, and is expected to fail.
+**A second run.** One whose holder was lost still missed its deadline if the only keeper in reach had made the first run. Letting that keeper
+mark the task did not help by itself, since the policy then chose it as the heir. Now a node that has had its turn marks the task, and is no heir.
+`a_second_run_is_claimed_though_the_keeper_in_reach_made_the_first` shows it. The same holds for a retry.

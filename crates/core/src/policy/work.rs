@@ -107,7 +107,7 @@ pub struct Lot {
 }
 
 /// Tasks whose leases have ended with no saved result, and whose lead inputs are here.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Orphan {
     pub plan: PlanId,
     /// The token's holder, or the node whose result has yet to be saved.
@@ -118,6 +118,8 @@ pub struct Orphan {
     pub runtime: Millis,
     /// The nodes that keep the lead input, and so could claim it too. None if there is no input.
     pub keepers: [Option<NodeId>; 2],
+    /// The nodes that have had their turn at them, and so cannot give them the run that they need.
+    pub spent: Vec<NodeId>,
     /// From the plan's submission to its deadline.
     pub span: Millis,
     /// How long ago the last lease ended.

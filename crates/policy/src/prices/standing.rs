@@ -70,6 +70,7 @@ impl<'a> Standing<'a> {
         let absence = view.silence(orphan.holder).max(span(orphan) / 4);
         let is_fit = |&node: &NodeId| {
             node != orphan.holder
+                && !orphan.spent.contains(&node)
                 && view.has_slots(node)
                 && view.silence(node) < absence / 4 * 3
                 && !view.absences.is_overdue(node)

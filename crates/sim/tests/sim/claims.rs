@@ -210,9 +210,8 @@ fn a_task_is_claimed_in_time_though_the_keepers_of_its_input_are_throttled() -> 
     Ok(())
 }
 
-/// An open bug. Only the node that made the first run, and the absent holder of the second, have the input.
+/// Only the node that made the first run, and the absent holder of the second, have the input.
 #[test]
-#[should_panic(expected = "the second run waits for the lost holder")]
 fn a_second_run_is_claimed_though_the_keeper_in_reach_made_the_first() {
     let keys = "runtime = '10m'\ndeadline = '8h'\ninputs = ['raw/rover-1/0']\nverify = true";
     let mut world = Script::new().rovers(4, "64 GB").submit("rover-1", &task(keys)).start();

@@ -155,6 +155,8 @@ impl WorkMut<'_> {
         });
         let silence = |&node: &NodeId| self.cx.clocks.silence(node, self.cx.now);
         by_keepers.map(move |(tasks, inputs, keepers)| {
+            let runners = cell.runs.iter().map(|run| run.id.start.node);
+            let spent = runners.filter(|&node| self.is_spent(node, overdue));
             // Any node may be the heir of a stranded task, but a keeper does not lose its place.
             let is_open = cell.sites.is_stranded() && !keepers.contains(&Some(self.cx.me));
             let keepers = if is_open { [None; 2] } else { keepers };
@@ -165,6 +167,7 @@ impl WorkMut<'_> {
                 work: runtime * tasks.len() as u64,
                 runtime,
                 keepers: heirs.unwrap_or(keepers),
+                spent: spent.collect(),
                 span,
                 reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
@@ -185,7 +188,7 @@ impl WorkMut<'_> {
         let is_own =
             cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
         let can_run = self.work.can_run(self.cx, block)
-            && !(is_own && self.has_had_turn(self.cx.me, demand, cell))
+            && !self.is_spent(self.cx.me, overdue)
             && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
         if is_told || block.input_count == 0 && !is_own || can_run {
@@ -200,7 +203,8 @@ impl WorkMut<'_> {
         if may_wait && !is_missed(holder) {
             return Vec::new();
         }
-        let seems_fit = |node| demand.fits(node) && view.has_slots(node);
+        let seems_fit =
+            |node| demand.fits(node) && view.has_slots(node) && !self.is_spent(node, overdue);
         let is_heir =
             |&keeper: &NodeId| keeper != holder && seems_fit(keeper) && !is_missed(keeper);
         // Whatever keeps an heir from claiming, it is waited for only so long. Others may be waiting
@@ -216,6 +220,12 @@ impl WorkMut<'_> {
         let led = parts.filter(|(_, inputs)| *inputs != Inputs::NoLead);
         let kept = led.flat_map(|(tasks, _)| self.by_keepers(plan, tasks));
         kept.filter(|(_, keepers)| !has_heir(keepers)).map(|(tasks, _)| (plan, tasks)).collect()
+    }
+
+    /// Whether the tasks need a retry or a second run, which must come from another node than this.
+    fn is_spent(&self, node: NodeId, &Overdue { block, cell, .. }: &Overdue<'_>) -> bool {
+        cell.needs_run(block.verify, self.cx.attempts())
+            && self.has_had_turn(node, block.demand(&self.cx.fleet), cell)
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
