@@ -10,6 +10,7 @@ impl Node {
         self.cx.now = self.cx.now.max(now);
         self.cx.step.wake_at = Millis::MAX;
         self.do_chores();
+        self.transport_mut().publish_waits_in_time();
         self.plans_mut().repeat_in_time();
         self.deliver();
         self.storage_mut().lend_in_time();

@@ -49,3 +49,30 @@ fn a_home_that_is_slow_in_a_new_fleet_costs_a_second_copy_and_no_more() -> Outco
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_rover_that_restarts_often_stops_counting_on_a_link_that_is_gone() -> Outcome {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw']\nruntime = '1m'\n\
+                output_size = '10 kB'\ndeadline = '1h'\nnodes = ['rover-1']";
+    for gap in [20 * MINUTE, 2 * HOUR] {
+        let mut world = Script::new().rovers(4, "64 GB").submit("rover-4", plan).start();
+        let nodes = world.ids(["rover-1", "rover-2", "rover-3", "rover-4"]);
+        let [maker, keeper, relay, home] = nodes;
+        world.connect_all(&nodes, FAST);
+        world.run_for(25 * HOUR)?;
+        world.cut_all(&nodes);
+        for (a, b) in [(keeper, maker), (maker, relay), (relay, home)] {
+            world.connect(a, b, FAST);
+        }
+        world.inject(relay, FaultKind::Pause { lasting: 15 * MINUTE });
+        world.run_for(MINUTE)?;
+        world.put_now(maker, "raw", 100)?;
+        for _ in 0..12 * HOUR / gap {
+            world.run_for(gap)?;
+            world.inject(maker, FaultKind::Crash { lasting: SECOND });
+        }
+        assert!(world.audit().is_final("t"), "it is not home, with restarts every {gap} ms");
+        audited(world);
+    }
+    Ok(())
+}

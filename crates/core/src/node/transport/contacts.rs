@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::courier::LinkLore;
 use crate::ids::NodeId;
 use crate::ledger::cards::{Latest, Profile};
+use crate::node::access::TransportMut;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::Gauges;
 
@@ -16,6 +17,9 @@ const KEPT_CONTACTS: usize = 4096;
 
 /// What earlier starts learned weighs as much as this time of watching, at most.
 const EARLIER_WEIGHT: Millis = 24 * HOUR;
+/// Only what is published outlasts a start. So after a restart that is done at each of these ages,
+/// until the usual renewals begin.
+const EARLY_PROFILES: [Millis; 5] = [5 * MINUTE, 15 * MINUTE, 30 * MINUTE, HOUR, 3 * HOUR / 2];
 
 /// What this start has seen of its neighbours.
 #[derive(Debug, Default)]
@@ -30,6 +34,8 @@ pub struct Contacts {
     earlier: Option<Earlier>,
     /// The revision of the last profile that this start wrote.
     pub published: Option<u32>,
+    /// How many of the [`EARLY_PROFILES`] are past.
+    early_profiles: usize,
 }
 
 /// The mean waits that earlier starts published, and for how long a time they stand.
@@ -92,7 +98,9 @@ impl Contacts {
                 self.earlier.as_ref().and_then(|it| Some((*it.waits.get(&node)?, it.weight)));
             let (wait, weight) = earlier.unwrap_or_default();
             let watched = (now + weight).max(HOUR) / SECOND;
-            (node, (self.waited(node, now) + wait * (weight / SECOND)) / watched)
+            let mean = (self.waited(node, now) + wait * (weight / SECOND)) / watched;
+            // A gap that spans many short starts adds next to nothing to the mean in any of them.
+            (node, if self.meetings.contains_key(&node) { mean } else { mean.max(now / 2) })
         })
     }
 
@@ -102,5 +110,17 @@ impl Contacts {
             self.meetings.get(&node).map_or((Some(0), 0), |it| (it.parted, it.gaps_squared));
         let open_gap = parted.map_or(0, |parted| (now - parted) / SECOND);
         (squares + open_gap * open_gap) * SECOND / 2
+    }
+}
+
+impl TransportMut<'_> {
+    pub fn publish_waits_in_time(&mut self) {
+        let contacts = &mut self.transport.contacts;
+        let past = EARLY_PROFILES.partition_point(|&age| age <= self.cx.now);
+        if std::mem::replace(&mut contacts.early_profiles, past) < past
+            && contacts.earlier.is_some()
+        {
+            self.publish_profile(true);
+        }
     }
 }
