@@ -233,6 +233,11 @@ impl Simulation {
         self.world.hosts[id].process.as_ref().is_some_and(|p| p.sessions.contains_key(&peer))
     }
 
+    /// Whether the node has ever found that it fails tasks which others finish.
+    pub fn was_unfit(&self, id: NodeId) -> bool {
+        self.world.hosts[id].tally.was_unfit
+    }
+
     pub fn disk(&self, id: NodeId) -> &Disk {
         &self.world.hosts[id].disk
     }

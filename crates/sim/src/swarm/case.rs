@@ -2,6 +2,8 @@
 
 mod needs;
 
+use std::ops::Range;
+
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use rand::rngs::SmallRng;
@@ -27,6 +29,9 @@ const NEEDS_EVERY: u64 = 3;
 const CHAIN_EVERY: u64 = 10;
 const CHAIN_STORMS: u64 = 4;
 
+/// Seeds from this one on also draw [`Twists`]. Tests and the journal rest on the cases below it.
+pub const FIRST_TWISTED_SEED: u64 = 1_000_000_000;
+
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
 #[derive(Clone, Debug)]
@@ -34,14 +39,36 @@ pub struct Case {
     /// Names and texts, the scenario first.
     pub files: Vec<(String, String)>,
     pub options: Options,
-    /// The times by which the faults so far must be repaired.
-    pub(super) calms: Vec<Millis>,
+    /// The spans in which the faults so far must be repaired, and the nodes that are linked in each.
+    pub(super) calms: Vec<(Range<Millis>, Vec<NodeId>)>,
     pub(super) healed_at: Millis,
     pub(super) group: Vec<NodeId>,
     /// The group has the room for two copies of everything.
     pub(super) has_room: bool,
     /// Nobody is dark, and enough witnesses are left, so results must be accepted too.
     pub(super) has_quorum: bool,
+}
+
+/// Further ways for work to get stuck. One that is off takes no throw of the dice.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Twists {
+    /// Some rovers and landers have no slots.
+    pub slotless: bool,
+    /// Some blocks may run on one node only.
+    pub sole_hosts: bool,
+    /// Some tasks gather from inputs of which the first will never exist.
+    pub void_leads: bool,
+    pub standing_plans: bool,
+    /// Nodes restart every few minutes in a storm, and every few hours after the last.
+    pub restarts: bool,
+}
+
+impl Twists {
+    fn new(dice: &mut Dice) -> Self {
+        let [slotless, sole_hosts, void_leads, standing_plans, restarts] =
+            [(); 5].map(|()| dice.chance(0.5));
+        Self { slotless, sole_hosts, void_leads, standing_plans, restarts }
+    }
 }
 
 /// The random choices of one case.
@@ -67,7 +94,7 @@ impl Dice {
     }
 
     /// A whole second in the span.
-    pub fn moment(&mut self, span: &std::ops::Range<Millis>) -> Millis {
+    pub fn moment(&mut self, span: &Range<Millis>) -> Millis {
         self.0.random_range(span.start / SECOND..span.end / SECOND) * SECOND
     }
 }
@@ -80,8 +107,9 @@ pub(super) fn quoted(time: Millis) -> String {
 impl Case {
     pub fn new(seed: u64) -> Self {
         let dice = &mut Dice(SmallRng::seed_from_u64(seed));
-        let roster = Roster::new(dice);
-        let (mut weather, mut work) = (Weather::new(&roster), Work::default());
+        let twists = if seed < FIRST_TWISTED_SEED { Twists::default() } else { Twists::new(dice) };
+        let roster = Roster::new(dice, twists);
+        let (mut weather, mut work) = (Weather::new(&roster), Work::new(twists));
 
         // Two runs of a task are rare by default, so a dispute needs a policy that repeats work.
         let is_dispute = dice.chance(0.3);
@@ -98,6 +126,9 @@ impl Case {
             if is_dispute {
                 weather.dispute(dice, &storm);
             }
+            if twists.restarts {
+                weather.restarts(dice, &weather.alive.clone(), &storm, MINUTE..HOUR);
+            }
             if may_lose && (dice.chance(0.6) || is_chain) {
                 let home = work.home.filter(|_| seed.is_multiple_of(HOME_LOST_EVERY));
                 weather.lose_data(dice, &roster, &storm, home);
@@ -106,7 +137,7 @@ impl Case {
                     let calm = now..now + roster.silence + SCRUB_PERIOD + 3 * HOUR;
                     weather.link(dice, &weather.alive.clone(), &calm);
                     now = calm.end;
-                    calms.push(now);
+                    calms.push((calm, weather.alive.clone()));
                 }
             }
         }
@@ -118,6 +149,9 @@ impl Case {
         }
         let duration = now + FINISH_TIME;
         weather.link(dice, &group, &(now..duration));
+        if twists.restarts {
+            weather.restarts(dice, &group, &(now..duration), 2 * HOUR..12 * HOUR);
+        }
 
         let mut files = vec![("fleet.toml".to_owned(), roster.file.clone())];
         files.push(("contacts.csv".into(), weather.contacts_file()));
@@ -134,7 +168,7 @@ impl Case {
         }
         files.insert(0, ("scenario.toml".into(), scenario + &work.blocks + &weather.faults));
         files.extend(work.plans);
-        if seed.is_multiple_of(NEEDS_EVERY) {
+        if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
             needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
         }
 

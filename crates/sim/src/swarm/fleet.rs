@@ -3,7 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis};
 
-use super::case::{Dice, quoted};
+use super::case::{Dice, Twists, quoted};
 
 /// The kinds of task: some runs of the second fail, and all of the third.
 pub const STEADY: &str = "steady";
@@ -15,6 +15,8 @@ pub struct Roster {
     /// Rovers come first.
     pub names: Vec<String>,
     pub rovers: usize,
+    /// The nodes that have slots, which are two or more.
+    pub workers: Vec<NodeId>,
     pub drift_ppm: u64,
     pub silence: Millis,
     /// The rovers' disks cannot hold all that they will be offered.
@@ -22,7 +24,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn new(dice: &mut Dice) -> Self {
+    pub fn new(dice: &mut Dice, twists: Twists) -> Self {
         let (rovers, landers) = (dice.between(3, 7), dice.pick(&[0, 1, 1, 2, 2, 3]));
         let archives = u64::from(landers > 0 && dice.chance(0.2));
         let (drift_ppm, silence) = (dice.pick(&[0, 200, 1_000]), dice.pick(&[3, 6, 12]) * HOUR);
@@ -31,7 +33,8 @@ impl Roster {
             "name = \"swarm\"\nmax_drift_ppm = {drift_ppm}\nsilence = {}\n",
             quoted(silence)
         );
-        let mut names = Vec::new();
+        let (mut names, mut workers) = (Vec::new(), Vec::new());
+        let spared = twists.slotless.then(|| dice.between(1, rovers - 1)).map(|it| it..=it + 1);
         for (role, count) in [("rover", rovers), ("lander", landers), ("archive", archives)] {
             for number in 1..=count {
                 let name = format!("{role}-{number}");
@@ -41,6 +44,12 @@ impl Roster {
                     "lander" => (1_000_000, dice.between(1, 4)),
                     _ => (10_000_000, 0),
                 };
+                let may_lack =
+                    spared.as_ref().is_some_and(|it| role != "rover" || !it.contains(&number));
+                let slots = if may_lack && dice.chance(0.6) { 0 } else { slots };
+                if slots > 0 {
+                    workers.push(NodeId(names.len() as u16));
+                }
                 file += &format!(
                     "\n[[node]]\nname = \"{name}\"\nrole = \"{role}\"\nstorage = \"{megabytes} MB\"\n\
                      slots = {slots}\nspeed = {:.1}\n",
@@ -58,7 +67,7 @@ impl Roster {
         for kind in [STEADY, FLAKY, BROKEN] {
             file += &format!("\n[kind.{kind}]\nsynthetic = true\n");
         }
-        Self { file, names, rovers: rovers as usize, drift_ppm, silence, is_tight }
+        Self { file, names, rovers: rovers as usize, workers, drift_ppm, silence, is_tight }
     }
 
     pub fn name(&self, node: NodeId) -> &str {

@@ -5,6 +5,7 @@
 //! linked for good, the rest stay dark, and the group must finish all that it has the inputs for.
 
 mod case;
+mod dead_ends;
 mod fleet;
 mod progress;
 mod terms;
@@ -12,10 +13,12 @@ mod weather;
 mod work;
 
 use corvid_audit::Report;
+use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis};
 use corvid_formats::Scenario;
 
-pub use self::case::Case;
+pub use self::case::{Case, FIRST_TWISTED_SEED};
+use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
 pub use self::terms::check_terms;
 use crate::Simulation;
@@ -34,7 +37,12 @@ pub enum Failure {
     Unrepaired(String),
     #[error("progress: {0}")]
     Stuck(String),
+    #[error("dead end: {0}")]
+    Revived(String),
 }
+
+/// A case goes on for this long after a task is first reported as failed.
+const AFTERMATH: Millis = 6 * HOUR;
 
 /// The command that runs one case again.
 pub fn replay_command(seed: u64, policy: Option<&str>) -> String {
@@ -45,24 +53,30 @@ pub fn replay_command(seed: u64, policy: Option<&str>) -> String {
 impl Case {
     pub fn run(&self) -> Result<Report, Failure> {
         let mut world = Simulation::new(Scenario::from_files(&self.files)?, self.options.clone())?;
-        for &calm_ends in &self.calms {
+        for (calm, linked) in &self.calms {
+            run_safely(&mut world, calm.start)?;
             // The next storm may strike in its first instant.
-            run_safely(&mut world, calm_ends - 1)?;
+            run_linked(&mut world, calm.end - 1, linked, &mut DeadEnds::default())?;
             progress::check_repair(&world).map_err(Failure::Unrepaired)?;
             check_terms(&world).map_err(Failure::Unrepaired)?;
             world.declare_repaired();
         }
-        let mut until = self.healed_at;
+        run_safely(&mut world, self.healed_at)?;
+        let (mut until, mut dead_ends) = (self.healed_at, DeadEnds::default());
         loop {
             until += HOUR;
-            run_safely(&mut world, until)?;
+            run_linked(&mut world, until, &self.group, &mut dead_ends)?;
+            let is_last = until >= world.scenario().duration;
+            // What a restarting node holds cannot be seen.
+            if !is_last && !self.group.iter().all(|&node| world.is_awake(node)) {
+                continue;
+            }
             progress::check_disks(&world).map_err(Failure::Disks)?;
+            let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
             match progress::check_group(&world, self) {
-                Ok(()) => break,
-                Err(stuck) if until >= world.scenario().duration => {
-                    return Err(Failure::Stuck(stuck));
-                }
-                Err(_) => {}
+                Ok(()) if is_last || !is_watched => break,
+                Err(stuck) if is_last => return Err(Failure::Stuck(stuck)),
+                _ => {}
             }
         }
         let report = world.stop();
@@ -72,6 +86,19 @@ impl Case {
             Err(Failure::Violations(report.first_violations))
         }
     }
+}
+
+fn run_linked(
+    world: &mut Simulation,
+    until: Millis,
+    linked: &[NodeId],
+    dead_ends: &mut DeadEnds,
+) -> Result<(), Failure> {
+    while world.now() < until {
+        run_safely(world, until.min(world.now() + LOOK_EVERY))?;
+        dead_ends.look(world, linked)?;
+    }
+    Ok(())
 }
 
 fn run_safely(world: &mut Simulation, until: Millis) -> Result<(), Failure> {

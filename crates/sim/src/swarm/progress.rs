@@ -98,8 +98,12 @@ impl Group<'_> {
             }
         }
         for (place, submission) in scenario.submissions.iter().enumerate() {
-            let Some(id) = self.world.plan_id(place) else { continue };
-            let Some(informed) = self.members().find(|node| knows(node, id)) else { continue };
+            let Some((id, informed)) = self.informed_of(place) else {
+                if self.should_have_made(place) {
+                    return Err(format!("no node made {}", submission.plan.def().name));
+                }
+                continue;
+            };
             let home = self.world.audit().home_of(place);
             // The results of an old plan stay where they are until a planner asks.
             let is_recent = |fault: &Fault| {
@@ -123,6 +127,21 @@ impl Group<'_> {
         Ok(())
     }
 
+    /// A submission's id, and a member that has its definition.
+    fn informed_of(&self, place: usize) -> Option<(PlanId, &Node)> {
+        let id = plan_id(self.world, self.nodes, place)?;
+        Some((id, self.members().find(|node| knows(node, id))?))
+    }
+
+    /// Whether it is the next repeat of a standing plan that the group knows. A group that may be
+    /// the one cut off does not take a plan over.
+    fn should_have_made(&self, place: usize) -> bool {
+        let submission = &self.world.scenario().submissions[place];
+        submission.plan.def().repeat().is_some_and(|it| it.number > it.first)
+            && self.informed_of(place - 1).is_some()
+            && (self.has_quorum || self.nodes.contains(&submission.node))
+    }
+
     fn check_task(
         &self,
         submission: &Submission,
@@ -133,7 +152,10 @@ impl Group<'_> {
         let (name, block, audit) = (plan.name(task), plan.block(task), self.world.audit());
         let runners = audit.runners(&name);
         let may_fail = block.kind == BROKEN || block.kind == FLAKY;
-        let inputs = plan.inputs(task);
+        let mut inputs = plan.inputs(task);
+        if block.gather && !inputs.iter().all(|input| self.is_left_out(input)) {
+            inputs.retain(|input| !self.is_left_out(input));
+        }
         let demand = block.demand(&self.world.scenario().fleet);
         let hosts = self.nodes.iter().filter(|&&node| demand.fits(node)).count();
         if audit.was_cancelled(&name)
@@ -165,7 +187,7 @@ impl Group<'_> {
             && !is_gone
             && inputs.iter().all(is_settled)
             && !(may_fail && block.verify)
-            && !(block.verify && demand.is_choosy() && hosts < 2)
+            && !(block.verify && hosts < 2)
             && !audit.was_flagged(&name);
         if may_be_accepted && !audit.is_final(&name) {
             return stuck("is saved, but not accepted and readable at its home");
@@ -187,6 +209,21 @@ impl Group<'_> {
                 true => voids.peek().is_some() && voids.all(|is_void| is_void),
                 false => voids.any(|is_void| is_void),
             }
+    }
+
+    /// Whether a gathering task must do without it. It waits for raw data that proves to exist.
+    fn is_left_out(&self, name: &str) -> bool {
+        self.is_void(name) && self.rests_on_nothing(name)
+    }
+
+    /// Whether it is raw data that was never put, or a task whose first input is such a name.
+    fn rests_on_nothing(&self, name: &str) -> bool {
+        let scenario = self.world.scenario();
+        let Some((submission, task)) = scenario.producer(name) else {
+            return !self.world.audit().was_produced(name);
+        };
+        let inputs = scenario.submissions[submission].plan.inputs(task);
+        inputs.first().is_some_and(|input| self.rests_on_nothing(input))
     }
 
     fn members(&self) -> impl Iterator<Item = &Node> {
@@ -212,6 +249,14 @@ impl Group<'_> {
             |least| audit.packs_of(name).iter().any(|&pack| audit.holders(pack).len() >= least);
         held(2) || audit.was_saved(name) && (!self.has(name) || audit.was_released(name))
     }
+}
+
+/// The id of a submission. No client submits a later repeat, so these nodes are asked for that.
+pub fn plan_id(world: &Simulation, nodes: &[NodeId], place: usize) -> Option<PlanId> {
+    let plan = &world.scenario().submissions[place].plan;
+    let named = |&id: &NodeId| world.node(id)?.inspect(0).plans_named(&plan.def().name).pop();
+    let found = || nodes.iter().find_map(named);
+    world.plan_id(place).or_else(|| plan.def().repeat().and_then(|_| found()))
 }
 
 /// Whether the node knows a seal over the name whose list lacks it.

@@ -89,6 +89,25 @@ impl Weather {
         }
     }
 
+    /// About half of the nodes restart again and again. None is down in the span's last minutes.
+    pub fn restarts(
+        &mut self,
+        dice: &mut Dice,
+        nodes: &[NodeId],
+        span: &Range<Millis>,
+        gaps: Range<Millis>,
+    ) {
+        for &node in nodes {
+            let (restarts, longest_gap) = (dice.chance(0.5), dice.span(gaps.start, gaps.end));
+            let mut at = span.start + dice.moment(&(0..longest_gap));
+            while restarts && at + 5 * MINUTE < span.end {
+                let lasting = quoted(dice.span(SECOND, 30 * SECOND));
+                self.fault(at, node, "crash", &format!("for = {lasting}"));
+                at += dice.span(gaps.start, longest_gap);
+            }
+        }
+    }
+
     /// One `destroy`, `wipe`, `rollback` or `rot`. A destroyed node may then be retired.
     /// If a plan's `home` is given, with when it takes the plan, that is the node to destroy.
     pub fn lose_data(

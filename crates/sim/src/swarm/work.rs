@@ -5,11 +5,14 @@ use std::ops::Range;
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 
-use super::case::{Dice, quoted};
+use super::case::{Dice, Twists, quoted};
 use super::fleet::{BROKEN, FLAKY, Roster, STEADY};
 
 #[derive(Default)]
 pub struct Work {
+    twists: Twists,
+    /// How many storms have had their work.
+    rounds: usize,
     /// Blocks of the scenario.
     pub blocks: String,
     /// Names and texts.
@@ -17,6 +20,9 @@ pub struct Work {
     /// Where and when the latest plan is submitted.
     pub home: Option<(NodeId, Millis)>,
 }
+
+/// The `name`, `each` and `inputs` of one `[[tasks]]` block.
+type Stage<'a> = (String, &'a str, Vec<String>);
 
 /// The raw data of one `[[produce]]` block.
 struct Stream<'a> {
@@ -27,6 +33,10 @@ struct Stream<'a> {
 }
 
 impl Work {
+    pub fn new(twists: Twists) -> Self {
+        Self { twists, ..Self::default() }
+    }
+
     /// Adds one storm's raw data, and a plan over it.
     pub fn add(
         &mut self,
@@ -35,7 +45,7 @@ impl Work {
         alive: &[NodeId],
         storm: &Range<Millis>,
     ) {
-        let round = self.plans.len();
+        let round = self.rounds;
         let anyone = |dice: &mut Dice| roster.name(dice.pick(alive));
         let (producers, groups) = (dice.between(1, roster.rovers as u64), dice.between(1, 5));
         let by_group = format!("r = \"1..{producers}\", g = \"1..{groups}\"");
@@ -99,34 +109,18 @@ impl Work {
             let inputs = vec!["raw/never/{r}/{i}".into()];
             stages.push((format!("later/{round}/{{r}}/{{i}}"), &by_wait, inputs));
         }
-        for (name, each, mut inputs) in stages {
-            if dice.chance(0.25) {
-                inputs.push(map.clone());
-            }
-            let longest = if name.starts_with("wide") { 5 * SECOND } else { 10 * MINUTE };
-            plan += &format!(
-                "\n[[tasks]]\nname = \"{name}\"\neach = {{ {each} }}\ninputs = {inputs:?}\n\
-                 kind = \"{}\"\nruntime = {}\noutput_size = \"{}\"\ndeadline = {}\n\
-                 priority = {}\nverify = {}\n",
-                if dice.chance(0.85) { STEADY } else { dice.pick(&[FLAKY, FLAKY, BROKEN]) },
-                quoted(dice.span(2 * SECOND, longest)),
-                dice.pick(if longest < MINUTE { &["100 B"] } else { &["100 B", "200 kB", "3 MB"] }),
-                quoted(dice.span(30 * MINUTE, 24 * HOUR)),
-                dice.between(0, 9),
-                dice.chance(0.15),
-            );
-            if name.starts_with("gather") && dice.chance(0.5) {
-                plan += "gather = true\n";
-            }
-            for (key, chance, [open, close]) in
-                [("near", 0.7, ["", ""]), ("deliver", 0.25, ["[", "]"])]
-            {
-                let own = each.starts_with('r') && dice.chance(0.75);
-                let node = if own { "rover-{r}" } else { anyone(dice) };
-                if dice.chance(chance) {
-                    plan += &format!("{key} = {open}\"{node}\"{close}\n");
-                }
-            }
+        let from_zero = format!("{by_group}, i = \"0..1\"");
+        if self.twists.void_leads {
+            // No frame has the number 0.
+            let (frames, scans) =
+                (format!("raw/{round}/{{r}}/{{g}}"), format!("scan/{round}/{{r}}/{{g}}"));
+            stages.push((format!("{scans}/{{i}}"), &from_zero, vec![format!("{frames}/{{i}}")]));
+            let inputs =
+                dice.pick(&[&format!("{frames}/{{0..3}}"), &format!("{scans}/{{0..1}}")]).clone();
+            stages.push((format!("sweep/{round}/{{r}}/{{g}}"), &by_group, vec![inputs]));
+        }
+        for stage in stages {
+            plan += &self.block(dice, roster, alive, stage);
         }
         let file = format!("plan-{round}.toml");
         let submitted = if dice.chance(0.5) { storm.start } else { dice.moment(storm) };
@@ -148,6 +142,71 @@ impl Work {
             }
         }
         self.add_decrees(dice, roster, alive, storm, producers);
+        if self.twists.standing_plans && dice.chance(0.7) {
+            self.add_standing_plan(dice, roster, alive, (home, submitted));
+        }
+        self.rounds += 1;
+    }
+
+    fn block(
+        &self,
+        dice: &mut Dice,
+        roster: &Roster,
+        alive: &[NodeId],
+        stage: Stage<'_>,
+    ) -> String {
+        let (name, each, mut inputs) = stage;
+        if dice.chance(0.25) {
+            inputs.push(format!("map/{}", self.rounds));
+        }
+        let longest = if name.starts_with("wide") { 5 * SECOND } else { 10 * MINUTE };
+        let mut block = format!(
+            "\n[[tasks]]\nname = \"{name}\"\neach = {{ {each} }}\ninputs = {inputs:?}\n\
+             kind = \"{}\"\nruntime = {}\noutput_size = \"{}\"\ndeadline = {}\npriority = {}\n",
+            if dice.chance(0.85) { STEADY } else { dice.pick(&[FLAKY, FLAKY, BROKEN]) },
+            quoted(dice.span(2 * SECOND, longest)),
+            dice.pick(if longest < MINUTE { &["100 B"] } else { &["100 B", "200 kB", "3 MB"] }),
+            quoted(dice.span(30 * MINUTE, 24 * HOUR)),
+            dice.between(0, 9),
+        );
+        let verify = dice.chance(0.15);
+        block += &format!("verify = {verify}\n");
+        if self.twists.sole_hosts && !verify && dice.chance(0.4) {
+            block += &format!("nodes = {:?}\n", [roster.name(dice.pick(&roster.workers))]);
+        }
+        if name.starts_with("sweep") || name.starts_with("gather") && dice.chance(0.5) {
+            block += "gather = true\n";
+        }
+        for (key, chance, [open, close]) in [("near", 0.7, ["", ""]), ("deliver", 0.25, ["[", "]"])]
+        {
+            let own = each.starts_with('r') && dice.chance(0.75);
+            let node = if own { "rover-{r}" } else { roster.name(dice.pick(alive)) };
+            if dice.chance(chance) {
+                block += &format!("{key} = {open}\"{node}\"{close}\n");
+            }
+        }
+        block
+    }
+
+    /// Its last repeat begins within a day, so that there is time left to finish it.
+    fn add_standing_plan(
+        &mut self,
+        dice: &mut Dice,
+        roster: &Roster,
+        alive: &[NodeId],
+        (home, submitted): (NodeId, Millis),
+    ) {
+        let (round, every) = (self.rounds, quoted(dice.span(HOUR, 6 * HOUR)));
+        let mut plan =
+            format!("name = \"standing-{round}\"\nrepeat = {{ every = {every}, last = 4 }}\n");
+        let (frame, result) =
+            (format!("raw/{round}/1/1/{{i}}"), format!("first/{round}/1/1/{{i}}"));
+        let inputs = dice.pick(&[&[][..], &[frame], &[result]]).to_vec();
+        let stage = (format!("daily/{round}/{{sol}}/{{i}}"), "i = \"1..3\"", inputs);
+        plan += &self.block(dice, roster, alive, stage);
+        let file = format!("standing-{round}.toml");
+        self.request("submit", submitted, roster.name(home), &format!("plan = \"{file}\""));
+        self.plans.push((file, plan));
     }
 
     /// Releases and seals, at any moment, so also while the data that they concern is being put.
@@ -159,7 +218,7 @@ impl Work {
         storm: &Range<Millis>,
         producers: u64,
     ) {
-        let round = self.plans.len() - 1;
+        let round = self.rounds;
         let own = |rover| format!("raw/{round}/{rover}/");
         for _ in 0..dice.pick(&[0, 0, 1, 4]) {
             let of_a_rover = own(dice.between(1, producers));
@@ -167,7 +226,7 @@ impl Work {
             let (at, node) = (dice.moment(storm), roster.name(dice.pick(alive)));
             self.request("release", at, node, &format!("prefix = \"{prefix}\""));
         }
-        let share = dice.pick(&[0.0, 0.0, 0.5, 1.0]);
+        let share = if self.twists.void_leads { 1.0 } else { dice.pick(&[0.0, 0.0, 0.5, 1.0]) };
         for rover in 1..=producers {
             if dice.chance(share) {
                 let at = if dice.chance(0.3) { storm.end } else { dice.moment(storm) };

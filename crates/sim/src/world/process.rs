@@ -283,6 +283,7 @@ impl World {
             Effect::Resume(job) => self.resume_job(id, job),
             Effect::Discard(staged) => self.unstage(id, staged),
             Effect::Notice(notice) => {
+                self.hosts[id].tally.was_unfit |= matches!(notice, Notice::Unfit(_));
                 if let Notice::Final { hash, .. } | Notice::Delivered { hash, .. } = notice
                     && self.hosts[id].disk.has_salvaged(hash)
                 {

@@ -1,8 +1,19 @@
-use corvid_sim::swarm::{Case, replay_command};
+use std::ops::RangeInclusive;
+
+use corvid_sim::swarm::{Case, FIRST_TWISTED_SEED, replay_command};
 use rayon::prelude::*;
 
 #[test]
 fn random_fleets_keep_the_promises_and_finish_their_work() {
+    check(1..=200);
+}
+
+#[test]
+fn so_do_fleets_with_more_ways_for_work_to_get_stuck() {
+    check(FIRST_TWISTED_SEED..=FIRST_TWISTED_SEED + 49);
+}
+
+fn check(seeds: RangeInclusive<u64>) {
     let failure = |seed| {
         let case = Case::new(seed);
         let failure = match std::panic::catch_unwind(|| case.run()) {
@@ -11,6 +22,6 @@ fn random_fleets_keep_the_promises_and_finish_their_work() {
         };
         Some(format!("{failure}\n  replay: {}", replay_command(seed, None)))
     };
-    let failures: Vec<_> = (1..=200).into_par_iter().filter_map(failure).collect();
+    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
