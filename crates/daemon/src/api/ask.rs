@@ -26,12 +26,12 @@ impl Api {
             let node = node.inspect(now);
             match node.outdates(&taint) {
                 None => Ok(look(&node.with_taint(taint))),
-                Some(untraced) => Err((untraced, look)),
+                Some(untraced) => Err(Box::new((untraced, look))),
             }
         });
         let (untraced, look) = match looked.await? {
             Ok(seen) => return Ok(seen),
-            Err(unseen) => unseen,
+            Err(unseen) => *unseen,
         };
         // The trace goes on if this client gives up, so that an impatient one gets there too.
         let mut latest = self.taint.clone().lock_owned().await;
