@@ -216,9 +216,12 @@ fn a_store_on_a_read_only_file_system_can_be_inspected() {
     fs::remove_file(without_index.path().join("records.db-shm")).unwrap();
     for original in [stopped, killed, without_index] {
         let mount = tempfile::Builder::new().prefix("a?b#c%41 ").tempdir().unwrap();
-        let tmpfs = Tmpfs::mount(mount.path());
+        let _tmpfs = Tmpfs::mount(mount.path());
         copy_into(original.path(), mount.path());
-        tmpfs.make_read_only();
+        let mut remount = std::process::Command::new("mount");
+        assert!(
+            remount.args(["-o", "remount,bind,ro"]).arg(mount.path()).status().unwrap().success()
+        );
         assert_eq!(Inspection::open(mount.path()).unwrap().damage, []);
         assert_eq!(sound_items(mount.path()), names(KEPT));
     }

@@ -39,11 +39,6 @@ impl Tmpfs {
         Self(at.into())
     }
 
-    pub fn make_read_only(&self) {
-        let remount = Command::new("mount").args(["-o", "remount,bind,ro"]).arg(&self.0).status();
-        assert!(remount.unwrap().success());
-    }
-
     pub fn filler(&self) -> PathBuf {
         self.0.join("filler")
     }
