@@ -14,4 +14,6 @@ short starts adds next to nothing, which was then rounded down to whole minutes.
 
 **Cost.** Five more profiles for each restart. A node that restarts in a cut rates its absent neighbours lower than it did, until it meets them.
 
-**What is left.** A node that never stays up for ten minutes still learns too little to prefer a way of several hops.
+**Still open.** The wait for a link that is gone rises only to half of a start's length. If the other way has a link that was long down, or the node never stays up
+for ten minutes, the result still waits, and can do so for days. Seed 1000000836 shows that, and so does `a_rover_that_restarts_often_takes_a_way_that_is_new`, which is expected to fail.
+Adding each start's gap to the wait would inflate it for every neighbour that is met less often than the node restarts. The remedy is to keep on disk when each neighbour was last met.
