@@ -116,6 +116,8 @@ impl Marks {
     pub const LOST: Self = Self(32);
     /// On a failed run: its node had no room for the output.
     pub const NO_ROOM: Self = Self(64);
+    /// With that: it would not fit if the node were empty. Such a run has no use for [`Self::GROUNDED`].
+    pub const TOO_LARGE: Self = Self::GROUNDED;
     /// It was gathered without an input that exists.
     pub const SHORT: Self = Self(128);
 

@@ -37,7 +37,7 @@ pub struct Gauges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// The first message of a session. `wall` is the sender's uncorrected mission time, and
-    /// `kinds` are the digests of the program versions that it has.
+    /// `kinds` are the digests of the program versions in its fleet file, inverted if it lacks one.
     Hello {
         start: StartId,
         wall: Millis,

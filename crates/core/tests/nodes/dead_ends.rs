@@ -175,3 +175,67 @@ fn a_task_is_stuck_behind_the_stopped_tasks_of_other_plans() {
         assert_eq!(view.with_suppliers(view.plan_state(reader).unwrap()).stuck_tasks(), expected);
     }
 }
+
+fn set_version(bench: &mut Bench, version: &str, absent: bool) {
+    let kind = Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap();
+    (kind.version, kind.absent) = (version.into(), absent);
+}
+
+#[test]
+fn a_task_of_an_old_version_has_not_failed_while_its_holder_may_be_running_it() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let near = Some("node-5".into());
+    let id = bench.submit(0, &plan(0..4, vec![BlockDef { near, ..block("t", 1, &["go"], false) }]));
+    bench.drain();
+    set_version(&mut bench, "2", false);
+    (0..5).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    bench.put(5, "go", "go");
+    assert!(bench.finish(5, false));
+    bench.link_among(0..5);
+    bench.wait(60 * MINUTE);
+    bench.drain();
+    assert_eq!(stages(&bench, id), [Stage::Waiting]);
+    bench.run_until(|_| false);
+    assert_eq!(stages(&bench, id), [Stage::Failed], "a holder that is gone is not waited for");
+}
+
+#[test]
+fn a_task_of_a_newer_version_has_not_failed_where_a_peer_has_only_its_fleet_file() {
+    let mut bench = Bench::new();
+    set_version(&mut bench, "2", true);
+    bench.restart(1, bench.hosts[1].disk.clone());
+    let newer = BlockDef { kind_version: "2".into(), ..block("t", 1, &["go"], false) };
+    let id = bench.submit(1, &plan(0..4, vec![BlockDef { near: Some("node-1".into()), ..newer }]));
+    bench.link(0, 1);
+    bench.run_until(|_| false);
+    assert_eq!(stages(&bench, id), [Stage::Waiting]);
+}
+
+#[test]
+fn a_task_that_lacked_only_room_waits_for_it() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    let measure = |bench: &mut Bench, metadata_bytes| {
+        let disk = || Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 };
+        (0..NODES).for_each(|node| bench.handle(node, disk()));
+    };
+    measure(&mut bench, 9_000_000_000);
+    let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &[], false)]));
+    for _ in 0..100 {
+        bench.wait(5 * MINUTE);
+        bench.drain();
+        for node in 0..NODES {
+            let Some(job) = bench.hosts[node].jobs.pop() else { continue };
+            let blob = Blob { hash: Hash::of(b"t"), size: 2_000_000_000, tree: false };
+            bench.handle(node, Event::Finished { job: job.id, output: Staged(0), blob });
+        }
+    }
+    let task = TaskId { plan: id, index: 0 };
+    assert_eq!(bench.hosts[0].node.ledger().task(task).unwrap().failures().count(), 3);
+    assert_eq!(stages(&bench, id), [Stage::Waiting]);
+    measure(&mut bench, 0);
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}

@@ -109,6 +109,7 @@ fn about_task(
             let cause = cause.map_or(String::new(), |cause| format!(" ({cause})"));
             format!("failed on {nodes}{cause}, and runs again only if it is retried, or one of them proves to be at fault")
         }
+        Wait::OutputRoom => "waits for room on a node where its output did not fit".to_owned(),
         Wait::Retrial => {
             "is tried again some hours after nodes went down while it ran, or could not carry it out"
 .to_owned()

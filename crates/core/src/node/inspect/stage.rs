@@ -73,14 +73,23 @@ pub(in crate::node) struct Chances {
     fleet: Arc<Fleet>,
     attempts: usize,
     retired: Arc<[NodeId]>,
-    /// The programs of linked peers, whose fleet files may differ from this node's.
+    /// Those that are not gone, and have not been heard of since this node took up its fleet file.
+    unheard: Arc<[NodeId]>,
+    /// The programs in the fleet files of linked peers, which may differ from this node's.
     offered: Arc<[u64]>,
 }
 
 impl Chances {
     pub fn of(cx: &Context, offered: Arc<[u64]>) -> Self {
         let retired = cx.ledger.retired().map(|(node, _)| node).collect();
-        Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, offered }
+        let is_unheard = |&node: &NodeId| {
+            node != cx.me
+                && cx.clocks.silence(node, cx.now) >= cx.now
+                && !cx.suspects.is_gone(node)
+                && cx.sync.start_of(node).is_none()
+        };
+        let unheard = cx.fleet.ids().filter(is_unheard).collect();
+        Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, unheard, offered }
     }
 
     pub fn stage(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
@@ -103,6 +112,17 @@ impl Chances {
     /// Whether it has no attempt left until the fleet gives it back those that its nodes lost.
     pub fn awaits_retrial(&self, cell: &TaskCell) -> bool {
         cell.failures().count() >= self.attempts && retrial(cell, self.attempts).is_some()
+    }
+
+    /// Whether it has no attempt left until a node that lacked room for its output has that.
+    pub fn awaits_room(&self, cell: &TaskCell) -> bool {
+        let may_come = |run: &&Run| {
+            run.marks.has(Marks::NO_ROOM)
+                && !run.marks.has(Marks::TOO_LARGE)
+                && !self.retired.contains(&run.id.start.node)
+        };
+        let (all, cramped) = (cell.failures().count(), cell.failures().filter(may_come).count());
+        all >= self.attempts && all - cramped < self.attempts
     }
 
     pub fn dead_end(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
@@ -133,9 +153,11 @@ impl Chances {
         } else if cell.cancelled() {
             return Some(DeadEnd::Cancelled);
         } else if cell.failures().count() >= self.attempts {
-            return Some(DeadEnd::Attempts);
+            return (!self.awaits_room(cell)).then_some(DeadEnd::Attempts);
         } else if block.is_some_and(|block| !self.has_program(block)) {
-            return Some(DeadEnd::Version);
+            // Its holder may be running it on an earlier fleet file.
+            let is_heard = cell.holder().is_none_or(|holder| !self.unheard.contains(&holder));
+            return is_heard.then_some(DeadEnd::Version);
         }
         let demand = block.map(|block| block.demand(&self.fleet));
         let mut runners = self.fleet.ids().filter(|&id| self.fleet.node(id).slots > 0).peekable();
@@ -153,7 +175,8 @@ impl Chances {
     }
 
     fn has_program(&self, block: &Block) -> bool {
+        let digest = kind_digest(&block.kind, &block.kind_version);
         self.fleet.kinds.get(&block.kind).is_some_and(|kind| kind.version == block.kind_version)
-            || self.offered.contains(&kind_digest(&block.kind, &block.kind_version))
+            || self.offered.iter().any(|&offered| offered == digest || offered == !digest)
     }
 }

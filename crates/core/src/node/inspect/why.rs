@@ -20,6 +20,8 @@ pub enum Wait {
     Retry(Vec<NodeId>),
     /// The further round of attempts that the fleet gives it by itself, hours after runs were lost.
     Retrial,
+    /// Room for its output, on a node where that did not fit.
+    OutputRoom,
     /// A new task in its place, since a retry would not help.
     Replacement(DeadEnd),
     /// Nothing: it is skipped, for lack of this input if this node can tell.
@@ -84,6 +86,7 @@ impl Inspector<'_> {
                 other => other.map_or(Wait::Nothing, Wait::Replacement),
             },
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
+            Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
             Stage::Waiting => self.wait_to_run(task),
             Stage::Local => standing_runs(cell)
                 .next()

@@ -102,6 +102,12 @@ impl Storage {
         raw.saturating_add(storage / RESULTS_SHARE).min(storage - for_guests)
     }
 
+    /// What an output could have if there were nothing else on the disk.
+    pub fn most_for_an_output(&self, cx: &Context) -> u64 {
+        let whole = self.capacity(cx).saturating_add(self.disk.metadata_bytes);
+        whole.saturating_sub(self.reserve(cx) / 4)
+    }
+
     /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
     /// No room would help one that is larger than the disk.
     fn awaited_room(&self, cx: &Context) -> u64 {

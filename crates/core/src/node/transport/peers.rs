@@ -51,8 +51,11 @@ impl TransportMut<'_> {
             peer,
             Peer { since: self.cx.now, courier: Courier::expecting(rate), ..Peer::default() },
         );
-        let installed = self.cx.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
-        let kinds = installed.map(|(name, kind)| kind_digest(name, &kind.version)).collect();
+        let kinds = self.cx.fleet.kinds.iter().map(|(name, kind)| {
+            let digest = kind_digest(name, &kind.version);
+            if kind.absent { !digest } else { digest }
+        });
+        let kinds = kinds.collect();
         let hello = Message::Hello {
             start: self.cx.start,
             wall: self.cx.wall.wall_time(self.cx.now),

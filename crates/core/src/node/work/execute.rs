@@ -292,6 +292,9 @@ impl WorkMut<'_> {
             match bytes
                 .or((estimate > self.storage.room_for(self.cx, Tenant::Output)).then_some(estimate))
             {
+                Some(needed) if needed > self.storage.most_for_an_output(self.cx) => {
+                    self.run_failed(task, run, Marks::NO_ROOM | Marks::TOO_LARGE, needed)
+                }
                 Some(needed) => self.run_failed(task, run, Marks::NO_ROOM, needed),
                 None => self.run_lost(task, run, alone),
             }

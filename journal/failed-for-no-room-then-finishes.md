@@ -1,0 +1,13 @@
+# failed-for-no-room-then-finishes
+
+**Found by** a tester that is a model, on real nodes.
+
+**How it showed.** A cut-off team's disks were nearly full, and an output did not fit on three of them. `wait` exited 1. At the next contact the disks drained, and the task was accepted.
+
+**Cause.** Such runs count until their node has room, and the rule for `failed` did not look at why a run had failed.
+
+**Fix.** A task waits if it would have an attempt left without them, and `why` says so. A run whose output would not fit on its node's empty disk is marked, and still counts.
+
+**Test.** `a_task_that_lacked_only_room_waits_for_it` in crates/core/tests/nodes/dead_ends.rs failed before.
+
+**Cost.** Where room never comes, `wait` goes on until its `--timeout`.
