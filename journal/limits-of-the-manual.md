@@ -182,4 +182,4 @@ A task reads the output of a failed task of another plan. `why` says that it is 
 ### scrub-reads-the-cache
 
 This was found by reading, and not shown. The scrub reads through the page cache, so it misses rot under a pack that is cached, and its own
-reads keep a small store cached. The copy goes on counting as one of two. The scrub could drop each range from the cache first, as a repair does.
+reads keep a small store cached. The copy goes on counting as one of two. [It now drops each pack from the cache first](scrub-reads-the-cache.md).

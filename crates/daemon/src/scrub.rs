@@ -73,7 +73,7 @@ impl Scrub {
             let Some(mut reader) = self.reader.take() else {
                 self.pack = self.store.pack_after(self.pack).map(|manifest| manifest.id);
                 match self.pack {
-                    Some(pack) => self.reader = self.store.read_pack(pack, 0).ok(),
+                    Some(pack) => self.reader = self.store.read_pack_from_disk(pack).ok(),
                     None if std::mem::replace(&mut began_anew, true) => break,
                     None => {}
                 }
@@ -108,6 +108,7 @@ impl Scrub {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
     use std::sync::{Arc, mpsc};
 
     use corvid_core::io::Write;
@@ -116,9 +117,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn each_start_goes_on_from_the_last_and_finishes_the_pack_that_it_begins() {
-        let dir = tempfile::tempdir().unwrap();
+    /// Four packs of this size, and where their numbers are reported.
+    fn rotten_store(dir: &Path, bytes: usize) -> (Store, mpsc::Receiver<u32>) {
         let (report, rotten) = mpsc::channel();
         let on_rot = Box::new(move |pack: PackId| report.send(pack.seq).unwrap());
         let options = corvid_store::Options {
@@ -127,10 +127,10 @@ mod tests {
             log_bytes: 1 << 20,
             on_rot,
         };
-        let store = corvid_store::open(dir.path(), options).unwrap().store;
+        let store = corvid_store::open(dir, options).unwrap().store;
         for seq in 0..4 {
             let (pack, staged) =
-                (PackId { seq, ..PackId::default() }, store.stage(&[1; 100], false));
+                (PackId { seq, ..PackId::default() }, store.stage(&vec![1; bytes], false));
             let (staged, origin) = (staged.unwrap(), Origin::Raw { attributes: Box::default() });
             // Every pack is rotten, so each that is read to its end is reported.
             let blob =
@@ -141,6 +141,43 @@ mod tests {
             let append = Write::Append { pack, offset: 0, bytes: store.hold(staged), blob };
             store.apply(vec![append, Write::Put(Record::Pack(Arc::new(manifest)))]);
         }
+        (store, rotten)
+    }
+
+    #[test]
+    fn a_pack_that_is_cached_is_read_from_the_disk() {
+        // The usual folder for temporary files may have no disk under it.
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let (store, _rotten) = rotten_store(dir.path(), 300_000);
+        let files = std::fs::read_dir(dir.path().join("bytes")).unwrap();
+        let files = Vec::from_iter(files.map(|file| File::open(file.unwrap().path()).unwrap()));
+        files.iter().for_each(|file| file.sync_all().unwrap());
+        let uses_disk = |read: &dyn Fn()| {
+            let from_disk = || {
+                let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+                let count = counts.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+                count.unwrap().parse::<u64>().unwrap()
+            };
+            let before = from_disk();
+            read();
+            from_disk() - before >= 150_000
+        };
+        let scrubbed = uses_disk(&|| {
+            Scrub::resume(store.clone(), dir.path().join(SCRUB_PLACE)).read(TRIP_BYTES, 1);
+        });
+        let can_tell = uses_disk(&|| {
+            for mut file in &files {
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+                io::copy(&mut file, &mut io::sink()).unwrap();
+            }
+        });
+        assert!(scrubbed || !can_tell);
+    }
+
+    #[test]
+    fn each_start_goes_on_from_the_last_and_finishes_the_pack_that_it_begins() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, rotten) = rotten_store(dir.path(), 100);
         for _ in 0..6 {
             Scrub::resume(store.clone(), dir.path().join(SCRUB_PLACE)).read(TRIP_BYTES, 1);
         }

@@ -2,12 +2,14 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use corvid_core::ids::PackId;
 use corvid_core::pack::{Extent, Manifest};
+use rustix::fs::Advice;
 
 use crate::error::{At, Error, Result, is_unreadable};
 use crate::heap;
@@ -17,6 +19,8 @@ use crate::verify::{self, Verifier};
 
 /// The most that one read returns.
 pub const CHUNK_BYTES: usize = 256 << 10;
+/// Linux caches a file in parts of up to this size, and drops only whole ones.
+const FOLIO_BYTES: u64 = 2 << 20;
 
 /// A pack's bytes as they lie in the heap, unchecked.
 pub(crate) struct Source {
@@ -139,6 +143,18 @@ impl Reader {
             verifier: Verifier::new(items.iter().copied(), from),
             end: items.last().map_or(0, verify::end).max(from),
             failed: false,
+        }
+    }
+
+    /// Any trouble with a file is left for the read to find.
+    pub(crate) fn drop_cached(&self) {
+        for span in self.source.layout.spans() {
+            let Ok(file) = File::open(heap::file_path(&self.source.heap_dir, span.file)) else {
+                continue;
+            };
+            let start = span.offset - span.offset % FOLIO_BYTES;
+            let len = NonZeroU64::new(span.end().next_multiple_of(FOLIO_BYTES) - start);
+            let _ = rustix::fs::fadvise(file, start, len, Advice::DontNeed);
         }
     }
 

@@ -416,6 +416,13 @@ impl Store {
         Ok(Reader::new(source, pin, &items, from))
     }
 
+    /// As [`Self::read_pack`], but a sound copy in the page cache hides no rot on the disk.
+    pub fn read_pack_from_disk(&self, id: PackId) -> Result<Reader> {
+        let reader = self.read_pack(id, 0)?;
+        reader.drop_cached();
+        Ok(reader)
+    }
+
     pub(crate) fn source(&self, id: PackId, range: Range<u64>) -> Result<(Source, Pin)> {
         let state = self.state_with(id);
         let pack = state.packs.get(&id).ok_or(Error::NotStored(id))?;
