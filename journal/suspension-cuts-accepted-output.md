@@ -23,7 +23,9 @@ every run would let a signal interrupt the openings of every program. A pipe for
 programs. A lease on the file shows an opening too, but not every file system has them.
 
 **What stays open.** A write is lost unseen if the program prints over 1 MiB between two patrols, others fill the disk and free it again
-within the same 100 ms, and the program ignores the error. The pipe caught that; `{output}` never did. In the second try, a handler
+within the same 100 ms, and the program ignores the error. The pipe caught that; `{output}` never did.
+`known_issues::a_disk_that_others_fill_between_two_checks_goes_unnoticed` shows it. Allocating the whole output limit would close it, but refuse
+runs on small disks. In the second try, a handler
 without `SA_RESTART` can make an opening for writing return `EINTR`, until the warden has received the call.
 
 **Test.** In `crates/runner/tests/tasks/outputs.rs`: `no_signal_cuts_a_write_short`, `opening_standard_output_again_goes_on_where_it_was`,

@@ -31,7 +31,11 @@ fn block_on(test: impl Future<Output = ()>) {
 fn main() -> ExitCode {
     let role =
         corvid_runner::intercept().or_else(corvid_kinds::intercept).or_else(outputs::intercept);
-    if let Some(code) = role.or_else(sandbox::intercept).or_else(descendants::intercept) {
+    if let Some(code) = role
+        .or_else(sandbox::intercept)
+        .or_else(descendants::intercept)
+        .or_else(known_issues::intercept)
+    {
         return code;
     }
     let trials = trials! {
@@ -52,7 +56,10 @@ fn main() -> ExitCode {
             none_survives_the_node,
             none_survives_the_warden,
         ],
-        known_issues: [descendants_survive_if_warden_and_keeper_are_killed_together],
+        known_issues: [
+            descendants_survive_if_warden_and_keeper_are_killed_together,
+            a_disk_that_others_fill_between_two_checks_goes_unnoticed,
+        ],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
             default_limits_grow_with_what_the_fleet_has_learned,

@@ -133,14 +133,19 @@ fcntl.ioctl(1, termios.FIONBIO, b'1111'); os.write(1, b'x' * 5_000_000)";
 }
 
 pub async fn a_run_on_a_full_disk_gives_no_result() {
-    let script = "mount -t tmpfs -o size=4m tmpfs $1 && exec $0 full-disk $1";
+    run_on_a_small_disk("full-disk");
+}
+
+/// Runs this program in that role, with the folder of a disk of 4 MB.
+pub fn run_on_a_small_disk(role: &str) {
+    let script = format!("mount -t tmpfs -o size=4m tmpfs $1 && exec $0 {role} $1");
     let disk = tempfile::tempdir().unwrap();
     let mut node = Command::new("unshare");
-    node.args(["-rm", "sh", "-c", script]).arg(std::env::current_exe().unwrap()).arg(disk.path());
+    node.args(["-rm", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).arg(disk.path());
     assert!(node.status().unwrap().success());
 }
 
-/// The node of the test above, on a disk of 4 MB.
+/// The node of [`a_run_on_a_full_disk_gives_no_result`].
 pub fn intercept() -> Option<std::process::ExitCode> {
     use corvid_runner::{Error, Outcome};
     std::env::args().nth(1).filter(|role| role == "full-disk")?;
