@@ -58,6 +58,16 @@ impl Lattice for PinPage {
 }
 
 impl PinPage {
+    /// Its pins and its unpins, but for either that it has none of.
+    pub fn halves(&self) -> impl Iterator<Item = Self> + use<> {
+        let (pins, unpins) = self.0.iter().partition(|(_, pin)| pin.keep);
+        [Self(pins), Self(unpins)].into_iter().filter(|half| !half.0.is_empty())
+    }
+
+    pub fn keeps_all(&self) -> bool {
+        self.0.values().all(|pin| pin.keep)
+    }
+
     pub fn most_bytes(&self) -> usize {
         self.0.len() * size_of::<(NameKey, Pin)>()
     }

@@ -10,6 +10,7 @@ use super::scope::Scope;
 use super::withheld::{Withheld, comes_last};
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
+use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 #[derive(Debug)]
@@ -269,10 +270,16 @@ pub fn send_facts(
     if !stock.is_empty() {
         send(SyncMessage::Stock(stock));
     }
+    let pages = shards.extract_if(.., |(key, _)| matches!(key, ShardKey::PinPage(..)));
+    for (key, page) in Vec::from_iter(pages) {
+        let Shard::PinPage(page) = page else { continue };
+        shards.extend(page.halves().map(|half| (key, Shard::PinPage(Shared::new(half)))));
+    }
     // A contact that is cut between parcels must not leave tokens without their definition, nor a
-    // release without the pins that hold it back, nor findings without their tasks.
-    shards.sort_by_key(|(key, _)| match key {
+    // release or an unpin without the pins that hold it back, nor findings without their tasks.
+    shards.sort_by_key(|(key, shard)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
+        _ if matches!(shard, Shard::PinPage(page) if page.keeps_all()) => 1,
         _ if comes_last(*key) => 2,
         _ => 1,
     });

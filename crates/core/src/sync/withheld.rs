@@ -1,6 +1,6 @@
-//! Terms, answers and releases, which a peer is sent only after all that was known before them.
+//! Terms, answers, releases and pins, which a peer is sent only after all that was known before them.
 //!
-//! A release must not get ahead of the pins and plans that hold it back.
+//! A release or an unpin must not get ahead of the pins and plans that hold its data back.
 //!
 //! Findings say that a task is accepted, and not by which run, and no term accepts such a task
 //! again. If they got ahead of that run and its only knower were lost, the task would never be final.
@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 pub fn comes_last(key: ShardKey) -> bool {
-    matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_))
+    matches!(
+        key,
+        ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_) | ShardKey::PinPage(..)
+    )
 }
 
 /// The ledger's own versions would not do: they can be ahead of what has been pushed.

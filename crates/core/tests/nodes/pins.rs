@@ -183,3 +183,42 @@ fn a_pin_holds_for_a_node_that_the_keepers_have_yet_to_hear_of() {
     bench.run_until(|_| false);
     assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
 }
+
+#[test]
+fn no_unpin_gets_ahead_of_an_earlier_pin_wherever_a_contact_ends() {
+    let moved = names(0..5_000);
+    let pin = |node, keep| Command::Pin { node: NodeId(node), names: moved.clone(), keep };
+    for messages in 1.. {
+        let mut bench = Bench::new();
+        bench.command(5, pin(0, true)).unwrap();
+        bench.messages_of_a_meeting(5, 0);
+        bench.cut(5, 0);
+        bench.wait(MINUTE);
+        [pin(1, true), pin(0, false)].into_iter().for_each(|it| _ = bench.command(5, it).unwrap());
+        bench.link(0, 5);
+        let is_cut_short = (0..messages).all(|_| {
+            while bench.deliver(0, 5) {}
+            bench.deliver(5, 0)
+        });
+        let view = bench.hosts[0].node.inspect(bench.now);
+        assert!(moved.iter().all(|name| !view.pinned_on(name).is_empty()), "{messages} messages");
+        if !is_cut_short {
+            return assert!(moved.iter().all(|name| view.pinned_on(name) == [NodeId(1)]));
+        }
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the later pin is lost")]
+    fn an_undated_pin_outlives_the_unpin_of_another_with_the_same_count() {
+        let mut bench = Bench::new();
+        upgrade(&mut bench, 0, 1);
+        assert!(order(&mut bench, 0, 0..1, false));
+        // Node 5 never heard of the first pin, and took one of its own since.
+        upgrade(&mut bench, 5, 1);
+        assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES], "the later pin is lost");
+    }
+}
