@@ -6,7 +6,7 @@
 
 **Cause.** The node takes its file system to hold its shelf and what is free. Staged bytes were in neither, and it then asked room for all of them again.
 
-**Fix.** The store reports what is staged or partly fetched, and the node counts that as room that it has yet to give out. [cut-transfer-never-resumes](cut-transfer-never-resumes.md) had the same cause.
+**Fix.** The store reports what is staged or partly fetched, and the node counts that as room that it has yet to give out, though [not to everyone](refetched-pins-fail-put.md). [cut-transfer-never-resumes](cut-transfer-never-resumes.md) had the same cause.
 Clearing ahead of time counts arriving packs, as the free bytes did before.
 
 **Test.** `what_has_come_of_a_put_does_not_count_against_it` in crates/corvid/tests/storage.rs failed before.

@@ -100,8 +100,10 @@ pub enum Event {
     Rotten(PackId),
     /// The next step is this start's last.
     Stopping,
+    /// How many real bytes are staged. They are on the disk already when the node asks room for them.
+    Staged(u64),
     /// What the metadata store takes up, and what the file system has left, in real bytes. What is
-    /// staged or partly fetched counts as left, since the node asks room for the whole of it.
+    /// partly fetched counts as left, since the node sets room aside for the whole of it.
     Disk {
         metadata_bytes: u64,
         free_bytes: u64,

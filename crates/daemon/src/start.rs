@@ -230,7 +230,8 @@ fn start_node(
     }
 
     let mut node = Node::start(boot, policy, records);
-    let (metadata_bytes, free_bytes) = (usage.metadata_bytes, usage.unshelved_bytes());
+    let (metadata_bytes, free_bytes) =
+        (usage.metadata_bytes, usage.free_bytes + usage.partial_bytes);
     node.handle(handle.now(), Event::Disk { metadata_bytes, free_bytes });
     missing.into_iter().for_each(|pack| handle.send(Input::Rotten(pack)));
     node

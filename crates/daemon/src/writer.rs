@@ -93,7 +93,7 @@ impl Writer {
             tracing::warn!(%error, "cannot give freed room back");
         }
         self.committer.catch_up()?;
-        let usage @ Usage { metadata_bytes, free_bytes, staged_bytes, .. } =
+        let Usage { metadata_bytes, free_bytes, staged_bytes, partial_bytes } =
             self.committer.usage()?;
         let data = self.handle.settings().data.display();
         match (std::mem::replace(&mut self.full, free_bytes == 0), self.full) {
@@ -103,7 +103,8 @@ impl Writer {
         }
         self.handle.counters().metadata_bytes.set(metadata_bytes);
         self.handle.counters().free_bytes.set(free_bytes + staged_bytes);
-        self.handle.tell(Event::Disk { metadata_bytes, free_bytes: usage.unshelved_bytes() });
+        self.handle.tell(Event::Staged(staged_bytes));
+        self.handle.tell(Event::Disk { metadata_bytes, free_bytes: free_bytes + partial_bytes });
         Ok(())
     }
 }

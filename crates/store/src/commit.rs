@@ -40,13 +40,6 @@ pub struct Usage {
     pub partial_bytes: u64,
 }
 
-impl Usage {
-    /// The room beside the node's own and whole packs. It has yet to ask room for the rest.
-    pub fn unshelved_bytes(self) -> u64 {
-        self.free_bytes + self.staged_bytes + self.partial_bytes
-    }
-}
-
 impl Committer {
     pub(crate) fn new(store: Store, table: Table, reserve: Reserve, tally: Tally) -> Self {
         Self { table, reserve, tally, retired: Vec::new(), poisoned: false, store }

@@ -114,6 +114,7 @@ impl Node {
             }
             Event::Read(name) => self.storage_mut().note_read_by_client(name),
             Event::Rotten(pack) => self.storage_mut().lose_pack(pack),
+            Event::Staged(bytes) => self.storage_mut().note_staged(bytes),
             Event::Disk { metadata_bytes, free_bytes } => {
                 self.storage_mut().measure(metadata_bytes, free_bytes)
             }

@@ -1,8 +1,12 @@
-//! Room on a file system that is smaller than the node's `storage`.
+//! Who gets the last of the room.
 
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Event};
+use corvid_core::plan::BlockDef;
+use corvid_core::time::MINUTE;
 
 use crate::bench::Bench;
+use crate::{block, plan};
 
 #[test]
 fn a_keeper_that_has_taken_all_it_can_still_fetches_what_it_asks_for() {
@@ -19,4 +23,36 @@ fn a_keeper_that_has_taken_all_it_can_still_fetches_what_it_asks_for() {
     assert!((1..30).contains(&lacked.len()), "it has left {} packs", lacked.len());
     bench.command(0, Command::Fetch(vec![lacked[0].clone()])).unwrap();
     assert!(bench.run_until(|bench| bench.hosts[0].node.locate(lacked[0]).is_some()));
+}
+
+#[test]
+fn the_room_of_a_put_that_is_under_way_is_not_given_to_a_pin() {
+    let mut bench = Bench::new();
+    bench.link_among(0..2);
+    bench.put(0, "raw/1", "one");
+    bench.run_until(|_| false);
+    bench.handle(5, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+    bench.handle(5, Event::Staged(100_000));
+    let pin = Command::Pin { node: NodeId(5), names: vec!["raw/1".into()], keep: true };
+    bench.command(5, pin).unwrap();
+    bench.link(0, 5);
+    assert!(!bench.run_until(|bench| bench.hosts[5].node.locate("raw/1").is_some()));
+    bench.put(5, "raw/2", "two");
+}
+
+#[test]
+fn a_released_result_that_is_kept_for_its_readers_gives_way_to_raw_data() {
+    let mut bench = Bench::new();
+    bench.link(4, 5);
+    let near = Some("node-5".into());
+    let plan = bench.submit(5, &plan(4..6, vec![BlockDef { near, ..block("t", 1, &[], false) }]));
+    assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 })));
+    bench.wait(MINUTE);
+    bench.command(5, Command::Release { prefixes: vec!["t/".into()], names: vec![] }).unwrap();
+    bench.wait(MINUTE);
+    bench.drain();
+    bench.handle(5, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+    assert!(bench.hosts[5].node.locate("t/1").is_some());
+    bench.put(5, "raw/1", "one");
+    assert!(bench.hosts[5].node.locate("t/1").is_none());
 }

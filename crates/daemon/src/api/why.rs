@@ -252,6 +252,7 @@ fn about_copy(node: &Inspector, dataset: &Dataset) -> String {
         }
         Hold::Pinned => format!("{others} keep it, but this copy is pinned"),
         Hold::Input => format!("{others} keep it, but a task on this node needs this copy"),
+        Hold::None if dataset.released => "it is released, so this copy goes soon".to_owned(),
         Hold::None => format!("{others} keep it, so this copy may be deleted to make room"),
     }
 }

@@ -93,8 +93,9 @@ impl StorageMut<'_> {
         if bytes > most {
             return Err(most.saturating_sub(margin));
         }
-        let short =
-            |this: &Self, bytes: u64| this.taken_bytes() + bytes > this.storage.capacity(this.cx);
+        let short = |this: &Self, bytes: u64| {
+            this.taken_bytes() + bytes > this.storage.capacity_for(this.cx, tenant)
+        };
         if short(self, bytes) {
             self.drop_partials_while(Self::is_needless, |this| short(this, bytes));
         }
@@ -120,7 +121,10 @@ impl StorageMut<'_> {
             }
         }
         if short(self, bytes) {
-            Err(self.storage.capacity(self.cx).saturating_sub(self.taken_bytes() + margin))
+            Err(self
+                .storage
+                .capacity_for(self.cx, tenant)
+                .saturating_sub(self.taken_bytes() + margin))
         } else {
             Ok(())
         }
@@ -130,7 +134,7 @@ impl StorageMut<'_> {
     pub(super) fn freeable_bytes(&self, tenant: Tenant) -> u64 {
         let within = self.spares(tenant.reach()).filter(|it| self.is_within(tenant.reach(), it));
         let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
-        self.storage.capacity(self.cx).saturating_sub(self.taken_bytes() - freed)
+        self.storage.capacity_for(self.cx, tenant).saturating_sub(self.taken_bytes() - freed)
     }
 
     /// The size of the results that clients still have time to read, or have yet to be told of.
@@ -150,6 +154,7 @@ impl StorageMut<'_> {
         for reach in [Needed, Pinned, Announced, Told, InUse, Stranded] {
             match reach {
                 Needed => self.abandon_fetches_while(|it| it.is_cache, short),
+                Announced => self.delete_lingering_while(short),
                 InUse => self.abandon_fetches_while(|_| true, short),
                 _ => {}
             }

@@ -40,6 +40,8 @@ pub struct Releases {
     stale: bool,
     /// Packs in memory of which every item is released.
     pending: BTreeSet<PackId>,
+    /// Those of them that are here only for clients to read what was announced.
+    lingering: BTreeSet<PackId>,
     /// The prefixes under which to look for stowed packs, each with the name to go on from.
     unsearched: BTreeMap<String, Box<str>>,
     /// Stowed packs that wait for their turn, and those that could not go when it came.
@@ -62,6 +64,10 @@ impl Releases {
     /// Whether this copy of the name is known to be due for deletion.
     pub fn dooms(&self, cx: &Context, name: &str, pack: PackId) -> bool {
         self.known.covers(name, pack) || cx.ledger.pack(pack).is_some_and(|cell| cell.released)
+    }
+
+    pub(super) fn lingering(&self) -> impl Iterator<Item = PackId> {
+        self.lingering.iter().copied()
     }
 
     fn covers_all(&self, manifest: &Manifest) -> bool {
@@ -179,6 +185,7 @@ impl StorageMut<'_> {
             let closed = self.storage.shelf.packs().filter(|stored| !stored.open);
             closed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
         }
+        self.storage.releases.lingering.clear();
         self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
         if !self.storage.releases.pending.is_empty() {
             let pinned = self.pins_if_informed();
@@ -248,7 +255,7 @@ impl StorageMut<'_> {
                 self.cx.ledger.add_to_pack(pack, cell.clone());
             }
         }
-        if !cell.released || is_fresh || self.work.slots().reads(pack) {
+        if !cell.released || self.work.slots().reads(pack) {
             return;
         }
         if manifest.items.iter().any(|item| self.is_wanted_after_all(item)) {
@@ -259,7 +266,20 @@ impl StorageMut<'_> {
                 self.reissue(Manifest::clone(&manifest));
             }
         } else if self.may_delete_released(&manifest, &cell) {
-            self.unshelve(pack);
+            match is_fresh {
+                true => _ = self.storage.releases.lingering.insert(pack),
+                false => self.unshelve(pack),
+            }
+        }
+    }
+
+    /// Ends the time to read released results, for the sake of raw data.
+    pub(super) fn delete_lingering_while(&mut self, pressed: impl Fn(&Self) -> bool) {
+        while pressed(self)
+            && let Some(pack) = self.storage.releases.lingering.pop_first()
+        {
+            self.storage.shelf.get_mut(pack).into_iter().for_each(|it| it.announced = None);
+            self.let_go_of(pack, None);
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Disk {
     pub(super) metadata_bytes: u64,
     /// The most that the file system can hold of packs, at full scale, once it has been measured.
     pub(super) file_system_bytes: Option<u64>,
+    /// What puts and outputs that are under way have on it besides.
+    staged_bytes: u64,
     /// The estimated size of the results that have yet to come home to this node.
     awaited_bytes: u64,
     shortages: Shortages,
@@ -74,6 +76,13 @@ impl Storage {
 
     pub(super) fn capacity(&self, cx: &Context) -> u64 {
         self.allowance(cx).min(self.disk.file_system_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// The same for one tenant. What is made here has taken some of its room already.
+    pub(super) fn capacity_for(&self, cx: &Context, tenant: Tenant) -> u64 {
+        let is_made_here = matches!(tenant, Tenant::Output | Tenant::Instrument);
+        let staged = if is_made_here { self.disk.staged_bytes } else { 0 };
+        self.allowance(cx).min(self.capacity(cx).saturating_add(staged))
     }
 
     /// What is kept free of cache, if the file system runs out before the allowance does. A quarter
@@ -135,14 +144,16 @@ impl Storage {
     pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
         let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
         if tenant == Tenant::Instrument {
-            stuck -= self.custody.stranded_bytes;
+            let lingering = self.releases.lingering().filter_map(|pack| self.shelf.in_memory(pack));
+            let kept = lingering.filter(|stored| !stored.spare && !stored.stranded);
+            stuck -= self.custody.stranded_bytes + kept.map(|it| it.usage.bytes).sum::<u64>();
         }
         // Whatever is arriving is still on its sender, so it makes way for raw data.
         let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
         for incoming in arriving.filter(|_| tenant != Tenant::Instrument) {
             *if incoming.is_cache { &mut caching } else { &mut stuck } += incoming.bytes;
         }
-        let free = self.capacity(cx).saturating_sub(stuck);
+        let free = self.capacity_for(cx, tenant).saturating_sub(stuck);
         // Results may reach into the reserve, the further the less of their share they have used.
         let (results, share) = (self.custody.stuck_result_bytes, self.capacity(cx) / RESULTS_SHARE);
         // A guest can never be deleted, so it must leave room for a fetch too.
@@ -196,6 +207,10 @@ impl Storage {
 }
 
 impl StorageMut<'_> {
+    pub fn note_staged(&mut self, bytes: u64) {
+        self.storage.disk.staged_bytes = self.cx.full_size(bytes);
+    }
+
     /// Adds up the outputs that are still to come for the plans whose home this is.
     pub(super) fn count_awaited_results(&mut self) {
         self.storage.disk.awaited_bytes = 0;
