@@ -10,4 +10,4 @@
 
 **Test.** `a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved` in crates/core/tests/nodes/seals.rs failed before.
 
-**Cost.** None. The name stays bound to the lost bytes, since a result may have been built on them. A frame that rots after the seal is still waited for.
+**Cost.** [A seal can be short](seal-omits-saved-frame.md) after a lost acknowledgment. The name stays bound to the lost bytes, since a result may have been built on them. A frame that rots after the seal is still waited for.

@@ -12,4 +12,4 @@
 
 **Test.** `wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them` in crates/sim/tests/sim/standing/timing.rs failed before.
 
-**Cost.** One more kind of message, sent only by outvoted nodes. A rover can follow the wrong time for the round trip that its lander needs to hear of enough others.
+**Cost.** One more kind of message, sent only by nodes that are outvoted by over an hour, since a tester read that a delay to Earth would otherwise be passed on. That limit has no test. A rover can follow the wrong time for the round trip that its lander needs to hear of enough others.

@@ -239,3 +239,26 @@ fn a_task_that_lacked_only_room_waits_for_it() {
     bench.slow_jobs = false;
     assert!(bench.run_until(|bench| bench.finals.contains(&task)));
 }
+
+#[test]
+fn a_task_that_can_read_its_input_is_not_stuck_behind_the_cancelled_plan_that_makes_it() {
+    for is_raw in [true, false] {
+        let (mut bench, maker) = if is_raw {
+            let mut bench = Bench::new();
+            bench.put(5, "mesh/1", "raw");
+            let maker = bench.submit(0, &plan(0..4, vec![block("mesh", 1, &["never"], false)]));
+            bench.link_all();
+            bench.run_until(|_| false);
+            (bench, maker)
+        } else {
+            half_verified(vec![])
+        };
+        let tasks = std::iter::once(0..1).collect();
+        bench.command(0, Command::Order { plan: maker, tasks, order: Order::Cancel }).unwrap();
+        let map = vec![block("map", 1, &["mesh/1"], false)];
+        let reader = bench.submit(0, &PlanDef { name: "reader".into(), ..plan(0..4, map) });
+        let view = bench.hosts[0].node.inspect(bench.now);
+        let stuck = view.with_suppliers(view.plan_state(reader).unwrap()).stuck_tasks();
+        assert!(stuck.is_empty(), "raw: {is_raw}");
+    }
+}

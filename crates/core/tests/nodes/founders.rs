@@ -1,7 +1,7 @@
 //! The default witnesses of a fleet that began small and has grown.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::Command;
+use corvid_core::io::{Command, Reply};
 use corvid_core::time::HOUR;
 
 use crate::bench::{Bench, NODES};
@@ -39,4 +39,12 @@ fn a_plan_is_refused_once_its_witnesses_term_has_lost_too_many() {
     let submit = Command::Submit(plan(0..0, vec![block("t", 1, &[], false)]));
     let refusal = bench.command(0, submit).unwrap_err().to_string();
     assert!(refusal.contains("witnesses = ["), "{refusal}");
+}
+
+#[test]
+fn a_plan_that_names_just_the_founders_is_told_that_they_do_not_accept_alone() {
+    let mut bench = Bench::founded_by(2);
+    let reply = bench.command(0, Command::Submit(plan(0..2, vec![block("t", 1, &[], false)])));
+    let Ok(Reply::Submitted { warnings, .. }) = reply else { panic!("{reply:?}") };
+    assert!(warnings.iter().any(|it| it.contains("cannot accept alone")), "{warnings:?}");
 }

@@ -21,6 +21,7 @@ mod puts;
 mod room;
 mod seals;
 mod urgency;
+mod withdrawals;
 
 use std::thread::Builder;
 

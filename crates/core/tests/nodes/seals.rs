@@ -344,6 +344,20 @@ mod known_issues {
 
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "the list is short")]
+    fn a_seal_lists_a_rotted_frame_whose_acknowledgment_was_lost() {
+        let mut bench = Bench::new();
+        bench.put(ROVER, "raw/1", "one");
+        bench.messages_of_a_meeting(ROVER, 0);
+        assert!(bench.transfer(ROVER, 0));
+        bench.cut(ROVER, 0);
+        let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+        bench.handle(ROVER, Event::Rotten(pack));
+        bench.put(ROVER, "raw/2", "two");
+        assert_eq!(seal(&mut bench).unwrap(), ["raw/1", "raw/2"], "the list is short");
+    }
+
     /// Disk format 1.4 kept nothing of a deleted result.
     #[test]
     #[should_panic(expected = "nothing says that it is short")]

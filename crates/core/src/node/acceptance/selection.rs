@@ -60,7 +60,14 @@ impl Selection<'_> {
                 self.names_of(&advised),
             ));
         }
-        if witnesses.len() < WITNESSES && !self.has_outgrown(&witnesses) {
+        let (are_few, has_outgrown) = (witnesses.len() < WITNESSES, self.has_outgrown(&witnesses));
+        if are_few && has_outgrown && !def.witnesses.is_empty() {
+            warnings.push(
+                "these are the fleet's own first witnesses, which share their votes with the nodes \
+                 that were added, and so cannot accept alone; for that, name a set that differs"
+                    .into(),
+            );
+        } else if are_few && !has_outgrown {
             warnings.push(format!(
                 "with {} witnesses, losing one can stop results from being accepted; four can lose \
                  any one",

@@ -7,6 +7,8 @@ use crate::time::{HOUR, MINUTE, Millis};
 
 /// Wall clocks that differ by less than this are left alone. Links have delays, too.
 const TOLERATED_SKEW: i64 = 5 * MINUTE as i64;
+/// A node on Earth is outvoted by its link's delay alone, and must not pass that on.
+const LONGEST_DELAY: Millis = HOUR;
 /// A node renews its profile more often than this, so a start that reads no later was down only briefly.
 const SHORT_STOP: Millis = 4 * HOUR;
 /// A start that meets nobody waits this long before it trusts its disk and its clock.
@@ -88,7 +90,7 @@ impl WallClock {
         let Majority { correction, votes, .. } = self.own;
         (
             self.wall_time(now).saturating_add_signed(correction),
-            if correction == 0 { 0 } else { votes },
+            if correction.unsigned_abs() > LONGEST_DELAY { votes } else { 0 },
         )
     }
 

@@ -230,7 +230,7 @@ impl<'a> Inspector<'a> {
             lookup.is_raw_twin(dataset.item, other)
                 || own.is_some_and(|own| {
                     lookup.are_equal(NameKey::of(name), own, other) == Some(true)
-                        || lookup.cx.ledger.are_alike(own, other)
+                        || lookup.cx.ledger.are_alike(own, other) && !lookup.cx.is_closed(other)
                 })
         })
     }

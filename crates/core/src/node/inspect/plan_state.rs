@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::stage::{Case, Chances, Stage};
+use super::stage::{Case, Chances, Stage, standing_runs};
 use super::{Inspector, Taint};
-use crate::ids::{NodeId, PlanId, TaskId};
+use crate::ids::{NameKey, NodeId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
@@ -38,6 +38,8 @@ pub struct PlanState {
     chances: Chances,
     /// Empty but [on request](Inspector::with_suppliers).
     pub(super) suppliers: Vec<PlanState>,
+    /// With those, the names that raw data is known to have, sorted.
+    pub(super) raw_names: Vec<NameKey>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -97,7 +99,8 @@ impl Inspector<'_> {
             Some(PlanState { definition: Some(self.plan(id)?.clone()), ..self.bare_state(id)? })
         };
         let suppliers = found.into_iter().take_while(|_| any_is_open);
-        PlanState { suppliers: suppliers.filter_map(defined).collect(), ..state }
+        let raw_names = self.node.names.rolls().bound_names().take_while(|_| any_is_open).collect();
+        PlanState { suppliers: suppliers.filter_map(defined).collect(), raw_names, ..state }
     }
 
     /// Oldest first.
@@ -138,6 +141,7 @@ impl Inspector<'_> {
             base: self.base(id).cloned(),
             chances,
             suppliers: Vec::new(),
+            raw_names: Vec::new(),
         })
     }
 
@@ -195,6 +199,11 @@ impl PlanState {
             let news = runs.news_in(&facts);
             Arc::make_mut(runs).overlay(&news);
         }
+    }
+
+    pub(super) fn has_result(&self, task: u32) -> bool {
+        let mut cells = self.runs(task..task + 1).filter_map(|(_, cell)| cell);
+        cells.any(|cell| standing_runs(cell).next().is_some())
     }
 
     /// The runs of tasks that this node follows.

@@ -1,6 +1,7 @@
 //! Finding the tasks that wait behind one that has stopped.
 
 use super::PlanState;
+use crate::ids::NameKey;
 use crate::plan::Plan;
 
 /// What becomes of a task, as far as has been traced.
@@ -34,13 +35,18 @@ impl PlanState {
             let none_will = makers.iter().zip(&fates).all(|(task, fates)| {
                 task.is_none_or(|task| matches!(fates[task as usize], Fate::Stopped | Fate::Stuck))
             });
+            let none_will = none_will && self.raw_names.binary_search(&NameKey::of(&name)).is_err();
+            let mut made = makers.iter().zip(&states);
+            let is_readable =
+                plans.len() > 1 && made.any(|(task, it)| task.is_some_and(|at| it.has_result(at)));
             // A task reads its own plan's result, and without one any other plan's.
             for at in
                 (0..plans.len()).filter(|&at| at == maker || none_will && makers[at].is_none())
             {
                 plans[at].consumers(&name, |readers, _| {
                     for reader in readers {
-                        if fates[at][reader as usize] == Fate::Hopeful {
+                        let may_run = at != maker && is_readable && !states[at].has_result(reader);
+                        if fates[at][reader as usize] == Fate::Hopeful && !may_run {
                             fates[at][reader as usize] = Fate::Stuck;
                             ended.push((at, reader));
                         }

@@ -242,7 +242,15 @@ impl Untraced {
         let is_filed = |a: TaskId, b: TaskId| {
             twins.get(&(BatchId::of(a), b.plan)).is_some_and(|it| it.has(a.index))
         };
-        let are_equal = |a, b| a == b || is_filed(a, b) || is_filed(b, a);
+        // Two that were only alike are flagged once both have accepted, unless they are twins too.
+        let is_decided = |task: TaskId| {
+            let marks = marked.get(&BatchId::of(task));
+            marks.is_some_and(|it| it.decided.iter().any(|tasks| tasks.contains(&task.index)))
+        };
+        let are_equal = |a: TaskId, b: TaskId| {
+            let are_alike = is_filed(a.max(b), a.min(b)) && !(is_decided(a) && is_decided(b));
+            a == b || is_filed(a.min(b), a.max(b)) || are_alike
+        };
         loop {
             for plan in BTreeSet::from_iter(readers.above(name.as_bytes())) {
                 let definition = &self.plans[&plan];
