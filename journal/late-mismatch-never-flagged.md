@@ -25,3 +25,5 @@ The swarm's excuse of f93562e is removed.
 
 **Cost.** No metadata on the links. By arithmetic, 16 bytes of memory for each deleted result, so 3.2 MB a sol on a node that deletes all 200,000: about 13 MB, and more each sol while a dead node
 is not retired. A new record in disk format 1.5.
+
+**Its script no longer sets up.** It makes a faulty rover by replacing the signed program, which nodes now refuse to run. A copy in which one signed program gives other bytes on that rover fails at a728b13, and passed at e09816a.

@@ -1,0 +1,19 @@
+# Open faults that have no test
+
+Testers that are models saw or read these. None was fixed, and no test shows them.
+
+| Fault | How it is known |
+| --- | --- |
+| [A task may never be final in a large fleet](k19-closed-but-never-final.md), if the only node that knew its run is lost | Suspected |
+| A task that one host has lost waits for the only other, if that is destroyed and not retired. [Crashes under every run](lost-task-reads-failed-and-then-finishes.md) of its second round still fail a sound task | Swarm seed 1000000128 |
+| A task whose program is installed on only two nodes, and fails on both, may never read `failed` | Read |
+| [Data beside a bad sector](bad-sector-blocks-rerun-and-put.md) is listed as unsaved again once its new copy is evicted | Read |
+| After rot, a lander counts the names that it rescued as its own, and may take a seal of them | Read |
+| An order that is given under a fast wall clock outranks later ones | Read |
+| The second try of a program that opens `/dev/stdout` can get `EINTR` from an `open` | Read |
+| A put over HTTP/1.0 with no length stores no bytes, and a name that is not UTF-8 is stored with U+FFFD | Seen once |
+| The console shows another plan's bytes on the page of a failed task of that name, raises no alert for flagged raw data, and takes `90m` in Amend for 90 hours | Seen |
+| Python's `multiprocessing.Manager` fails in a task if the path of the node's data folder is long | Seen |
+| `get --plan` exits 2 on a node that has yet to hear of the plan | Seen |
+| A report counts no task as on time if the home is destroyed after the deadline | Seen |
+| `corvid check-history` raises `pinned` alarms on a full disk (seeds 91101 and 91103). They look false, since its recorder leaves records out of the disk's use. [Older alarms](k27-alarms-of-the-history-check.md) were only read | Seen |
