@@ -34,6 +34,12 @@ pub enum Post {
     Accepted(Print),
     /// It was neither accepted nor refused when it was released.
     Deleted(RunId, Print),
+    /// What such a run read of a task that was not accepted yet.
+    Read {
+        run: RunId,
+        input: TaskId,
+        bytes: Fingerprint,
+    },
 }
 
 /// Those of one batch, by their tasks' indices.
@@ -74,7 +80,7 @@ impl Ledger {
     /// That of the task's accepted result.
     pub fn posted_print(&self, task: TaskId) -> Option<Print> {
         self.posts(task).find_map(|post| match post {
-            Post::Asked => None,
+            Post::Asked | Post::Read { .. } => None,
             Post::Accepted(print) => Some(print),
             Post::Deleted(run, print) => self.task(task)?.accepts(run).then_some(print),
         })
@@ -83,7 +89,7 @@ impl Ledger {
     pub fn deleted_runs(&self, task: TaskId) -> impl Iterator<Item = (RunId, Print)> {
         self.posts(task).filter_map(|post| match post {
             Post::Deleted(run, print) => Some((run, print)),
-            Post::Asked | Post::Accepted(_) => None,
+            Post::Asked | Post::Accepted(_) | Post::Read { .. } => None,
         })
     }
 

@@ -93,6 +93,10 @@ impl Run {
     pub(super) fn is_passed_over(&self) -> bool {
         self.marks.has(Marks::EXCUSED) && !self.marks.has(Marks::GROUNDED)
     }
+
+    pub fn is_deleted(&self) -> bool {
+        self.marks.has(Marks::DELETED) && !self.marks.has(Marks::FAILED)
+    }
 }
 
 /// Facts about a run that, once true, stay true.
@@ -118,6 +122,8 @@ impl Marks {
     pub const NO_ROOM: Self = Self(64);
     /// With that: it would not fit if the node were empty. Such a run has no use for [`Self::GROUNDED`].
     pub const TOO_LARGE: Self = Self::GROUNDED;
+    /// On a run that did not fail: a release took its bytes before it was judged.
+    pub const DELETED: Self = Self::NO_ROOM;
     /// It was gathered without an input that exists.
     pub const SHORT: Self = Self(128);
 
@@ -349,13 +355,34 @@ impl TaskCell {
     }
 
     /// The results that can still be accepted. A claim gives up on those that were never saved.
-    pub fn results(&self) -> impl Iterator<Item = &Run> {
+    pub fn possible_results(&self) -> impl Iterator<Item = &Run> {
         self.runs.iter().filter(|run| {
-            !run.marks.has(Marks::FAILED)
-                && !run.marks.has(Marks::REFUSED)
-                && !run.is_passed_over()
+            let is_in_vain = run.is_passed_over() && run.is_deleted();
+            !run.marks.has(Marks::FAILED | Marks::REFUSED)
+                && !is_in_vain
                 && (run.marks.has(Marks::SAVED) || run.epoch >= self.epoch())
         })
+    }
+
+    /// Those of them that are not passed over.
+    pub fn results(&self) -> impl Iterator<Item = &Run> {
+        self.possible_results().filter(|run| !run.is_passed_over())
+    }
+
+    /// Whether this result was deleted and made again, and has not been saved since.
+    pub(super) fn awaits_saving(&self, run: RunId) -> bool {
+        if !self.runs.iter().any(Run::is_deleted) {
+            return false;
+        }
+        let equals = self.equals_of(run);
+        let kept = || equals.iter().filter(|&&it| !self.marked(it, Marks::DELETED));
+        (1..equals.len()).contains(&kept().count())
+            && !kept().any(|&it| self.marked(it, Marks::SAVED))
+    }
+
+    /// Whether this result spares the task another run.
+    pub fn suffices(&self, run: &Run, needs_two: bool) -> bool {
+        (!needs_two || self.confirmed(run.id)) && !(run.is_deleted() && self.awaits_saving(run.id))
     }
 
     /// Whether the holder should run it, given that it may fail `attempts` times.
@@ -364,12 +391,12 @@ impl TaskCell {
             return false;
         }
         if !verify && !self.flagged() {
-            return self.results().next().is_none();
+            return !self.results().any(|run| self.suffices(run, false));
         }
         let mut nodes: SmallVec<[NodeId; 4]> = self.results().map(|r| r.id.start.node).collect();
         nodes.dedup();
         let wanted = (usize::from(self.mismatches) + 1).clamp(2, MOST_RESULTS);
-        nodes.len() < wanted && !self.results().any(|run| self.confirmed(run.id))
+        nodes.len() < wanted && !self.results().any(|run| self.suffices(run, true))
     }
 
     /// Whether a claim would leave something to run.
@@ -384,12 +411,15 @@ impl TaskCell {
     }
 
     pub fn phase(&self) -> Phase {
+        let kept = || self.results().filter(|run| !run.is_deleted());
         if self.closed {
             Phase::Accepted
-        } else if self.results().any(|run| run.marks.has(Marks::SAVED)) {
+        } else if kept().any(|run| run.marks.has(Marks::SAVED)) {
             Phase::Saved
-        } else if self.results().next().is_some() {
+        } else if kept().next().is_some() {
             Phase::Local
+        } else if self.results().next().is_some() {
+            Phase::Held
         } else if self.skipped() {
             Phase::Skipped
         } else if self.cancelled() {

@@ -70,7 +70,7 @@ impl TaskCell {
         };
         (self.standing_votes().map(|vote| vote.run).chain(self.saved_runs()))
             .filter(|&run| !(verify || self.flagged()) || self.confirmed(run))
-            .filter(|&run| self.respects(run, finding))
+            .filter(|&run| self.respects(run, finding) && !self.awaits_saving(run))
             .max_by_key(|&run| (support(run), run))
     }
 
@@ -119,7 +119,7 @@ impl TaskCell {
         // Votes cast before a dispute was known do not settle it.
         let is_trusted = |&run: &RunId| !self.flagged() || self.confirmed(run);
         let mut runs = counted().map(|vote| vote.run).filter(is_carried).filter(is_trusted);
-        runs.find(|&run| self.respects(run, finding))
+        runs.find(|&run| self.respects(run, finding) && !self.awaits_saving(run))
     }
 }
 

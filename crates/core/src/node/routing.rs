@@ -89,6 +89,7 @@ impl Node {
                 self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);
                 self.names_mut().review_outputs(plan);
+                self.names_mut().review_remains_for(plan);
                 self.acceptance_mut().wake_watchers_of_twins(plan);
                 self.storage_mut().await_results_of(plan);
             }

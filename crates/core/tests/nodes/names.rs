@@ -33,6 +33,11 @@ fn read(bench: &Bench, node: usize, name: &str) -> Result<Hash, Unreadable> {
     bench.hosts[node].node.inspect(0).choose(name, None).map(|copy| copy.item.blob.hash)
 }
 
+fn stage(bench: &Bench, task: TaskId) -> Stage {
+    let state = bench.hosts[0].node.inspect(bench.now).plan_state(task.plan).unwrap();
+    state.stages(task.alone()).next().unwrap().1
+}
+
 fn near(node: usize, block: BlockDef) -> BlockDef {
     BlockDef { near: Some(format!("node-{node}")), ..block }
 }

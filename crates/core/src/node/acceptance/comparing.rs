@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::{Post, Print};
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
 use crate::pack::Lineage;
 
@@ -88,12 +88,32 @@ impl AcceptanceMut<'_> {
         }
     }
 
+    /// Marks the runs of an open task that are posted as deleted, and refuses those of which an
+    /// input has lost.
+    fn mark_deleted(&mut self, task: TaskId) {
+        let has_lost = |input, bytes| {
+            let name = self.output_of(input);
+            let accepted = name.and_then(|name| self.lookup().accepted_print(name, input));
+            accepted.is_some_and(|it| it.bytes != bytes)
+        };
+        let posts = self.cx.ledger.posts(task).filter(|_| !self.cx.is_closed(task));
+        let facts = posts.filter_map(|post| match post {
+            Post::Deleted(run, _) => Some(TaskCell::run(run, 0, Marks::DELETED)),
+            Post::Read { run, input, bytes } if has_lost(input, bytes) => {
+                Some(TaskCell::run(run, 0, Marks::REFUSED))
+            }
+            Post::Read { .. } | Post::Asked | Post::Accepted(_) => None,
+        });
+        Vec::from_iter(facts).into_iter().for_each(|it| self.cx.ledger.add_to_task(task, it));
+    }
+
     /// Compares what is posted of these tasks with what is here, and answers the questions.
     pub fn review_posts(&mut self, plan: PlanId, tasks: Range<u32>) {
         let count = self.plans.get(&plan).map_or(0, |known| known.plan.task_count());
         let mut answers = Vec::new();
         for task in self.cx.ledger.posted_tasks(plan, tasks.start..tasks.end.min(count)) {
             let Some(name) = self.output_of(task) else { continue };
+            self.mark_deleted(task);
             self.compare(name, task);
             let Some(accepted) = self.lookup().accepted_print(name, task) else { continue };
             for deleted in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {

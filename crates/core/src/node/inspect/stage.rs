@@ -37,9 +37,9 @@ impl Stage {
     }
 }
 
-/// The runs that gave a result which is not refused, those that a claim gave up on included.
+/// The runs that gave a result which is not refused or deleted, those that a claim gave up on included.
 pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
-    cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED))
+    cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED | Marks::REFUSED | Marks::DELETED))
 }
 
 /// Why a task cannot finish.
@@ -97,11 +97,11 @@ impl Chances {
         match (self.dead_end(case, cell), cell.phase()) {
             (Some(DeadEnd::Cancelled), _) | (None, Phase::Cancelled) => Stage::Cancelled,
             (Some(_), _) => Stage::Failed,
-            // A claim has it run again, but the earlier result can still be saved and accepted.
-            (_, Phase::Held | Phase::Failed) if standing_runs(cell).next().is_some() => {
-                Stage::Local
-            }
-            (_, Phase::Held | Phase::Failed) => Stage::Waiting,
+            // It runs again, but a result that was given up on or passed over can still be accepted.
+            (_, Phase::Held | Phase::Failed) => standing_runs(cell)
+                .map(|run| if run.marks.has(Marks::SAVED) { Stage::Saved } else { Stage::Local })
+                .max()
+                .unwrap_or(Stage::Waiting),
             (_, Phase::Skipped) => Stage::Skipped,
             (_, Phase::Local) => Stage::Local,
             (_, Phase::Saved) => Stage::Saved,
@@ -141,13 +141,14 @@ impl Chances {
         }
         let is_left = |node: &NodeId| !self.retired.contains(node);
         let results = || {
-            cell.results().filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
+            let runs = cell.possible_results();
+            runs.filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
         };
         let needs_two = cell.flagged() || block.is_some_and(|block| block.verify);
         // With more classes than outputs, some have yet to be found the same.
         let may_do = cell.classes(results().map(|run| run.id))
             > usize::from(cell.mismatches.max(1))
-            || results().any(|run| !needs_two || cell.confirmed(run.id));
+            || results().any(|run| cell.suffices(run, needs_two));
         if may_do {
             return None;
         } else if cell.cancelled() {

@@ -15,15 +15,19 @@ use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PackId, PlanId, StartId, TaskId};
 use crate::io::Write;
 use crate::ledger::posts::{Post, Print};
+use crate::ledger::rolls::Fingerprint;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::{Lookup, NamesMut};
-use crate::pack::{Item, Lineage, Manifest};
+use crate::pack::{Item, Lineage, Manifest, Provisional};
 use crate::record::{Record, RecordKey};
 use crate::time::{Millis, SOL};
 
 /// How long a node's runs are given to come in, once it is in touch.
 const GRACE: Millis = 4 * SOL;
+
+/// The most inputs that are posted of one run. They stay in every ledger.
+const MOST_READS: usize = 64;
 
 /// The start that ran some results, their plan, and the pack that held them.
 pub type PrintsKey = (StartId, PlanId, PackId);
@@ -69,6 +73,15 @@ impl<'a> Lookup<'a> {
                 && !cell.marked(made.run, Marks::REFUSED)
         }) && !here.any(|other| (other.task, other.run) == (made.task, made.run))
             && self.accepted_print(name, made.task).is_none()
+    }
+
+    /// What a run read of the results that are not known to be accepted.
+    fn doubtful_reads(self, made: &Lineage) -> impl Iterator<Item = Post> {
+        made.provisional.iter().filter_map(move |&Provisional { position, task, run }| {
+            let bytes = Fingerprint::of(*made.inputs.get(position as usize)?);
+            let is_accepted = self.cx.ledger.task(task).is_some_and(|cell| cell.accepts(run));
+            (!is_accepted).then_some(Post::Read { run: made.run, input: task, bytes })
+        })
     }
 
     /// Whether another plan's result of the task's name has yet to be compared with it.
@@ -128,6 +141,8 @@ impl NamesMut<'_> {
                 // Only its manifest told what it was built on.
                 if self.cx.ledger.task(task).is_some_and(|it| !it.marked(run, Marks::GROUNDED)) {
                     self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::EXCUSED));
+                    let reads = self.lookup().doubtful_reads(made).take(MOST_READS);
+                    posts.extend(reads.map(|post| (task, post)));
                 }
             }
         }

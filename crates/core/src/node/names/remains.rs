@@ -11,6 +11,7 @@ use crate::ids::{NameKey, PackId};
 use crate::io::Write;
 use crate::ledger::rolls::{Fingerprint, Roll};
 use crate::pack::Manifest;
+use crate::plan::Plan;
 use crate::record::RecordKey;
 use crate::time::Millis;
 
@@ -62,12 +63,27 @@ impl AllRemains {
         Some(Roll(remains.entries().map(|(name, bytes)| (name.into(), bytes)).collect()))
     }
 
+    /// The packs that may have had the name.
+    fn hinted(&self, name: NameKey) -> impl Iterator<Item = PackId> {
+        let from = self.by_hint.range((hint(name), PackId::default())..);
+        from.take_while(move |it| it.0 == hint(name)).map(|&(_, pack)| pack)
+    }
+
+    /// The packs that may have had a name that the plan makes.
+    pub fn among_outputs(&self, plan: &Plan) -> Vec<PackId> {
+        // Whichever is fewer: the plan's names to look up, or these to match.
+        if plan.task_count() as usize <= self.by_hint.len() {
+            let names = (0..plan.task_count()).map(|task| NameKey::of(&plan.name(task)));
+            names.flat_map(|name| self.hinted(name)).collect()
+        } else {
+            self.with(|name| plan.producer(name).is_some()).collect()
+        }
+    }
+
     /// The packs that had other bytes than these under the name.
     pub fn rivals(&self, name: NameKey, bytes: Fingerprint) -> impl Iterator<Item = PackId> {
-        let from = self.by_hint.range((hint(name), PackId::default())..);
-        let hinted = from.take_while(move |it| it.0 == hint(name)).map(|&(_, pack)| pack);
         let differs = move |(other, theirs)| theirs != bytes && NameKey::of(other) == name;
-        hinted.filter(move |pack| self.packs[pack].1.entries().any(differs))
+        self.hinted(name).filter(move |pack| self.packs[pack].1.entries().any(differs))
     }
 
     /// The packs that had such a name.

@@ -6,7 +6,8 @@
 //! - one of its names is also bound to other bytes, or was used by its maker before; or, for keepers only,
 //! - another node may have used one of its names, by their [stems](super::stems).
 //!
-//! The last two also hold for the [remains](super::remains) of a pack that was released.
+//! The last two also hold for the [remains](super::remains) of a pack that was released, as does a
+//! plan's making one of its names.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use super::departed::EarlierBytes;
 use super::lookup::maker;
 use super::remains::{AllRemains, Remains};
 use crate::fleet::Role;
-use crate::ids::{Hash, NameKey, NodeId, PackId};
+use crate::ids::{Hash, NameKey, NodeId, PackId, PlanId};
 use crate::io::{Refusal, Write};
 use crate::ledger::posts::Post;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
@@ -168,6 +169,15 @@ impl NamesMut<'_> {
         self.names.rolls.review_rivals(name, bytes);
     }
 
+    /// Takes a plan that has just become known.
+    pub fn review_remains_for(&mut self, plan: PlanId) {
+        // Those that a start finds on its disk were reviewed before it.
+        if self.cx.has_recovered() {
+            let packs = self.names.rolls.remains.among_outputs(&self.plans[&plan].plan);
+            self.names.rolls.unreviewed.extend(packs);
+        }
+    }
+
     fn publish_roll(&mut self, pack: PackId, roll: Roll, audience: Audience) {
         self.cx.ledger.add(ShardKey::Roll(pack, audience), Shard::Roll(Shared::new(roll)));
     }
@@ -269,7 +279,8 @@ impl NamesMut<'_> {
             let here = shelf.usable(name).map(|it| Fingerprint::of(shelf.item(it).blob.hash));
             here.chain(self.names.rolls.bindings(name).map(|it| it.0)).any(|it| it != *bytes)
         };
-        if roll.0.iter().any(clashes) {
+        let is_made = |name| self.plans.producer_of(name).is_some();
+        if roll.0.iter().any(clashes) || roll.names().any(is_made) {
             self.publish_roll(pack, roll, Audience::Fleet);
         } else if roll.names().any(|name| self.may_be_shared(name, pack.start.node)) {
             self.publish_roll(pack, roll, Audience::Keepers);

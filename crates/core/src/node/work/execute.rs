@@ -164,7 +164,8 @@ impl WorkMut<'_> {
         self.storage_mut()
             .make_room_to_announce(expected.output_bytes.min(share), Tenant::Output)
             .ok()?;
-        let was_cut_short = |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM);
+        let was_cut_short =
+            |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM) && !run.is_deleted();
         if expected.output_bytes > share
             && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short)
         {

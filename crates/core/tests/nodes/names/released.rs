@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, NodeSpec, Role};
 use corvid_core::io::{Command, Order};
-use corvid_core::node::inspect::Unreadable;
+use corvid_core::node::inspect::{Stage, Unreadable};
 use corvid_core::plan::BlockDef;
-use corvid_core::time::SOL;
+use corvid_core::time::{MINUTE, SOL};
 
 use super::verdicts::run_on_both_sides;
-use super::{MAP, map, near, order, pass, read, release, task};
+use super::{MAP, map, near, order, pass, read, release, stage, task};
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
 
@@ -190,5 +190,76 @@ mod known_issues {
         pass(&mut bench, 2);
         let is_flagged = bench.hosts[0].node.inspect(0).has_flag("raw/1");
         assert!(is_refused || is_flagged, "the name has had two contents");
+    }
+}
+
+#[test]
+fn a_run_that_confirms_a_released_one_is_accepted_only_once_it_is_saved() {
+    for is_lost in [false, true] {
+        let mut bench = Bench::new();
+        let map = task(bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true))])), 0);
+        assert!(bench.finish(0, false));
+        order(&mut bench, map, Order::Cancel);
+        bench.link_all();
+        pass(&mut bench, 1);
+        release(&mut bench, MAP, NODES);
+        bench.slow_jobs = true;
+        order(&mut bench, map, Order::Retry);
+        let runner = |bench: &Bench| bench.hosts.iter().position(|it| !it.jobs.is_empty());
+        assert!(bench.run_until(|bench| runner(bench).is_some()));
+        let before = stage(&bench, map);
+        let runner = runner(&bench).unwrap();
+        bench.finish(runner, false);
+        // All news travels, and no pack does.
+        for _ in 0..12 {
+            bench.wait(5 * MINUTE);
+            let lanes = Vec::from_iter(bench.lanes.keys().copied());
+            while lanes.iter().filter(|&&(from, to)| bench.deliver(from, to)).count() > 0 {}
+        }
+        assert_eq!([before, stage(&bench, map)], [Stage::Waiting, Stage::Local]);
+        if is_lost {
+            bench.restart(runner, Disk::new());
+            bench.link_all();
+        }
+        bench.slow_jobs = false;
+        assert!((0..5).any(|_| bench.run_until(|it| it.finals.contains(&map))), "lost: {is_lost}");
+        assert!(bench.hosts.iter().filter(|it| it.node.locate(MAP).is_some()).count() > 1);
+    }
+}
+
+#[test]
+fn a_retried_task_finishes_though_its_released_run_was_built_on_an_input_that_lost() {
+    let mut bench = Bench::new();
+    let route = near(0, block("route", 1, &[MAP], false));
+    let id = bench.submit(0, &plan(0..4, vec![near(0, block("map", 1, &[], true)), route]));
+    assert!(bench.finish(0, true) && bench.finish(0, false));
+    (0..2).for_each(|index| order(&mut bench, task(id, index), Order::Cancel));
+    bench.link_all();
+    pass(&mut bench, 1);
+    // The two results share a pack.
+    bench.command(0, Command::Release { prefixes: vec![], names: vec![MAP.into()] }).unwrap();
+    release(&mut bench, "route/1", NODES);
+    for task in [task(id, 0), task(id, 1)] {
+        order(&mut bench, task, Order::Retry);
+        assert!(bench.run_until(|bench| bench.finals.contains(&task)), "{task:?}");
+    }
+    assert_eq!(bench.accepted[&task(id, 1)].inputs[0].1, bench.accepted[&task(id, 0)].hash);
+}
+
+#[test]
+fn a_result_is_compared_with_raw_data_that_other_landers_have_released() {
+    // The plan has as many names as were released, or more.
+    for tasks in [1, 3] {
+        let mut bench = fleet_of(Role::Lander);
+        bench.link_among(0..3);
+        bench.link_among(3..6);
+        bench.put(0, MAP, "by hand");
+        let id = bench.submit(5, &plan(3..6, vec![block("map", tasks, &[], false)]));
+        assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 0))));
+        pass(&mut bench, 1);
+        release(&mut bench, MAP, 3);
+        bench.link(2, 3);
+        pass(&mut bench, 2);
+        assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous), "{tasks} tasks");
     }
 }

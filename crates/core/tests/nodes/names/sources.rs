@@ -1,12 +1,13 @@
 //! Every node gives one verdict on a name with several sources, whichever of their bytes it has.
 
-use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Order, Sealing, Staged};
-use corvid_core::node::inspect::Unreadable;
+use corvid_core::needs::Needs;
+use corvid_core::node::inspect::{Stage, Unreadable};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef};
 
-use super::{MAP, map, near, order, pass, read, release, split_fleet, task};
+use super::{MAP, map, near, order, pass, read, release, split_fleet, stage, task};
 use crate::bench::Bench;
 use crate::{block, plan};
 
@@ -273,6 +274,32 @@ fn work_on_the_result_of_a_cancelled_task_is_accepted_once_its_equal_twin_is() {
         assert!(bench.finals.contains(&route), "plan {name}");
         assert_eq!(read(&bench, 5, MAP), Ok(bench.accepted[&route].inputs[0].1));
     }
+}
+
+#[test]
+fn a_task_with_no_host_left_has_not_failed_while_its_passed_over_run_may_be_accepted() {
+    let mut bench = Bench::new();
+    let mesh = |node, verify| vec![near(node, block("map", 1, &[], verify))];
+    let first = task(bench.submit(4, &plan(0..4, mesh(4, true))), 0);
+    let second = task(bench.submit(5, &plan(0..4, mesh(5, false))), 0);
+    let keys = Needs { nodes: Some(vec![NodeId(4)]), ..Needs::default() }.into_keys();
+    let route = BlockDef { keys, ..near(4, block("route", 1, &[MAP], false)) };
+    let route = task(bench.submit(4, &plan(0..4, vec![route])), 0);
+    assert!(bench.finish(4, false) && bench.finish(4, false));
+    let cancel =
+        Command::Order { plan: first.plan, tasks: vec![first.alone()], order: Order::Cancel };
+    bench.command(4, cancel).unwrap();
+    bench.link_among(0..5);
+    pass(&mut bench, 1);
+    (0..4).for_each(|node| bench.cut(node, 4));
+    bench.command(0, Command::Retire(NodeId(4))).unwrap();
+    (0..4).for_each(|node| bench.link(node, 5));
+    assert!(bench.run_until(|bench| bench.finals.contains(&second)));
+    pass(&mut bench, 1);
+    assert_eq!(bench.hosts[0].node.ledger().task(route).unwrap().results().count(), 0);
+    assert_eq!(stage(&bench, route), Stage::Saved);
+    order(&mut bench, first, Order::Retry);
+    assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
 }
 
 mod known_issues {
