@@ -12,4 +12,4 @@
 
 **Test.** `no_unpin_gets_ahead_of_an_earlier_pin_wherever_a_contact_ends` in crates/core/tests/nodes/pins.rs ends the contact after each message in turn, and failed before.
 
-**Cost.** A page that both sides have changed crosses whole in both directions. By reading, a `cancel` can still get ahead of a later plan that reads the same released data, which is [K14](k14-unheard-plan.md).
+**Cost.** A page that both sides have changed crosses whole in both directions. [A cancel](cancel-overtakes-plan.md) had the same fault.

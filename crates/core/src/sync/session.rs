@@ -164,12 +164,12 @@ impl Session {
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
                 let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
                 send(SyncMessage::Choices(theirs.iter().map(choose).collect()));
-                self.stage = compare(ledger, &self.known, duties, send);
+                self.stage = compare(ledger, &self.known, &mut self.withheld, duties, send);
             }
             (SyncMessage::Choices(choices), Stage::AwaitingChoices(mine)) => {
                 let each = |(listing, choice): (&Listing, _)| listing.keys().zip(repeat(choice));
                 let duties = mine.iter().zip(choices).flat_map(each);
-                self.stage = compare(ledger, &self.known, duties, send);
+                self.stage = compare(ledger, &self.known, &mut self.withheld, duties, send);
             }
             (SyncMessage::Compare(parcel), stage) => {
                 // A peer that compares once it is level asks for detail that it has let go of.
@@ -239,6 +239,7 @@ fn changed_or_gained(
 fn compare(
     ledger: &Ledger,
     known: &Known,
+    withheld: &mut Withheld,
     duties: impl IntoIterator<Item = (ShardKey, Choice)>,
     send: &mut impl FnMut(SyncMessage),
 ) -> Stage {
@@ -250,6 +251,9 @@ fn compare(
             Choice::Send => owed.push(key),
         }
     }
+    // What holds data back goes ahead of the tokens, in which a cancel may let go of it.
+    let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
+    send_facts([known.news(ledger, &headers), withheld.take_pins(&owed)].concat(), None, send);
     Parcel::cut(known.news(ledger, &compared))
         .for_each(|parcel| send(SyncMessage::Compare(parcel)));
     send(SyncMessage::Compared);
@@ -279,7 +283,7 @@ pub fn send_facts(
     // release or an unpin without the pins that hold it back, nor findings without their tasks.
     shards.sort_by_key(|(key, shard)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
-        _ if matches!(shard, Shard::PinPage(page) if page.keeps_all()) => 1,
+        _ if matches!(shard, Shard::PinPage(page) if page.keeps_all()) => 0,
         _ if comes_last(*key) => 2,
         _ => 1,
     });

@@ -1,12 +1,13 @@
 //! Terms, answers, releases and pins, which a peer is sent only after all that was known before them.
 //!
-//! A release or an unpin must not get ahead of the pins and plans that hold its data back.
+//! A release, an unpin or a cancel must not get ahead of the pins and plans that hold its data back.
 //!
 //! Findings say that a task is accepted, and not by which run, and no term accepts such a task
 //! again. If they got ahead of that run and its only knower were lost, the task would never be final.
 
 use std::collections::BTreeMap;
 
+use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 pub fn comes_last(key: ShardKey) -> bool {
@@ -21,6 +22,8 @@ pub fn comes_last(key: ShardKey) -> bool {
 pub struct Withheld {
     listed: BTreeMap<ShardKey, Shard>,
     pushed: BTreeMap<ShardKey, Shard>,
+    /// Pushed slices of batches that have a cancelled task.
+    cancels: Vec<(ShardKey, Shard)>,
 }
 
 impl Withheld {
@@ -28,12 +31,27 @@ impl Withheld {
     pub fn among(ledger: &Ledger, listed: impl Iterator<Item = ShardKey>) -> Self {
         let copy = |key| Some((key, ledger.shard(key)?.into_owned()));
         let listed = listed.filter(|&key| comes_last(key)).filter_map(copy).collect();
-        Self { listed, pushed: BTreeMap::new() }
+        Self { listed, ..Self::default() }
     }
 
     /// Takes them out of a push.
     pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
         self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
+        let has_cancel = |(_, shard): &mut (ShardKey, Shard)| matches!(shard, Shard::Tasks(runs) if runs.iter().any(|(_, cell)| cell.cancelled()));
+        self.cancels.extend(news.extract_if(.., has_cancel));
+    }
+
+    /// Takes the pins out of the pages that are `owed`, to go ahead of all tokens.
+    pub fn take_pins(&mut self, owed: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
+        let mut pins = Vec::new();
+        for &key in owed.iter().filter(|key| matches!(key, ShardKey::PinPage(..))) {
+            let Some(Shard::PinPage(page)) = self.listed.remove(&key) else { continue };
+            for half in page.halves() {
+                let (keeps, half) = (half.keeps_all(), Shard::PinPage(Shared::new(half)));
+                if keeps { pins.push((key, half)) } else { _ = self.listed.insert(key, half) }
+            }
+        }
+        pins
     }
 
     /// Those that were pushed, and those that it takes out of the `owed`.
@@ -41,10 +59,10 @@ impl Withheld {
         self,
         owed: &mut Vec<ShardKey>,
     ) -> impl Iterator<Item = (ShardKey, Shard)> + use<> {
-        let Self { mut listed, pushed } = self;
+        let Self { mut listed, pushed, cancels } = self;
         let asked = owed.extract_if(.., |key| comes_last(*key));
         let mut all: BTreeMap<_, _> = asked.filter_map(|key| listed.remove_entry(&key)).collect();
         all.extend(pushed);
-        all.into_iter()
+        all.into_iter().chain(cancels)
     }
 }

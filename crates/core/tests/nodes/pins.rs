@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_core::fleet::NodeSpec;
-use corvid_core::ids::{Hash, NodeId};
-use corvid_core::io::Command;
+use corvid_core::ids::{Hash, NodeId, TaskId};
+use corvid_core::io::{Command, Order};
 use corvid_core::ledger::pins::{OldPins, Pin};
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::plan::BlockDef;
@@ -204,6 +204,45 @@ fn no_unpin_gets_ahead_of_an_earlier_pin_wherever_a_contact_ends() {
         assert!(moved.iter().all(|name| !view.pinned_on(name).is_empty()), "{messages} messages");
         if !is_cut_short {
             return assert!(moved.iter().all(|name| view.pinned_on(name) == [NodeId(1)]));
+        }
+    }
+}
+
+#[test]
+fn no_cancel_gets_ahead_of_an_earlier_plan_or_pin_wherever_a_contact_ends() {
+    for (is_plan, is_in_contact) in [(true, false), (true, true), (false, false), (false, true)] {
+        for messages in 1..12 {
+            let mut bench = Bench::new();
+            let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never"], false)]);
+            let old = bench.submit(0, &reader("old"));
+            bench.messages_of_a_meeting(0, 5);
+            bench.cut(0, 5);
+            let cancel =
+                |tasks| Command::Order { plan: old, tasks: vec![tasks], order: Order::Cancel };
+            // Both sides have then changed the batch.
+            bench.command(0, cancel(1..2)).unwrap();
+            let new = is_plan.then(|| bench.submit(5, &reader("new")));
+            bench
+                .command(5, Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true })
+                .unwrap();
+            if is_in_contact {
+                bench.link(0, 5);
+                while bench.deliver(0, 5) {}
+            }
+            bench.command(5, cancel(0..1)).unwrap();
+            bench.link(0, 5);
+            for _ in 0..messages {
+                bench.deliver(5, 0);
+                while bench.deliver(0, 5) {}
+            }
+            let (node, task) = (&bench.hosts[0].node, TaskId { plan: old, index: 0 });
+            let is_held = match new {
+                Some(new) => node.ledger().header(new).is_some(),
+                None => !node.inspect(bench.now).pinned_on("raw/1").is_empty(),
+            };
+            let is_cancelled = node.ledger().task(task).unwrap().cancelled();
+            assert!(is_held || !is_cancelled, "{is_plan} {is_in_contact} {messages}");
+            assert!(is_cancelled || messages < 11);
         }
     }
 }
