@@ -6,7 +6,7 @@
 
 **Cause.** Only eviction honoured the ten minutes that a client has to read a result.
 
-**Fix.** A release honours them too.
+**Fix.** A release honours them too, unless it was given on that very node. I added that when the script `released-twin-hides-kept-result`, which releases on the home and waits for the room, no longer set up.
 
 **The option that lost.** Waiting only where the release came before the result. A release a second after the delivery breaks the same promise.
 

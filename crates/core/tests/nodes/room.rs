@@ -48,7 +48,8 @@ fn a_released_result_that_is_kept_for_its_readers_gives_way_to_raw_data() {
     let plan = bench.submit(5, &plan(4..6, vec![BlockDef { near, ..block("t", 1, &[], false) }]));
     assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 })));
     bench.wait(MINUTE);
-    bench.command(5, Command::Release { prefixes: vec!["t/".into()], names: vec![] }).unwrap();
+    bench.command(4, Command::Release { prefixes: vec!["t/".into()], names: vec![] }).unwrap();
+    bench.drain();
     bench.wait(MINUTE);
     bench.drain();
     bench.handle(5, Event::Disk { metadata_bytes: 0, free_bytes: 0 });

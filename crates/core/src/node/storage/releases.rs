@@ -12,9 +12,10 @@ use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::Refusal;
-use crate::ledger::ShardKey;
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
+use crate::ledger::runs::Shared;
+use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
 use crate::node::work::LOGS;
@@ -36,6 +37,8 @@ const TURN_NAMES: usize = 5_000;
 #[derive(Debug, Default)]
 pub struct Releases {
     pub known: Released,
+    /// Those that this start's own clients gave, who are then done with reading.
+    given_here: Released,
     /// A release came since the shelf was last searched.
     stale: bool,
     /// Packs in memory of which every item is released.
@@ -136,6 +139,8 @@ impl StorageMut<'_> {
     }
 
     pub fn publish_release(&mut self, exact: ExactRelease) {
+        let whole = Shard::ExactRelease(Shared::new(exact.clone()));
+        self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
         let shard = self.storage.releases.known.shard_for(exact);
         self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
     }
@@ -245,7 +250,9 @@ impl StorageMut<'_> {
             return;
         };
         let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
-        let is_fresh = stored.announced.is_some_and(|at| self.cx.now < at + TIME_TO_READ);
+        let is_done = |item: &Item| self.storage.releases.given_here.covers(&item.name, pack);
+        let is_fresh = stored.announced.is_some_and(|at| self.cx.now < at + TIME_TO_READ)
+            && !manifest.items.iter().all(is_done);
         // This node's token will say for good that it had the pack, so its disk must have had it.
         let was_stored = stored.usage.arrived < self.storage.releases.last_poll;
         if !cell.released && cell.kept_by(self.cx.me) && was_stored {
