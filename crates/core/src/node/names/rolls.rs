@@ -121,7 +121,12 @@ impl<'a> Lookup<'a> {
                 .or_else(|| tasks.into_iter().flatten().flatten().map(name).find(is_raw))
         };
         let departed = || self.names.seals.departed.names().find(|it| plan.producer(it).is_some());
-        taken.or_else(|| departed().map(String::from)).map_or(Ok(()), |name| {
+        let remains = &self.names.rolls.remains;
+        let released = || {
+            let rolls = remains.among_outputs(plan).into_iter().filter_map(|it| remains.roll(it));
+            rolls.flat_map(|roll| roll.0).map(|it| it.0).find(|it| plan.producer(it).is_some())
+        };
+        taken.or_else(|| departed().or_else(released).map(String::from)).map_or(Ok(()), |name| {
             Err(Refusal::Invalid(format!(
                 "{name} is raw data; a name is bound once, so give this plan's outputs new names"
             )))

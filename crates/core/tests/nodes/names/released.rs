@@ -71,6 +71,17 @@ fn raw_data_is_compared_with_what_other_landers_have_released() {
 }
 
 #[test]
+fn a_lander_refuses_a_plan_that_makes_the_name_of_raw_data_that_it_has_released() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(5, MAP, "raw");
+    pass(&mut bench, 1);
+    release(&mut bench, MAP, NODES);
+    let refusal = bench.command(0, Command::Submit(plan(0..4, vec![map("")]))).unwrap_err();
+    assert!(refusal.to_string().contains("is raw data"), "{refusal}");
+}
+
+#[test]
 fn a_result_is_compared_with_raw_data_that_has_been_released() {
     let mut bench = Bench::new();
     let id = bench.submit(5, &plan(0..4, vec![near(5, map(""))]));
