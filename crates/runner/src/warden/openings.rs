@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{env, io};
 
-use libc::{O_ACCMODE, O_CLOEXEC, O_EXCL, O_RDWR, O_WRONLY};
+use libc::{O_ACCMODE, O_APPEND, O_CLOEXEC, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
@@ -79,8 +79,14 @@ pub fn answer(listener: &OwnedFd, stdout: BorrowedFd) -> io::Result<()> {
     let ours = rustix::fs::fstat(stdout)?;
     let file = path.and_then(|path| rustix::fs::stat(path).ok());
     if file.is_some_and(|it| (it.st_dev, it.st_ino) == (ours.st_dev, ours.st_ino)) {
-        let flags = flags.map_or(0, argument) as i32 & O_CLOEXEC;
-        if sys::end_call_with(listener, call.id, stdout, flags).is_ok() {
+        let flags = flags.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
+        // Any other opening counts on a position of its own. It is let through, and fails the run.
+        let only_adds =
+            flags & (O_TRUNC | O_APPEND) != 0 || ours.st_size == 0 && flags & O_ACCMODE == O_WRONLY;
+        if only_adds
+            && rustix::fs::tell(stdout)? == ours.st_size as u64
+            && sys::end_call_with(listener, call.id, stdout, flags & O_CLOEXEC).is_ok()
+        {
             return Ok(());
         }
     }

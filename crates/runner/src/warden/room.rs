@@ -6,15 +6,21 @@ use std::io::{self, ErrorKind};
 
 use super::family::Process;
 
-/// With less than this free, a program's writes may have failed.
-const FULL_BYTES: u64 = 1 << 20;
+/// With less than this free, a program's writes may have failed. On a small disk it is less.
+/// Ext4 takes back up to half as much of a write that fails.
+const FULL_BYTES: u64 = 4 << 20;
+const LEAST_FULL_BYTES: u64 = 1 << 20;
 
 pub fn disk_is_full() -> bool {
-    free_bytes() < FULL_BYTES
+    free_bytes() == 0
 }
 
+/// What is free before the disk counts as full.
 fn free_bytes() -> u64 {
-    rustix::fs::statvfs("/proc/self/cwd").map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize)
+    rustix::fs::statvfs("/proc/self/cwd").map_or(u64::MAX, |disk| {
+        let full = (disk.f_blocks * disk.f_frsize / 16).clamp(LEAST_FULL_BYTES, FULL_BYTES);
+        (disk.f_bavail * disk.f_frsize).saturating_sub(full)
+    })
 }
 
 /// What the last check found.
@@ -36,9 +42,9 @@ impl Room {
         let taken_bytes = limit_bytes.min(written_bytes - self.written_bytes);
         let least_bytes = self.free_bytes.saturating_sub(taken_bytes);
         *self = Self { free_bytes: free_bytes(), written_bytes };
-        let cause = if self.free_bytes < FULL_BYTES {
+        let cause = if self.free_bytes == 0 {
             "the disk is full"
-        } else if least_bytes < FULL_BYTES {
+        } else if least_bytes == 0 {
             "the disk may have been full for a moment"
         } else {
             return Ok(());

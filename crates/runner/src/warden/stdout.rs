@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use super::Fault;
 use super::folder::WRITTEN;
 
-/// How much a program can write between two patrols, even if others fill the disk meanwhile.
+/// Twice what a program can write between two patrols, even if others fill the disk meanwhile.
 const AHEAD_BYTES: u64 = 1 << 20;
 
 /// A warden keeps its source of events, since closing one takes milliseconds.
@@ -31,6 +31,8 @@ pub struct Stdout<'a> {
     /// Whether `file` is a copy of the program's descriptor.
     is_shared: bool,
     is_closed: bool,
+    /// Where the room that is set aside ends.
+    room_end: u64,
 }
 
 impl<'a> Stdout<'a> {
@@ -44,7 +46,9 @@ impl<'a> Stdout<'a> {
             (File::options().write(true).open(WRITTEN)?, WatchFlags::CLOSE_WRITE | WatchFlags::OPEN)
         };
         let watch = events.map(|it| inotify::add_watch(it, WRITTEN, mask).map(|id| (it, id)));
-        let stdout = Self { file, watch: watch.transpose()?, is_shared, is_closed: false };
+        let unwatched = |errno| io::Error::other(format!("inotify gave no watch: {errno}"));
+        let watch = watch.transpose().map_err(unwatched)?;
+        let mut stdout = Self { file, watch, is_shared, is_closed: false, room_end: 0 };
         stdout.set_room_aside()?;
         Ok((stdout, theirs))
     }
@@ -66,8 +70,13 @@ impl<'a> Stdout<'a> {
         Ok(self.file.metadata()?.len())
     }
 
-    pub fn set_room_aside(&self) -> io::Result<()> {
-        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, self.bytes()?, AHEAD_BYTES) {
+    pub fn set_room_aside(&mut self) -> io::Result<()> {
+        let bytes = self.bytes()?;
+        if bytes + AHEAD_BYTES / 2 < self.room_end {
+            return Ok(());
+        }
+        self.room_end = bytes + AHEAD_BYTES;
+        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, bytes, AHEAD_BYTES) {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
             Err(errno) => Err(errno.into()),
         }

@@ -57,6 +57,7 @@ impl Watch<'_> {
         while self.read_log()? {}
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
+        self.check_room(&[])?;
         if !status.success() {
             self.check_memory(self.shared.used_bytes())?;
         }
@@ -70,10 +71,10 @@ impl Watch<'_> {
         let (limits, mut started) = (self.limits, Instant::now());
         let first = |gap| if limits.patrol { gap } else { Duration::MAX };
         let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0)));
-        let (mut has_ended, mut leftovers_at) = (false, Duration::MAX);
+        let (mut has_ended, mut leftovers_at, mut room_at) = (false, Duration::MAX, folder_at);
         loop {
             let told = !self.node.buffer().is_empty();
-            let due = limits.time.min(folder_at).min(memory_at).min(leftovers_at);
+            let due = limits.time.min(folder_at).min(room_at).min(memory_at).min(leftovers_at);
             let next = if told { Duration::ZERO } else { due };
             let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
             let sources = [
@@ -136,6 +137,10 @@ impl Watch<'_> {
             when_due(started, &mut folder_at, || {
                 self.check_folder(&family::descendants()?).map(|()| PATROL_GAP)
             })?;
+            // A walk of many files is spaced out, and this must not be.
+            when_due(started, &mut room_at, || {
+                self.check_room(&family::descendants()?).map(|()| PATROL_GAP)
+            })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
         }
     }
@@ -197,14 +202,17 @@ impl Watch<'_> {
         Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
     }
 
-    fn check_folder(&mut self, family: &[family::Process]) -> Result<(), Fault> {
+    fn check_folder(&self, family: &[family::Process]) -> Result<(), Fault> {
         let unnamed = open::unnamed(family, self.work.as_os_str().as_encoded_bytes());
         let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
         let most = self.limits.output_bytes;
         let is_exceeded = folder::exceeds(most, unnamed.map(|file| file.len()).chain(printed))?;
-        refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))?;
-        self.room.as_mut().map_or(Ok(()), |room| room.check(family, most))?;
-        Ok(self.stdout.as_ref().map_or(Ok(()), Stdout::set_room_aside)?)
+        refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
+    }
+
+    fn check_room(&mut self, family: &[family::Process]) -> Result<(), Fault> {
+        self.room.as_mut().map_or(Ok(()), |room| room.check(family, self.limits.output_bytes))?;
+        Ok(self.stdout.as_mut().map_or(Ok(()), Stdout::set_room_aside)?)
     }
 }
 

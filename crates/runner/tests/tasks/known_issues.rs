@@ -29,8 +29,16 @@ pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     assert_eq!(left.len(), 3, "this is no longer a known issue");
 }
 
+pub async fn a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_output() {
+    let mends =
+        "f = open('/dev/stdout', 'w'); f.write('?-body'); f.seek(0); f.write('4'); f.close()";
+    let script = format!("echo header; python3 -c \"{mends}\"");
+    let output = bytes(Rig::new().run(&kind(&["sh", "-c", &script]), &[]).await);
+    assert_eq!(output, b"4eader\n?-body"[..], "this is no longer a known issue");
+}
+
 pub async fn a_disk_that_others_fill_between_two_checks_goes_unnoticed() {
-    run_on_a_small_disk("briefly-full-disk");
+    run_on_a_small_disk("briefly-full-disk", 4);
 }
 
 /// The node of the test above. Its warden is stopped, so that no check falls in that moment.

@@ -106,6 +106,14 @@ pub async fn opening_standard_output_again_goes_on_where_it_was() {
 pub async fn a_program_that_cannot_be_given_its_output_again_is_told_the_way_out() {
     let by_stealth = bash("echo 1; cd /dev; echo 2 > ../dev/fd/1");
     fails(Rig::new().run(&by_stealth, &[]).await, "write to {output}");
+    let mends = "open('/dev/stdout', 'w').write('?-body'); open('/dev/stdout', 'r+').write('4')";
+    for script in [
+        "echo header; seq 3 | sort -o /dev/stdout".into(),
+        format!("{}; echo end >> /dev/stdout", careless(MENDS_ITS_HEADER)),
+        format!("python3 -c \"{mends}\""),
+    ] {
+        fails(Rig::new().run(&bash(&script), &[]).await, "write to {output}");
+    }
     let spoils = kind(&["sh", "-c", "echo more >> $0; echo > /dev/stdout", "{inputs}"]);
     let open = Rig::with(|_, settings| settings.sandbox = false);
     fails(open.run(&spoils, &[("raw", b"bytes")]).await, "write to {output}");
@@ -133,12 +141,13 @@ fcntl.ioctl(1, termios.FIONBIO, b'1111'); os.write(1, b'x' * 5_000_000)";
 }
 
 pub async fn a_run_on_a_full_disk_gives_no_result() {
-    run_on_a_small_disk("full-disk");
+    run_on_a_small_disk("full-disk", 4);
+    run_on_a_small_disk("nearly-full-disk", 64);
 }
 
-/// Runs this program in that role, with the folder of a disk of 4 MB.
-pub fn run_on_a_small_disk(role: &str) {
-    let script = format!("mount -t tmpfs -o size=4m tmpfs $1 && exec $0 {role} $1");
+/// Runs this program in that role, with the folder of a disk of so many MiB.
+pub fn run_on_a_small_disk(role: &str, size: u32) {
+    let script = format!("mount -t tmpfs -o size={size}m tmpfs $1 && exec $0 {role} $1");
     let disk = tempfile::tempdir().unwrap();
     let mut node = Command::new("unshare");
     node.args(["-rm", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).arg(disk.path());
@@ -148,10 +157,16 @@ pub fn run_on_a_small_disk(role: &str) {
 /// The node of [`a_run_on_a_full_disk_gives_no_result`].
 pub fn intercept() -> Option<std::process::ExitCode> {
     use corvid_runner::{Error, Outcome};
-    std::env::args().nth(1).filter(|role| role == "full-disk")?;
+    let role =
+        std::env::args().nth(1).filter(|it| it == "full-disk" || it == "nearly-full-disk")?;
     let runner = Runner::new(Settings::new(std::env::args().nth(2)?)).unwrap();
     let rig = Rig { runner, root: tempfile::tempdir().unwrap() };
     crate::block_on(async {
+        if role == "nearly-full-disk" {
+            // A large write that fails on ext4 can leave this much free.
+            let outcome = rig.sh("head -c 62M /dev/zero > f; rm f; echo cut > $0").await;
+            return assert!(matches!(outcome, Outcome::Aborted(Error::Host(_))), "{outcome:?}");
+        }
         let flood = "head -c 9000000 /dev/zero";
         let scratch = "head -c 2500000 /dev/zero > f";
         for outcome in [

@@ -1,0 +1,15 @@
+# small-files-hide-full-disk
+
+**Found by** a tester that is a model, on real nodes, in a trial of the fix for [suspension-cuts-accepted-output](suspension-cuts-accepted-output.md).
+
+**How it showed.** A script filled the disk with 18,000 small files, printed 20 MB and removed the files. It was accepted with 6 MB.
+
+**Cause.** Free room was read in the same check as the walk of the working folder, which is spaced by its cost. So the room that the files had taken was not seen for seconds.
+
+**Fix.** Room has a timer of its own. That also lessens `pipe-traffic-taken-for-full-disk`, in which a sound run was thrown away for what it had piped between two checks.
+
+**Test.** It has none but the tester's script, since it rests on timing.
+
+**Cost.** One more look at the task's processes every 100 ms.
+
+**Also changed.** Room is set aside for standard output only once half of the last is used. Each patrol's allocation had raced with the script `full-disk-cuts-accepted-output`, which takes exactly all that is free.
