@@ -10,4 +10,7 @@
 
 **Test.** `a_task_that_lacked_only_room_waits_for_it` in crates/core/tests/nodes/dead_ends.rs failed before.
 
+**Two holes in it,** which the next tester showed. I had taken more off the empty disk than an output must leave free (`too-large-output-fails-then-finishes`). And a node excused only its last such run of a task, so that the task
+waited for room that had come (`waits-for-room-on-empty-disk`). The second case of that test, and `a_task_fails_by_itself_once_its_only_host_has_room`, failed before.
+
 **Cost.** Where room never comes, `wait` goes on until its `--timeout`.

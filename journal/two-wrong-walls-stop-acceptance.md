@@ -12,4 +12,5 @@
 
 **Test.** `wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them` in crates/sim/tests/sim/standing/timing.rs failed before.
 
-**Cost.** One more kind of message, sent only by nodes that are outvoted by over an hour, since a tester read that a delay to Earth would otherwise be passed on. That limit has no test. A rover can follow the wrong time for the round trip that its lander needs to hear of enough others.
+**Cost.** One more kind of message, sent only by outvoted nodes. An archive keeps quiet below an hour, since a tester read that the delay to Earth would otherwise be passed on, which has no test.
+I first gave every node that limit, and the next tester showed the bug again with clocks 50 minutes fast (`walls-under-an-hour-run-repeats-early`), now a case of the test. A rover can follow the wrong time for the round trip that its lander needs to hear of enough others.

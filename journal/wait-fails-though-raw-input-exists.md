@@ -10,4 +10,4 @@
 
 **Test.** `a_task_that_can_read_its_input_is_not_stuck_behind_the_cancelled_plan_that_makes_it` in crates/core/tests/nodes/dead_ends.rs failed before.
 
-**Cost.** `wait` goes on if that result never reaches the task.
+**Cost.** `wait` goes on if that result never reaches the task. A tester showed that for a released one (`wait-hangs-behind-released-cancelled-result`), which no longer counts since [runs are marked as deleted](accepted-on-deleted-run-has-one-copy.md).

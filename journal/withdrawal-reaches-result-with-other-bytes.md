@@ -6,7 +6,10 @@
 
 **Cause.** A pair stayed *alike* whatever was accepted later.
 
-**Fix.** It counts only until both have accepted. They are then twins, or flagged.
+**Fix.** It counts until both have accepted and are flagged.
+
+**Wrong guess.** I first dropped it once both had accepted. The next tester showed withdrawn bytes served until somebody had compared the two (`withdrawn-twin-served-once-accepted`), which is now the end of
+`a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin`.
 
 **Test.** `a_result_is_not_withdrawn_with_a_twin_that_only_its_outvoted_run_equalled` in crates/core/tests/nodes/withdrawals.rs failed before.
 

@@ -36,9 +36,10 @@ impl Node {
         };
         match message {
             Message::Hello { start, wall, kinds } if start.node == from => {
-                let was_outvoted = self.cx.wall.outvoted(self.cx.now).1 > 0;
+                let role = self.cx.spec().role;
+                let was_outvoted = self.cx.wall.outvoted(role, self.cx.now).1 > 0;
                 self.transport_mut().hear_hello(from, wall, kinds);
-                let (time, votes) = self.cx.wall.outvoted(self.cx.now);
+                let (time, votes) = self.cx.wall.outvoted(role, self.cx.now);
                 for &peer in self.transport.peers().keys().filter(|_| was_outvoted || votes > 0) {
                     self.cx.send(peer, Message::Outvoted { time, votes });
                 }

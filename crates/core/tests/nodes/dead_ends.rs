@@ -212,32 +212,56 @@ fn a_task_of_a_newer_version_has_not_failed_where_a_peer_has_only_its_fleet_file
     assert_eq!(stages(&bench, id), [Stage::Waiting]);
 }
 
-#[test]
-fn a_task_that_lacked_only_room_waits_for_it() {
+fn measure(bench: &mut Bench, metadata_bytes: u64) {
+    let disk = || Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 };
+    (0..NODES).for_each(|node| bench.handle(node, disk()));
+}
+
+/// A task for these nodes, whose output of this size has found no room three times.
+fn cramped(nodes: Option<Vec<NodeId>>, size: u64) -> (Bench, TaskId) {
     let mut bench = Bench::new();
     bench.link_all();
     bench.slow_jobs = true;
-    let measure = |bench: &mut Bench, metadata_bytes| {
-        let disk = || Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 };
-        (0..NODES).for_each(|node| bench.handle(node, disk()));
-    };
     measure(&mut bench, 9_000_000_000);
-    let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &[], false)]));
+    let keys = Needs { nodes, ..Needs::default() }.into_keys();
+    let id = bench.submit(0, &plan(0..4, vec![BlockDef { keys, ..block("t", 1, &[], false) }]));
     for _ in 0..100 {
         bench.wait(5 * MINUTE);
         bench.drain();
         for node in 0..NODES {
             let Some(job) = bench.hosts[node].jobs.pop() else { continue };
-            let blob = Blob { hash: Hash::of(b"t"), size: 2_000_000_000, tree: false };
+            let blob = Blob { hash: Hash::of(b"t"), size, tree: false };
             bench.handle(node, Event::Finished { job: job.id, output: Staged(0), blob });
         }
     }
     let task = TaskId { plan: id, index: 0 };
     assert_eq!(bench.hosts[0].node.ledger().task(task).unwrap().failures().count(), 3);
-    assert_eq!(stages(&bench, id), [Stage::Waiting]);
+    (bench, task)
+}
+
+#[test]
+fn a_task_that_lacked_only_room_waits_for_it() {
+    let rovers = Some((2..5).map(NodeId).collect());
+    for (nodes, size) in [(None, 2_000_000_000), (rovers, 9_500_000_000)] {
+        let (mut bench, task) = cramped(nodes, size);
+        assert_eq!(stages(&bench, task.plan), [Stage::Waiting], "{size}");
+        measure(&mut bench, 0);
+        bench.slow_jobs = false;
+        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    }
+}
+
+#[test]
+fn a_task_fails_by_itself_once_its_only_host_has_room() {
+    let (mut bench, task) = cramped(Some(vec![NodeId(2)]), 2_000_000_000);
     measure(&mut bench, 0);
-    bench.slow_jobs = false;
-    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    for _ in 0..100 {
+        bench.wait(5 * MINUTE);
+        bench.drain();
+        fail(&mut bench, 2);
+    }
+    bench.drain();
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
 }
 
 #[test]

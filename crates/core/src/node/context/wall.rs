@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use crate::fleet::Role;
 use crate::ids::NodeId;
 use crate::time::{HOUR, MINUTE, Millis};
 
 /// Wall clocks that differ by less than this are left alone. Links have delays, too.
 const TOLERATED_SKEW: i64 = 5 * MINUTE as i64;
-/// A node on Earth is outvoted by its link's delay alone, and must not pass that on.
+/// An archive on Earth is outvoted by its link's delay alone, and must not pass that on.
 const LONGEST_DELAY: Millis = HOUR;
 /// A node renews its profile more often than this, so a start that reads no later was down only briefly.
 const SHORT_STOP: Millis = 4 * HOUR;
@@ -86,11 +87,12 @@ impl WallClock {
     }
 
     /// The time by this node's neighbours, with their votes if they have outvoted it, or else none.
-    pub fn outvoted(&self, now: Millis) -> (Millis, u32) {
+    pub fn outvoted(&self, role: Role, now: Millis) -> (Millis, u32) {
+        let least = if role == Role::Archive { LONGEST_DELAY } else { 0 };
         let Majority { correction, votes, .. } = self.own;
         (
             self.wall_time(now).saturating_add_signed(correction),
-            if correction.unsigned_abs() > LONGEST_DELAY { votes } else { 0 },
+            if correction.unsigned_abs() > least { votes } else { 0 },
         )
     }
 

@@ -226,11 +226,13 @@ impl<'a> Inspector<'a> {
     fn equal_results(&self, dataset: &Dataset) -> impl Iterator<Item = TaskId> {
         let (name, lookup) = (&dataset.item.name, self.node.lookup());
         let own = maker(dataset.item).filter(|_| dataset.firmness == Firmness::Accepted);
+        let is_decided = move |task| lookup.cx.is_closed(task) && lookup.is_flagged(task);
         self.node.plans.producers(name).filter(move |&other| {
             lookup.is_raw_twin(dataset.item, other)
                 || own.is_some_and(|own| {
                     lookup.are_equal(NameKey::of(name), own, other) == Some(true)
-                        || lookup.cx.ledger.are_alike(own, other) && !lookup.cx.is_closed(other)
+                        || lookup.cx.ledger.are_alike(own, other)
+                            && !(is_decided(own) && is_decided(other))
                 })
         })
     }

@@ -113,8 +113,8 @@ impl Storage {
 
     /// What an output could have if there were nothing else on the disk.
     pub fn most_for_an_output(&self, cx: &Context) -> u64 {
-        let whole = self.capacity(cx).saturating_add(self.disk.metadata_bytes);
-        whole.saturating_sub(self.reserve(cx) / 4)
+        let whole = self.capacity_for(cx, Tenant::Output).saturating_add(self.disk.metadata_bytes);
+        whole.saturating_sub(self.reserve(cx) / 32)
     }
 
     /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.

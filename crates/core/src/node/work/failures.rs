@@ -35,8 +35,8 @@ const LONGEST_REST: Millis = 2 * HOUR;
 pub struct Failures {
     /// By kind.
     streaks: BTreeMap<String, Streak>,
-    /// The runs that it had no room for, with the bytes that each needed.
-    cramped: BTreeMap<TaskId, (RunId, u64)>,
+    /// The tasks whose runs it had no room for, with the bytes that each needed.
+    cramped: BTreeMap<TaskId, u64>,
 }
 
 /// The failures of one kind since this node last finished a task of it.
@@ -144,7 +144,7 @@ impl WorkMut<'_> {
         let epoch = self.cx.ledger.task(task).map_or(0, |cell| cell.epoch());
         self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks | Marks::FAILED));
         if marks.has(Marks::NO_ROOM) {
-            self.work.failures.cramped.insert(task, (run, needed));
+            self.work.failures.cramped.insert(task, needed);
         }
         let Some(known) = self.plans.get(&task.plan).filter(|_| !marks.has(Marks::EXCUSED)) else {
             return;
@@ -237,7 +237,6 @@ impl WorkMut<'_> {
 
     fn excuse(&mut self, runs: Excused) {
         for (task, run) in runs {
-            self.work.failures.cramped.remove(&task);
             self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::FAILED | Marks::EXCUSED));
         }
     }
@@ -271,8 +270,14 @@ impl WorkMut<'_> {
         }
         let (room, ledger) = (self.storage.room_for(self.cx, Tenant::Output), &self.cx.ledger);
         self.work.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
-        let fitting = self.work.failures.cramped.iter().filter(|(_, (_, needed))| *needed <= room);
-        self.excuse(fitting.map(|(&task, &(run, _))| (task, run)).collect());
+        let fitting = self.work.failures.cramped.extract_if(.., |_, needed| *needed <= room);
+        let is_ours = |run: &&Run| run.id.start.node == self.cx.me && run.marks.has(Marks::NO_ROOM);
+        let runs = fitting.flat_map(|(task, _)| {
+            let failures = ledger.task(task).into_iter().flat_map(|cell| cell.failures());
+            failures.filter(is_ours).map(move |run| (task, run.id))
+        });
+        let runs = runs.collect();
+        self.excuse(runs);
     }
 
     /// Takes up the streaks of the last start. It may have been mended, so it does not rest.
@@ -290,7 +295,7 @@ impl WorkMut<'_> {
                 for index in tasks {
                     let (task, block) = (TaskId { plan, index }, known.plan.block(index));
                     if run.marks.has(Marks::NO_ROOM) {
-                        self.work.failures.cramped.insert(task, (run.id, block.output_bytes));
+                        self.work.failures.cramped.insert(task, block.output_bytes);
                     }
                     if let Some(streak) = self.work.failures.streaks.get_mut(&block.kind) {
                         streak.runs.insert(task, run.id);
@@ -375,7 +380,7 @@ impl WorkMut<'_> {
 
     /// Nothing, until a run has shown that the output can be too large.
     fn room_needed(&self, task: TaskId, block: &Block, cell: &TaskCell) -> u64 {
-        let seen = self.work.failures.cramped.get(&task).map(|&(_, needed)| needed);
+        let seen = self.work.failures.cramped.get(&task).copied();
         let was_cramped = cell.failures().any(|run| run.marks.has(Marks::NO_ROOM));
         seen.unwrap_or(if was_cramped { block.output_bytes } else { 0 })
     }

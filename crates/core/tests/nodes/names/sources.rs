@@ -199,6 +199,16 @@ fn a_withdrawal_of_a_result_that_is_not_accepted_reaches_its_equal_twin() {
     };
     assert!(is_withdrawn(0));
     assert!(is_withdrawn(5), "the withdrawn bytes are served");
+
+    // The first is accepted where nobody can compare the two, and node 5 hears only that.
+    bench.messages_of_a_meeting(0, 3);
+    [(0, 3), (2, 5)].into_iter().for_each(|(a, b)| bench.cut(a, b));
+    bench.link(3, 4);
+    assert!(bench.run_until(|bench| bench.accepted.contains_key(&task(first, 0))));
+    bench.messages_of_a_meeting(3, 5);
+    let view = bench.hosts[5].node.inspect(0);
+    let copy = view.choose(MAP, Some(&bench.accepted[&task(second, 0)].hash.to_string())).unwrap();
+    assert!(view.withdrawal_of(&copy).is_some(), "they are served once the first is accepted");
 }
 
 #[test]

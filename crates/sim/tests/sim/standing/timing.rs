@@ -112,7 +112,7 @@ fn a_wrong_wall_clock_gets_no_repeat_accepted_before_it_begins() -> Outcome {
 
 #[test]
 fn wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them() -> Outcome {
-    for sols in [-2, 2] {
+    for by_ms in [-2 * SOL as i64, 2 * SOL as i64, 50 * MINUTE as i64] {
         let mut world = beats("lander-1", "1 sol", 1)?;
         let (landers, rovers) =
             (world.ids(["lander-1", "lander-2"]), world.ids(["rover-1", "rover-2", "rover-3"]));
@@ -121,13 +121,13 @@ fn wall_clocks_that_are_outvoted_mislead_no_node_that_meets_only_them() -> Outco
         // A start forgets the clocks of those that it no longer meets.
         rovers.iter().for_each(|&rover| world.inject(rover, FaultKind::Crash { lasting: MINUTE }));
         for lander in landers {
-            world.inject(lander, FaultKind::ClockJump { by_ms: sols * SOL as i64 });
+            world.inject(lander, FaultKind::ClockJump { by_ms });
             world.inject(lander, FaultKind::Crash { lasting: MINUTE });
         }
         world.run_for(HOUR)?;
         let [lander, rover] = [landers[0], rovers[0]].map(|node| world.node(node).unwrap());
         let gap = lander.inspect(0).mission_time().abs_diff(rover.inspect(0).mission_time());
-        assert!(gap < HOUR, "they are {} hours apart", gap / HOUR);
+        assert!(gap < 30 * MINUTE, "they are {} minutes apart", gap / MINUTE);
         assert!(!world.audit().was_accepted("beat/4/1"));
         world.run_until(4 * SOL + HOUR)?;
         assert!(world.audit().is_final("beat/4/1"));
