@@ -9,5 +9,6 @@
 **What was done.** `submit` and the manual now say so. That is no cure. A second set of terms for the same witnesses would give one plan two deciders, since its id does not say whether they were named.
 
 **Test.** `a_plan_that_names_just_the_founders_is_told_that_they_do_not_accept_alone` in crates/core/tests/nodes/founders.rs failed before.
+`the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them` is expected to fail.
 
 **Cost.** A team of exactly the founders has to name another set.

@@ -12,7 +12,7 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | An order that is given under a fast wall clock outranks later ones | Read |
 | The second try of a program that opens `/dev/stdout` can get `EINTR` from an `open` | Read |
 | Where less is free than a task's output limit, a sound run is thrown away if it pipes more than the free room in 100 ms | Seen |
-| With no inotify watch left, no task runs whose output is standard output. A program that opens `/dev/stdout` waits for its helpers until its time limit | Seen |
+| With no inotify watch left, no task runs whose output is standard output. | Seen |
 | A retried task stays `saved` if its released run had over 64 undecided inputs, and a later one lost. A result whose runs were all released can still be accepted, and `retry` does not make it again | Read |
 | A put over HTTP/1.0 with no length stores no bytes, and a name that is not UTF-8 is stored with U+FFFD | Seen once |
 | The console shows another plan's bytes on the page of a failed task of that name, raises no alert for flagged raw data, and takes `90m` in Amend for 90 hours | Seen |

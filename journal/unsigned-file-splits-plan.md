@@ -11,3 +11,4 @@
 **Test.** `an_unsigned_fleet_file_never_changes_the_first_witnesses` in crates/deploy/tests/init.rs failed before.
 
 **Cost.** A node does not start on such roles. A node whose very first start under 0.4.0 is on an unsigned file has no earlier one to go by, as a second tester showed (`unsigned-file-splits-plan-after-upgrade`). Its file is all that it has, so the changelog has the operator put the signed one back first.
+`a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders` is expected to fail.

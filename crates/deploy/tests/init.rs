@@ -393,3 +393,16 @@ fn a_copy_that_is_cut_between_two_tables_is_not_taken_for_an_unsigned_file() {
     fs::write(&path, text.split("[kind").next().unwrap()).unwrap();
     assert!(Setup::read(desk.settings("a")).unwrap().is_signed, "it runs on half a file");
 }
+
+#[test]
+#[should_panic = "one file can become two plans"]
+fn a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders() {
+    let desk = Desk::new();
+    for names in [&["a", "b", "c"][..], &["a", "b", "c", "d"]] {
+        desk.init(names, Request::default()).unwrap();
+    }
+    fs::copy(desk.0.path().join("fleet.toml"), desk.settings("a").fleet).unwrap();
+    let [a, b] =
+        ["a", "b"].map(|it| Setup::read(desk.settings(it)).unwrap().fleet.first_witnesses());
+    assert_eq!(a, b, "one file can become two plans");
+}

@@ -2,6 +2,7 @@
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Reply};
+use corvid_core::plan::BlockDef;
 use corvid_core::time::HOUR;
 
 use crate::bench::{Bench, NODES};
@@ -47,4 +48,17 @@ fn a_plan_that_names_just_the_founders_is_told_that_they_do_not_accept_alone() {
     let reply = bench.command(0, Command::Submit(plan(0..2, vec![block("t", 1, &[], false)])));
     let Ok(Reply::Submitted { warnings, .. }) = reply else { panic!("{reply:?}") };
     assert!(warnings.iter().any(|it| it.contains("cannot accept alone")), "{warnings:?}");
+}
+
+#[test]
+#[should_panic(expected = "they wait for the others")]
+fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
+    let mut bench = Bench::founded_by(2);
+    bench.link_all();
+    bench.run_until(|_| false);
+    (2..NODES).for_each(|node| lose(&mut bench, node));
+    let task = BlockDef { near: Some("node-0".into()), ..block("t", 1, &[], false) };
+    let plan = bench.submit(0, &plan(0..2, vec![task]));
+    let is_final = bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 }));
+    assert!(is_final, "they wait for the others");
 }

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs};
 
+use corvid_core::fleet::{Kind, Limits};
 use corvid_runner::{Runner, Settings};
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
 use crate::outputs::run_on_a_small_disk;
-use crate::rig::{Rig, bytes, is_named, kind, processes_under, until};
+use crate::rig::{Rig, bytes, fails, is_named, kind, processes_under, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     let (rig, script) = (Rig::new(), lingering());
@@ -35,6 +36,12 @@ pub async fn a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_ou
     let script = format!("echo header; python3 -c \"{mends}\"");
     let output = bytes(Rig::new().run(&kind(&["sh", "-c", &script]), &[]).await);
     assert_eq!(output, b"4eader\n?-body"[..], "this is no longer a known issue");
+}
+
+pub async fn a_program_that_opens_standard_output_waits_for_a_helper_that_cannot_write_it() {
+    let program = kind(&["sh", "-c", "tail -f /dev/null > /dev/null & echo 1 > /dev/stdout"]);
+    let limits = Limits { time: Some(2_000), ..Limits::default() };
+    fails(Rig::new().run(&Kind { limits, ..program }, &[]).await, "time limit");
 }
 
 pub async fn a_disk_that_others_fill_between_two_checks_goes_unnoticed() {

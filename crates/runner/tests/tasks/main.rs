@@ -59,6 +59,7 @@ fn main() -> ExitCode {
         known_issues: [
             descendants_survive_if_warden_and_keeper_are_killed_together,
             a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_output,
+            a_program_that_opens_standard_output_waits_for_a_helper_that_cannot_write_it,
             a_disk_that_others_fill_between_two_checks_goes_unnoticed,
         ],
         limits: [
