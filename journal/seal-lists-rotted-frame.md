@@ -1,13 +1,14 @@
 # seal-lists-rotted-frame
 
-**Found by** a tester that is a model, on real nodes.
+**It is open.** A tester that is a model found it on real nodes.
 
 **How it showed.** A frame rotted on a cut-off rover before it was saved. A later seal listed it, and the gather on that prefix waited for good.
 
 **Cause.** A seal lists every name that has left the node, and a rotten pack leaves too.
 
-**Fix.** It leaves out a name whose pack never had two keepers. That is judged when the seal is made, so an acknowledgment that came late still counts. Should a copy turn up after all, it is a late name like any other.
+**What I tried, and undid.** The seal left out a name whose pack never had two keepers. But the rover cannot tell that from a lost acknowledgment, and the next tester showed [a short gather](seal-omits-saved-frame.md).
+The audit also takes a gather without such a frame for a wrong answer (swarm seed 72001151), and its excuse was not to be widened. A wait is safer than a short result.
 
-**Test.** `a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved` in crates/core/tests/nodes/seals.rs failed before.
+**Left to try.** Listing the name, and having `why` and `wait` say that it is lost.
 
-**Cost.** [A seal can be short](seal-omits-saved-frame.md) after a lost acknowledgment. The name stays bound to the lost bytes, since a result may have been built on them. A frame that rots after the seal is still waited for.
+**Test.** `a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved` in crates/core/tests/nodes/seals.rs is expected to fail.

@@ -114,14 +114,8 @@ impl Departed {
 
     /// Oldest first.
     pub fn names(&self) -> impl Iterator<Item = Box<str>> {
-        self.names_in(|_| true)
-    }
-
-    /// The same, without those that are known to have left in a pack that fails the test.
-    pub fn names_in(&self, test: impl Fn(PackId) -> bool) -> impl Iterator<Item = Box<str>> {
         let bundled = self.bundles.values().flat_map(|(_, names)| unpack(names));
-        let entries = bundled.chain(self.loose.values().flatten().cloned());
-        entries.filter(move |it| pack_in(it).is_none_or(&test)).map(|it| name_in(&it).into())
+        bundled.chain(self.loose.values().flatten().cloned()).map(|entry| name_in(&entry).into())
     }
 
     fn numbers(&self) -> impl DoubleEndedIterator<Item = u32> {

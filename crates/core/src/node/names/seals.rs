@@ -158,9 +158,7 @@ impl NamesMut<'_> {
 
     /// The raw data under a prefix: what was put on this node, and its copies of the rest.
     fn raw_under(&self, prefix: &str) -> (BTreeSet<Box<str>>, BTreeSet<Box<str>>) {
-        // What has left without ever being saved was lost to rot.
-        let was_saved = |pack| self.cx.ledger.pack(pack).is_some_and(|cell| cell.was_saved());
-        let departed = self.names.seals.departed.names_in(was_saved);
+        let departed = self.names.seals.departed.names();
         let mut own: BTreeSet<_> = departed.filter(|name| name.starts_with(prefix)).collect();
         let mut others = BTreeSet::new();
         let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
