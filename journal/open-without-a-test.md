@@ -20,3 +20,4 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | `get --plan` exits 2 on a node that has yet to hear of the plan | Seen |
 | A report counts no task as on time if the home is destroyed after the deadline | Seen |
 | `corvid check-history` raises `pinned` alarms on a full disk (seeds 91101 and 91103). They look false, since its recorder leaves records out of the disk's use. [Older alarms](k27-alarms-of-the-history-check.md) were only read | Seen |
+| The swarm fails seed 72000309: one node calls a `verify` task failed, while another has yet to hear of its last failure and calls it saved. The check seems to take that for a task that has finished | Read from its message, and not traced |
