@@ -84,6 +84,8 @@ impl Node {
                     cell,
                 )
             }
+            Message::Inquiry(pack) => self.storage_mut().answer_inquiry(from, pack),
+            Message::Standing { pack, cell } => self.storage_mut().inquiry_answered(pack, cell),
             Message::Receipt { pack, outcome } => {
                 if self.transport_mut().receipted(from, pack, outcome) {
                     self.hand_over(from);

@@ -90,6 +90,13 @@ pub enum Message {
         time: Millis,
         votes: u32,
     },
+    /// What are this pack's copy tokens now?
+    Inquiry(PackId),
+    /// The answer.
+    Standing {
+        pack: PackId,
+        cell: PackCell,
+    },
 }
 
 /// How much of a pack a node has.
@@ -170,7 +177,11 @@ impl Message {
             Self::Sync(SyncMessage::Compare(_)) => "compare",
             Self::Sync(_) => "facts",
             Self::Status { .. } | Self::Handed(_) => "status",
-            Self::Offer(_) | Self::Lacks(_) | Self::Receipt { .. } => "offers",
+            Self::Offer(_)
+            | Self::Lacks(_)
+            | Self::Receipt { .. }
+            | Self::Inquiry(_)
+            | Self::Standing { .. } => "offers",
             Self::Consign { .. } | Self::Entrust { .. } => "manifests",
         }
     }

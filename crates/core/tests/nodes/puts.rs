@@ -128,19 +128,63 @@ fn a_put_is_not_saved_on_the_word_of_a_copy_that_was_moved_before_it() {
     assert_eq!(bench.hosts[ROVER].node.inspect(0).copies("raw/1").len(), 3);
 }
 
-mod known_issues {
-    use super::*;
+/// The lander stores the first copy, and releases it. The rover has heard of neither.
+fn repeated_after_an_unheard_release(times: usize) -> Bench {
+    let mut bench = Bench::new();
+    put_again(&mut bench);
+    bench.messages_of_a_meeting(ROVER, 0);
+    for _ in 1..times {
+        put_again(&mut bench);
+        while bench.deliver(ROVER, 0) {}
+    }
+    assert!(bench.transfer(ROVER, 0));
+    release_on(&mut bench, 0);
+    put_again(&mut bench);
+    bench
+}
 
-    #[test]
-    #[should_panic(expected = "the second put is lost")]
-    fn a_put_outlives_a_release_while_a_dead_link_has_yet_to_time_out() {
-        let mut bench = Bench::new();
+#[test]
+fn a_put_outlives_a_release_while_a_dead_link_has_yet_to_time_out() {
+    let mut bench = repeated_after_an_unheard_release(1);
+    bench.cut(ROVER, 0);
+    assert!(is_kept_in_the_end(&mut bench), "the second put is lost");
+}
+
+#[test]
+fn a_put_outlives_a_release_whose_news_is_on_its_way() {
+    // The answers that were given for earlier puts say nothing of the last.
+    for times in 1..4 {
+        assert!(is_kept_in_the_end(&mut repeated_after_an_unheard_release(times)), "{times}");
+    }
+}
+
+#[test]
+fn a_put_outlives_an_unheard_release_and_a_restart() {
+    let mut bench = repeated_after_an_unheard_release(1);
+    bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+    assert!(is_kept_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_repeated_put_is_saved_with_the_copy_that_was_on_its_way() {
+    let mut bench = Bench::new();
+    for _ in 0..3 {
         put_again(&mut bench);
         bench.messages_of_a_meeting(ROVER, 0);
-        assert!(bench.transfer(ROVER, 0));
-        release_on(&mut bench, 0);
-        put_again(&mut bench);
-        bench.cut(ROVER, 0);
-        assert!(is_kept_in_the_end(&mut bench), "the second put is lost");
     }
+    assert!(bench.transfer(ROVER, 0));
+    while bench.deliver(0, ROVER) {}
+    assert!(!is_unsaved(&bench));
+    let is_left = |it: &Record| matches!(it, Record::OpenItem { .. } | Record::Departed(..));
+    assert!(!bench.hosts[ROVER].disk.values().any(is_left));
+}
+
+#[test]
+fn a_release_on_the_same_node_covers_a_repeated_put() {
+    let mut bench = Bench::new();
+    put_again(&mut bench);
+    bench.messages_of_a_meeting(ROVER, 0);
+    put_again(&mut bench);
+    release_on(&mut bench, ROVER);
+    assert!(!is_kept_in_the_end(&mut bench));
 }

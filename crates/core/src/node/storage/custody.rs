@@ -115,6 +115,18 @@ impl StorageMut<'_> {
 
     /// The same, but for its bytes.
     pub(super) fn forget_pack(&mut self, pack: PackId) -> Option<SharedManifest> {
+        let manifest = self.remove_pack(pack)?;
+        self.cx.signal(Signal::PackLeft(manifest.clone()));
+        Some(manifest)
+    }
+
+    /// Deletes an open pack of which every item is in another, so that no name has left.
+    pub(super) fn unshelve_unseen(&mut self, pack: PackId) {
+        self.remove_pack(pack);
+        self.cx.write(Write::DropPack(pack));
+    }
+
+    fn remove_pack(&mut self, pack: PackId) -> Option<SharedManifest> {
         let stored = self.storage.shelf.remove(pack)?;
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
@@ -125,7 +137,6 @@ impl StorageMut<'_> {
         } else {
             self.cx.write(Write::Delete(RecordKey::Pack(pack)));
         }
-        self.cx.signal(Signal::PackLeft(stored.manifest.clone()));
         Some(stored.manifest)
     }
 

@@ -16,6 +16,7 @@ mod repairs;
 mod room;
 mod shelf;
 mod shortage;
+mod standby;
 mod stowed;
 mod stowing;
 mod upkeep;

@@ -34,6 +34,8 @@ pub struct Packing {
     /// The packs of this start that no peer can have stored without saying so, since no link has ended
     /// with them closed. Another node's release covers only packs that it knew to be saved.
     unshared: PackSet,
+    /// For each pack that has had a [standby](super::standby), how many answers are yet to come.
+    pub(super) inquiries: BTreeMap<PackId, usize>,
 }
 
 impl Packing {
@@ -45,13 +47,48 @@ impl Packing {
     pub fn open_packs(&self) -> impl Iterator<Item = PackId> {
         self.open.values().copied()
     }
+
+    pub(super) fn open_of(&self, stream: &Stream) -> Option<PackId> {
+        self.open.get(stream).copied()
+    }
+
+    /// The pack of which this one is the standby.
+    fn first_of(&self, standby: PackId) -> Option<PackId> {
+        self.open.iter().find_map(|(stream, &open)| match *stream {
+            Stream::Standby(first) if open == standby => Some(first),
+            _ => None,
+        })
+    }
 }
 
 /// Datasets that go the same way, and so can share a pack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Stream {
-    Raw { priority: u8 },
-    Results { to: Vec<NodeId>, grade: u64 },
+pub(super) enum Stream {
+    Raw {
+        priority: u8,
+    },
+    Results {
+        to: Vec<NodeId>,
+        grade: u64,
+    },
+    /// Repeated puts of what is in this pack.
+    Standby(PackId),
+}
+
+impl Stream {
+    fn is_standby(&self) -> bool {
+        matches!(self, Self::Standby(_))
+    }
+}
+
+/// What a put takes.
+#[derive(Clone, Copy)]
+enum Admission {
+    Store,
+    /// A copy in the standby of this pack.
+    StandBy(PackId),
+    /// Nothing: its bytes are in this pack, which no release can cover.
+    Had(PackId),
 }
 
 /// An item of a pack that an earlier start left open.
@@ -87,40 +124,58 @@ impl StorageMut<'_> {
         priority: u8,
         attributes: Vec<(String, String)>,
     ) -> Result<(), Refusal> {
-        let is_new = self.admit_raw(&name, blob, priority);
-        if is_new == Ok(true) {
-            let earlier =
-                self.unreleased_copies(&name).map(|(_, item)| item).find(|it| it.is_raw());
-            let given = || Origin::Raw { attributes: attributes.into() };
-            let origin = earlier.map_or_else(given, |item| item.origin.clone());
-            let label = Label { to: Vec::new(), priority, due: None };
-            self.append(Item { name: name.into(), blob, origin }, label, bytes);
-        } else {
+        let admission = self.admit_raw(&name, blob, priority);
+        let Ok(admission @ (Admission::Store | Admission::StandBy(_))) = admission else {
             self.cx.effect(Effect::Discard(bytes));
+            if let Admission::Had(pack) = admission?
+                && let Some(first) = self.storage.packing.first_of(pack)
+            {
+                self.inquire_after(first);
+            }
+            return Ok(());
+        };
+        let earlier = self.unreleased_copies(&name).map(|(_, item)| item).find(|it| it.is_raw());
+        let given = || Origin::Raw { attributes: attributes.into() };
+        let origin = earlier.map_or_else(given, |item| item.origin.clone());
+        let item = Item { name: name.into(), blob, origin };
+        let label = Label { to: Vec::new(), priority, due: None };
+        if let Admission::StandBy(first) = admission {
+            self.add_to_open(&Stream::Standby(first), item, label, bytes);
+            self.inquire_after(first);
+        } else {
+            self.append(item, label, bytes);
         }
-        is_new.map(drop)
+        Ok(())
+    }
+
+    /// Whether the pack was made here, and is not known to have had a second keeper.
+    pub(super) fn is_unsaved(&self, pack: PackId) -> bool {
+        pack.start.node == self.cx.me && self.cx.ledger.pack(pack).is_none_or(|it| !it.was_saved())
     }
 
     /// Makes room for a raw dataset, or finds that the same bytes are here where no release can cover
     /// them. Any pack that a peer has stored may have been released out of this node's hearing.
-    fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<bool, Refusal> {
+    fn admit_raw(&mut self, name: &str, blob: Blob, priority: u8) -> Result<Admission, Refusal> {
         check_name(name)?;
         check_priority(priority)?;
         let key = NameKey::of(name);
-        let is_unsaved = |&pack: &PackId| {
-            pack.start.node == self.cx.me
-                && self.cx.ledger.pack(pack).is_none_or(|cell| cell.top.len() < 2)
-        };
         let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
-        let unsaved = || raw().map(|(pack, _)| pack).filter(is_unsaved);
-        let stands_for_it = |(pack, item)| {
-            is_unsaved(&pack)
+        let unsaved = || raw().map(|(pack, _)| pack).filter(|&it| self.is_unsaved(it));
+        let stands_for_it = |&(pack, item): &(PackId, &Item)| {
+            self.is_unsaved(pack)
                 && self.storage.packing.unshared.contains(pack)
                 && !self.storage.has_made_since(self.cx, item, pack)
         };
+        let standing = raw().filter(stands_for_it).map(|(pack, _)| pack).max();
+        let admission = match standing {
+            Some(pack) if self.fetchers_of(pack).next().is_some() => Admission::StandBy(pack),
+            Some(pack) => Admission::Had(pack),
+            None => Admission::Store,
+        };
         match self.lookup().best_copy(key).map(|place| self.storage.shelf.item(place).blob) {
             Some(known) if known != blob => return Err(Refusal::NameTaken(name.into())),
-            Some(_) if raw().any(stands_for_it) => return Ok(false),
+            Some(_) if matches!(admission, Admission::Had(_)) => return Ok(admission),
+            Some(_) if standing.is_some() => {}
             Some(_) if self.plans.producer_of(name).is_some() && raw().next().is_none() => {
                 return Err(Refusal::NameTaken(name.into()));
             }
@@ -144,7 +199,7 @@ impl StorageMut<'_> {
         }
         let needed = self.cx.full_size(blob.size);
         match self.make_room(needed, Tenant::Instrument) {
-            Ok(()) => Ok(true),
+            Ok(()) => Ok(admission),
             Err(free) => Err(Refusal::Full { name: name.into(), needed, free }),
         }
     }
@@ -164,25 +219,12 @@ impl StorageMut<'_> {
         if size >= limit || listed >= LISTED_BYTES {
             self.close_pack(&stream);
         }
-        let pack = self.open_pack(&stream, &label);
-        let blob = item.blob;
-        let (index, offset) = self.storage.shelf.append(pack, item.clone(), size);
-        let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
-        Arc::make_mut(&mut stored.manifest).label.hasten(&label);
-        let full = stored.usage.bytes >= limit
-            || index + 1 == PACK_ITEMS
-            || is_wide && stored.manifest.listed_bytes() >= LISTED_BYTES;
         let urgent = label.is_urgent_raw() && !self.transport.peers().is_empty();
-
-        self.cx.write(Write::Append { pack, offset, bytes, blob });
-        self.cx.write(Write::Put(Record::OpenItem {
-            pack,
-            index: index as u32,
-            offset,
-            label,
-            item,
-        }));
-        self.item_arrived(pack, index);
+        let pack = self.add_to_open(&stream, item, label, bytes);
+        let stored = self.storage.shelf.get(pack).expect("an open pack is on the shelf");
+        let full = stored.usage.bytes >= limit
+            || stored.manifest.items.len() == PACK_ITEMS
+            || is_wide && stored.manifest.listed_bytes() >= LISTED_BYTES;
         if full || urgent {
             self.close_pack(&stream);
         } else if let Some(patience) = patience {
@@ -192,6 +234,24 @@ impl StorageMut<'_> {
                 .entry(stream)
                 .or_insert(self.cx.now.saturating_add(patience));
         }
+    }
+
+    fn add_to_open(&mut self, stream: &Stream, item: Item, label: Label, bytes: Staged) -> PackId {
+        let (pack, blob) = (self.open_pack(stream, &label), item.blob);
+        let size = self.cx.full_size(blob.size);
+        let (index, offset) = self.storage.shelf.append(pack, item.clone(), size);
+        let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
+        Arc::make_mut(&mut stored.manifest).label.hasten(&label);
+        self.cx.write(Write::Append { pack, offset, bytes, blob });
+        self.cx.write(Write::Put(Record::OpenItem {
+            pack,
+            index: index as u32,
+            offset,
+            label,
+            item,
+        }));
+        self.item_arrived(pack, index);
+        pack
     }
 
     /// Results have destinations and raw data has none, so their cells never come to be equal.
@@ -220,7 +280,7 @@ impl StorageMut<'_> {
         id
     }
 
-    fn close_pack(&mut self, stream: &Stream) {
+    pub(super) fn close_pack(&mut self, stream: &Stream) {
         self.storage.packing.close_by.remove(stream);
         let Some(pack) = self.storage.packing.open.remove(stream) else { return };
         let stored = self.storage.shelf.get_mut(pack).expect("an open pack is on the shelf");
@@ -235,19 +295,28 @@ impl StorageMut<'_> {
 
     /// The last acknowledgments on a link can be lost with it.
     pub fn link_ended(&mut self) {
-        let Packing { unshared, open, .. } = &mut self.storage.packing;
+        self.close_those(Stream::is_standby);
+        let Packing { unshared, open, inquiries, .. } = &mut self.storage.packing;
+        inquiries.clear();
         *unshared = PackSet::default();
         unshared.extend(open.values().copied());
     }
 
+    /// A standby stays open.
     pub fn close_packs(&mut self) {
-        let streams: Vec<_> = self.storage.packing.open.keys().cloned().collect();
+        self.close_those(|stream| !stream.is_standby());
+    }
+
+    pub(super) fn close_those(&mut self, is_meant: impl Fn(&Stream) -> bool) {
+        let streams = self.storage.packing.open.keys().filter(|it| is_meant(it));
+        let streams: Vec<_> = streams.cloned().collect();
         streams.iter().for_each(|stream| self.close_pack(stream));
     }
 
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub fn close_packs_in_time(&mut self) {
-        let waiting = !self.storage.packing.open.is_empty() && !self.transport.peers().is_empty();
+        let waiting = !self.storage.packing.open.keys().all(Stream::is_standby)
+            && !self.transport.peers().is_empty();
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
             |&pack: &PackId| self.names.requests().wanters(pack).iter().any(|&n| n != self.cx.me);

@@ -124,7 +124,7 @@ impl StorageMut<'_> {
     ) -> Result<Vec<ExactRelease>, Refusal> {
         prefixes.iter().try_for_each(|prefix| check_prefix(prefix))?;
         names.iter().try_for_each(|name| check_name(name))?;
-        self.close_packs();
+        self.close_those(|_| true);
         let known = of_known_packs(&self.cx.ledger, self.cx.me);
         let named = names.chunks(SHARD_NAMES).map(|names| Release {
             names: names.iter().map(|name| NameKey::of(name)).collect(),
