@@ -85,6 +85,7 @@ impl Node {
                 self.acceptance_mut().file_result(name, place);
             }
             Signal::TurnedAway(name, pack) => self.names_mut().note_turned_away(name, pack),
+            Signal::Displaced(manifest) => self.names_mut().note_displaced(&manifest),
             Signal::PlanAdopted(plan) => {
                 self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);

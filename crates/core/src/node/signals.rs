@@ -26,6 +26,8 @@ pub enum Signal {
     ItemArrived(NameKey, Place),
     /// There was no room for a name that this node wants.
     TurnedAway(NameKey, TooLarge),
+    /// A pack that this node had a use for has made way for another that it asked for.
+    Displaced(SharedManifest),
 
     // From the plans.
     PlanAdopted(PlanId),

@@ -4,9 +4,11 @@ use axum::extract::State;
 use corvid_api::words::{count, list, span};
 use corvid_api::{Code, NameQuery, View, Why};
 use corvid_core::ids::NodeId;
+use corvid_core::ledger::task::Marks;
 use corvid_core::node::inspect::{
     Dataset, DeadEnd, Hold, Inspector, Lack, Stage, TaskReport, Trail, Unreadable, Wait,
 };
+use corvid_formats::values::show_size;
 
 use super::Api;
 use super::extract::Query;
@@ -105,8 +107,12 @@ fn about_task(
         Wait::Retry(nodes) => {
             let nodes = list(nodes.into_iter().map(|id| view::node_name(node, id)));
             let last = node.failures(task.id, &task.name).pop();
-            let cause = last.and_then(|(run, _)| view::cause_of_failure(run.marks));
-            let cause = cause.map_or(String::new(), |cause| format!(" ({cause})"));
+            let cause = last.and_then(|(run, _)| {
+                let is_hopeless = run.marks.has(Marks::NO_ROOM) && run.marks.has(Marks::TOO_LARGE);
+                let never = if is_hopeless { ", which can never fit there beside its inputs" } else { "" };
+                Some(format!(" ({}{never})", view::cause_of_failure(run.marks)?))
+            });
+            let cause = cause.unwrap_or_default();
             format!("failed on {nodes}{cause}, and runs again only if it is retried, or one of them proves to be at fault")
         }
         Wait::OutputRoom => "waits for room on a node where its output did not fit".to_owned(),
@@ -169,6 +175,12 @@ fn about_task(
         Wait::Room => {
             format!("waits for room on this node's disk, or for a node that has some{held}")
         }
+        Wait::LargerNode { needed_bytes, most_bytes } => format!(
+            "cannot fit on any node that may run it: its inputs and expected output take {}, and \
+             the largest holds {}{held}",
+            show_size(needed_bytes),
+            show_size(most_bytes)
+        ),
         Wait::Run => format!("is running{held}"),
         Wait::OtherNode => {
             let mut causes = node.failures(task.id, &task.name).into_iter().rev();

@@ -4,6 +4,7 @@ mod basins;
 mod cases;
 mod claims;
 mod collapse;
+mod cramped;
 mod decrees;
 mod draining;
 mod estimates;

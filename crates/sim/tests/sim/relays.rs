@@ -91,9 +91,7 @@ fn a_rover_that_restarts_often_takes_a_way_that_is_new() {
     gets_home_over_a_relay(2 * HOUR, true).unwrap();
 }
 
-/// An open bug. Each input that comes drives out another, and no task ever has both of its own.
 #[test]
-#[should_panic(expected = "its host fetches for ever")]
 fn tasks_finish_though_their_inputs_are_more_than_their_only_host_holds() {
     let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..54' }\nkind = 'work'\n\
                 inputs = ['raw/{i}', 'map']\nruntime = '1m'\noutput_size = '100 B'\n\

@@ -1,10 +1,13 @@
 //! What a task waits for, and what keeps a copy on this node.
 
+use std::collections::BTreeMap;
+
 use super::stage::standing_runs;
 use super::{Dataset, DeadEnd, Inspector, Stage, Unreadable};
 use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
+use crate::node::Node;
 use crate::node::work::State;
 use crate::plan::Plan;
 
@@ -37,6 +40,11 @@ pub enum Wait {
     Slot,
     /// Room on this node's disk, or a node to hand it to.
     Room,
+    /// A larger node: its inputs and its expected output take more than any that may run it holds.
+    LargerNode {
+        needed_bytes: u64,
+        most_bytes: u64,
+    },
     /// The end of its run on this node.
     Run,
     /// A node that has the program and has not had its turn.
@@ -86,13 +94,42 @@ impl Inspector<'_> {
                 other => other.map_or(Wait::Nothing, Wait::Replacement),
             },
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
-            Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
-            Stage::Waiting => self.wait_to_run(task),
+            Stage::Waiting if self.chances.awaits_room(cell) => {
+                self.outgrows_hosts(task).unwrap_or(Wait::OutputRoom)
+            }
+            Stage::Waiting => match self.wait_to_run(task) {
+                wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
+                    self.outgrows_hosts(task).unwrap_or(wait)
+                }
+                wait => wait,
+            },
             Stage::Local => standing_runs(cell)
                 .next()
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
             Stage::Saved => self.wait_to_accept(task, cell, block.verify),
         }
+    }
+
+    /// Counts only the inputs whose size this node knows. A pack is stored whole or not at all.
+    fn outgrows_hosts(&self, task: TaskId) -> Option<Wait> {
+        let Node { cx, storage, names, plans, .. } = self.node;
+        let pack_of = |(_, name): (_, String)| match self.node.lookup().input_copy(task.plan, &name)
+        {
+            Ok(place) => {
+                Some(storage.shelf().pack_at(place)).map(|it| (it.manifest.id, it.usage.bytes))
+            }
+            Err(_) => names.requests().last_seen_in(NameKey::of(&name)),
+        };
+        let packs = BTreeMap::from_iter(self.inputs(task).filter_map(pack_of));
+        let block = plans[&task.plan].plan.block(task.index);
+        let needed_bytes =
+            cx.ledger.expected(block).output_bytes.saturating_add(packs.values().sum());
+        let holds = |host| match host == cx.me {
+            true => storage.most_for_an_output(cx),
+            false => cx.fleet.node(host).storage_bytes,
+        };
+        let most_bytes = cx.hosts(block.demand(&cx.fleet)).map(holds).max()?;
+        (needed_bytes > most_bytes).then_some(Wait::LargerNode { needed_bytes, most_bytes })
     }
 
     fn void_input(&self, task: TaskId, plan: &Plan) -> Option<String> {
@@ -128,7 +165,7 @@ impl Inspector<'_> {
                 if self
                     .node
                     .names
-                    .blocked_tasks(&self.node.plans, &self.node.work, |_| true)
+                    .blocked_tasks(&self.node.plans, &self.node.work, |_, _| true)
                     .contains(&task) =>
             {
                 Wait::Room

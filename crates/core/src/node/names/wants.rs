@@ -1,5 +1,6 @@
 //! Asking the fleet for datasets by name, and noticing what others ask for.
 
+mod displaced;
 mod fetches;
 mod missing;
 
@@ -9,6 +10,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use self::displaced::Displaced;
 use self::fetches::Fetches;
 use self::missing::{Missing, Reader};
 use super::Names;
@@ -42,6 +44,7 @@ pub struct Requests {
     fetches: Fetches,
     pinned: FxHashSet<NameKey>,
     missing: Missing,
+    displaced: Displaced,
     /// An input has been made elsewhere since the wants were published.
     newly_made: bool,
     /// The wanted names that there was no room for.
@@ -59,6 +62,7 @@ pub struct Requests {
 /// A pack that was turned away.
 #[derive(Clone, Copy, Debug)]
 pub struct TooLarge {
+    pub pack: PackId,
     /// At full scale.
     pub bytes: u64,
     pub offered_by: NodeId,
@@ -78,6 +82,12 @@ impl Requests {
         self.fetches.until(name)
     }
 
+    /// The pack in which an input that is not here was last seen, and its size.
+    pub fn last_seen_in(&self, name: NameKey) -> Option<(PackId, u64)> {
+        let refused = self.too_large.get(&name).map(|it| (it.pack, it.bytes));
+        refused.or_else(|| self.displaced.pack_of(name))
+    }
+
     pub fn wanters(&self, pack: PackId) -> &[NodeId] {
         self.by_pack.get(&pack).map_or(&[], |nodes| nodes)
     }
@@ -88,6 +98,7 @@ impl Requests {
 
     pub fn arrived(&mut self, name: NameKey, pack: PackId) {
         self.too_large.remove(&name);
+        self.displaced.arrived(name);
         for node in self.by_name.get(&name).cloned().unwrap_or_default() {
             self.stale = true;
             self.link(node, pack);
@@ -140,17 +151,21 @@ impl Names {
             .copied()
     }
 
-    /// The short tasks that lack an input which was turned away, and which `fits` elsewhere.
+    /// The short tasks whose inputs there is no room for, if another node `fits` so many bytes. It
+    /// is also told which node offered them.
     pub fn blocked_tasks(
         &self,
         plans: &Plans,
         work: &Work,
-        fits: impl Fn(TooLarge) -> bool,
+        fits: impl Fn(u64, Option<NodeId>) -> bool,
     ) -> BTreeSet<TaskId> {
-        let names = self.requests.too_large.iter().filter(|&(_, &pack)| fits(pack));
+        let names =
+            self.requests.too_large.iter().filter(|(_, it)| fits(it.bytes, Some(it.offered_by)));
         let readers = names.filter_map(|(&name, _)| self.requests.missing.reader(name));
+        let unfit = self.requests.displaced.unfit.iter().filter(|&(_, &bytes)| fits(bytes, None));
         readers
             .flat_map(|reader| self.short_readers(plans, work, reader).take(TASKS_A_STEP))
+            .chain(unfit.map(|(&task, _)| task).filter(|task| work.agenda().short.contains(task)))
             .collect()
     }
 }
@@ -227,9 +242,11 @@ impl NamesMut<'_> {
         met.into_iter().for_each(|name| self.names.requests.fetches.remove(name));
         self.names.requests.fetches.expire(self.cx);
         let turn = self.cx.now / (TURN_BEATS * self.cx.pace.tempo());
+        let recalled = self.recall_displaced();
         let mut missing = std::mem::take(&mut self.names.requests.missing);
         let inputs = missing.pick(WANTS, turn, |name, reader| {
-            !self.lookup().has_final_copies(name)
+            (self.names.requests.displaced.pack_of(name).is_none() || recalled.contains(&name))
+                && !self.lookup().has_final_copies(name)
                 && (self.work.agenda().short.contains(&reader.task)
                     || self.names.short_readers(self.plans, self.work, reader).next().is_some())
         });

@@ -9,7 +9,8 @@ use crate::ledger::copies::{Arrived, PackCell};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::StorageMut;
 use crate::node::inspect::{Case, Chances};
-use crate::pack::{Item, Lineage, Manifest};
+use crate::node::signals::Signal;
+use crate::pack::{Item, Lineage, Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
 
@@ -116,7 +117,10 @@ impl StorageMut<'_> {
         {
             for reach in [Reach::Needed, Reach::Pinned] {
                 if short(self, bytes) && reach <= tenant.reach() {
-                    self.evict_while(reach, |this| short(this, bytes));
+                    let gone = self.evict_while(reach, |this| short(this, bytes));
+                    for manifest in gone.into_iter().filter(|_| tenant == Tenant::Asked) {
+                        self.cx.signal(Signal::Displaced(manifest));
+                    }
                 }
             }
         }
@@ -205,25 +209,31 @@ impl StorageMut<'_> {
         cell.is_some_and(|cell| self.cx.suspects.is_secure(cell))
     }
 
-    fn evict_while(&mut self, reach: Reach, pressed: impl Fn(&Self) -> bool) {
+    /// Gives the packs that it deleted.
+    fn evict_while(
+        &mut self,
+        reach: Reach,
+        pressed: impl Fn(&Self) -> bool,
+    ) -> Vec<SharedManifest> {
         let policy = self.cx.policy.borrow();
         let value = |stored: &Stored| (!self.is_secure(stored), policy.cache_value(&stored.usage));
         let mut spare: Vec<_> =
             self.spares(reach).map(|stored| (value(stored), stored.manifest.id)).collect();
         drop(policy);
         spare.sort_unstable();
+        let mut gone = Vec::new();
         for (_, pack) in spare {
             if !pressed(self) {
                 break;
-            } else if self
-                .storage
-                .shelf
-                .get(pack)
-                .is_some_and(|stored| self.is_within(reach, stored))
+            } else if let Some(stored) = self.storage.shelf.get(pack)
+                && self.is_within(reach, stored)
             {
+                let manifest = stored.manifest.clone();
                 self.evict(pack);
+                gone.extend((!self.storage.shelf.has(pack)).then_some(manifest));
             }
         }
+        gone
     }
 
     /// The copies that may be deleted, but for those whose readers this reach leaves alone.

@@ -109,7 +109,8 @@ impl StorageMut<'_> {
             }
             self.storage.incoming.extend(partial.map(|partial| (pack, partial)));
             for name in self.wanted_names(&manifest).collect::<Vec<_>>() {
-                self.cx.signal(Signal::TurnedAway(name, TooLarge { bytes, offered_by: peer }));
+                self.cx
+                    .signal(Signal::TurnedAway(name, TooLarge { pack, bytes, offered_by: peer }));
             }
             return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
         }

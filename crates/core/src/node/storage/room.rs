@@ -97,6 +97,11 @@ impl Storage {
         self.file_system_margin(cx).map_or(0, |ample| ample / 3)
     }
 
+    /// The most that the datasets which this node asks for can take together.
+    pub fn room_for_fetches(&self, cx: &Context) -> u64 {
+        self.room_for(cx, Tenant::Asked).saturating_sub(self.fetch_margin(cx))
+    }
+
     /// The room that is kept for this node's own instrument and outputs.
     pub(super) fn reserve(&self, cx: &Context) -> u64 {
         let spec = cx.spec();

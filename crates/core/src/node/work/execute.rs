@@ -166,12 +166,8 @@ impl WorkMut<'_> {
             .ok()?;
         let was_cut_short =
             |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM) && !run.is_deleted();
-        if expected.output_bytes > share
-            && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short)
-        {
-            // Lack of room may be why, so this time the estimate is believed as far as it can be.
-            _ = self.storage_mut().make_room(expected.output_bytes, Tenant::Output);
-        }
+        let may_lack_room = expected.output_bytes > share
+            && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short);
 
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
         let (mut wanted_files, mut files) = (plan.files(task.index), BTreeMap::new());
@@ -230,6 +226,10 @@ impl WorkMut<'_> {
         let id = JobId(self.work.slots.started);
         self.work.slots.started += 1;
         self.work.slots.jobs.insert(id, running);
+        if may_lack_room {
+            // This time the estimate is believed as far as it can be, now that the inputs are in use.
+            _ = self.storage_mut().make_room(expected.output_bytes, Tenant::Output);
+        }
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
         self.work.slots.occupancy.occupy(
             id,
@@ -290,9 +290,12 @@ impl WorkMut<'_> {
         if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
             let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
             let estimate = self.plans[&task.plan].plan.block(task.index).output_bytes;
-            match bytes
-                .or((estimate > self.storage.room_for(self.cx, Tenant::Output)).then_some(estimate))
-            {
+            // The output needs room beside the inputs, though they may be deleted at other times.
+            let inputs = job.packs.iter().filter_map(|&pack| self.storage.shelf().get(pack));
+            let beside: u64 = inputs.filter(|it| it.spare).map(|it| it.usage.bytes).sum();
+            let room = self.storage.room_for(self.cx, Tenant::Output).saturating_sub(beside);
+            let output = bytes.or((estimate > room).then_some(estimate));
+            match output.map(|bytes| bytes.saturating_add(beside)) {
                 Some(needed) if needed > self.storage.most_for_an_output(self.cx) => {
                     self.run_failed(task, run, Marks::NO_ROOM | Marks::TOO_LARGE, needed)
                 }

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use super::agenda::{Duty, State};
 use crate::ids::{NodeId, PackId, TaskId};
 use crate::node::access::WorkMut;
-use crate::node::names::TooLarge;
 use crate::node::signals::Signal;
 use crate::policy::{Lane, Load, Urgency};
 use crate::time::Millis;
@@ -101,7 +100,7 @@ impl WorkMut<'_> {
 
         if load.slots > 0 {
             let fits =
-                |pack: TooLarge| pack.offered_by == to || pack.bytes <= load.result_room_bytes;
+                |bytes, offered_by| offered_by == Some(to) || bytes <= load.result_room_bytes;
             let stuck = self
                 .work
                 .agenda

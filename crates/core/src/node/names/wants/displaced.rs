@@ -1,0 +1,157 @@
+//! Inputs that other fetches have driven off a full disk.
+//!
+//! If they were asked for like the rest, each would drive out the next without end, and an input
+//! that ranks below them would never come. But they are known to exist, and so is their size. So
+//! they are asked for only by tasks that lack nothing else, and by no more of those than fit at once.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::missing::Reader;
+use super::{INPUTS_A_STEP, TASKS_A_STEP, TURN_BEATS};
+use crate::ids::{NameKey, PackId, TaskId};
+use crate::node::access::NamesMut;
+use crate::node::context::Context;
+use crate::pack::Manifest;
+use crate::time::{HOUR, Millis};
+
+/// The tasks whose turn it is may fill one part in this many of the room. Their outputs need some too.
+const ROOM_SHARE: u64 = 2;
+
+/// With the size of each, at full scale.
+type Packs = BTreeMap<PackId, u64>;
+
+#[derive(Debug, Default)]
+pub struct Displaced {
+    names: FxHashMap<NameKey, (Box<str>, PackId, u64)>,
+    /// The tasks whose own inputs do not fit together, with the room that they would take.
+    pub(super) unfit: BTreeMap<TaskId, u64>,
+    turn: Turn,
+    /// When to forget the names that no task here reads any more.
+    next_pruning: Millis,
+}
+
+/// An input may be out of reach, so the tasks take turns.
+#[derive(Debug, Default)]
+struct Turn {
+    first: Option<TaskId>,
+    /// The first task that it leaves out.
+    next: Option<TaskId>,
+    ends: Millis,
+    /// Nothing tells how long a request takes to be met, so it doubles with each round of turns.
+    length: Millis,
+    /// Something has been asked for in this round.
+    has_asked: bool,
+}
+
+impl Turn {
+    fn pass(&mut self, cx: &Context) {
+        let ends_round = self.first.is_some() && self.next.is_none();
+        if ends_round && std::mem::take(&mut self.has_asked) {
+            self.length = cx.fleet.silence.min(2 * self.length);
+        }
+        self.length = self.length.max(TURN_BEATS * cx.pace.tempo());
+        (self.first, self.ends) = (self.next.take(), cx.now + self.length);
+    }
+}
+
+impl Displaced {
+    /// The pack that had the name, and its size.
+    pub fn pack_of(&self, name: NameKey) -> Option<(PackId, u64)> {
+        self.names.get(&name).map(|&(_, pack, bytes)| (pack, bytes))
+    }
+
+    pub fn arrived(&mut self, name: NameKey) {
+        self.names.remove(&name);
+    }
+}
+
+impl NamesMut<'_> {
+    pub fn note_displaced(&mut self, manifest: &Manifest) {
+        let bytes = self.cx.full_size(manifest.size());
+        let names = manifest.items.iter().map(|item| &item.name);
+        for name in names.filter(|name| self.work.is_input_of_duty(self.plans, name)) {
+            let displaced = &mut self.names.requests.displaced.names;
+            displaced.insert(NameKey::of(name), (name.clone(), manifest.id, bytes));
+        }
+    }
+
+    /// Makes the displaced inputs that may be asked for now askable, and gives them.
+    pub(super) fn recall_displaced(&mut self) -> FxHashSet<NameKey> {
+        let displaced = &mut self.names.requests.displaced;
+        if displaced.next_pruning <= self.cx.now {
+            displaced.next_pruning = self.cx.now + HOUR;
+            displaced.names.retain(|_, (name, ..)| self.work.is_input_of_duty(self.plans, name));
+        }
+        if displaced.names.is_empty() {
+            *displaced = Displaced::default();
+            return FxHashSet::default();
+        }
+        displaced.unfit.retain(|task, _| self.work.agenda().short.contains(task));
+        if displaced.turn.ends <= self.cx.now {
+            displaced.turn.pass(self.cx);
+        }
+        let first = displaced.turn.first;
+        let (recalled, next) = self.recall_from(first);
+        let turn = &mut self.names.requests.displaced.turn;
+        turn.next = next;
+        match recalled.is_empty() {
+            true => turn.ends = self.cx.now,
+            false => turn.has_asked = true,
+        }
+        recalled
+    }
+
+    /// The same for as many tasks from this one on as fit. Also gives the first that it left out.
+    fn recall_from(&mut self, first: Option<TaskId>) -> (FxHashSet<NameKey>, Option<TaskId>) {
+        let room = self.storage.room_for_fetches(self.cx);
+        let (mut recalled, mut taken, mut inputs) = (FxHashSet::default(), Packs::new(), 0);
+        let tasks = (first.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded);
+        let mut taken_bytes = 0;
+        for (count, &task) in self.work.agenda().short.range(tasks).enumerate() {
+            if count == TASKS_A_STEP || inputs >= INPUTS_A_STEP {
+                return (recalled, Some(task));
+            }
+            inputs += self.plans[&task.plan].plan.block(task.index).input_count;
+            self.names.requests.displaced.unfit.remove(&task);
+            let Some((lacks, packs)) = self.displaced_inputs(task) else { continue };
+            let bytes = packs.values().sum();
+            if bytes > room {
+                self.names.requests.displaced.unfit.insert(task, bytes);
+                continue;
+            }
+            let new =
+                packs.into_iter().filter(|&(pack, bytes)| taken.insert(pack, bytes).is_none());
+            taken_bytes += new.map(|(_, bytes)| bytes).sum::<u64>();
+            if taken_bytes > room / ROOM_SHARE && !recalled.is_empty() {
+                return (recalled, Some(task));
+            }
+            for (name, reader) in lacks {
+                self.names.requests.missing.add(name, reader, None);
+                recalled.insert(name);
+            }
+        }
+        (recalled, None)
+    }
+
+    /// If a task lacks only displaced inputs: those, and the packs that it needs room for.
+    fn displaced_inputs(&self, task: TaskId) -> Option<(Vec<(NameKey, Reader)>, Packs)> {
+        let (mut lacks, mut packs) = (Vec::new(), Packs::new());
+        for (name, position) in self.plans[&task.plan].real_inputs(task.index) {
+            if let Ok(place) = self.lookup().input_copy(task.plan, &name) {
+                let stored = self.storage.shelf().pack_at(place);
+                packs.extend(stored.spare.then_some((stored.manifest.id, stored.usage.bytes)));
+                continue;
+            }
+            let name = NameKey::of(&name);
+            let (pack, bytes) = self.names.requests.displaced.pack_of(name)?;
+            let is_arriving =
+                self.storage.incoming().get(&pack).is_some_and(|it| it.from.is_some());
+            packs.extend((!is_arriving).then_some((pack, bytes)));
+            lacks.push((name, Reader { task, position }));
+        }
+        Some((lacks, packs))
+    }
+}

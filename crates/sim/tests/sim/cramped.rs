@@ -1,0 +1,93 @@
+//! Tasks on a node that is small for their inputs.
+
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::Wait;
+use corvid_core::time::HOUR;
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+/// Only `rover-1` may run the tasks, and it has 1,300 MB. Gives it, and the lander that it meets.
+fn small_host(tasks: u32, inputs: &str, output: &str) -> (Simulation, [NodeId; 2]) {
+    let plan = format!(
+        "[[tasks]]\nname = 't/{{i}}'\neach = {{ i = '1..{tasks}' }}\nkind = 'work'\n\
+         inputs = {inputs}\nruntime = '1m'\noutput_size = '{output}'\ndeadline = '1h'\n\
+         nodes = ['rover-1']"
+    );
+    let mut world = Script::new().rovers(1, "1300 MB").landers(2).submit("lander-1", &plan).start();
+    let [host, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(host, near, FAST);
+    world.connect(near, far, FAST);
+    (world, [host, near])
+}
+
+fn put_all(world: &mut Simulation, node: NodeId, folders: &[&str], count: u32, size: u64) {
+    for folder in folders {
+        (1..=count).for_each(|i| world.put_now(node, &format!("{folder}/{i}"), size).unwrap());
+    }
+}
+
+fn finished(world: &Simulation, tasks: u32) -> usize {
+    (1..=tasks).filter(|i| world.audit().is_final(&format!("t/{i}"))).count()
+}
+
+fn wait_of(world: &Simulation, node: NodeId) -> Wait {
+    let view = world.node(node).unwrap().inspect(0);
+    view.wait(view.producer("t/1").unwrap())
+}
+
+#[test]
+fn tasks_that_each_need_most_of_the_disk_run_one_after_another() -> Outcome {
+    for restarts in [false, true] {
+        let (mut world, [host, near]) = small_host(20, "['a/{i}', 'b/{i}', 'c/{i}']", "1 kB");
+        put_all(&mut world, near, &["a", "b", "c"], 20, 350 * MB);
+        for _ in 0..4 {
+            world.run_for(3 * HOUR)?;
+            if restarts {
+                world.inject(host, FaultKind::Crash { lasting: 1000 });
+            }
+        }
+        assert_eq!(finished(&world, 20), 20);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn inputs_that_lie_in_wait_for_one_that_never_comes_keep_no_other_task_from_running() -> Outcome {
+    let (mut world, [_, near]) = small_host(20, "['a/{i}', 'b/{i}']", "1 kB");
+    put_all(&mut world, near, &["a"], 20, 300 * MB);
+    world.run_for(3 * HOUR)?;
+    (11..=20).try_for_each(|i| world.put_now(near, &format!("b/{i}"), 300 * MB))?;
+    world.run_for(3 * HOUR)?;
+    assert_eq!(finished(&world, 20), 10);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_task_whose_inputs_fit_no_host_says_so_and_they_are_not_fetched_for_ever() -> Outcome {
+    for size in [700 * MB, 1400 * MB] {
+        let (mut world, nodes @ [_, near]) = small_host(1, "['a/{i}', 'b/{i}']", "1 kB");
+        put_all(&mut world, near, &["a", "b"], 1, size);
+        world.run_for(12 * HOUR)?;
+        for wait in nodes.map(|node| wait_of(&world, node)) {
+            assert!(matches!(wait, Wait::LargerNode { .. }), "{wait:?}");
+        }
+        assert!(audited(world).payload_bytes <= 4 * size);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_task_whose_output_cannot_fit_beside_its_input_fails() -> Outcome {
+    let (mut world, nodes @ [_, near]) = small_host(1, "['a/{i}']", "700 MB");
+    put_all(&mut world, near, &["a"], 1, 700 * MB);
+    world.run_for(12 * HOUR)?;
+    for wait in nodes.map(|node| wait_of(&world, node)) {
+        assert!(matches!(wait, Wait::Retry(_)), "{wait:?}");
+    }
+    assert!(audited(world).payload_bytes <= 1400 * MB);
+    Ok(())
+}
