@@ -1,6 +1,8 @@
 //! The API as other clients see it.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use corvid_api::{
@@ -126,6 +128,34 @@ fn bad_requests_are_refused_in_words() {
         serde_json::from_str::<corvid_api::Problem>(&answer.1).unwrap();
     }
     assert!(basin.run("r1", "ls --json").names().is_empty());
+}
+
+#[test]
+fn a_body_over_http_1_0_needs_its_length() {
+    let basin = Basin::of(1);
+    let send = |call: &str, length: &str| {
+        let address = basin.fleet.node("r1").settings().api_address().unwrap();
+        let (mut socket, key) = (TcpStream::connect(address).unwrap(), basin.credential("r1"));
+        let request = format!("{call} HTTP/1.0\r\nAuthorization: {key}\r\n{length}\r\nframe");
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        String::from_utf8_lossy(&status[9..]).into_owned()
+    };
+    for call in ["PUT /v1/data?name=x", "POST /v1/data/batch"] {
+        assert_eq!(send(call, ""), "400", "{call}");
+    }
+    assert_eq!(send("PUT /v1/data?name=x", "Content-Length: 5\r\n"), "200");
+    assert_eq!(basin.run("r1", "get x").exits(0).out, "frame");
+}
+
+#[test]
+fn a_name_that_is_not_utf_8_stands_for_no_other() {
+    let basin = Basin::of(1);
+    let status = |call, body| basin.http(call, Some(&basin.credential("r1")), body).0;
+    assert_eq!(status("PUT /v1/data?name=caf%E9", b"x"), 400);
+    assert_eq!(status("PUT /v1/data?name=caf%EF%BF%BD", b"x"), 200);
+    assert_eq!(status("GET /v1/data?name=caf%E8", b""), 400);
 }
 
 #[test]

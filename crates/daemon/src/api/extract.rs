@@ -10,6 +10,7 @@ use corvid_api::{Code, limits};
 use corvid_core::plan::{MAX_SPAN, check_name};
 use corvid_core::time::Millis;
 use futures_util::StreamExt;
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::Api;
@@ -30,6 +31,9 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        // The parser would put U+FFFD for such bytes, and so make one name of several.
+        let decoded = percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8();
+        decoded.map_err(|_| invalid("the query is not UTF-8"))?;
         let query = axum::extract::Query::try_from_uri(&parts.uri);
         query.map(|query| Self(query.0)).map_err(|error| invalid(error.body_text()))
     }

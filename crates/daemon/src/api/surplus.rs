@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::Method;
+use axum::http::header::CONTENT_LENGTH;
+use axum::http::{Method, Version};
 use corvid_api::limits;
 use utoipa::openapi::OpenApi;
 
@@ -31,6 +32,11 @@ pub async fn refuse(mut request: Request) -> Result<Request> {
         if !matches!(body.trim_ascii(), b"" | b"{}" | b"null") {
             return Err(invalid("this call takes no body"));
         }
+    } else if request.version() < Version::HTTP_11
+        && !request.headers().contains_key(CONTENT_LENGTH)
+    {
+        // The server would hand over an empty body, whatever was sent.
+        return Err(invalid("over HTTP/1.0, a body needs a Content-Length"));
     }
     Ok(request)
 }
