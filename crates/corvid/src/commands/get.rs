@@ -56,7 +56,7 @@ pub struct Args {
     /// Replace files that hold other bytes
     #[arg(long)]
     force: bool,
-    /// How long to wait for data from other nodes. The request for it stands for a day
+    /// How long to wait for data from other nodes, and for a plan. A request for data stands for a day
     #[arg(long, default_value = "30s", value_parser = planner::duration)]
     timeout: Millis,
     #[command(flatten)]
@@ -184,7 +184,30 @@ async fn list(
     Ok(Page { rows: names.collect(), next })
 }
 
+/// A node cannot tell a mistyped plan from one that is on its way, so that is waited for as data is.
+async fn await_plan(client: &Client, args: &Args, plan: &str) -> anyhow::Result<()> {
+    let (plan, stale) = (plan.to_owned(), args.freshness.stale);
+    let query = TasksQuery { plan, limit: Some(1), stale, ..TasksQuery::default() };
+    let mut patience = Patience::new(Some(args.timeout));
+    loop {
+        match client.tasks(&query).await {
+            Err(Error::Refused(mut problem))
+                if matches!(problem.code, Code::Unknown | Code::NotHere) =>
+            {
+                if !patience.pause().await {
+                    problem.code = Code::NotHere;
+                    return Err(problem.into());
+                }
+            }
+            answer => return Ok(answer.map(drop)?),
+        }
+    }
+}
+
 async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -> Outcome {
+    if let Some(plan) = &args.plan {
+        await_plan(client, args, plan).await?;
+    }
     let layout = Layout { taken: HashSet::new(), suffix: ".result".into() };
     let (drafts, report) = (Drafts::default(), Report::default());
     let mut writer = Writer { client, args, folder, layout, drafts, report };

@@ -361,3 +361,19 @@ fn wait_goes_on_through_a_short_absence_of_its_node() {
     let credential = node.api.credential.display();
     basin.run("r1", &format!("wait p --api {address} --credential {credential}")).exits(1);
 }
+
+#[test]
+fn getting_a_plan_that_has_yet_to_arrive_is_not_bad_input() {
+    let basin = Basin::of(2);
+    basin.until("r2", "nodes --json", |ran| ran.code == 0 && ran.json()["as_of"]["links"] == 1);
+    basin.isolate("r2");
+    basin.put("r1", "raw", "frame");
+    basin.submit("r1", "p", &[("t", "copy", "inputs = ['raw']")]).exits(0);
+    basin.run("r2", "get --plan p -o out --timeout 1s").exits(3).says("knows no plan");
+    basin.fleet.rejoin("r2");
+    basin.until("r2", "get --plan p -o out", |ran| {
+        assert!(matches!(ran.code, 0 | 3), "{ran:?}");
+        ran.code == 0
+    });
+    assert_eq!(basin.read("out/t"), "frame");
+}
