@@ -130,6 +130,16 @@ fn a_pin_that_exits_as_bad_input_has_pinned_nothing() {
 }
 
 #[test]
+fn why_names_no_pin_on_a_retired_node() {
+    let basin = Basin::of(3);
+    basin.put("r1", "map", "contours");
+    basin.run("r1", "pin map --on r2 --on r3").exits(0);
+    basin.run("r1", "why map").exits(0).says("it is pinned on r2 and r3.");
+    basin.run("r1", "retire r3 --linked").exits(0);
+    basin.run("r1", "why map").exits(0).says("it is pinned on r2.");
+}
+
+#[test]
 fn a_pin_brings_a_copy() {
     // The duty to keep it comes to rest on the landers. Among rovers alone it can move at any time.
     let basin = Basin::with(

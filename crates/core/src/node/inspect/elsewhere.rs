@@ -74,9 +74,10 @@ impl Inspector<'_> {
         }
     }
 
-    /// The nodes that are asked to keep a copy.
+    /// The nodes that are asked to keep a copy, and are not retired.
     pub fn pinned_on(&self, name: &str) -> Vec<NodeId> {
-        let name = NameKey::of(name);
-        self.fleet().ids().filter(|&node| self.node.cx.ledger.is_pinned(node, name)).collect()
+        let (cx, name) = (&self.node.cx, NameKey::of(name));
+        let is_pinned = |&node: &NodeId| cx.ledger.is_pinned(node, name) && !cx.is_retired(node);
+        self.fleet().ids().filter(is_pinned).collect()
     }
 }
