@@ -14,4 +14,4 @@ message and profile. A file system that has less room than `storage` still does 
 
 **Test.** `a_nodes_use_of_its_disk_counts_its_records` in crates/corvid/tests/storage.rs. Its first form, which was
 expected to fail, asked for the records in `used_bytes`. It now asks for the same bytes in `record_bytes`, and for them
-in the command's table.
+in the command's table. That rejected only "0 B" at first. It now puts 3 MB, and asks for the sum of both figures.

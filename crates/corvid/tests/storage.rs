@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use corvid_api::{Client, Code, GetQuery, NewDataset, PutOutcome};
 use corvid_daemon::event_log::Event;
+use corvid_formats::values::show_size;
 use corvid_harness::{Links, LocalFleet, LocalNode, Options};
 use corvid_kinds::synthetic::raw_item;
 use corvid_store::Inspection;
@@ -520,8 +521,27 @@ async fn a_nodes_use_of_its_disk_counts_its_records() {
         assert!(began.elapsed() < PATIENCE, "{row:?} leaves out {records} bytes of records");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    let ran = Command::new(CORVID).args(["nodes", "--stale", "--node"]).arg(rover.dir()).output();
-    let table = String::from_utf8(ran.unwrap().stdout).unwrap();
-    let own = table.lines().find(|row| row.contains("this node")).unwrap();
-    assert!(own.contains(" of 1 GB") && !own.contains(" 0 B of"), "{table}");
+
+    // With data too, so that neither figure alone gives the sum.
+    let raw = [(NewDataset::named("raw"), vec![7; 3 * MB as usize])];
+    client.put_batch(&raw).await.unwrap();
+    let figures = async || {
+        let nodes = client.nodes(&corvid_api::ViewQuery { stale: true }).await.unwrap().answer;
+        let row = nodes.iter().find(|row| row.node == "rover").unwrap();
+        (row.used_bytes.unwrap(), row.record_bytes.unwrap())
+    };
+    loop {
+        let (used, in_records) = figures().await;
+        let ran =
+            Command::new(CORVID).args(["nodes", "--stale", "--node"]).arg(rover.dir()).output();
+        let table = String::from_utf8(ran.unwrap().stdout).unwrap();
+        let own = table.lines().find(|row| row.contains("this node")).unwrap();
+        let sum = format!(" {} of 1 GB", show_size(used + in_records));
+        // The figures can change between the two questions.
+        if used >= 3 * MB && in_records >= records && own.contains(&sum) {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "no{sum} in {table}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
