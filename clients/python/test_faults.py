@@ -75,6 +75,20 @@ class FaultTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "closed"):
             self.node.put("again/download", spent)
 
+    def test_a_download_that_ends_early_binds_nothing(self):
+        def download(sent):
+            head = f"HTTP/1.1 200 OK\r\nContent-Length: {len(FRAME)}\r\n\r\n".encode()
+            source = mock.Mock(makefile=lambda _: io.BytesIO(head + FRAME[:sent]))
+            response = http.client.HTTPResponse(source)
+            response.begin()
+            return response
+
+        for sent in [0, 400_000]:
+            cut = download(sent)
+            self.assertRaises(http.client.IncompleteRead, self.node.put, "cut", cut)
+            self.assertRaisesRegex(ValueError, "closed", self.node.put, "cut", cut)
+        self.assertEqual(self.node.put("cut", download(None))["size"], len(FRAME))
+
     def test_the_path_of_a_pipe_is_refused(self):
         reader, writer = os.pipe()
         self.addCleanup(os.close, reader)

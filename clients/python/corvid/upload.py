@@ -3,6 +3,7 @@
 import contextlib
 import io
 from collections.abc import Iterator
+from http.client import HTTPResponse, IncompleteRead
 from typing import BinaryIO, Self
 
 CHUNK_BYTES = 1 << 18
@@ -34,6 +35,9 @@ class Upload:
             chunk = self._file.read(CHUNK_BYTES)
             if not isinstance(chunk, bytes):
                 raise TypeError("the file must be binary, and its reads must block")
+            # Asked for a number of bytes, a download that was cut short just ends.
+            if not chunk and isinstance(self._file, HTTPResponse) and self._file.length:
+                raise IncompleteRead(b"", self._file.length)
             self.is_reading = False
             if not chunk:
                 return
