@@ -14,10 +14,6 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | Where less is free than a task's output limit, a sound run is thrown away if it pipes more than the free room in 100 ms | Seen |
 | With no inotify watch left, no task runs whose output is standard output. | Seen |
 | A retried task stays `saved` if its released run had over 64 undecided inputs, and a later one lost. A result whose runs were all released can still be accepted, and `retry` does not make it again | Read |
-| A put over HTTP/1.0 with no length stores no bytes, and a name that is not UTF-8 is stored with U+FFFD | Seen once |
-| The console shows another plan's bytes on the page of a failed task of that name, raises no alert for flagged raw data, and takes `90m` in Amend for 90 hours | Seen |
 | Python's `multiprocessing.Manager` fails in a task if the path of the node's data folder is long | Seen |
-| `get --plan` exits 2 on a node that has yet to hear of the plan | Seen |
-| A report counts no task as on time if the home is destroyed after the deadline | Seen |
 | `corvid check-history` raises `pinned` alarms on a full disk (seeds 91101 and 91103). They look false, since its recorder leaves records out of the disk's use. [Older alarms](k27-alarms-of-the-history-check.md) were only read | Seen |
 | The swarm fails seed 72000309: one node calls a `verify` task failed, while another has yet to hear of its last failure and calls it saved. The check seems to take that for a task that has finished | Read from its message, and not traced |

@@ -17,3 +17,8 @@ tasks for each destroyed home.
 **Test.** `the_loss_of_a_home_is_not_blamed_on_anything_else` in crates/audit/tests/checks.rs.
 
 The same case in `sim` now gives 148 on time at a lost home, 110 `home_lost`, and no `link_full`.
+
+**Reported again** as a report that counts no task as on time if the home is destroyed after the deadline. With
+lander-1 destroyed at 170m and deadlines of 20m, `sim` gives `on_time` 0, and "not counted 264 on time at a lost home".
+That is the field's definition since 0.3.0: a plan counts at a surviving home, whenever the first was lost. No task is
+called late for it, so nothing was changed.

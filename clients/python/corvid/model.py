@@ -213,6 +213,7 @@ class Dataset(TypedDict):
     size: int
     tree: bool
     origin: Literal["raw", "result", "log"]
+    plans: list[str]
     state: State
     keepers: list[Peer]
     packs: list[Pack]

@@ -132,7 +132,9 @@ browserTest("a node asks for its credential, and says what it cannot know", asyn
   await page.locator(".side").nth(1).waitFor();
   await sees(page, HOSTILE, "flags");
   await follow(page, "Plans");
-  await sees(page, "flagged raw data is not counted");
+  const flagged = page.locator(".tile", { hasText: "Flagged" });
+  assert.match(await flagged.getAttribute("class"), /alert/);
+  await flagged.getByText("1 name of raw data").waitFor();
 
   await follow(page, "Only one copy");
   await sees(page, "Every known pack is on two nodes");

@@ -61,6 +61,28 @@ browserTest("Enter gives an amendment, as one order", async (rig) => {
   assert.equal(orders, 1);
 });
 
+browserTest("an amendment takes no figure but the one that was typed", async (rig) => {
+  const { page, dialog } = await waiting(rig, { sol: ["a/{1,2}"] });
+  await page.getByRole("button", { name: "Amend plan…" }).click();
+  for (const [label, typed, isTaken] of [
+    ["Deadline", "90m", false],
+    ["Deadline", "1,5", false],
+    ["Deadline", "1.5", true],
+    ["Priority", "0,5", false],
+    ["Priority", "5", true],
+  ]) {
+    await dialog.getByLabel(label).clear();
+    await dialog.getByLabel(label).pressSequentially(typed);
+    assert.equal(await dialog.getByRole("button", { name: "Amend" }).isEnabled(), isTaken, typed);
+    if (!isTaken) await sees(page, "Give the");
+  }
+  const order = page.waitForRequest((it) => new URL(it.url()).pathname.endsWith("/orders"));
+  await page.keyboard.press("Enter");
+  assert.deepEqual((await order).postDataJSON().action, {
+    amend: { deadline_s: 5400, priority: 5 },
+  });
+});
+
 browserTest("an order is for the filter that is typed, before its rows have come", async (rig) => {
   const { page, cancelled, dialog } = await waiting(rig, { sol: ["a/{1,2}", "b/{1..7}"] });
   await page.getByLabel("Name starts with").fill("a/");
@@ -89,4 +111,28 @@ browserTest("a task of two plans is cancelled in the plan that it was opened fro
     await page.getByRole("button", { name: "Dismiss" }).click();
     corvid("retry", plan);
   }
+});
+
+browserTest("a failed task's page does not show another plan's bytes", async (rig) => {
+  const folders = await rig.init(rovers(2), ["rover-1", "rover-2"]);
+  for (const [place, [name, kind]] of Object.entries({ good: "k", bad: "broken" }).entries()) {
+    const { child } = await rig.node(folders[place]);
+    const plan = { name, tasks: [{ ...ESTIMATES, name: "map", kind }] };
+    rig.corvid("submit", rig.file("plan.json", JSON.stringify(plan)), "--node", folders[place]);
+    child.kill("SIGINT");
+    await child.ended;
+  }
+  const { address } = await rig.node(folders[0]);
+  await rig.node(folders[1]);
+  const page = await rig.open(address);
+  await follow(page, "good");
+  await follow(page, "map");
+  await page.getByRole("button", { name: "Download" }).waitFor();
+  await follow(page, "Plans");
+  await sees(page, "1 failed");
+  await follow(page, "bad");
+  await follow(page, "map");
+  await page.getByRole("button", { name: "Retry task…" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Download" }).count(), 0);
+  await sees(page, "No result is known");
 });

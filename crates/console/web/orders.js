@@ -82,19 +82,31 @@ export function amendButton(source, { plan, choose, what, name }) {
       { disabled: true, onclick: () => act(give.bind(null, actions())) },
       "Amend",
     );
+    // A field for numbers drops other keys without a word, so `90m` would read as 90.
     const field = (label, attributes) =>
-      h("label", label, h("input", { type: "number", min: 0, ...attributes }));
+      h("label", label, h("input", { inputmode: "decimal", autocomplete: "off", ...attributes }));
     const form = ask(
       "Amend tasks",
       h("h2", `Amend ${count(number, "task")}`),
       h("p", named(name), scope, "."),
-      field("Priority, 9 first", { name: "priority", max: 9 }),
-      field("Deadline, in hours from submission", { name: "hours", step: "any" }),
+      field("Priority, 9 first", {
+        name: "priority",
+        pattern: "\\d",
+        title: "Give the priority as one digit.",
+      }),
+      field("Deadline, in hours from submission", {
+        name: "hours",
+        pattern: "\\d+\\.?\\d*|\\.\\d+",
+        title: "Give the hours as a plain number, such as 1.5.",
+      }),
+      h("p.warning", { role: "alert" }),
       h("output"),
       answers(amend),
     );
     form.oninput = () => {
-      amend.disabled = !actions().length || !form.checkValidity();
+      const flawed = form.querySelector("input:invalid");
+      patch(form.querySelector("[role=alert]"), flawed?.title);
+      amend.disabled = !actions().length || Boolean(flawed);
       foresee(source, form, plan, !amend.disabled && { tasks, actions: actions() });
     };
   };

@@ -1,6 +1,6 @@
 //! Read-only answers. Each is one node's knowledge, and says how old that is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -297,6 +297,9 @@ pub struct Dataset {
     pub size: u64,
     pub tree: bool,
     pub origin: Origin,
+    /// The ids of the plans whose tasks made the copies on the answering node.
+    #[serde(default)]
+    pub plans: BTreeSet<String>,
     pub state: State,
     /// The nodes, two at most, whose duty it is to keep its first pack. Others may have it in
     /// their caches.

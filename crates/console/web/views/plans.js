@@ -6,6 +6,7 @@ import {
   PAGE_ROWS,
   card,
   empty,
+  fullPage,
   heading,
   named,
   pager,
@@ -17,9 +18,10 @@ import { href } from "../route.js";
 import { count, digits, due, heard, size, sum, undetected } from "../words.js";
 
 export async function plansView(source, { after }) {
-  const [plans, nodes, unsaved] = await Promise.all(
-    ["plans", "nodes", "unsaved"].map((name) => source.view(name)),
-  );
+  const [plans, nodes, unsaved, flags] = await Promise.all([
+    ...["plans", "nodes", "unsaved"].map((name) => source.view(name)),
+    fullPage(source, "flags", {}),
+  ]);
   // The plan that is due first leads, and finished ones follow from the newest.
   plans
     .reverse()
@@ -42,7 +44,7 @@ export async function plansView(source, { after }) {
         ? "Work out of reach may be further along than this node has heard."
         : "As they stood when the run ended.",
     ),
-    h("div.tiles", attention(source, plans, nodes, unsaved)),
+    h("div.tiles", attention(source, plans, nodes, unsaved), flagsTile(source, plans, flags)),
     first &&
       card(
         named(first.name),
@@ -89,7 +91,6 @@ function attention(source, plans, nodes, unsaved) {
     sum(plans, (plan) => plan.counts.accepted),
     sum(plans, (plan) => plan.tasks),
   ];
-  const flagged = sum(plans, (plan) => plan.flagged);
   const packs = sum(unsaved.keepers, ({ packs }) => packs);
   return [
     tile("Accepted", digits(accepted), `of ${count(tasks, "task")}`),
@@ -107,12 +108,20 @@ function attention(source, plans, nodes, unsaved) {
       `${size(unsaved.bytes)} ${source.live ? "on this node" : "in all"}`,
       { link: href("copies"), alert: packs > 0 },
     ),
-    tile(
-      "Flagged tasks",
-      digits(flagged),
-      undetected(source.report) ||
-        (flagged ? "runs gave different bytes" : "flagged raw data is not counted"),
-      { link: href("flags"), alert: flagged > 0 || source.report?.undetected > 0 },
-    ),
   ];
+}
+
+/** Plans count their flagged tasks. Raw data is in no plan, so it is counted in the first page of flags. */
+function flagsTile(source, plans, flags) {
+  const tasks = sum(plans, (plan) => plan.flagged);
+  const raw = flags.rows.filter(
+    (flag) => !flag.plan || flag.sides.some((side) => !side.plan),
+  ).length;
+  const ofRaw = `${flags.next ? "at least " : ""}${count(raw, "name")} of raw data`;
+  return tile(
+    "Flagged",
+    digits(tasks + raw),
+    undetected(source.report) || `${count(tasks, "task")}, ${ofRaw}`,
+    { link: href("flags"), alert: tasks + flags.rows.length > 0 || source.report?.undetected > 0 },
+  );
 }

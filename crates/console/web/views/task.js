@@ -25,13 +25,19 @@ const SHOWN_LOGS = 8;
 
 export async function taskView(source, { name, plan }) {
   const why = await whyIn(source, name, plan);
-  const { sentence, task, datasets } = why;
+  const { sentence, task } = why;
+  const isForeign = (dataset) => task && !dataset.plans.includes(task.plan);
+  const hidesForeign = plan && !hasResult(task);
+  const datasets = why.datasets.filter((dataset) => !(hidesForeign && isForeign(dataset)));
   const [outputs, lineage, logs] = await Promise.all([
-    Promise.all(datasets.map((dataset) => outputCard(source, dataset))),
+    Promise.all(datasets.map((dataset) => outputCard(source, dataset, isForeign(dataset)))),
     source.live &&
       !why.isOfAnother &&
       hasResult(task) &&
-      source.view("lineage", { name, elsewhere: true }).then(lineageCard, () => null),
+      source.view("lineage", { name, elsewhere: true }).then(
+        (it) => it.plan === task.plan && lineageCard(it),
+        () => null,
+      ),
     task && source.live && !why.isOfAnother && logCards(source, name),
   ]);
   const choose = async () => ({
@@ -127,10 +133,10 @@ function taskCard({ task, stuck_behind }, live) {
   );
 }
 
-async function outputCard(source, dataset) {
+async function outputCard(source, dataset, isForeign) {
   const shown = await preview(source, dataset).catch((error) => h("p.warning", error.message));
   return card(
-    dataset.origin === "result" ? "Output" : "Contents",
+    dataset.origin === "result" ? (isForeign ? "Another plan's output" : "Output") : "Contents",
     [stateMark(dataset.state), badges(dataset)],
     shown,
     facts([

@@ -233,6 +233,10 @@ pub fn dataset(node: &Inspector, dataset: &Dataset) -> model::Dataset {
         size: item.blob.size,
         tree: item.blob.tree,
         origin,
+        plans: copies
+            .iter()
+            .filter_map(|copy| Some(copy.item.lineage()?.task.plan.to_string()))
+            .collect(),
         state: state(dataset.firmness),
         keepers: dataset.keepers.iter().map(|&keeper| peer(node, keeper)).collect(),
         packs: copies.iter().map(|copy| pack(node, copy)).collect(),
