@@ -10,5 +10,10 @@
 
 **Test.** `an_unsigned_fleet_file_never_changes_the_first_witnesses` in crates/deploy/tests/init.rs failed before.
 
-**Cost.** A node does not start on such roles. A node whose very first start under 0.4.0 is on an unsigned file has no earlier one to go by, as a second tester showed (`unsigned-file-splits-plan-after-upgrade`). Its file is all that it has, so the changelog has the operator put the signed one back first.
-`a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders` is expected to fail.
+**With no earlier file.** A second tester showed the same on a node that had had an unsigned file since 0.3.0 (`unsigned-file-splits-plan-after-upgrade`). Such a node kept the time of its last signed file, so it knows that it lacks the count, and refuses plans that name no witnesses. For a new node, `init` leaves a second copy of the signed file in the folder.
+`a_node_that_cannot_know_the_first_witnesses_makes_no_plan_with_them` in crates/corvid/tests/planner/charters.rs and `a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders` failed before.
+
+**Options that lost.** Reading the count from a signed file in the ledger would spare most refusals, but needs a second start before the API opens, and the refusal too for a wiped store. Refusing on every node that has never seen a signed file would stop rehearsals, whose fleets have none.
+So a folder that 0.3.0 made, and that never ran on a signed file, is not covered until its first contact brings one.
+
+**Cost.** A node does not start on such roles. One that has had an unsigned file since 0.3.0 refuses most plans until it has a signed one, also in a fleet that never grew.

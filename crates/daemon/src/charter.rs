@@ -16,6 +16,10 @@ use crate::settings::Timestamp;
 
 /// Starts each line of the [`Terms`].
 const TERM: &str = "#signed ";
+/// The first line, by which a copy that has lost its end is told from an unsigned file. As a line of
+/// the [`Terms`] it is a comment.
+const HEAD: &str =
+    "#signed # A signed fleet file, which is not whole without its #signature line.\n";
 /// Covers every line but its own, and those below.
 const SIGNATURE: &str = "#signature ";
 /// Starts each line of [`Charter::outdated`].
@@ -97,8 +101,15 @@ impl Charter {
 
     /// The text of a charter, from that of a fleet file or of an earlier charter.
     pub fn sign(text: &str, terms: &Terms, authority: &Authority) -> Result<String, KeyError> {
-        let signed = without(text, &[TERM, SIGNATURE, OUTDATED, NOTED]) + &mark(TERM, terms);
+        let body = without(text, &[TERM, SIGNATURE, OUTDATED, NOTED]);
+        let signed = format!("{HEAD}{body}{}", mark(TERM, terms));
         Ok(format!("{signed}{SIGNATURE}{}\n", authority.sign(&signed)?))
+    }
+
+    /// Whether the text begins as a charter, and ends before the line of its signature does.
+    pub fn is_cut(text: &str) -> bool {
+        let is_signature = |line: &str| line.starts_with(SIGNATURE) && line.ends_with('\n');
+        text.starts_with(HEAD.trim_end()) && !text.split_inclusive('\n').any(is_signature)
     }
 
     pub fn verifies(&self, credentials: &Credentials) -> bool {

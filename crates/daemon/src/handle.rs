@@ -35,6 +35,7 @@ pub struct Handle(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub settings: Settings,
     pub fleet: Arc<Fleet>,
+    pub knows_first_witnesses: bool,
     pub programs: programs::Guard,
     pub start: StartId,
     pub clock: Clock,

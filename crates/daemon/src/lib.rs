@@ -13,6 +13,7 @@ mod counters;
 mod engine;
 mod error;
 pub mod event_log;
+pub mod fleet_file;
 mod handle;
 mod holding;
 mod jobs;

@@ -1,7 +1,6 @@
 //! Everything that a node reads from outside its data folder.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, Forecast};
@@ -12,8 +11,9 @@ use corvid_link::{Credentials, Revoked, Roster};
 
 use crate::charter::Charter;
 use crate::error::Error;
+use crate::fleet_file::{self, held_path, issued_path, read_latest};
 use crate::programs;
-use crate::settings::{ClockFault, Settings, SettingsError, Timestamp};
+use crate::settings::{ClockFault, Settings, SettingsError};
 
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
 const RESERVE_BYTES: u64 = 16 << 20;
@@ -41,49 +41,48 @@ pub fn store_owner(fleet: &Fleet, node: &str) -> String {
     format!("{node} of {}", fleet.name)
 }
 
-/// Where a node keeps the charter that it last started on, with its notes. The fleet file itself
-/// can be overwritten at any time, also while the node is down.
-pub(crate) fn held_path(settings: &Settings) -> PathBuf {
-    settings.fleet.with_added_extension("held")
-}
-
-/// Where a node keeps the time of the latest signed charter that it has run on.
-pub(crate) fn latest_path(settings: &Settings) -> PathBuf {
-    settings.fleet.with_added_extension("latest")
-}
-
-pub(crate) fn read_latest(settings: &Settings) -> Option<Timestamp> {
-    std::fs::read_to_string(latest_path(settings)).ok()?.trim().parse().ok()
-}
-
 impl Setup {
     pub fn read(settings: Settings) -> Result<Self, Error> {
-        let held = held_path(&settings);
-        let mut charter = match Charter::read(&settings.fleet) {
+        let (held, credentials) = (held_path(&settings), Credentials::load(&settings.keys)?);
+        let mut charter = match fleet_file::read(&settings, &credentials) {
             Ok(charter) => charter,
             // A copy may have been cut short. The running node says so in its log.
             Err(error) => return Self::on(Charter::read(&held).or(Err(error))?, settings),
         };
-        if held.exists()
-            && let Ok(held) = Charter::read(&held)
-                .inspect_err(|error| tracing::warn!(%error, "cannot read the last fleet file"))
-        {
-            let credentials = Credentials::load(&settings.keys)?;
-            if !charter.verifies(&credentials) {
-                held.check_roles_of(&charter.fleet)
+        let warn = |error: &_| tracing::warn!(%error, "cannot read the last fleet file");
+        let held = held.exists().then(|| Charter::read(&held).inspect_err(warn).ok()).flatten();
+        let is_signed = charter.verifies(&credentials);
+        if !is_signed {
+            let issued = Charter::read(&issued_path(&settings.fleet)).ok();
+            let knows = |it: &&Charter| it.notes.founders.is_some() || it.verifies(&credentials);
+            if let Some(earlier) = held.iter().chain(&issued).find(knows) {
+                earlier
+                    .check_roles_of(&charter.fleet)
                     .map_err(|cause| SettingsError::new(&settings.fleet, cause))?;
-                let founders = held.fleet.founders;
+                let founders = earlier.fleet.founders;
                 (charter.fleet.founders, charter.notes.founders) = (founders, Some(founders));
-                programs::carry_over_by_hand(&held, &mut charter);
-            } else if held.verifies(&credentials) && held.rank() > charter.rank() {
-                charter = held;
-            } else {
-                programs::carry_over(&held, &mut charter);
             }
-        } else if read_latest(&settings).is_some_and(|latest| Some(latest) < charter.terms.at) {
-            programs::doubt_unsigned(&mut charter);
+        }
+        match held {
+            Some(held) if !is_signed => programs::carry_over_by_hand(&held, &mut charter),
+            Some(held) if held.verifies(&credentials) && held.rank() > charter.rank() => {
+                charter = held;
+            }
+            Some(held) => programs::carry_over(&held, &mut charter),
+            None if read_latest(&settings).is_some_and(|at| Some(at) < charter.terms.at) => {
+                programs::doubt_unsigned(&mut charter);
+            }
+            None => {}
         }
         Self::on(charter, settings)
+    }
+
+    /// Whether the fleet's first witnesses are surely those that other nodes take. They are not if the
+    /// fleet has a signed file, and this node has kept nothing of it but its time.
+    pub(crate) fn knows_first_witnesses(&self) -> bool {
+        self.is_signed
+            || self.charter.notes.founders.is_some()
+            || read_latest(&self.settings).is_none()
     }
 
     /// Reads the other files again, for a start on this charter.

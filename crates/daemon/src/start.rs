@@ -172,6 +172,7 @@ fn open(
     let shared = Shared {
         settings: settings.clone(),
         fleet: setup.fleet.clone(),
+        knows_first_witnesses: setup.knows_first_witnesses(),
         programs: programs::Guard::new(&setup.charter),
         start: StartId { node: setup.me, nonce: rand::random() },
         clock: Clock::new(settings.time_scale()),

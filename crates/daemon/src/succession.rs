@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,10 +20,11 @@ use tokio::time::sleep;
 
 use crate::charter::Charter;
 use crate::error::Error;
+use crate::fleet_file::{self, held_path, latest_path, read_latest};
 use crate::handle::{Handle, Stopped};
 use crate::programs::{self, Identity};
 use crate::settings::Timestamp;
-use crate::setup::{Setup, held_path, latest_path, read_latest};
+use crate::setup::Setup;
 
 /// Between looks at the ledger and the files. It also gives a charter time to be passed on.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -47,7 +47,7 @@ pub struct Succession {
     /// The time of the latest charter that this node has run on.
     latest: Option<Timestamp>,
     /// When the fleet file and the absent programs had last changed, as of the last look.
-    fleet_stamp: Option<(i64, i64)>,
+    fleet_stamp: Option<String>,
     program_stamps: BTreeMap<String, Look>,
     /// Why the fleet file could not be read at the last look.
     fleet_error: Option<corvid_formats::Error>,
@@ -187,24 +187,27 @@ impl Succession {
 
     /// A file that does not verify may be half copied or half edited, so it waits for a restart.
     fn copied_by_hand(&mut self) -> Result<Option<Setup>, Error> {
-        let path = &self.setup.settings.fleet;
-        let stamp = path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()));
+        let (settings, credentials) = (&self.setup.settings, &self.setup.links.credentials);
+        let stamp = fleet_file::stamp(settings);
         if self.fleet_stamp == stamp {
             return Ok(None);
         }
-        let new = Charter::read(path);
+        let new = fleet_file::read(settings, credentials);
         let known = std::mem::replace(&mut self.fleet_error, new.as_ref().err().cloned());
         if let Some(error) = self.fleet_error.as_ref().filter(|&it| Some(it) != known.as_ref()) {
             tracing::warn!(%error, "cannot read the fleet file, so running on the last good one");
         }
         let (old, Ok(new)) = (&self.setup.charter, new) else { return Ok(None) };
-        let (is_signed, mut next) = (new.verifies(&self.setup.links.credentials), None);
+        let (is_signed, mut next) = (new.verifies(credentials), None);
+        if is_signed && let Some(stamp) = &stamp {
+            fleet_file::remember_intact(settings, stamp);
+        }
         if is_signed && new.rank() > old.rank() {
             next = self.prepare(new)?;
         } else if is_signed && self.setup.is_signed && new.rank() < old.rank() {
             tracing::warn!("an earlier signed fleet file was copied here; putting the later back");
             self.roster.revoke(new.terms.revoked.iter().cloned());
-            write_private(path, &old.text())?;
+            write_private(&settings.fleet, &old.text())?;
         } else if new.text() != old.text() {
             tracing::warn!(
                 "the fleet file has changed, but is not newly signed; restart to use it"

@@ -19,6 +19,7 @@ use corvid_core::ids::{Hash, NodeId};
 use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::Settings;
 use corvid_daemon::charter::{Charter, Terms};
+use corvid_daemon::fleet_file::issued_path;
 use corvid_daemon::settings::{self, Timestamp};
 use corvid_formats::{Source, TraceOptions, parse_new_fleet, parse_trace};
 use corvid_link::{Authority, Credentials, KeyError, Revoked, write_private, write_program};
@@ -339,6 +340,7 @@ impl<'a> Deployment<'a> {
             if let Some(file) = &record.forecast {
                 link_or_copy(&dir.join(file), &folder.join(file))?;
             }
+            write_private(&issued_path(&folder.join(FLEET)), &self.charter)?;
             // A node that runs from this folder acts on the fleet file, so that comes last.
             write_private(&folder.join(FLEET), &self.charter)?;
             write_private(&folder.join(settings::FILE_NAME), &to_toml(settings)?)?;

@@ -380,22 +380,30 @@ fn a_node_whose_fleet_file_is_cut_short_starts_on_the_one_that_it_holds() {
     }
 }
 
-/// A known issue: nothing tells such a copy from an unsigned file that was put there on purpose.
 #[test]
-#[should_panic = "it runs on half a file"]
-fn a_copy_that_is_cut_between_two_tables_is_not_taken_for_an_unsigned_file() {
+fn a_copy_that_is_cut_anywhere_is_not_taken_for_an_unsigned_file() {
     let desk = Desk::new();
-    let text = "name='f'\nmax_drift_ppm=1\nnode=[{name='a',role='rover',storage='1 GB',slots=1}]
-        [kind.k]\ncommand=['cat']";
-    init(&desk.file("fleet.toml", text), &desk.dir(), &Request::default()).unwrap();
-    let path = desk.settings("a").fleet;
-    fs::rename(&path, path.with_added_extension("held")).unwrap();
-    fs::write(&path, text.split("[kind").next().unwrap()).unwrap();
-    assert!(Setup::read(desk.settings("a")).unwrap().is_signed, "it runs on half a file");
+    let sign = |word| {
+        let text = format!(
+            "name='f'\nmax_drift_ppm=1\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
+            [kind.k]\ncommand=['{word}']"
+        );
+        init(&desk.file("fleet.toml", &text), &desk.dir(), &Request::default()).unwrap();
+        fs::read_to_string(desk.settings("a").fleet).unwrap()
+    };
+    let (old, new, path) = (sign("cat"), sign("tac"), desk.settings("a").fleet);
+    fs::write(path.with_added_extension("held"), &old).unwrap();
+    for len in 0..new.trim_end().len() {
+        fs::write(&path, &new[..len]).unwrap();
+        let setup = Setup::read(desk.settings("a")).unwrap();
+        assert!(setup.is_signed && setup.charter.text() == old, "it runs on {:?}", &new[..len]);
+    }
+    fs::write(&path, new.replace("'tac'", "'rev'")).unwrap();
+    let edited = Setup::read(desk.settings("a")).unwrap();
+    assert_eq!(edited.fleet.kinds["k"].command, Some(vec!["rev".into()]));
 }
 
 #[test]
-#[should_panic = "one file can become two plans"]
 fn a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders() {
     let desk = Desk::new();
     for names in [&["a", "b", "c"][..], &["a", "b", "c", "d"]] {

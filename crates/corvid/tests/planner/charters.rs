@@ -1,6 +1,7 @@
 //! A signed fleet file spreads, and takes effect on nodes that nobody touches.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -361,4 +362,57 @@ fn a_signed_file_is_taken_up_once_a_passing_fault_is_mended() {
     fleet.until_logged("r1", "ca.pem");
     fs::rename(key.with_extension("away"), &key).unwrap();
     fleet.until_it_has("r1", "desk");
+}
+
+#[test]
+fn a_signed_file_that_has_rotted_is_not_taken_for_an_edit() {
+    let fleet = Deployed::of(1, 1);
+    fleet.init("desk", 1, "[kind.say]\ncommand = ['echo', 'sound']");
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_it_has("r1", "desk");
+    let path = fleet.0.fleet.node("r1").dir().join("fleet.toml");
+    let stamp = || path.metadata().map(|it| format!("{} {}\n", it.ctime(), it.ctime_nsec()));
+    let intact = || fleet.file_of("r1", "fleet.toml.intact");
+    fleet.until("r1", "nodes --stale", |_| intact() == stamp().unwrap());
+    fleet.0.fleet.kill_all();
+    fs::write(&path, fleet.file_of("r1", "fleet.toml").replace("sound", "round")).unwrap();
+    fleet.0.restart("r1");
+    assert_eq!(fleet.run_task("r1", "edited", "say", "r1").0, "round\n");
+
+    fleet.0.fleet.kill_all();
+    copy(&fleet.0.path("desk/fleet.toml"), &path.with_added_extension("held"));
+    // Rot leaves a file's times alone. No write can, so the node's note is moved instead.
+    fs::write(path.with_added_extension("intact"), stamp().unwrap()).unwrap();
+    fleet.0.restart("r1");
+    assert_eq!(fleet.run_task("r1", "rotted", "say", "r1").0, "sound\n");
+    fleet.until_logged("r1", "has rotted");
+}
+
+#[test]
+fn a_node_that_cannot_know_the_first_witnesses_makes_no_plan_with_them() {
+    let fleet = Deployed::of(2, 2);
+    fleet.0.fleet.kill_all();
+    fleet.init("desk", 4, "[kind.k]\nsynthetic = true");
+    // As 0.3.0 left a node that had been given the unsigned file.
+    fleet.copy("fleet.toml", "r1");
+    for file in ["fleet.toml.held", "fleet.toml.issued"] {
+        _ = fs::remove_file(fleet.0.fleet.node("r1").dir().join(file));
+    }
+    let submit = |node| fleet.0.submit(node, "sol", &[("mesh", "k", "inputs = []")]);
+    for _ in 0..2 {
+        fleet.0.restart("r1");
+        submit("r1").exits(2).says("signed fleet file");
+    }
+    fleet.0.run("r1", "check plan.toml").exits(2).says("signed fleet file");
+    fleet.0.write("own.toml", format!("witnesses = ['r1', 'r3']\n{}", fleet.0.read("plan.toml")));
+    fleet.0.run("r1", "check own.toml").exits(0);
+
+    fleet.0.isolate("r1");
+    fleet.copy("desk/fleet.toml", "r2");
+    fleet.0.restart("r2");
+    fleet.copy("desk/fleet.toml", "r1");
+    fleet.until_it_has("r1", "desk");
+    let ids = ["r1", "r2"]
+        .map(|node| fleet.until(node, "submit plan.toml --json", |_| true).json()["plan"].clone());
+    assert!(ids[0].is_string() && ids[0] == ids[1], "{ids:?}");
 }

@@ -92,6 +92,13 @@ impl Api {
     }
 
     async fn prepare(&self, plan: Plan) -> Result<Submission> {
+        if plan.def().witnesses.is_empty() && !self.handle.0.knows_first_witnesses {
+            return Err(invalid(
+                "this node's unsigned fleet file does not tell the fleet's first witnesses, so one \
+                 file could become two plans; copy the signed fleet file here and restart the node, \
+                 or submit the plan on another node",
+            ));
+        }
         let work = u64::from(plan.task_count()) * BYTES_A_TASK;
         let (outputs, plan) = on_disk(work, move || (plan.outputs_outline().clone(), plan)).await;
         let rivals = move |node: &Node, now| node.inspect(now).definitions_within(&outputs);
