@@ -10,10 +10,6 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | [Data beside a bad sector](bad-sector-blocks-rerun-and-put.md) is listed as unsaved again once its new copy is evicted | Read |
 | After rot, a lander counts the names that it rescued as its own, and may take a seal of them | Read |
 | An order that is given under a fast wall clock outranks later ones | Read |
-| The second try of a program that opens `/dev/stdout` can get `EINTR` from an `open` | Read |
-| Where less is free than a task's output limit, a sound run is thrown away if it pipes more than the free room in 100 ms | Seen |
-| With no inotify watch left, no task runs whose output is standard output. | Seen |
 | A retried task stays `saved` if its released run had over 64 undecided inputs, and a later one lost. A result whose runs were all released can still be accepted, and `retry` does not make it again | Read |
-| Python's `multiprocessing.Manager` fails in a task if the path of the node's data folder is long | Seen |
 | `corvid check-history` raises `pinned` alarms on a full disk (seeds 91101 and 91103). They look false, since its recorder leaves records out of the disk's use. [Older alarms](k27-alarms-of-the-history-check.md) were only read | Seen |
 | The swarm fails seed 72000309: one node calls a `verify` task failed, while another has yet to hear of its last failure and calls it saved. The check seems to take that for a task that has finished | Read from its message, and not traced |

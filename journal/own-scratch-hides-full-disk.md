@@ -15,7 +15,7 @@ that is never in doubt.
 tell of the error. Linux's count of bytes for the disk alone is zero on tmpfs. A disk that others fill and free between two checks is
 still missed.
 
-**Test.** Two more cases in `a_run_on_a_full_disk_gives_no_result`, in `crates/runner/tests/tasks/outputs.rs`.
+**Test.** Two more cases in `a_run_on_a_full_disk_gives_no_result`, in `crates/runner/tests/tasks/disks.rs`.
 
 **Cost.** Writes to pipes count too. So where less is free than the output limit, a sound run that passes more than the free room through pipes
-between two checks is thrown away. One file of `/proc` is read for each process in each check.
+between two checks is thrown away. [That now holds only on tmpfs](pipe-traffic-taken-for-full-disk.md). One file of `/proc` is read for each process in each check.

@@ -6,12 +6,21 @@
 
 **Cause.** Every opening of standard output got a copy of the first descriptor, and so its position, whatever the program had asked for.
 
-**Fix.** Only an opening that truncates or appends gets that, or one for writing while the file is empty, and only if the position is at the end. Any other fails the run, with the advice to use `{output}`.
+**First fix.** An opening that counts on a position of its own failed the run. That left a program that truncates standard output after other
+output, and then seeks in it: `echo header; prog > /dev/stdout` was accepted as `4eader`. I found five more of the kind, such as a
+long-lived appending descriptor and a position that is printed.
 
-**Test.** Three cases of `a_program_that_cannot_be_given_its_output_again_is_told_the_way_out` in crates/runner/tests/tasks/outputs.rs, of which I saw the first fail before. The second restores a case that the
-earlier fix had dropped from its test.
+**Fix.** The warden cannot see seeks, so it compares results (`Stdout::open_again`). The second try is a rehearsal, in which an opening
+truncates or appends as it asks, and what it truncates goes into a hash. If none did so after other output, and none appended, that try counts.
+Otherwise a third goes on where the output stands, and must give the same hash. If it does not, the run fails with the advice to use
+`{output}`. The check of the position at each opening is gone; it raced with other writers. Only one opening that neither truncates nor appends is
+served, since two would share a position. A refusal no longer waits for inotify.
 
-**Cost.** Such programs fail, where 0.3.0 gave what they write into a file.
+**Options that lost.** Holding up seeks [lets signals break them](seeking-stdout-now-fails.md). Taking the rehearsal's bytes mends the case above, and breaks
+its mirror, in which the first writer seeks back after another's opening. A hash of the earlier output misses a seek that lands just past it.
 
-**What is left.** A program that truncates standard output after other output, and then seeks in it, writes into that other output. Holding up every seek would catch it, and
-[let signals break them](seeking-stdout-now-fails.md). `a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_output` in crates/runner/tests/tasks/known_issues.rs shows it.
+**Test.** In crates/runner/tests/tasks/outputs.rs, `bytes_that_depend_on_how_an_opening_is_taken_fail_the_run`, whose six cases were all accepted before.
+`a_program_that_cannot_be_given_its_output_again_is_told_the_way_out` has those of the first fix.
+
+**Cost.** A program that appends by `/dev/stdout`, or truncates it after other output, runs twice in full. It fails if its processes race to print.
+Two that 0.3.0 served fail too: one that mends standard output through `r+`, and one that appends by `/dev/stdout` and also seeks back in descriptor 1.

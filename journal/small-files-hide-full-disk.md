@@ -6,9 +6,9 @@
 
 **Cause.** Free room was read in the same check as the walk of the working folder, which is spaced by its cost. So the room that the files had taken was not seen for seconds.
 
-**Fix.** Room has a timer of its own. That also lessens `pipe-traffic-taken-for-full-disk`, in which a sound run was thrown away for what it had piped between two checks.
+**Fix.** Room has a timer of its own. That also lessens [pipe-traffic-taken-for-full-disk](pipe-traffic-taken-for-full-disk.md), in which a sound run was thrown away for what it had piped between two checks.
 
-**Test.** It has none but the tester's script, since it rests on timing.
+**Test.** `many_files_do_not_put_off_the_check_of_room` in crates/runner/tests/tasks/disks.rs. It fails if room is checked with the walk again.
 
 **Cost.** One more look at the task's processes every 100 ms.
 

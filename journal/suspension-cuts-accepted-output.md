@@ -16,23 +16,35 @@ a file are gone. That also ends the failed seek through a copy of the descriptor
 | --- | --- |
 | A late writer is awaited. | inotify tells when the last process has closed the file. |
 | `/dev/stdout` does not truncate it. | inotify tells of the opening, and the run starts again under a listener that answers each such opening with a copy of the descriptor (`warden/openings.rs`). |
-| A write cannot fail unseen. | The warden keeps 1 MiB allocated past the end, and a failure of that ends the run. See also [the check of room](own-scratch-hides-full-disk.md). |
+| A write cannot fail unseen. | The warden keeps room allocated past the end (`warden/reserve.rs`), and a try that outruns it does not count. See also [the check of room](own-scratch-hides-full-disk.md). |
 
 **Options that lost, and where else I looked.** Stopping a thread only outside `write` leaves the program's own signals. A listener for
 every run would let a signal interrupt the openings of every program. A pipe for the second try would keep all five bugs for those
 programs. A lease on the file shows an opening too, but not every file system has them.
 
-**What stays open.** A write is lost unseen if the program prints over 1 MiB between two patrols, others fill the disk and free it again
-within the same 100 ms, and the program ignores the error. The pipe caught that; `{output}` never did.
-`known_issues::a_disk_that_others_fill_between_two_checks_goes_unnoticed` shows it. Allocating the whole output limit would close it, but refuse
-runs on small disks. In the second try, a handler
-without `SA_RESTART` can make an opening for writing return `EINTR`, until the warden has received the call.
+**A disk that others fill and free between two checks.** At first 1 MiB was set aside, and a program that printed more in that moment, and ignored
+the error, was accepted cut. A write that fails has filled the room, so the file's size shows it afterwards. Such a try is now made again, with room
+for all that it printed. To make that rare, twice the estimate is set aside, and at least 32 MiB, but at most an eighth of what is free.
+`disks::standard_output_is_whole_though_others_fill_the_disk_between_two_checks` failed before, and passes on ext4 too. The cost is that room, which
+scratch files lack meanwhile, and a second run for a program that prints more at once.
+
+**What stays open.** The same can cut `{output}` or a scratch file, as `known_issues::a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program` shows,
+and standard output that the program truncates or whose file system cannot allocate ahead.
+
+| Attempt | Why it lost |
+| --- | --- |
+| Set room aside in the program's files | Tried: a truncation, which nearly every opening asks for, gives it back. Scratch files have no known names. |
+| Trace the writes | Tried with `strace -f --seccomp-bpf`. It sees `ENOSPC`. But a sound program built with `-fsanitize=address` then exits 1, and a loop of `echo` took 3.2 s for 0.4 s. |
+| Work on a tmpfs | Not built. Output and scratch files would have to fit in memory, which 0.3.0 did not ask. |
+| A disk image or a quota for each run | Not built. Both need root. |
+
+[A signal can interrupt an opening](signal-interrupts-held-opening.md) in the second try.
 
 **Test.** In `crates/runner/tests/tasks/outputs.rs`: `no_signal_cuts_a_write_short`, `opening_standard_output_again_goes_on_where_it_was`,
 `a_helper_without_standard_output_is_not_awaited`, `a_program_that_cannot_be_given_its_output_again_is_told_the_way_out`, and three more cases
 in `a_program_that_takes_standard_output_for_a_file_gives_the_bytes_of_one`. A program that both seeks and opens `/dev/stdout` had to fail,
 and now has to give the right bytes.
 
-**Cost.** A program that opens `/dev/stdout` starts twice, where one that seeks did, and its run waits for all its processes. Each warden that has
+**Cost.** A program that opens `/dev/stdout` starts twice, where one that seeks did. Each warden that has
 had such output keeps one inotify instance; without one, it uses the listener from the start. One `fallocate` for each run and patrol, and one copy
 of the bytes less; not measured.

@@ -9,6 +9,7 @@ mod open;
 mod openings;
 mod program;
 mod read_only;
+mod reserve;
 mod room;
 mod sandbox;
 mod shared;
@@ -30,11 +31,11 @@ pub use self::folder::empty as empty_folder;
 use self::log::Log;
 pub use self::program::find as find_program;
 use self::read_only::ReadOnly;
-use self::room::Room;
+use self::room::{Counter, Room};
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
 use self::shared::SharedMemory;
-use self::stdout::Stdout;
+use self::stdout::{Stdout, Terms};
 use self::sys::Launch;
 use self::watch::Watch;
 use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, Program, Verdict};
@@ -76,6 +77,7 @@ struct Warden {
     read_only: ReadOnly,
     null: File,
     openings: LazyCell<Option<BpfProgram>>,
+    counter: LazyCell<Counter>,
     events: Option<OwnedFd>,
     has_keeper: bool,
 }
@@ -91,6 +93,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
         openings: LazyCell::new(openings::filter),
+        counter: LazyCell::new(Counter::find),
         events: None,
         has_keeper: false,
     };
@@ -162,7 +165,7 @@ impl Warden {
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        match self.supervise_with_fit_output(order, &program, log) {
+        match self.supervise_until_sure(order, &program, log) {
             Ok(()) => self.folder.collect(order.output, &order.spool),
             Err(Fault::Task(reason)) => {
                 let cause =
@@ -196,41 +199,48 @@ impl Warden {
         self.shared.provide(Some(order.limits.memory_bytes), needed.collect())
     }
 
-    /// Openings are held up only if the program turns out to open its standard output again, or if
-    /// that cannot be told.
-    fn supervise_with_fit_output(
+    /// Starts the program again for as long as a try leaves its standard output in doubt. Each has
+    /// stricter terms or more room than the last. Openings are held up only once the program is known
+    /// to need that, or if that cannot be told.
+    fn supervise_until_sure(
         &mut self,
         order: &Order,
         program: &Path,
         log: &mut Log,
     ) -> Result<(), Fault> {
+        let mut terms = Terms::default();
         if order.output != OutputForm::Stdout {
-            return self.supervise(order, program, false, log);
+            return self.supervise(order, program, terms, log).map(drop);
         }
         self.events = self.events.take().or_else(stdout::events);
-        if self.events.is_some() {
-            let inputs = order.access.is_none().then(folder::state_of_inputs);
-            let is_unspoilt = || inputs.as_ref().is_none_or(|it| *it == folder::state_of_inputs());
-            match self.supervise(order, program, false, log) {
-                Err(Fault::Reopened) if self.openings.is_some() && is_unspoilt() => {}
-                ended => return ended,
+        let inputs = order.access.is_none().then(folder::state_of_inputs);
+        loop {
+            let next = match self.supervise(order, program, terms, log) {
+                Ok(Some(next)) => next,
+                Err(Fault::Reopened) if !terms.reopens && self.openings.is_some() => {
+                    Terms { reopens: true, ..terms }
+                }
+                ended => return ended.map(drop),
+            };
+            if inputs.as_ref().is_some_and(|it| *it != folder::state_of_inputs()) {
+                // It cannot start again. If only room is in doubt, the checks of the disk must do.
+                let was_cut = next.reopens != terms.reopens || next.rehearsed.is_some();
+                return if was_cut { Err(Fault::Reopened) } else { Ok(()) };
             }
             self.shared.clear()?;
             self.folder.clear_all_but_inputs()?;
-            *log = Log::new(order.limits.log_bytes);
-        } else if self.openings.is_none() {
-            return Err(io::Error::other("this user has no inotify instance left").into());
+            (terms, *log) = (next, Log::new(order.limits.log_bytes));
         }
-        self.supervise(order, program, true, log)
     }
 
+    /// Gives the terms of another try, if one is needed.
     fn supervise(
         &mut self,
         order: &Order,
         program: &Path,
-        holds_openings: bool,
+        terms: Terms,
         log: &mut Log,
-    ) -> Result<(), Fault> {
+    ) -> Result<Option<Terms>, Fault> {
         let ruleset = match &order.access {
             Some(access) => {
                 let is_synthetic = matches!(order.program, Program::Synthetic(_));
@@ -247,12 +257,14 @@ impl Warden {
         if order.output == OutputForm::Folder {
             fs::create_dir(OUTPUT)?;
         }
-        let create = || Stdout::create(self.events.as_ref().map(AsFd::as_fd), holds_openings);
+        let events = self.events.as_ref().map(AsFd::as_fd);
+        let create = || Stdout::create(events, terms, order.limits.expected_bytes);
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let work = self.folder.work();
         let mut environment = order.environment.clone();
-        environment.extend(["HOME", "TMPDIR"].map(|key| format!("{key}={}", work.display())));
+        let paths = [("HOME", work.clone()), ("TMPDIR", self.shared.short_path_to(&work)?)];
+        environment.extend(paths.map(|(key, path)| format!("{key}={}", path.display())));
 
         let (limits, work) = (&order.limits, work.canonicalize()?);
         let launch = Launch {
@@ -266,8 +278,10 @@ impl Warden {
                 .then(|| limits.output_bytes.max(limits.memory_bytes).saturating_add(1)),
             ruleset,
         };
-        let filter = holds_openings.then(|| self.openings.as_deref()).flatten();
-        let room = limits.patrol.then(Room::measure);
+        let unwatched = || io::Error::other("this user has no inotify instance or watch left");
+        let filter = stdout.as_ref().filter(|it| it.is_shared());
+        let filter = filter.map(|_| self.openings.as_deref().ok_or_else(unwatched)).transpose()?;
+        let room = limits.patrol.then(|| Room::measure(*self.counter));
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {

@@ -24,3 +24,9 @@ pub fn unnamed(family: &[Process], prefix: &[u8]) -> impl Iterator<Item = fs::Me
     let unnamed = files.filter(|file| file.is_file() && file.nlink() == 0);
     unnamed.map(|file| (file.ino(), file)).collect::<HashMap<_, _>>().into_values()
 }
+
+/// Whether one of them is seen to have a descriptor of this file.
+pub fn is_held(family: &[Process], file: &fs::Metadata) -> bool {
+    let mut files = descriptors(family).flat_map(|(link, _)| fs::metadata(link));
+    files.any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+}

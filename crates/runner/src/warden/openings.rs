@@ -4,22 +4,23 @@
 //! A seccomp filter holds up each opening for writing until the warden has seen its path. A signal
 //! can interrupt a call that is held up, so only programs that need this are put under it.
 
+use std::env;
 use std::error::Error;
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::{env, io};
 
-use libc::{O_ACCMODE, O_APPEND, O_CLOEXEC, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
+use libc::{O_ACCMODE, O_CLOEXEC, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
 
-use super::sys;
+use super::stdout::Stdout;
+use super::{Fault, sys};
 
 /// Each call, and which of its arguments are the path and the flags.
 const CALLS: &[(i64, u8, Option<u8>)] = &[
@@ -30,7 +31,7 @@ const CALLS: &[(i64, u8, Option<u8>)] = &[
     (libc::SYS_creat, 0, None),
 ];
 /// Folders that show each process its own descriptors.
-const OWN_DESCRIPTORS: [&str; 3] = ["/dev/fd", "/proc/self/fd", "/proc/thread-self/fd"];
+const OWN_DESCRIPTORS: [&str; 2] = ["/proc/self/fd", "/proc/thread-self/fd"];
 const MAX_LINKS: usize = 40;
 
 /// `None` if this machine cannot hold calls up.
@@ -64,7 +65,7 @@ fn compile() -> Result<BpfProgram, Box<dyn Error>> {
 }
 
 /// Answers a waiting call. Call it only when the listener is ready to be read.
-pub fn answer(listener: &OwnedFd, stdout: BorrowedFd) -> io::Result<()> {
+pub fn answer(listener: &OwnedFd, stdout: &mut Stdout) -> Result<(), Fault> {
     let listener = listener.as_fd();
     let Some(call) = sys::next_call(listener)? else { return Ok(()) };
     let held = CALLS.iter().find(|it| it.0 == i64::from(call.data.nr));
@@ -76,21 +77,14 @@ pub fn answer(listener: &OwnedFd, stdout: BorrowedFd) -> io::Result<()> {
         _ => process.join("cwd"),
     };
     let path = read_path(&process, argument(path)).map(|path| follow(&process, start.join(path)));
-    let ours = rustix::fs::fstat(stdout)?;
+    let ours = rustix::fs::fstat(stdout.file())?;
     let file = path.and_then(|path| rustix::fs::stat(path).ok());
-    if file.is_some_and(|it| (it.st_dev, it.st_ino) == (ours.st_dev, ours.st_ino)) {
-        let flags = flags.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
-        // Any other opening counts on a position of its own. It is let through, and fails the run.
-        let only_adds =
-            flags & (O_TRUNC | O_APPEND) != 0 || ours.st_size == 0 && flags & O_ACCMODE == O_WRONLY;
-        if only_adds
-            && rustix::fs::tell(stdout)? == ours.st_size as u64
-            && sys::end_call_with(listener, call.id, stdout, flags & O_CLOEXEC).is_ok()
-        {
-            return Ok(());
-        }
+    if file.is_none_or(|it| (it.st_dev, it.st_ino) != (ours.st_dev, ours.st_ino)) {
+        return Ok(sys::continue_call(listener, call.id)?);
     }
-    sys::continue_call(listener, call.id)
+    let flags = flags.map_or(O_WRONLY | O_TRUNC, |at| argument(at) as i32);
+    sys::end_call_with(listener, call.id, stdout.open_again(flags)?, flags & O_CLOEXEC)
+        .map_err(|_| Fault::Reopened)
 }
 
 fn read_path(process: &Path, address: u64) -> Option<PathBuf> {
@@ -102,9 +96,12 @@ fn read_path(process: &Path, address: u64) -> Option<PathBuf> {
 
 /// A path by which the warden reaches what the process would.
 fn follow(process: &Path, mut path: PathBuf) -> PathBuf {
+    let ours: Vec<_> = OWN_DESCRIPTORS.iter().flat_map(fs::canonicalize).collect();
     for _ in 0..MAX_LINKS {
-        if let Some(rest) = OWN_DESCRIPTORS.iter().find_map(|it| path.strip_prefix(it).ok()) {
-            return process.join("fd").join(rest);
+        let folder = path.parent().and_then(|it| it.canonicalize().ok());
+        if let Some(name) = path.file_name().filter(|_| folder.is_some_and(|it| ours.contains(&it)))
+        {
+            return process.join("fd").join(name);
         }
         let Ok(target) = fs::read_link(&path) else { break };
         path.pop();

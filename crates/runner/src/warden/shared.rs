@@ -7,6 +7,7 @@
 //! run that used it. A run that did not pays one system call.
 
 use std::ffi::CString;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 
@@ -18,6 +19,8 @@ use super::{folder, sys};
 
 pub const FOLDER: &str = "/dev/shm";
 const TEMPORARY: &str = "/tmp";
+/// The path of a socket has 107 bytes at most, and Python adds 32 to that of the temporary folder.
+const SHORT_PATH_BYTES: usize = 75;
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 #[derive(Default)]
@@ -80,6 +83,19 @@ impl SharedMemory {
 
     pub fn is_private(&self) -> bool {
         self.mounted.is_some()
+    }
+
+    /// Another path to this folder, if its own leaves no room for the name of a socket in it.
+    pub fn short_path_to(&self, folder: &Path) -> io::Result<PathBuf> {
+        let is_long = self.is_private() && folder.as_os_str().len() > SHORT_PATH_BYTES;
+        let Some((parent, name)) = folder.parent().zip(folder.file_name()).filter(|_| is_long)
+        else {
+            return Ok(folder.to_owned());
+        };
+        // The link leads to the parent, since `find` and others do not enter one that ends a path.
+        let link = Path::new(FOLDER).join(".slot");
+        symlink(parent, &link)?;
+        Ok(link.join(name))
     }
 
     pub fn used_bytes(&self) -> u64 {

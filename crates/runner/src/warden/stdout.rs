@@ -1,56 +1,76 @@
 //! Standard output, where that is the task's output.
 //!
 //! It is a file, since a pipe cannot seek, and a signal cuts a write to one short. A file has two
-//! faults of its own. Opening it again, as by `/dev/stdout`, truncates it, so that is watched for.
-//! A write can fail for lack of room, so room is set aside ahead of the program.
+//! faults of its own. Opening it again, as by `/dev/stdout`, truncates it, and a write can fail
+//! unseen for lack of room. A try that leaves its bytes in doubt for either reason does not count,
+//! and gives the [`Terms`] of one that settles it.
 
 use std::fs::File;
-use std::io;
-use std::mem::MaybeUninit;
+use std::io::{self, Seek};
+use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use libc::{O_ACCMODE, O_APPEND, O_TRUNC, O_WRONLY};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
-use super::Fault;
+use super::family::Process;
 use super::folder::WRITTEN;
+use super::reserve::Reserve;
+use super::{Fault, open};
 
-/// Twice what a program can write between two patrols, even if others fill the disk meanwhile.
-const AHEAD_BYTES: u64 = 1 << 20;
+const OPEN_OR_CLOSE: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
 
 /// A warden keeps its source of events, since closing one takes milliseconds.
 pub fn events() -> Option<OwnedFd> {
     inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()
 }
 
+/// What the earlier tries of a run have shown.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// The program opens its standard output again.
+    pub reopens: bool,
+    /// What it gave when those openings truncated and appended as it asked.
+    pub rehearsed: Option<blake3::Hash>,
+    /// How much it printed.
+    pub bytes: u64,
+}
+
 pub struct Stdout<'a> {
     file: File,
     /// The source of events, and this file's number in it.
     watch: Option<(BorrowedFd<'a>, i32)>,
-    /// Whether `file` is a copy of the program's descriptor.
-    is_shared: bool,
+    /// A copy of the program's descriptor, while its openings are answered with that. Until it is
+    /// dropped, no event tells that the task has closed the file.
+    shared: Option<File>,
     is_closed: bool,
-    /// Where the room that is set aside ends.
-    room_end: u64,
+    terms: Terms,
+    reserve: Reserve,
+    /// What openings have truncated, once one has truncated or appended in this try.
+    rehearsal: Option<blake3::Hasher>,
+    had_plain_opening: bool,
 }
 
 impl<'a> Stdout<'a> {
-    /// Also gives the program's descriptor. If the warden is to hand out copies of that, it shares
-    /// it, and so cannot learn when the task has closed it.
-    pub fn create(events: Option<BorrowedFd<'a>>, is_shared: bool) -> io::Result<(Self, File)> {
+    /// Also gives the program's descriptor.
+    pub fn create(
+        events: Option<BorrowedFd<'a>>,
+        terms: Terms,
+        expected_bytes: u64,
+    ) -> io::Result<(Self, File)> {
         let theirs = File::create_new(WRITTEN)?;
-        let (file, mask) = if is_shared {
-            (theirs.try_clone()?, WatchFlags::CLOSE_WRITE)
-        } else {
-            (File::options().write(true).open(WRITTEN)?, WatchFlags::CLOSE_WRITE | WatchFlags::OPEN)
-        };
-        let watch = events.map(|it| inotify::add_watch(it, WRITTEN, mask).map(|id| (it, id)));
-        let unwatched = |errno| io::Error::other(format!("inotify gave no watch: {errno}"));
-        let watch = watch.transpose().map_err(unwatched)?;
-        let mut stdout = Self { file, watch, is_shared, is_closed: false, room_end: 0 };
-        stdout.set_room_aside()?;
-        Ok((stdout, theirs))
+        let file = File::options().read(true).write(true).open(WRITTEN)?;
+        let reserve = Reserve::new(&file, expected_bytes, terms.bytes)?;
+        let mask = if terms.reopens { WatchFlags::CLOSE_WRITE } else { OPEN_OR_CLOSE };
+        let watch = events.and_then(|it| Some((it, inotify::add_watch(it, WRITTEN, mask).ok()?)));
+        let shared = (terms.reopens || watch.is_none()).then(|| theirs.try_clone()).transpose()?;
+        let (is_closed, rehearsal, had_plain_opening) = (false, None, false);
+        Ok((
+            Self { file, watch, shared, is_closed, terms, reserve, rehearsal, had_plain_opening },
+            theirs,
+        ))
     }
 
     pub fn file(&self) -> BorrowedFd<'_> {
@@ -61,28 +81,63 @@ impl<'a> Stdout<'a> {
         self.watch.map(|(events, _)| events)
     }
 
+    /// Whether the program's openings must be held up and given to [`Self::open_again`].
+    pub fn is_shared(&self) -> bool {
+        self.shared.is_some()
+    }
+
     /// Whether it is known that no process of the task has it open.
     pub fn is_closed(&self) -> bool {
         self.is_closed
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.rehearsal.as_ref().map_or(0, blake3::Hasher::count) + self.file.metadata()?.len())
     }
 
     pub fn set_room_aside(&mut self) -> io::Result<()> {
-        let bytes = self.bytes()?;
-        if bytes + AHEAD_BYTES / 2 < self.room_end {
-            return Ok(());
-        }
-        self.room_end = bytes + AHEAD_BYTES;
-        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, bytes, AHEAD_BYTES) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
-            Err(errno) => Err(errno.into()),
-        }
+        if self.rehearsal.is_some() { Ok(()) } else { self.reserve.keep_ahead(&self.file) }
     }
 
-    /// Fails if the file was opened again.
+    /// The descriptor to copy for an opening with these flags, so that the program goes on where the
+    /// output stands, as on a pipe. It takes that for a file, though, and may count on positions. So
+    /// a rehearsal first truncates and appends as it asks, and both tries must give the same bytes.
+    pub fn open_again(&mut self, flags: i32) -> Result<BorrowedFd<'_>, Fault> {
+        let mut shared = self.shared.as_ref().ok_or(Fault::Reopened)?;
+        let is_unused = self.file.metadata()?.len() == 0 && shared.stream_position()? == 0;
+        if flags & (O_TRUNC | O_APPEND) == 0 {
+            // It counts on a position of its own, at the start.
+            let is_first = !mem::replace(&mut self.had_plain_opening, true);
+            if !(is_first && is_unused && flags & O_ACCMODE == O_WRONLY) {
+                return Err(Fault::Reopened);
+            }
+        } else if self.terms.rehearsed.is_none() {
+            if flags & O_TRUNC != 0 && !is_unused {
+                feed(self.rehearsal.get_or_insert_default(), &self.file)?;
+                self.file.set_len(0)?;
+                shared.rewind()?;
+            }
+            if flags & O_APPEND != 0 {
+                self.rehearsal.get_or_insert_default();
+                fcntl_setfl(shared, fcntl_getfl(shared)? | OFlags::APPEND)?;
+            }
+        }
+        Ok(shared.as_fd())
+    }
+
+    /// Drops the shared descriptor if none of these seems to have the file open, so that an event
+    /// tells whether that is so.
+    pub fn let_go_unless_held(&mut self, family: &[Process]) -> Result<(), Fault> {
+        let Some((events, _)) = self.watch.filter(|_| self.is_shared()) else { return Ok(()) };
+        if !open::is_held(family, &self.file.metadata()?) {
+            inotify::add_watch(events, WRITTEN, OPEN_OR_CLOSE)?;
+            self.take_events()?;
+            self.shared = None;
+        }
+        Ok(())
+    }
+
+    /// Fails if the file was opened again, other than through [`Self::open_again`].
     pub fn take_events(&mut self) -> Result<(), Fault> {
         let Some((events, id)) = self.watch else { return Ok(()) };
         let mut buffer = [MaybeUninit::uninit(); 512];
@@ -92,7 +147,7 @@ impl<'a> Stdout<'a> {
                 Err(Errno::AGAIN) => return Ok(()),
                 Err(errno) => return Err(errno.into()),
                 Ok(event) if event.wd() != id => {}
-                Ok(event) if self.is_shared || event.events().contains(ReadFlags::OPEN) => {
+                Ok(event) if self.is_shared() || event.events().contains(ReadFlags::OPEN) => {
                     return Err(Fault::Reopened);
                 }
                 Ok(_) => self.is_closed = true,
@@ -100,10 +155,27 @@ impl<'a> Stdout<'a> {
         }
     }
 
-    /// Gives back the room that was not used. Call it when no process of the task is left.
-    pub fn trim(&self) -> io::Result<()> {
-        self.file.set_len(self.bytes()?)
+    /// Gives the terms of another try, if one is needed. Call it when no process of the task is left.
+    pub fn finish(&mut self) -> Result<Option<Terms>, Fault> {
+        let bytes = self.bytes()?;
+        if let Some(mut hasher) = self.rehearsal.take() {
+            let rehearsed = Some(feed(&mut hasher, &self.file)?);
+            return Ok(Some(Terms { reopens: true, rehearsed, bytes }));
+        }
+        // This gives back the room that was not used.
+        self.file.set_len(bytes)?;
+        if let Some(rehearsed) = self.terms.rehearsed {
+            let agrees = feed(&mut blake3::Hasher::new(), &self.file)? == rehearsed;
+            return if agrees { Ok(None) } else { Err(Fault::Reopened) };
+        }
+        Ok(self.reserve.shortfall(bytes).map(|bytes| Terms { bytes, ..self.terms }))
     }
+}
+
+/// Adds the whole file to a hash, and gives that.
+fn feed(hasher: &mut blake3::Hasher, mut file: &File) -> io::Result<blake3::Hash> {
+    file.rewind()?;
+    Ok(hasher.update_reader(file)?.finalize())
 }
 
 impl Drop for Stdout<'_> {

@@ -15,7 +15,7 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 use super::log::Log;
 use super::room::Room;
 use super::shared::SharedMemory;
-use super::stdout::Stdout;
+use super::stdout::{Stdout, Terms};
 use super::{Fault, family, folder, memory, open, openings};
 use crate::protocol::{Limits, RESUME, SUSPEND};
 
@@ -31,6 +31,8 @@ const MAX_PROCESSES: usize = 1_000;
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
     output; have it wait for its background processes, or kill them";
+const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
+    process that the program left may still write its output";
 
 pub struct Watch<'a> {
     pub leader: Pid,
@@ -50,7 +52,8 @@ pub struct Watch<'a> {
 
 impl Watch<'_> {
     /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
-    pub fn until_over(mut self) -> Result<(), Fault> {
+    /// That holds the terms of another try, if one is needed.
+    pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
         let watched = self.watch();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         watched?;
@@ -62,7 +65,7 @@ impl Watch<'_> {
             self.check_memory(self.shared.used_bytes())?;
         }
         refuse_if(!status.success(), || format!("ended with {status}"))?;
-        Ok(self.stdout.as_ref().map_or(Ok(()), Stdout::trim)?)
+        self.stdout.as_mut().map_or(Ok(None), Stdout::finish)
     }
 
     fn watch(&mut self) -> Result<(), Fault> {
@@ -118,6 +121,12 @@ impl Watch<'_> {
                 if family.len() == 1 {
                     return Ok(());
                 }
+                if let Some(stdout) = &mut self.stdout {
+                    stdout.let_go_unless_held(&family)?;
+                    if is_late && stdout.events().is_none() {
+                        return Err(io::Error::other(UNWATCHED).into());
+                    }
+                }
                 family::end_idle_timers(&family, self.leader);
                 leftovers_at =
                     now + ((started.elapsed() - now) * 10).clamp(LEFTOVER_GAP, PATROL_GAP);
@@ -145,10 +154,12 @@ impl Watch<'_> {
         }
     }
 
-    fn answer_call(&mut self, called: PollFlags) -> io::Result<()> {
-        let (Some(listener), Some(stdout)) = (&self.listener, &self.stdout) else { return Ok(()) };
+    fn answer_call(&mut self, called: PollFlags) -> Result<(), Fault> {
+        let (Some(listener), Some(stdout)) = (&self.listener, &mut self.stdout) else {
+            return Ok(());
+        };
         if called.contains(PollFlags::IN) {
-            openings::answer(listener, stdout.file())?;
+            openings::answer(listener, stdout)?;
         }
         if called.contains(PollFlags::HUP) {
             self.listener = None;

@@ -1,16 +1,13 @@
 //! Bugs that are open. Each test passes for as long as its bug shows.
 
-use std::path::{Path, PathBuf};
-use std::process::ExitCode;
-use std::{env, fs};
+use std::fs;
+use std::path::Path;
 
-use corvid_core::fleet::{Kind, Limits};
-use corvid_runner::{Runner, Settings};
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
-use crate::outputs::run_on_a_small_disk;
-use crate::rig::{Rig, bytes, fails, is_named, kind, processes_under, until};
+use crate::disks::{is_given_up, on_a_small_disk, traffic, while_others_fill};
+use crate::rig::{Rig, bytes, kind, processes_under, sh, text, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     let (rig, script) = (Rig::new(), lingering());
@@ -30,49 +27,33 @@ pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     assert_eq!(left.len(), 3, "this is no longer a known issue");
 }
 
-pub async fn a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_output() {
-    let mends =
-        "f = open('/dev/stdout', 'w'); f.write('?-body'); f.seek(0); f.write('4'); f.close()";
-    let script = format!("echo header; python3 -c \"{mends}\"");
-    let output = bytes(Rig::new().run(&kind(&["sh", "-c", &script]), &[]).await);
-    assert_eq!(output, b"4eader\n?-body"[..], "this is no longer a known issue");
+pub async fn a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program() {
+    on_a_small_disk("own-file-is-cut", 4);
 }
 
-pub async fn a_program_that_opens_standard_output_waits_for_a_helper_that_cannot_write_it() {
-    let program = kind(&["sh", "-c", "tail -f /dev/null > /dev/null & echo 1 > /dev/stdout"]);
-    let limits = Limits { time: Some(2_000), ..Limits::default() };
-    fails(Rig::new().run(&Kind { limits, ..program }, &[]).await, "time limit");
+pub async fn own_file_is_cut(rig: &Rig, disk: &Path) {
+    let outcome = while_others_fill(rig, disk, sh, "head -c 1500000 /dev/zero > $0").await;
+    assert!(bytes(outcome).len() < 1_500_000, "this is no longer a known issue");
 }
 
-pub async fn a_disk_that_others_fill_between_two_checks_goes_unnoticed() {
-    run_on_a_small_disk("briefly-full-disk", 4);
+pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {
+    on_a_small_disk("traffic-counts", 64);
 }
 
-/// The node of the test above. Its warden is stopped, so that no check falls in that moment.
-pub fn intercept() -> Option<ExitCode> {
-    env::args().nth(1).filter(|role| role == "briefly-full-disk")?;
-    let disk = PathBuf::from(env::args().nth(2)?);
-    let runner = Runner::new(Settings::new(disk.join("tasks"))).unwrap();
-    let rig = Rig { runner, root: tempfile::tempdir().unwrap() };
-    let script = "until [ -e go ]; do sleep 0.01; done; head -c 1500000 /dev/zero; touch done";
-    let fill = async {
-        until("it runs", || processes_under(&disk).iter().any(|it| is_named(it, "sh"))).await;
-        let warden = warden_under(&disk);
-        let folder = PathBuf::from(format!("/proc/{warden}"));
-        kill_process(warden, Signal::STOP).unwrap();
-        let is_stopped =
-            || fs::read_to_string(folder.join("status")).unwrap().contains("(stopped)");
-        until("the warden has stopped", is_stopped).await;
-        fs::write(disk.join("filler"), vec![0; 5_000_000]).unwrap_err();
-        fs::write(folder.join("cwd/go"), "").unwrap();
-        until("it has printed", || folder.join("cwd/done").exists()).await;
-        fs::remove_file(disk.join("filler")).unwrap();
-        kill_process(warden, Signal::CONT).unwrap();
-    };
-    crate::block_on(async {
-        let program = kind(&["sh", "-c", script]);
-        let (outcome, ()) = tokio::join!(rig.run(&program, &[]), fill);
-        assert!(bytes(outcome).len() < 1_500_000, "this is no longer a known issue");
-    });
-    Some(ExitCode::SUCCESS)
+pub async fn traffic_counts(rig: &Rig) {
+    let outcome = rig.run(&traffic(), &[]).await;
+    assert!(is_given_up(&outcome), "this is no longer a known issue");
+}
+
+/// The program stops its warden, so that the signal is sure to come while the call waits.
+pub async fn a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output() {
+    let code = "import ctypes, os, signal as s
+out, c, warden = open('/dev/stdout', 'w'), ctypes.CDLL(None, use_errno=True), os.getppid()
+s.signal(s.SIGALRM, lambda *_: 0); s.setitimer(0, 0.01, 0.01); os.kill(warden, s.SIGSTOP)
+while '(stopped)' not in open(f'/proc/{warden}/status').read(): pass
+opened = c.open(b'/dev/null', os.O_WRONLY); os.kill(warden, s.SIGCONT); s.setitimer(0, 0)
+print(opened, ctypes.get_errno(), file=out)";
+    let open = Rig::with(|_, settings| settings.sandbox = false);
+    let output = text(open.run(&kind(&["python3", "-c", code]), &[]).await);
+    assert_eq!(output, "-1 4\n", "this is no longer a known issue");
 }

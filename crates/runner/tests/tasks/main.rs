@@ -3,6 +3,7 @@
 
 mod commands;
 mod descendants;
+mod disks;
 mod job;
 mod known_issues;
 mod limits;
@@ -11,9 +12,13 @@ mod rig;
 mod sandbox;
 mod synthetic;
 
+use std::env;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Trial};
+
+use crate::rig::Rig;
 
 macro_rules! trials {
     ($($module:ident: [$($test:ident),* $(,)?],)*) => {
@@ -28,14 +33,29 @@ fn block_on(test: impl Future<Output = ()>) {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
 }
 
+/// Serves as the node of a test that has called [`rig::play`].
+fn intercept() -> Option<ExitCode> {
+    let (role, folder) = (env::args().nth(1)?, PathBuf::from(env::args().nth(2)?));
+    let role = role.strip_prefix("play-")?;
+    let rig = Rig::working_in(&folder);
+    block_on(async {
+        match role {
+            "full" => disks::full(&rig).await,
+            "nearly-full" => disks::nearly_full(&rig).await,
+            "briefly-full" => disks::briefly_full(&rig, &folder).await,
+            "full-of-files" => disks::full_of_files(&rig, &folder).await,
+            "own-file-is-cut" => known_issues::own_file_is_cut(&rig, &folder).await,
+            "traffic-counts" => known_issues::traffic_counts(&rig).await,
+            "unwatched" => outputs::unwatched(&rig).await,
+            _ => panic!("no such role: {role}"),
+        }
+    });
+    Some(ExitCode::SUCCESS)
+}
+
 fn main() -> ExitCode {
-    let role =
-        corvid_runner::intercept().or_else(corvid_kinds::intercept).or_else(outputs::intercept);
-    if let Some(code) = role
-        .or_else(sandbox::intercept)
-        .or_else(descendants::intercept)
-        .or_else(known_issues::intercept)
-    {
+    let role = corvid_runner::intercept().or_else(corvid_kinds::intercept).or_else(intercept);
+    if let Some(code) = role.or_else(sandbox::intercept).or_else(descendants::intercept) {
         return code;
     }
     let trials = trials! {
@@ -56,11 +76,17 @@ fn main() -> ExitCode {
             none_survives_the_node,
             none_survives_the_warden,
         ],
+        disks: [
+            a_run_on_a_full_disk_gives_no_result,
+            standard_output_is_whole_though_others_fill_the_disk_between_two_checks,
+            many_files_do_not_put_off_the_check_of_room,
+            writes_that_take_no_room_are_not_taken_for_a_full_disk,
+        ],
         known_issues: [
             descendants_survive_if_warden_and_keeper_are_killed_together,
-            a_seek_in_standard_output_that_was_opened_again_lands_in_earlier_output,
-            a_program_that_opens_standard_output_waits_for_a_helper_that_cannot_write_it,
-            a_disk_that_others_fill_between_two_checks_goes_unnoticed,
+            a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program,
+            on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk,
+            a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
         ],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
@@ -88,7 +114,9 @@ fn main() -> ExitCode {
             a_helper_without_standard_output_is_not_awaited,
             standard_output_is_no_file_of_the_program,
             a_program_that_would_not_wait_for_its_pipe_loses_nothing,
-            a_run_on_a_full_disk_gives_no_result,
+            bytes_that_depend_on_how_an_opening_is_taken_fail_the_run,
+            processes_may_append_to_standard_output_at_once,
+            standard_output_needs_no_inotify_watch,
             ordinary_programs_print_what_they_do_by_hand,
         ],
         sandbox: [
@@ -98,6 +126,7 @@ fn main() -> ExitCode {
             there_is_no_network,
             system_v_objects_of_others_are_closed,
             process_pools_work_on_shared_memory_of_their_own,
+            sockets_fit_in_the_temporary_folder_however_long_the_path_of_the_node,
             a_kind_states_what_its_interpreter_needs,
             the_environment_is_clean,
             a_replaced_script_stays_readable,

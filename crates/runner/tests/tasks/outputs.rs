@@ -3,13 +3,10 @@
 use std::process::Command;
 
 use corvid_core::fleet::{Kind, Limits};
-use corvid_runner::{Runner, Settings};
+use corvid_runner::{Outcome, Runner, Settings};
 
-use crate::rig::{Rig, bytes, fails, kind, sh, text};
-
-fn bash(script: &str) -> Kind {
-    kind(&["bash", "-c", script])
-}
+use crate::disks::is_given_up;
+use crate::rig::{Rig, bash, bytes, fails, kind, play, sh, text};
 
 pub async fn a_writer_that_outlives_the_program_is_awaited() {
     let rig = Rig::new();
@@ -104,7 +101,8 @@ pub async fn opening_standard_output_again_goes_on_where_it_was() {
 }
 
 pub async fn a_program_that_cannot_be_given_its_output_again_is_told_the_way_out() {
-    let by_stealth = bash("echo 1; cd /dev; echo 2 > ../dev/fd/1");
+    let openat2 = r#"c.syscall(437, -100, b"/dev/stdout", (ctypes.c_uint64 * 3)(513), 24)"#;
+    let by_stealth = bash(&format!("echo 1; {}", careless(openat2)));
     fails(Rig::new().run(&by_stealth, &[]).await, "write to {output}");
     let mends = "open('/dev/stdout', 'w').write('?-body'); open('/dev/stdout', 'r+').write('4')";
     for script in [
@@ -119,10 +117,58 @@ pub async fn a_program_that_cannot_be_given_its_output_again_is_told_the_way_out
     fails(open.run(&spoils, &[("raw", b"bytes")]).await, "write to {output}");
 }
 
+pub async fn bytes_that_depend_on_how_an_opening_is_taken_fail_the_run() {
+    let mends = careless(MENDS_ITS_HEADER);
+    let tiles = r#"a, b = (os.open("/dev/stdout", 1) for _ in "ab"); os.lseek(b, 2, 0)"#;
+    for script in [
+        format!("echo header; {mends} > /dev/stdout"),
+        format!(
+            "echo; {} > /dev/stdout",
+            careless(r#"c.write(1, b"abc", 3); c.pwrite(1, b"B", 1, 1)"#)
+        ),
+        format!("echo header; {} > /dev/stdout", careless("print(c.lseek(1, 0, 1))")),
+        format!("echo ????; echo row > /dev/stdout; {}", careless(r#"c.pwrite(1, b"0001", 4, 0)"#)),
+        format!("exec 3>> /dev/stdout; {mends}; echo end >&3"),
+        careless(&format!(r#"{tiles}; os.write(a, b"aa"); os.write(b, b"bb")"#)),
+    ] {
+        fails(Rig::new().run(&bash(&script), &[]).await, "write to {output}");
+    }
+}
+
+pub async fn processes_may_append_to_standard_output_at_once() {
+    let script =
+        "for _ in 1 2 3 4; do for _ in {1..500}; do echo >> /dev/stdout; done & done; wait";
+    assert_eq!(text(Rig::new().run(&bash(script), &[]).await), "\n".repeat(2_000));
+}
+
 pub async fn a_helper_without_standard_output_is_not_awaited() {
-    let script = format!("tail -f /dev/null > /dev/null & {}", careless(MENDS_ITS_HEADER));
     let limits = Limits { time: Some(60_000), ..Limits::default() };
-    assert_eq!(text(Rig::new().run(&Kind { limits, ..bash(&script) }, &[]).await), "4-body");
+    let mends = careless(MENDS_ITS_HEADER);
+    for work in [
+        mends.clone(),
+        format!("{mends} > /dev/stdout"),
+        "printf 4- > /dev/stdout; (sleep 0.5; printf body > /dev/stdout) &".into(),
+    ] {
+        let program = bash(&format!("tail -f /dev/null > /dev/null & {work}"));
+        assert_eq!(text(Rig::new().run(&Kind { limits, ..program }, &[]).await), "4-body");
+    }
+}
+
+pub async fn standard_output_needs_no_inotify_watch() {
+    play("unwatched", "echo 0 > /proc/sys/user/max_inotify_watches");
+}
+
+pub async fn unwatched(rig: &Rig) {
+    let script = "echo 1; echo 2 > /dev/stdout; cd /dev; (sleep 0.5; echo 3 > ../dev/fd/1) &";
+    assert_eq!(text(rig.run(&bash(script), &[]).await), "1\n2\n3\n");
+    let sorts = bash("echo header; seq 3 | sort -o /dev/stdout");
+    fails(rig.run(&sorts, &[]).await, "write to {output}");
+    let limits = Limits { time: Some(2_000), ..Limits::default() };
+    let helped = Kind { limits, ..bash("tail -f /dev/null > /dev/null &") };
+    let outcome = rig.run(&helped, &[]).await;
+    // On a busy machine, the shell itself can pass the limit.
+    let was_slow = matches!(&outcome, Outcome::Failed(it) if it.contains("time limit of 2s\n"));
+    assert!(is_given_up(&outcome) || was_slow, "{outcome:?}");
 }
 
 pub async fn standard_output_is_no_file_of_the_program() {
@@ -138,49 +184,6 @@ fcntl.ioctl(1, termios.FIONBIO, b'1111'); os.write(1, b'x' * 5_000_000)";
     for rig in [Rig::new(), Rig::with(|_, settings| settings.sandbox = false)] {
         assert_eq!(text(rig.run(&kind(&["python3", "-c", code]), &[]).await).len(), 5_000_000);
     }
-}
-
-pub async fn a_run_on_a_full_disk_gives_no_result() {
-    run_on_a_small_disk("full-disk", 4);
-    run_on_a_small_disk("nearly-full-disk", 64);
-}
-
-/// Runs this program in that role, with the folder of a disk of so many MiB.
-pub fn run_on_a_small_disk(role: &str, size: u32) {
-    let script = format!("mount -t tmpfs -o size={size}m tmpfs $1 && exec $0 {role} $1");
-    let disk = tempfile::tempdir().unwrap();
-    let mut node = Command::new("unshare");
-    node.args(["-rm", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).arg(disk.path());
-    assert!(node.status().unwrap().success());
-}
-
-/// The node of [`a_run_on_a_full_disk_gives_no_result`].
-pub fn intercept() -> Option<std::process::ExitCode> {
-    use corvid_runner::{Error, Outcome};
-    let role =
-        std::env::args().nth(1).filter(|it| it == "full-disk" || it == "nearly-full-disk")?;
-    let runner = Runner::new(Settings::new(std::env::args().nth(2)?)).unwrap();
-    let rig = Rig { runner, root: tempfile::tempdir().unwrap() };
-    crate::block_on(async {
-        if role == "nearly-full-disk" {
-            // A large write that fails on ext4 can leave this much free.
-            let outcome = rig.sh("head -c 62M /dev/zero > f; rm f; echo cut > $0").await;
-            return assert!(matches!(outcome, Outcome::Aborted(Error::Host(_))), "{outcome:?}");
-        }
-        let flood = "head -c 9000000 /dev/zero";
-        let scratch = "head -c 2500000 /dev/zero > f";
-        for outcome in [
-            rig.run(&bash(&format!("{flood}; true")), &[]).await,
-            rig.sh(&format!("{flood} > $0; true")).await,
-            rig.run(&bash(&format!("{scratch}; cat f; rm f")), &[]).await,
-            rig.sh(&format!("{scratch}; cat f > $0; rm f")).await,
-        ] {
-            assert!(matches!(outcome, Outcome::Aborted(Error::Host(_))), "{outcome:?}");
-        }
-        let outcome = rig.sh("mkdir $0; head -c 2500000 /dev/zero > $0/mesh").await;
-        assert!(matches!(outcome, Outcome::Aborted(Error::NoRoom(2_500_000))), "{outcome:?}");
-    });
-    Some(std::process::ExitCode::SUCCESS)
 }
 
 pub async fn ordinary_programs_print_what_they_do_by_hand() {

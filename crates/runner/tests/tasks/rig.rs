@@ -1,9 +1,10 @@
 //! A runner in a folder of its own, and short ways to use it.
 
-use std::fs;
 use std::future::pending;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use corvid_core::fleet::{Kind, Limits};
 use corvid_core::ids::Hash;
@@ -30,6 +31,10 @@ impl Rig {
         Self { runner: Runner::new(settings).unwrap(), root }
     }
 
+    pub fn working_in(dir: &Path) -> Self {
+        Self::with(|_, settings| settings.dir = dir.join("tasks"))
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }
@@ -50,6 +55,10 @@ impl Rig {
 
 pub fn kind(command: &[&str]) -> Kind {
     Kind { command: Some(command.iter().map(|word| word.to_string()).collect()), ..Kind::default() }
+}
+
+pub fn bash(script: &str) -> Kind {
+    kind(&["bash", "-c", script])
 }
 
 /// Its `$0` is the output, and `$@` the inputs.
@@ -97,6 +106,16 @@ pub async fn until(what: &str, mut condition: impl FnMut() -> bool) {
 pub fn processes_under(root: &Path) -> Vec<PathBuf> {
     let all = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
     all.filter(|it| fs::read_link(it.join("cwd")).is_ok_and(|cwd| cwd.starts_with(root))).collect()
+}
+
+/// Runs this program in that role, as root of namespaces of its own, after a command that prepares
+/// them. Both get a new folder, the command as `$1`.
+pub fn play(role: &str, preparation: &str) {
+    let script = format!("{preparation} && exec $0 play-{role} $1");
+    let folder = TempDir::new().unwrap();
+    let mut node = Command::new("unshare");
+    node.args(["-rm", "sh", "-c", &script]).arg(env::current_exe().unwrap()).arg(folder.path());
+    assert!(node.status().unwrap().success());
 }
 
 pub fn is_named(process: &Path, name: &str) -> bool {

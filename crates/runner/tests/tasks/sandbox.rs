@@ -116,7 +116,9 @@ pub async fn system_v_objects_of_others_are_closed() {
 }
 
 pub async fn process_pools_work_on_shared_memory_of_their_own() {
-    let rig = Rig::new();
+    // Under a long path, the run would find the link to its working folder there.
+    let short = tempfile::tempdir_in("/var/tmp").unwrap();
+    let rig = Rig::working_in(short.path());
     let pool =
         "import multiprocessing as m; print(m.get_context('fork').Pool(2).map(abs, [-1, -2]))";
     assert_eq!(text(rig.run(&kind(&["python3", "-c", pool]), &[]).await), "[1, 2]\n");
@@ -128,6 +130,17 @@ pub async fn process_pools_work_on_shared_memory_of_their_own() {
         assert_eq!(text(rig.sh(&script).await), "");
     }
     assert!(!fs::exists(left).unwrap());
+}
+
+pub async fn sockets_fit_in_the_temporary_folder_however_long_the_path_of_the_node() {
+    let rig = Rig::with(|root, settings| settings.dir = root.join("long".repeat(30)));
+    // This is the name that Python's `Manager` binds, and 107 bytes is the most that a socket takes.
+    let code = "import os, multiprocessing.connection as c
+name = c.arbitrary_address('AF_UNIX'); open(name, 'w')
+print(len(name) <= 107, os.path.samefile(os.environ['TMPDIR'], '.'))";
+    for _ in 0..2 {
+        assert_eq!(text(rig.run(&kind(&["python3", "-c", code]), &[]).await), "True True\n");
+    }
 }
 
 pub async fn a_kind_states_what_its_interpreter_needs() {

@@ -1,0 +1,152 @@
+//! No run counts whose writes may have failed for lack of room, and no other is given up.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use corvid_core::fleet::{Kind, Limits};
+use corvid_runner::{Error, Outcome};
+use rustix::process::{Signal, kill_process};
+
+use crate::descendants::warden_under;
+use crate::rig::{Rig, bash, bytes, is_named, kind, play, processes_under, text, until};
+
+/// Plays that role on a disk of so many MiB.
+pub fn on_a_small_disk(role: &str, size: u32) {
+    play(role, &format!("mount -t tmpfs -o size={size}m,nr_inodes=1m tmpfs $1"));
+}
+
+pub fn is_given_up(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Aborted(Error::Host(_)))
+}
+
+pub async fn a_run_on_a_full_disk_gives_no_result() {
+    on_a_small_disk("full", 4);
+    on_a_small_disk("nearly-full", 64);
+}
+
+pub async fn full(rig: &Rig) {
+    let flood = "head -c 9000000 /dev/zero";
+    let scratch = "head -c 2500000 /dev/zero > f";
+    for outcome in [
+        rig.run(&bash(&format!("{flood}; true")), &[]).await,
+        rig.sh(&format!("{flood} > $0; true")).await,
+        rig.run(&bash(&format!("{scratch}; cat f; rm f")), &[]).await,
+        rig.sh(&format!("{scratch}; cat f > $0; rm f")).await,
+    ] {
+        assert!(is_given_up(&outcome), "{outcome:?}");
+    }
+    let outcome = rig.sh("mkdir $0; head -c 2500000 /dev/zero > $0/mesh").await;
+    assert!(matches!(outcome, Outcome::Aborted(Error::NoRoom(2_500_000))), "{outcome:?}");
+}
+
+/// A large write that fails on ext4 can leave this much free.
+pub async fn nearly_full(rig: &Rig) {
+    let outcome = rig.sh("head -c 62M /dev/zero > f; rm f; echo cut > $0").await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+pub async fn standard_output_is_whole_though_others_fill_the_disk_between_two_checks() {
+    on_a_small_disk("briefly-full", 64);
+}
+
+/// The first fits in the room that is set aside, and the second does not.
+pub async fn briefly_full(rig: &Rig, disk: &Path) {
+    for size in [1_500_000, 20_000_000] {
+        let prints = format!("head -c {size} /dev/zero");
+        assert_eq!(bytes(while_others_fill(rig, disk, bash, &prints).await).len(), size);
+    }
+}
+
+/// The disk is full for as long as the first try runs `work`. The warden is stopped, so that no
+/// check falls in that moment.
+pub async fn while_others_fill(
+    rig: &Rig,
+    disk: &Path,
+    shell: fn(&str) -> Kind,
+    work: &str,
+) -> Outcome {
+    let (go, filler) = (disk.join("go"), disk.join("filler"));
+    let program = shell(&format!("{}; {work}; touch done", awaiting(&go)));
+    let fill = async {
+        let folder = warden_of_waiting_task(disk).await;
+        let warden = warden_under(disk);
+        kill_process(warden, Signal::STOP).unwrap();
+        until("the warden has stopped", || status(&folder, "State").contains("stopped")).await;
+        fs::write(&filler, vec![0; 70_000_000]).unwrap_err();
+        fs::write(&go, "").unwrap();
+        until("it has printed", || folder.join("cwd/done").exists()).await;
+        fs::remove_file(&filler).unwrap();
+        kill_process(warden, Signal::CONT).unwrap();
+    };
+    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), fill);
+    fs::remove_file(go).unwrap();
+    outcome
+}
+
+pub async fn many_files_do_not_put_off_the_check_of_room() {
+    on_a_small_disk("full-of-files", 64);
+}
+
+/// The files make the warden space its walks by many seconds.
+pub async fn full_of_files(rig: &Rig, disk: &Path) {
+    let (go, filler, tiles) = (disk.join("go"), disk.join("filler"), disk.join("tiles"));
+    fs::create_dir(&tiles).unwrap();
+    (0..200_000).for_each(|name| drop(File::create(tiles.join(name.to_string())).unwrap()));
+    let program = bash(&awaiting(&go));
+    let fill = async {
+        let warden = warden_of_waiting_task(disk).await;
+        fs::rename(&tiles, fs::read_link(warden.join("cwd")).unwrap().join("tiles")).unwrap();
+        patrols_pass(&warden, disk).await;
+        fs::write(&filler, vec![0; 70_000_000]).unwrap_err();
+        patrols_pass(&warden, disk).await;
+        fs::remove_file(&filler).unwrap();
+        fs::write(&go, "").unwrap();
+    };
+    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), fill);
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+/// Waits for two seconds in which the warden wakes twenty times, or until the task is gone.
+async fn patrols_pass(warden: &Path, disk: &Path) {
+    let wakings = || status(warden, "voluntary_ctxt_switches").parse::<u64>().unwrap();
+    let (enough, since) = (wakings() + 20, Instant::now());
+    let have_passed = || wakings() >= enough && since.elapsed() > Duration::from_secs(2);
+    until("the patrols have passed", || have_passed() || !runs(disk, "bash")).await;
+}
+
+pub async fn writes_that_take_no_room_are_not_taken_for_a_full_disk() {
+    // Unlike `/tmp`, this is never a tmpfs.
+    let disk = tempfile::tempdir_in("/var/tmp").unwrap();
+    assert_eq!(text(Rig::working_in(disk.path()).run(&traffic(), &[]).await), "sent\n");
+}
+
+/// Writes a petabyte to `/dev/null`, and may keep more than any disk holds.
+pub fn traffic() -> Kind {
+    let code = "import mmap, os
+null, block = os.open('/dev/null', os.O_WRONLY), mmap.mmap(-1, 1 << 30)
+for _ in range(1 << 20): os.write(null, block)
+print('sent')";
+    let limits = Limits { output_bytes: Some(1 << 60), ..Limits::default() };
+    Kind { limits, ..kind(&["python3", "-c", code]) }
+}
+
+fn awaiting(path: &Path) -> String {
+    format!("until [ -e {} ]; do sleep 0.01; done", path.display())
+}
+
+fn runs(disk: &Path, name: &str) -> bool {
+    processes_under(disk).iter().any(|it| is_named(it, name))
+}
+
+/// Its folder in `/proc`.
+async fn warden_of_waiting_task(disk: &Path) -> PathBuf {
+    until("the task waits", || runs(disk, "sleep")).await;
+    format!("/proc/{}", warden_under(disk)).into()
+}
+
+fn status(process: &Path, key: &str) -> String {
+    let status = fs::read_to_string(process.join("status")).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(":\t"));
+    value.unwrap().to_owned()
+}
