@@ -414,3 +414,29 @@ fn a_node_that_has_only_ever_had_an_unsigned_file_knows_the_founders() {
         ["a", "b"].map(|it| Setup::read(desk.settings(it)).unwrap().fleet.first_witnesses());
     assert_eq!(a, b, "one file can become two plans");
 }
+
+#[test]
+fn an_edit_of_the_signed_file_itself_is_checked_like_any_other() {
+    let desk = Desk::new();
+    desk.init(&["a", "b", "c", "d", "e"], Request::default()).unwrap();
+    let path = desk.dir().join("fleet.toml");
+    let sign = |from: &str, to: &str| {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace(from, to)).unwrap();
+        let outcome = init(&path, &desk.dir(), &Request::default());
+        outcome.inspect_err(|_| fs::write(&path, text).unwrap()).map_err(|it| it.to_string())
+    };
+    let promote = || sign("'e'\nrole='rover'", "'e'\nrole='lander'").unwrap_err();
+    assert!(sign("slots=1", "slots=2").unwrap().amended);
+    assert!(promote().contains("first witnesses"));
+    assert!(sign("name='f'", "name='g'").unwrap_err().contains("must stay f"));
+
+    // As 0.3.0 left it, and then with the nodes' folders sent away.
+    fs::remove_file(path.with_added_extension("issued")).unwrap();
+    assert!(promote().contains("first witnesses"));
+    fs::remove_dir_all(desk.dir().join("nodes")).unwrap();
+    assert!(promote().contains("copy a node's signed"));
+    assert!(!sign("", "").unwrap().amended);
+    fs::remove_dir_all(desk.dir().join("nodes")).unwrap();
+    assert!(promote().contains("first witnesses"));
+}
