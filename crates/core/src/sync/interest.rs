@@ -9,8 +9,10 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
+use super::node_set::NodeSet;
 use super::region::{Region, neighbours};
 use super::scope::{Gain, Scope};
+use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::{Change, Ledger, SeriesId, ShardKey};
 
@@ -20,6 +22,8 @@ pub struct Interest {
     /// How the scope grew, in order.
     steps: Vec<Step>,
     me: NodeId,
+    /// The fleet's rovers.
+    rovers: NodeSet,
     /// Plans that it has heard of and not taken.
     foreign: BTreeSet<PlanId>,
     /// The ledger may give cause to grow.
@@ -51,12 +55,17 @@ impl super::Sync {
     pub fn is_scoped(&self) -> bool {
         self.interest.is_some()
     }
+
+    pub fn note_roles(&mut self, fleet: &Fleet) {
+        let rovers = || fleet.ids().filter(|&node| fleet.role(node) == Role::Rover).collect();
+        self.interest.iter_mut().for_each(|interest| interest.rovers = rovers());
+    }
 }
 
 impl Interest {
     pub fn new(me: NodeId) -> Self {
-        let (scope, steps, foreign) = Default::default();
-        let mut interest = Self { scope, steps, me, foreign, stale: false, carrier: None };
+        let (scope, steps, rovers, foreign) = Default::default();
+        let mut interest = Self { scope, steps, me, rovers, foreign, stale: false, carrier: None };
         interest.meet(me);
         interest
     }
@@ -171,6 +180,7 @@ impl Interest {
     fn look_around(&mut self, ledger: &Ledger) {
         // Its own profile remembers the meetings of earlier starts.
         neighbours(ledger, self.me).for_each(|node| self.meet(node));
+        self.reach_past_remote_rovers(ledger);
         let mut local = self.scope.near.clone();
         local.iter().flat_map(|node| neighbours(ledger, node)).for_each(|node| self.hear_of(node));
         if let Some(Carrier { region, .. }) = &mut self.carrier {
@@ -186,6 +196,20 @@ impl Interest {
         };
         let concerning: Vec<_> = self.foreign.extract_if(.., concerns).collect();
         concerning.into_iter().for_each(|plan| self.take(plan));
+    }
+
+    /// No carrier serves a rover that meets none. So the rovers that it meets count as having met
+    /// each other, and a chain of such rovers is served from end to end.
+    fn reach_past_remote_rovers(&mut self, ledger: &Ledger) {
+        let mut pending = Vec::from_iter(self.scope.near.iter());
+        while let Some(node) = pending.pop() {
+            if neighbours(ledger, node).chain([node]).all(|it| self.rovers.contains(it)) {
+                for next in neighbours(ledger, node) {
+                    pending.extend((!self.scope.near.contains(next)).then_some(next));
+                    self.meet(next);
+                }
+            }
+        }
     }
 
     /// Whether this carrier is a home of the plan, or the way to one that is not a lander.

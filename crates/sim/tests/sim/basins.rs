@@ -393,23 +393,48 @@ fn a_far_basin_s_result_calls_the_token_of_a_task_whose_lead_input_it_is() -> Ou
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the plan does not get there")]
-    fn a_plan_reaches_the_end_of_a_long_chain_of_rovers() {
-        let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nruntime = '10s'\n\
-            output_size = '1 kB'\ndeadline = '2h'\nnear = 'rover-6'";
-        let mut world =
-            Script::new().rovers(126, "64 GB").landers(3).submit("lander-1", task).start();
+#[test]
+fn a_plan_reaches_the_end_of_a_long_chain_of_rovers() -> Outcome {
+    for (length, home) in [(6, "lander-1"), (12, "lander-2")] {
+        let task = format!(
+            "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nruntime = '10s'\n\
+             output_size = '1 kB'\ndeadline = '2h'\nnear = 'rover-{length}'"
+        );
+        let mut world = Script::new().rovers(126, "64 GB").landers(3).submit(home, &task).start();
         let landers = world.ids(["lander-1", "lander-2", "lander-3"]);
-        let chain = world
-            .ids(["lander-1", "rover-1", "rover-2", "rover-3", "rover-4", "rover-5", "rover-6"]);
+        let mut chain = vec![landers[0]];
+        chain.extend((1..=length).flat_map(|k| world.ids([&format!("rover-{k}")])));
         world.connect_all(&landers, FAST);
         chain.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
-        world.put_now(chain[6], "raw/a", MB).unwrap();
-        let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t")).unwrap();
+        world.put_now(chain[length], "raw/a", MB)?;
+        let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t"))?;
         assert!(is_final, "the plan does not get there");
+        audited(world);
     }
+    Ok(())
+}
+
+/// An open bug. The lander that they met is neither its home nor a witness.
+#[test]
+#[should_panic(expected = "the plan does not get there")]
+fn a_plan_reaches_the_end_of_a_chain_of_rovers_that_used_to_meet_a_lander() {
+    let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nruntime = '10s'\n\
+        output_size = '1 kB'\ndeadline = '2h'\nnear = 'rover-8'";
+    let witnesses = "witnesses = ['lander-2', 'lander-3', 'lander-4']";
+    let mut world = Script::new()
+        .rovers(126, "64 GB")
+        .landers(4)
+        .file("late.toml", &format!("name = 'late'\n{witnesses}\n{task}"))
+        .with("[[submit]]\nat = '2h'\nnode = 'lander-2'\nplan = 'late.toml'")
+        .start();
+    let landers = world.ids(["lander-1", "lander-2", "lander-3", "lander-4"]);
+    let rovers = Vec::from_iter((1..=8).flat_map(|k| world.ids([&format!("rover-{k}")])));
+    world.connect_all(&landers, FAST);
+    rovers.iter().for_each(|&rover| world.connect(landers[0], rover, FAST));
+    world.run_for(HOUR).unwrap();
+    rovers[1..].iter().for_each(|&rover| world.cut(landers[0], rover));
+    rovers.windows(2).for_each(|pair| world.connect(pair[0], pair[1], FAST));
+    world.put_now(rovers[7], "raw/a", MB).unwrap();
+    let is_final = world.wait_for(12 * HOUR, |world| world.audit().is_final("t")).unwrap();
+    assert!(is_final, "the plan does not get there");
 }

@@ -60,6 +60,7 @@ impl TransportMut<'_> {
     /// Takes up the forecast that is in use.
     pub fn expect_contacts(&mut self) {
         let Context { me, fleet, forecast, sync, .. } = self.cx;
+        sync.note_roles(fleet);
         sync.expect(fleet, forecast);
         self.transport.contacts.links.expect(*me, fleet, forecast);
     }
