@@ -21,6 +21,7 @@ pub const RESERVE: &str = "reserve";
 pub const TALLY: &str = "commits";
 /// A file in which the scrub may keep its place.
 pub const SCRUB_PLACE: &str = "scrubbed";
+const SPARE: &str = ".spare";
 /// The first `DISK_VERSION` whose `FORMAT` ends in a checksum.
 const CHECKSUM_SINCE: u32 = 5;
 
@@ -97,6 +98,26 @@ pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
+/// Where [`FORMAT`], [`RESERVE`] or [`TALLY`] is kept. A file whose inode is damaged can be neither
+/// removed nor replaced, so a spare name stands in for as long as that lasts.
+pub fn small_file(dir: &Path, name: &str) -> PathBuf {
+    let path = dir.join(name);
+    match path.symlink_metadata() {
+        Err(error) if is_unreadable(&error) => with_suffix(&path, SPARE),
+        _ => path,
+    }
+}
+
+/// Removes the spare files that stand in no longer. One that stays only takes room.
+pub fn drop_spares(dir: &Path) {
+    for name in [FORMAT, RESERVE, TALLY] {
+        let spare = with_suffix(&dir.join(name), SPARE);
+        if small_file(dir, name) != spare {
+            let _ = fs::remove_file(spare);
+        }
+    }
+}
+
 fn version(records: u32) -> String {
     format!("{STORE_VERSION}.{records}")
 }
@@ -110,7 +131,7 @@ pub struct Owner {
 
 /// `None` if the file that names the owner is absent or damaged.
 pub fn read_owner(dir: &Path) -> Result<Option<Owner>> {
-    let path = dir.join(FORMAT);
+    let path = small_file(dir, FORMAT);
     let bytes = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => {
             return Ok(None);
@@ -146,7 +167,7 @@ fn parse_format(text: &str) -> Option<(&str, &str)> {
 }
 
 pub fn write_owner(dir: &Path, owner: &str) -> Result<()> {
-    let path = dir.join(FORMAT);
+    let path = small_file(dir, FORMAT);
     let draft = with_suffix(&path, ".new");
     let mut file = File::create(&draft).at(&draft)?;
     file.write_all(format_text(&version(DISK_VERSION), owner).as_bytes()).at(&draft)?;

@@ -61,7 +61,8 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         None if directory::has_foreign_files(dir)? => return Err(Error::NotAStore(dir.into())),
         _ => {}
     }
-    let mut reserve = Reserve::open(&dir.join(RESERVE), options.reserve_bytes)?;
+    directory::drop_spares(dir);
+    let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let files = heap::list(&heap_dir)?;
 

@@ -18,7 +18,7 @@ fn encode(commits: u64) -> Vec<u8> {
 
 /// `None` if the file is absent or damaged.
 pub fn read(dir: &Path) -> Option<u64> {
-    let bytes = fs::read(dir.join(TALLY)).ok()?;
+    let bytes = fs::read(directory::small_file(dir, TALLY)).ok()?;
     let commits = u64::from_le_bytes(*bytes.first_chunk()?);
     bytes.starts_with(&encode(commits)).then_some(commits)
 }
@@ -33,7 +33,7 @@ pub struct Tally {
 impl Tally {
     /// Sets the count durably, but for the file's name.
     pub fn set(dir: &Path, commits: u64) -> Result<Self> {
-        let path = dir.join(TALLY);
+        let path = directory::small_file(dir, TALLY);
         if read(dir).is_none() {
             // A write to a sector that cannot be read would fail too.
             directory::remove_if_present(&path)?;

@@ -31,7 +31,8 @@ impl Device {
     pub fn cut_power<T>(&self, user: T) {
         self.run("cp box/disk box/cut");
         drop(user);
-        self.run("umount on; mv box/cut box/disk; mount -o loop box/disk on");
+        self.unmount();
+        self.run("mv box/cut box/disk; mount -o loop box/disk on");
     }
 
     /// Makes writes to free blocks fail: they become holes in the image, and the tmpfs is filled.
@@ -50,9 +51,9 @@ impl Device {
     /// its checksum.
     pub fn toggle_inode(&self, file: &Path) {
         let file = file.strip_prefix(self.0.path().join("on")).unwrap().display();
+        self.unmount();
         self.run(&format!(
-            "umount on
-            set -- $(debugfs -R 'imap /{file}' box/disk 2> /dev/null | grep located | tr -d ,)
+            "set -- $(debugfs -R 'imap /{file}' box/disk 2> /dev/null | grep located | tr -d ,)
             echo $(($4 * 4096 + $6 + 8)) > at"
         ));
         let at = fs::read_to_string(self.0.path().join("at")).unwrap().trim().parse().unwrap();
@@ -64,6 +65,11 @@ impl Device {
 
     pub fn heal(&self) {
         self.run("rm box/filler");
+    }
+
+    /// A command that another test is starting holds copies of our descriptors for a moment.
+    fn unmount(&self) {
+        self.run("timeout 60 sh -c 'until umount on; do sleep 0.05; done'");
     }
 
     fn try_run(&self, script: &str) -> bool {

@@ -66,14 +66,42 @@ fn a_repair_frees_nothing_that_a_file_with_a_bad_inode_may_hold_or_name() {
     }
 }
 
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_small_file_with_a_bad_inode_goes_by_another_name_until_that_is_mended() {
+    let cases = [
+        ("FORMAT", vec![Damage::FormatFile]),
+        ("commits", vec![Damage::Tally]),
+        ("reserve", vec![]),
+    ];
+    for (name, damage) in cases {
+        let device = Device::new();
+        let data = device.data();
+        fill(&device);
+        device.toggle_inode(&data.join(name));
+        assert_eq!(Inspection::open(&data).unwrap().damage, damage);
+        assert_eq!(Disk::open(&data).damage, damage);
+        let mut disk = Disk::open(&data);
+        disk.put(&sample(2));
+        assert_eq!(disk.damage, []);
+        drop(disk);
+
+        device.toggle_inode(&data.join(name));
+        let disk = Disk::open(&data);
+        assert_eq!(disk.damage, []);
+        (0..3).for_each(|seq| assert!(disk.read(id(seq)).unwrap() == sample(seq).bytes));
+        assert!(!data.join(format!("{name}.spare")).exists());
+    }
+}
+
 /// A known issue: ext4 lets nobody remove or replace such a file, and the store needs its name.
 #[test]
 #[ignore = "needs root, to mount a loop device"]
 #[should_panic = "Bad message"]
-fn a_bad_inode_of_a_file_with_a_fixed_name_stops_no_start() {
+fn a_bad_inode_of_the_database_stops_no_start() {
     let device = Device::new();
     fill(&device);
-    device.toggle_inode(&device.data().join("commits"));
+    device.toggle_inode(&device.data().join("records.db"));
     Disk::open(&device.data());
 }
 
