@@ -12,4 +12,4 @@ would make `wait` hang on every broken program, whose streaks never end. `wait` 
 `why` and the manual now say that such a task can run again.
 
 **Test.** `a_task_that_failed_only_on_broken_nodes_does_not_fail_and_then_finish` in crates/core/tests/nodes/failures.rs is expected to fail. The swarm's check passes over a task
-if one of the nodes that it failed on has been found unfit.
+if one of the nodes that it failed on is at fault for its kind when it is reported, or later.

@@ -233,9 +233,9 @@ impl Simulation {
         self.world.hosts[id].process.as_ref().is_some_and(|p| p.sessions.contains_key(&peer))
     }
 
-    /// Whether the node has ever found that it fails tasks which others finish.
-    pub fn was_unfit(&self, id: NodeId) -> bool {
-        self.world.hosts[id].tally.was_unfit
+    /// When the node last said that it fails tasks of this kind which others finish.
+    pub fn last_unfit(&self, id: NodeId, kind: &str) -> Option<Millis> {
+        self.world.hosts[id].tally.last_unfit.get(kind).copied()
     }
 
     pub fn disk(&self, id: NodeId) -> &Disk {

@@ -14,7 +14,7 @@ mod work;
 
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
-use corvid_core::time::{HOUR, Millis};
+use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
 
 pub use self::case::{Case, FIRST_TWISTED_SEED};
@@ -67,10 +67,7 @@ impl Case {
             until += HOUR;
             run_linked(&mut world, until, &self.group, &mut dead_ends)?;
             let is_last = until >= world.scenario().duration;
-            // What a restarting node holds cannot be seen.
-            if !is_last && !self.group.iter().all(|&node| world.is_awake(node)) {
-                continue;
-            }
+            wait_until_awake(&mut world, &self.group)?;
             progress::check_disks(&world).map_err(Failure::Disks)?;
             let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
             match progress::check_group(&world, self) {
@@ -97,6 +94,19 @@ fn run_linked(
     while world.now() < until {
         run_safely(world, until.min(world.now() + LOOK_EVERY))?;
         dead_ends.look(world, linked)?;
+    }
+    Ok(())
+}
+
+/// What a restarting node holds cannot be seen, and would pass for data that the group lacks.
+fn wait_until_awake(world: &mut Simulation, nodes: &[NodeId]) -> Result<(), Failure> {
+    let end = world.now() + LOOK_EVERY;
+    while let Some(&node) = nodes.iter().find(|&&node| !world.is_awake(node)) {
+        if world.now() >= end {
+            let name = &world.scenario().fleet.node(node).name;
+            return Err(Failure::Stuck(format!("{name} stays down")));
+        }
+        run_safely(world, world.now() + SECOND)?;
     }
     Ok(())
 }
