@@ -24,4 +24,3 @@ and `that_round_is_kept_until_the_nodes_have_stopped_going_down`. The first, and
 but does not count it among the tasks that it changed.
 
 **Still open.** Nodes that go down again under every run of the retrial fail a sound task for good. Nothing tells that from a task that kills them.
-And a loss that counts is that node's turn. If the only other host is destroyed and not retired, the task waits for it. Seed 1000000128 shows that, and it has no test.

@@ -97,7 +97,7 @@ impl DiskUse {
     }
 }
 
-/// The kinds of which a node's last run failed, sorted.
+/// The kinds of which a node's last run failed, or whose program it lacks, sorted.
 pub type Troubles = Latest<Vec<Trouble>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -124,6 +124,15 @@ pub enum Appetite {
 impl Trouble {
     /// After this many failures in a row, the fault may be the node's.
     pub const STREAK: u8 = 3;
+
+    /// No run has failed, and none will be tried.
+    pub fn lack_of_program(kind: String) -> Self {
+        Self { kind, streak: 0, to_blame: false, appetite: Appetite::Nothing }
+    }
+
+    pub fn is_lack_of_program(&self) -> bool {
+        self.streak == 0 && self.appetite == Appetite::Nothing
+    }
 }
 
 /// A piece of a plan's definition or of a forecast. It never changes.

@@ -92,6 +92,19 @@ impl Bench {
         bench
     }
 
+    /// So large that each node takes only the state that concerns it. The other nodes, of which one
+    /// is a lander, are never heard of.
+    pub fn in_a_large_fleet() -> Self {
+        let mut bench = Self::new();
+        let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
+        for k in NODES..130 {
+            let like = specs[if k == NODES { 0 } else { 2 }].clone();
+            specs.push(NodeSpec { name: format!("node-{k}"), slots: 0, ..like });
+        }
+        (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+        bench
+    }
+
     fn boot(&mut self, index: usize, disk: Disk, wall: Millis) -> Host {
         Host { node: self.start_at(index, &disk, wall), disk, jobs: Vec::new(), born: self.now }
     }

@@ -1,7 +1,10 @@
 //! Runs that end without a result, and who is held to blame.
 
+use std::sync::Arc;
+
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
 use corvid_core::io::{Event, Job, Staged};
+use corvid_core::needs::Needs;
 use corvid_core::node::inspect::{Stage, Wait};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
@@ -75,6 +78,14 @@ fn play(bench: &mut Bench, rounds: u32, end: impl Fn(usize, &Job) -> End) -> u32
     ill
 }
 
+fn play_for_hours(bench: &mut Bench, hours: u32, end: impl Fn(usize, &Job) -> End) -> u32 {
+    let play_one = |_| {
+        bench.wait(HOUR);
+        play(bench, 3, &end)
+    };
+    (0..hours).map(play_one).sum()
+}
+
 fn count(bench: &Bench, id: PlanId, stage: Stage) -> u32 {
     let progress = bench.hosts[0].node.inspect(0).plan_state(id).unwrap().progress();
     progress.counts.get(&stage).copied().unwrap_or(0)
@@ -111,8 +122,8 @@ fn tasks_that_fail_everywhere_use_three_attempts_and_blame_no_node() {
 
 #[test]
 fn a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish() {
-    for (end, most, retrial_waits) in
-        [(End::Lost, 7, 2), (End::TooLarge, 3, 0), (End::Kills, 12, 2)]
+    for (end, most, retrial_waits, most_retried) in
+        [(End::Lost, 7, 2, 3), (End::TooLarge, 3, 0, 0), (End::Kills, 12, 2, 6)]
     {
         let here = |block| BlockDef { near: Some("node-2".into()), ..block };
         let blocks =
@@ -122,11 +133,14 @@ fn a_task_that_never_gives_a_verdict_fails_and_its_neighbours_finish() {
         let ill = play(&mut bench, 300, end);
         assert!(ill <= most, "{ill} runs");
         assert_eq!(count(&bench, id, Stage::Accepted), 18);
-        for _ in 0..retrial_waits {
+        let play_later = |_| {
             bench.wait(3 * HOUR);
-            play(&mut bench, 40, end);
-        }
+            play(&mut bench, 40, end)
+        };
+        let retried: u32 = (0..retrial_waits).map(play_later).sum();
+        assert!(retried <= most_retried, "{retried} runs in the retrial");
         assert_eq!([Stage::Failed, Stage::Accepted].map(|stage| count(&bench, id, stage)), [1, 18]);
+        assert_eq!(play_for_hours(&mut bench, 30, end), 0, "it runs after it has failed");
         let view = bench.hosts[0].node.inspect(0);
         assert!(view.failures(TaskId { plan: id, index: 9 }, "bad/1").len() >= 3);
     }
@@ -182,6 +196,93 @@ fn that_round_is_kept_until_the_nodes_have_stopped_going_down() {
         play(&mut bench, 40, |_, _| End::Well);
     }
     assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its nodes");
+}
+
+/// Starts the node again, with or without the program.
+fn install(bench: &mut Bench, node: usize, is_installed: bool) {
+    Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().absent = !is_installed;
+    bench.restart(node, bench.hosts[node].disk.clone());
+}
+
+fn link_in_a_chain(bench: &mut Bench) {
+    (1..NODES).for_each(|node| bench.link(node - 1, node));
+}
+
+#[test]
+fn a_task_fails_though_fewer_than_three_nodes_have_its_program() {
+    let cases = [(false, &[2][..]), (false, &[2, 3]), (false, &[0, 5]), (true, &[2])];
+    for link in [Bench::link_all, link_in_a_chain] {
+        for (is_large, hosts) in cases {
+            let mut bench = if is_large { Bench::in_a_large_fleet() } else { Bench::new() };
+            bench.slow_jobs = true;
+            (0..NODES).for_each(|node| install(&mut bench, node, hosts.contains(&node)));
+            link(&mut bench);
+            let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &[], false)]));
+            let runs = play_for_hours(&mut bench, 24, |_, _| End::Fails);
+            assert_eq!((runs, count(&bench, id, Stage::Failed)), (3, 1), "on {hosts:?}");
+            let cell = bench.hosts[0].node.ledger().task(TaskId { plan: id, index: 0 }).unwrap();
+            assert!(hosts.iter().all(|&host| cell.tried_on(NodeId(host as u16))));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_got_the_program_since_has_its_turn() {
+    let mut bench = Bench::new();
+    bench.slow_jobs = true;
+    (0..NODES).for_each(|node| install(&mut bench, node, node == 2));
+    bench.link_all();
+    bench.drain();
+    install(&mut bench, 3, true);
+    bench.link_all();
+    let near = Some("node-2".into());
+    let id = bench.submit(0, &plan(0..4, vec![BlockDef { near, ..block("t", 1, &[], false) }]));
+    let runs =
+        play_for_hours(&mut bench, 6, |node, _| if node == 2 { End::Fails } else { End::Well });
+    assert_eq!((runs, count(&bench, id, Stage::Accepted)), (1, 1));
+}
+
+/// A task for node 2 or 3 that has had its turn on the first, when the `absent` one is cut off.
+fn tried_on_one_of_two(absent: usize, end: End) -> (Bench, PlanId) {
+    let keys = Needs { nodes: Some(vec![NodeId(2), NodeId(3)]), ..Needs::default() }.into_keys();
+    let near = Some("node-2".into());
+    let (mut bench, id) = linked(vec![BlockDef { keys, near, ..block("t", 1, &["go"], false) }]);
+    bench.drain();
+    (0..NODES).for_each(|peer| bench.cut(absent, peer));
+    bench.put(2, "go", "go");
+    play(&mut bench, 100, |_, _| end);
+    let cell = bench.hosts[2].node.ledger().task(TaskId { plan: id, index: 0 }).unwrap();
+    assert_eq!(cell.failures().count(), 1);
+    (bench, id)
+}
+
+#[test]
+fn a_retry_does_not_wait_for_a_host_that_is_gone() {
+    for (later, stage) in [(End::Well, Stage::Accepted), (End::Fails, Stage::Failed)] {
+        let (mut bench, id) = tried_on_one_of_two(3, End::Fails);
+        assert_eq!(play_for_hours(&mut bench, 40, |_, _| later), 0);
+        assert_eq!(count(&bench, id, Stage::Waiting), 1, "the other host may be back soon");
+        play_for_hours(&mut bench, 20, |_, _| later);
+        assert_eq!(count(&bench, id, stage), 1, "it waits for good");
+    }
+}
+
+#[test]
+fn nor_does_one_after_a_second_round_of_losses() {
+    let (mut bench, id) = tried_on_one_of_two(3, End::Lost);
+    play_for_hours(&mut bench, 40, |_, _| End::Lost);
+    play_for_hours(&mut bench, 20, |_, _| End::Well);
+    assert_eq!(count(&bench, id, Stage::Accepted), 1, "it waits for good");
+}
+
+#[test]
+fn a_host_that_is_cut_off_itself_leaves_the_other_attempts_to_the_other_host() {
+    let (mut bench, id) = tried_on_one_of_two(2, End::Fails);
+    let end = |node, _: &Job| if node == 2 { End::Fails } else { End::Well };
+    assert_eq!(play_for_hours(&mut bench, 100, end), 0);
+    bench.link_all();
+    play_for_hours(&mut bench, 6, end);
+    assert_eq!(count(&bench, id, Stage::Accepted), 1);
 }
 
 /// An open bug. Evidence against a node can come at any time, from any later plan.

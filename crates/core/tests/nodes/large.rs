@@ -1,24 +1,14 @@
 //! A chain of nodes in a fleet so large that each takes only the state that concerns it.
 
-use std::sync::Arc;
-
-use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Sealing};
 use corvid_core::plan::BlockDef;
 
-use crate::bench::{Bench, Disk, NODES};
+use crate::bench::Bench;
 use crate::{block, plan};
 
-/// The other nodes, of which one is a lander, are never heard of.
 fn chain(nodes: &[usize]) -> Bench {
-    let mut bench = Bench::new();
-    let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
-    for k in NODES..130 {
-        let like = specs[if k == NODES { 0 } else { 2 }].clone();
-        specs.push(NodeSpec { name: format!("node-{k}"), slots: 0, ..like });
-    }
-    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    let mut bench = Bench::in_a_large_fleet();
     nodes.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
     bench.run_until(|_| false);
     bench

@@ -224,8 +224,7 @@ impl WorkMut<'_> {
 
     /// Whether the tasks need a retry or a second run, which must come from another node than this.
     fn is_spent(&self, node: NodeId, &Overdue { block, cell, .. }: &Overdue<'_>) -> bool {
-        cell.needs_run(block.verify, self.cx.attempts())
-            && self.has_had_turn(node, block.demand(&self.cx.fleet), cell)
+        cell.needs_run(block.verify, self.cx.attempts()) && self.has_had_turn(node, block, cell)
     }
 
     /// Cuts tasks by who keeps their lead inputs. Each of those nodes cuts them at the same places.
@@ -287,8 +286,7 @@ impl WorkMut<'_> {
                 copies.filter_map(|place| Some(self.storage.shelf().item(place).lineage()?.run));
             cell.failures().map(|run| run.id).chain(here).all(|run| run.start.node != self.cx.me)
         };
-        let may_claim = !self.has_had_turn(self.cx.me, block.demand(&self.cx.fleet), cell)
-            || self.could_rescue(cell);
+        let may_claim = !self.has_had_turn(self.cx.me, block, cell) || self.could_rescue(cell);
         let parts = known.by_inputs(tasks, block);
         let having = |inputs: Inputs| {
             let parts = parts.iter().filter(move |(_, it)| *it == inputs).map(|(it, _)| it.clone());

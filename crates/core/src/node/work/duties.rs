@@ -70,7 +70,7 @@ impl WorkMut<'_> {
                 let width = demand.share_of(self.cx.me).width(self.cx.spec());
                 let work = self.cx.ledger.expected(block).runtime.max(1) * u64::from(width);
                 let fits = self.work.can_run(self.cx, block)
-                    && !self.has_had_turn(self.cx.me, demand, cell);
+                    && !self.has_had_turn(self.cx.me, block, cell);
                 // The input of a task that cannot run where it lies is fetched. So is that of a claimed
                 // one, since the site may be the very holder that it was claimed from.
                 let is_choosy = demand.is_choosy();

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::agenda::State;
+use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::cards::{Appetite, Trouble, Troubles, next_revision};
@@ -112,14 +113,17 @@ impl Failures {
         std::mem::take(&mut streak.runs).into_iter().collect()
     }
 
-    fn troubles(&self) -> Vec<Trouble> {
+    fn troubles(&self, fleet: &Fleet) -> Vec<Trouble> {
         let trouble = |(kind, streak): (&String, &Streak)| Trouble {
             kind: kind.clone(),
             streak: streak.length,
             to_blame: streak.to_blame,
             appetite: streak.appetite,
         };
-        self.streaks.iter().map(trouble).collect()
+        let absent = fleet.kinds.iter().filter(|(_, kind)| kind.absent);
+        let lacks = absent.map(|(name, _)| Trouble::lack_of_program(name.clone()));
+        let all = self.streaks.iter().map(trouble).chain(lacks);
+        BTreeMap::from_iter(all.map(|it| (it.kind.clone(), it))).into_values().collect()
     }
 }
 
@@ -280,35 +284,25 @@ impl WorkMut<'_> {
         self.excuse(runs);
     }
 
-    /// Takes up the streaks of the last start. It may have been mended, so it does not rest.
+    /// Takes up the runs that lacked room. Streaks end with their start, since the node may have been mended.
     pub fn recall_failures(&mut self) {
-        let Some(troubles) = self.cx.ledger.troubles(self.cx.me) else { return };
-        for Trouble { kind, streak, to_blame, .. } in &troubles.value {
-            let streak = Streak { length: *streak, to_blame: *to_blame, ..Streak::default() };
-            self.work.failures.streaks.insert(kind.clone(), streak);
-        }
         for (plan, known) in self.plans.open() {
             for (tasks, cell) in self.cx.ledger.tasks(plan, 0..known.plan.task_count()) {
-                let Some(run) = cell.failures().find(|run| run.id.start.node == self.cx.me) else {
-                    continue;
-                };
-                for index in tasks {
-                    let (task, block) = (TaskId { plan, index }, known.plan.block(index));
-                    if run.marks.has(Marks::NO_ROOM) {
-                        self.work.failures.cramped.insert(task, block.output_bytes);
-                    }
-                    if let Some(streak) = self.work.failures.streaks.get_mut(&block.kind) {
-                        streak.runs.insert(task, run.id);
-                    }
+                let is_ours = |run: &Run| run.id.start.node == self.cx.me;
+                if cell.failures().any(|run| is_ours(run) && run.marks.has(Marks::NO_ROOM)) {
+                    let needs =
+                        |index| (TaskId { plan, index }, known.plan.block(index).output_bytes);
+                    self.work.failures.cramped.extend(tasks.map(needs));
                 }
             }
         }
+        self.publish_troubles();
     }
 
     /// Also replaces a card from before a rollback that has come back.
     pub fn publish_troubles(&mut self) {
         let (value, published) =
-            (self.work.failures.troubles(), self.cx.ledger.troubles(self.cx.me));
+            (self.work.failures.troubles(&self.cx.fleet), self.cx.ledger.troubles(self.cx.me));
         if published.map_or(&[][..], |troubles| &troubles.value) != value {
             let revision = next_revision(published.map(|troubles| troubles.revision));
             let troubles = Shard::Troubles(Shared::new(Troubles { revision, value }));
@@ -359,7 +353,7 @@ impl WorkMut<'_> {
         };
         let trouble = self.trouble(node, block);
         if load.slots == 0
-            || self.has_had_turn(node, block.demand(&self.cx.fleet), cell)
+            || self.has_had_turn(node, block, cell)
             || block.demand(&self.cx.fleet).rules_out(node)
             || trouble.is_some_and(|trouble| trouble.appetite == Appetite::Nothing)
             || !peer.kinds.contains(&kind_digest(&block.kind, &block.kind_version))
@@ -374,7 +368,7 @@ impl WorkMut<'_> {
         }
     }
 
-    fn trouble(&self, node: NodeId, block: &Block) -> Option<&Trouble> {
+    pub(super) fn trouble(&self, node: NodeId, block: &Block) -> Option<&Trouble> {
         self.cx.ledger.troubles(node)?.value.iter().find(|trouble| trouble.kind == block.kind)
     }
 

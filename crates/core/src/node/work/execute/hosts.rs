@@ -4,6 +4,7 @@
 //! to a host by any carrier, and the host asks for the inputs.
 
 use crate::ids::NodeId;
+use crate::ledger::cards::Trouble;
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::node::access::WorkMut;
@@ -20,12 +21,25 @@ impl WorkMut<'_> {
     pub(in crate::node::work) fn has_had_turn(
         &self,
         node: NodeId,
-        demand: Demand,
+        block: &Block,
         cell: &TaskCell,
     ) -> bool {
         cell.tried_on(node)
             && (cell.results().any(|run| run.id.start.node == node)
-                || self.cx.hosts(demand).any(|host| !cell.tried_on(host)))
+                || self.awaits_another_host(block, cell))
+    }
+
+    /// Whether a host that has not tried the task is likely to. Only the token of a choosy task is
+    /// sent to one that is too far away to be heard of.
+    fn awaits_another_host(&self, block: &Block, cell: &TaskCell) -> bool {
+        let demand = block.demand(&self.cx.fleet);
+        let is_choosy = demand.is_choosy();
+        self.cx.hosts(demand).any(|host| {
+            !cell.tried_on(host)
+                && (is_choosy || self.cx.sync.hears_of(host))
+                && !self.cx.suspects.is_gone(host)
+                && !self.trouble(host, block).is_some_and(Trouble::is_lack_of_program)
+        })
     }
 
     /// Where to send the token of a choosy task that this node cannot run, and that was given `span`.
@@ -39,7 +53,7 @@ impl WorkMut<'_> {
         let kind = kind_digest(&block.kind, &block.kind_version);
         let demand = block.demand(&self.cx.fleet);
         let others = (self.cx.hosts(demand))
-            .filter(|&host| host != self.cx.me && !self.has_had_turn(host, demand, cell));
+            .filter(|&host| host != self.cx.me && !self.has_had_turn(host, block, cell));
         let summary = self.summary();
         let order = |&host: &NodeId| {
             let peer = self.transport.peers().get(&host).filter(|peer| peer.load.is_some());
