@@ -123,7 +123,9 @@ async fn list(
     {
         let nodes = client.nodes(&ViewQuery { stale: true }).await?.answer;
         let own = nodes.iter().find(|row| row.node == session.name(node));
-        new.used = own.and_then(|row| Some(row.used_bytes? as f64 / row.storage_bytes as f64));
+        new.used = own.and_then(|row| {
+            Some((row.used_bytes? + row.record_bytes?) as f64 / row.storage_bytes as f64)
+        });
     }
     let plans = client.plans(&ViewQuery { stale: true }).await?.answer;
     let known = plans.into_iter().filter(|status| status.counts.unknown < status.tasks);
