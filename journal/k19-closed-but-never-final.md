@@ -10,8 +10,10 @@
 
 **The options that lost.** Naming the runs in a base makes it grow with the mission. Accepting the only run that is known to have votes could accept a second result.
 
-**What is left.** In a fleet of over 128 nodes, a node can carry a panel's terms without following its plans. If only such a node hears from the one that accepted before that is lost, the task still hangs. That was not tried. A base that already has such a task is not mended, and the task must be redone.
+**What is left.** In a fleet of over 128 nodes, a node can carry a panel's terms without following its plans. If only such a node hears from the one that accepted before that is lost, the task still hangs. A script shows that with a rover that meets the home for the first time, and is cut off before it has asked for the plan's tasks. A lander is safe there, since it takes a rover's plans as they meet.
 
-**Test.** `a_task_is_accepted_though_its_home_is_lost_as_it_testifies` in crates/core/tests/findings.rs.
+No fix was built for that. Sending the tasks with every testimony would make each carrier follow all plans of the panel. Sending only those that the peer is about to ask for leaves out an accepting node that is neither home nor first witness, and changes what a session takes its peer to know. A base that already has such a task is not mended, and the task must be redone.
+
+**Test.** `a_task_is_accepted_though_its_home_is_lost_as_it_testifies` in crates/core/tests/findings.rs. The test after it, of a large fleet, is expected to fail.
 
 **Cost.** Terms cross up to one round trip later, and behind a backlog of token state. Where both nodes have changed them, both send them. The messages are the same.

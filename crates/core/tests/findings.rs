@@ -5,6 +5,9 @@
 #[path = "nodes/bench.rs"]
 mod bench;
 
+use std::sync::Arc;
+
+use corvid_core::fleet::Role;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::{HOUR, MINUTE, SECOND};
@@ -38,16 +41,15 @@ fn cut_all(bench: &mut Bench) {
 }
 
 /// Only the home knows that the task is accepted, and only one other node of a term that it has
-/// proposed while the home was away.
-fn accepted_behind_a_proposal() -> (Bench, TaskId, usize) {
-    let mut bench = Bench::new();
-    bench.link_all();
+/// proposed while the home was away. The nodes before the `first` have met nobody.
+fn accepted_behind_a_proposal(mut bench: Bench, first: usize) -> (Bench, TaskId, usize) {
+    bench.link_among(first..NODES);
     let task = TaskId { plan: bench.submit(HOME, &plan()), index: 0 };
     bench.run_until(|_| false);
     (0..NODES).for_each(|peer| bench.cut(HOME, peer));
     let proposer = |bench: &Bench| {
         let terms = |node: usize| bench.hosts[node].node.ledger().terms_of(task.plan).unwrap();
-        (0..HOME).find(|&node| !terms(node).proposed.is_empty())
+        (first..HOME).find(|&node| !terms(node).proposed.is_empty())
     };
     while proposer(&bench).is_none() {
         bench.drain();
@@ -74,7 +76,7 @@ fn accepted_behind_a_proposal() -> (Bench, TaskId, usize) {
 #[test]
 fn a_task_is_accepted_though_its_home_is_lost_as_it_testifies() {
     for heard in 0..12 {
-        let (mut bench, task, proposer) = accepted_behind_a_proposal();
+        let (mut bench, task, proposer) = accepted_behind_a_proposal(Bench::new(), 0);
         // The contact ends after so many of the proposer's messages.
         bench.link(proposer, HOME);
         for _ in 0..heard {
@@ -83,6 +85,41 @@ fn a_task_is_accepted_though_its_home_is_lost_as_it_testifies() {
             while bench.deliver(HOME, proposer) {}
         }
         bench.restart(HOME, Disk::new());
+        bench.link_all();
+        let is_final = bench.run_until(|bench| bench.finals.contains(&task));
+        assert!(is_final, "after {heard} messages the task is closed, but never final");
+    }
+}
+
+/// An open bug. The stranger asks for the plan's tasks a round trip after it is sent the testimony.
+#[test]
+#[should_panic(expected = "the task is closed, but never final")]
+fn so_it_is_in_a_large_fleet_if_only_a_stranger_to_its_plan_hears_the_testimony() {
+    const STRANGER: usize = 0;
+    for heard in 0..24 {
+        let mut bench = Bench::in_a_large_fleet();
+        // A lander would take a rover's plans as soon as they met.
+        let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
+        (specs[STRANGER].role, specs[NODES + 1].role) = (Role::Rover, Role::Lander);
+        (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+        let (mut bench, task, proposer) = accepted_behind_a_proposal(bench, 1);
+        let has_proposal = |bench: &Bench| {
+            !bench.hosts[HOME].node.ledger().terms_of(task.plan).unwrap().proposed.is_empty()
+        };
+        bench.link(proposer, HOME);
+        while !has_proposal(&bench) {
+            assert!(bench.deliver(proposer, HOME) || bench.deliver(HOME, proposer));
+        }
+        cut_all(&mut bench);
+        assert!(!is_closed(&bench, proposer, task));
+        bench.wait(MINUTE);
+        bench.link(STRANGER, HOME);
+        for _ in 0..heard {
+            _ = bench.deliver(HOME, STRANGER) || bench.deliver(STRANGER, HOME);
+        }
+        bench.restart(HOME, Disk::new());
+        bench.link_among(0..HOME);
+        bench.run_until(|bench| is_closed(bench, proposer, task));
         bench.link_all();
         let is_final = bench.run_until(|bench| bench.finals.contains(&task));
         assert!(is_final, "after {heard} messages the task is closed, but never final");
