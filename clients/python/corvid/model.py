@@ -55,6 +55,7 @@ class Ordered(TypedDict):
     plan: str
     tasks: int
     too_late: int
+    left_out: list[str]
 
 
 class Counts(TypedDict):

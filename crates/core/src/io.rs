@@ -215,6 +215,8 @@ pub enum Reply {
     },
     /// The names under the prefix, sorted.
     Sealed(Vec<String>),
+    /// A retry does not make these repeats, since their periods are over. It holds for the rest.
+    LeftOut(Vec<RangeInclusive<u32>>),
 }
 
 /// Why a command changed nothing.

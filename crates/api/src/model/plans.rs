@@ -108,6 +108,9 @@ pub struct Ordered {
     pub tasks: u32,
     /// How many more it named that were already accepted, which only a withdrawal affects.
     pub too_late: u32,
+    /// The repeats that a retry named but does not make, since their periods are over: `daily-4..6`.
+    #[serde(default)]
+    pub left_out: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]

@@ -51,7 +51,7 @@ impl Node {
             Command::Retire(node) => self.retire(node)?,
             Command::TakeOver(plan) => self.plans_mut().take_over(plan)?,
             Command::OrderRepeats { plan, numbers, tasks, orders } => {
-                self.plans_mut().order_repeats(plan, numbers, &tasks, &orders)?
+                reply = self.plans_mut().order_repeats(plan, numbers, &tasks, &orders)?
             }
         }
         Ok(reply)

@@ -65,7 +65,14 @@ impl DryRun {
 
 pub fn show(output: Output, ordered: &Ordered, what: &str) -> Outcome {
     let tasks = words::count(ordered.tasks, "task");
-    output.show(ordered, |text| text.line(format!("{what} {tasks} of plan {}", ordered.plan)))?;
+    output.show(ordered, |text| {
+        text.line(format!("{what} {tasks} of plan {}", ordered.plan));
+        for repeats in &ordered.left_out {
+            text.line(format!(
+                "but not of {repeats}: that time is over, so submit those as a plan"
+            ));
+        }
+    })?;
     if ordered.too_late > 0 {
         output.note(format!("{} more had been accepted already.", ordered.too_late));
     }

@@ -73,7 +73,8 @@ pub async fn order(
             }
             false => counts.values().sum::<u32>() - too_late,
         };
-        let ordered = Ordered { plan: plan.id.to_string(), tasks: affected, too_late };
+        let ordered =
+            Ordered { plan: plan.id.to_string(), tasks: affected, too_late, left_out: Vec::new() };
         Ok((plan.id, tasks, ordered))
     });
     let (plan, tasks, ordered) = chosen.await?.answer?;

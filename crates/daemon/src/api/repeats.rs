@@ -1,7 +1,9 @@
 //! Orders for several repeats of a standing plan, or for one that has yet to be made.
 
+use std::ops::RangeInclusive;
+
 use corvid_api::{Ordered, Selection, words};
-use corvid_core::io::{Command, Order};
+use corvid_core::io::{Command, Order, Reply};
 use corvid_core::node::inspect::{Inspector, NamedRepeats};
 
 use super::refusal::{Result, invalid};
@@ -59,11 +61,20 @@ impl Api {
             let first = current.repeated(*repeats.numbers.start(), &fleet);
             let first = first.expect("a name stands only for repeats that the plan has");
             let tasks = orders::select(&first.map_err(invalid)?, &selection)?;
-            Result::Ok(Some((id, repeats.numbers, tasks)))
+            let repeat = current.def().repeat().expect("it is of a standing plan");
+            Result::Ok(Some((id, repeat.name.clone(), repeats.numbers, tasks)))
         });
-        let Some((plan, numbers, tasks)) = chosen.await?.answer? else { return Ok(None) };
+        let Some((plan, standing, numbers, tasks)) = chosen.await?.answer? else { return Ok(None) };
         let count = tasks.iter().map(|tasks| tasks.len() as u32).sum();
-        self.handle.command(Command::OrderRepeats { plan, numbers, tasks, orders }).await??;
-        Ok(Some(Ordered { plan: name.to_owned(), tasks: count, too_late: 0 }))
+        let command = Command::OrderRepeats { plan, numbers, tasks, orders };
+        let spell = |numbers: RangeInclusive<u32>| match numbers.into_inner() {
+            (first, last) if first == last => format!("{standing}-{first}"),
+            (first, last) => format!("{standing}-{first}..{last}"),
+        };
+        let left_out = match self.handle.command(command).await?? {
+            Reply::LeftOut(missed) => missed.into_iter().map(spell).collect(),
+            _ => Vec::new(),
+        };
+        Ok(Some(Ordered { plan: name.to_owned(), tasks: count, too_late: 0, left_out }))
     }
 }

@@ -236,9 +236,7 @@ fn a_repeat_that_was_called_off_is_made_on_a_retry_though_later_ones_have_been()
     Ok(())
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the retry is confirmed for a repeat that is never made")]
 fn a_retry_is_not_confirmed_for_a_repeat_whose_period_is_over() {
     let mut world = survey("", "20h", "");
     let [home] = world.ids(["lander-1"]);
@@ -252,10 +250,13 @@ fn a_retry_is_not_confirmed_for_a_repeat_whose_period_is_over() {
     };
     world.command(home, order(3..=5, Order::Cancel)).unwrap();
     world.run_until(4 * SOL + 10 * HOUR).unwrap();
-    let is_refused = world.command(home, order(3..=5, Order::Retry)).is_err();
+    assert!(world.command(home, order(3..=3, Order::Retry)).is_err());
+    let reply = world.command(home, order(2..=5, Order::Retry)).unwrap();
     world.run_until(6 * SOL).unwrap();
-    let is_made = plans(&world, home).contains(&"plan-0-3".into());
-    assert!(is_refused || is_made, "the retry is confirmed for a repeat that is never made");
+    let made = plans(&world, home);
+    let unmade = (2..=5).filter(|number| !made.contains(&format!("plan-0-{number}")));
+    assert_eq!(Vec::from_iter(unmade), [3]);
+    assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([3..=3])));
 }
 
 #[test]

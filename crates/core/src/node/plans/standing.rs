@@ -10,7 +10,7 @@ use rangemap::RangeInclusiveSet;
 
 use super::Plans;
 use crate::ids::PlanId;
-use crate::io::{Notice, Order, Refusal};
+use crate::io::{Notice, Order, Refusal, Reply};
 use crate::ledger::cards::dated_revision;
 use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
@@ -82,6 +82,17 @@ impl Chain {
     /// Below this, only the repeats are made that a planner asked for again before their time was over.
     fn first_open(&self, now: Millis) -> u32 {
         self.number_at(now).min(self.latest.1.number)
+    }
+
+    /// Those of these repeats that were not made, and that a retry now comes too late for.
+    fn missed(&self, numbers: &RangeInclusive<u32>, now: Millis) -> Vec<RangeInclusive<u32>> {
+        let last = self.first_open(now).checked_sub(1).map(|last| last.min(*numbers.end()));
+        let Some(past) = last.map(|last| *numbers.start()..=last).filter(|it| !it.is_empty())
+        else {
+            return Vec::new();
+        };
+        let made = self.plans(past.clone()).map(|(number, _)| number..=number);
+        RangeInclusiveSet::from_iter(made).gaps(&past).collect()
     }
 
     /// The number of the next repeat to make, from this one on.
@@ -298,14 +309,22 @@ impl PlansMut<'_> {
         numbers: RangeInclusive<u32>,
         tasks: &[Range<u32>],
         orders: &[Order],
-    ) -> Result<(), Refusal> {
+    ) -> Result<Reply, Refusal> {
         let ranges = tasks.len() * orders.len();
         let check = |order| self.check_for_repeats(plan, &numbers, tasks, order, ranges);
         let checked = orders.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        let retried = checked.iter().find(|(_, setting)| *setting == Setting::Cancelled(false));
+        let chain = retried.and_then(|&(standing, _)| self.plans.standing.chain(standing));
+        let missed = chain.map_or(Vec::new(), |it| it.missed(&numbers, self.cx.mission_time()));
+        if missed.contains(&numbers) {
+            let cause =
+                "no such repeat was made, and its period is over; submit its tasks as a plan";
+            return Err(Refusal::Invalid(cause.into()));
+        }
         for (order, (standing, setting)) in orders.iter().zip(checked) {
             self.give_to_repeats(standing, numbers.clone(), tasks, order, setting);
         }
-        Ok(())
+        Ok(if missed.is_empty() { Reply::Done } else { Reply::LeftOut(missed) })
     }
 
     /// There must be room for this many more `ranges` of tasks.
@@ -342,15 +361,6 @@ impl PlansMut<'_> {
             let cause =
                 format!("a standing plan's orders can name at most {MOST_RANGES} runs of tasks");
             return Err(Refusal::Invalid(cause));
-        }
-        let now = self.cx.mission_time();
-        let is_past = |chain: &Chain| {
-            *numbers.end() < chain.first_open(now) && chain.plans(numbers.clone()).next().is_none()
-        };
-        if *order == Order::Retry && self.plans.standing.chain(standing).is_some_and(is_past) {
-            return Err(invalid(
-                "no such repeat was made, and its period is over; submit its tasks as a plan",
-            ));
         }
         Ok((standing, setting))
     }
