@@ -286,3 +286,66 @@ fn a_task_that_can_read_its_input_is_not_stuck_behind_the_cancelled_plan_that_ma
         assert!(stuck.is_empty(), "raw: {is_raw}");
     }
 }
+
+/// A plan of its own with one task, which has failed three times on that provisional input.
+fn failed_reader(bench: &mut Bench, input: &str) -> TaskId {
+    let map = vec![block("map", 1, &[input], false)];
+    let plan = bench.submit(0, &PlanDef { name: "reader".into(), ..plan(0..4, map) });
+    for _ in 0..60 {
+        for node in 0..NODES {
+            if bench.hosts[node].jobs.last().is_some_and(|job| job.name == "map/1") {
+                fail(bench, node);
+            }
+        }
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    let task = TaskId { plan, index: 0 };
+    assert_eq!(bench.hosts[0].node.ledger().task(task).unwrap().failures().count(), 3);
+    task
+}
+
+#[test]
+fn a_task_has_not_failed_while_the_input_that_it_failed_on_may_lose() {
+    let (mut bench, _) = half_verified(vec![]);
+    let task = failed_reader(&mut bench, "mesh/1");
+    assert_eq!(stages(&bench, task.plan), [Stage::Waiting], "it reads failed, but will run again");
+    assert_eq!(bench.hosts[0].node.inspect(bench.now).wait(task), Wait::Verdict("mesh/1".into()));
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}
+
+#[test]
+fn it_has_failed_once_that_input_is_accepted() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    bench.submit(0, &plan(0..4, vec![block("mesh", 1, &[], true)]));
+    assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+    assert!((0..NODES).any(|node| bench.finish(node, false)));
+    let task = failed_reader(&mut bench, "mesh/1");
+    assert_eq!(stages(&bench, task.plan), [Stage::Waiting]);
+    bench.slow_jobs = false;
+    assert!(!bench.run_until(|bench| bench.finals.contains(&task)));
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+}
+
+#[test]
+fn it_has_failed_or_is_stuck_once_that_input_can_get_no_verdict() {
+    for (input, stage, stuck) in
+        [("mesh/1", Stage::Failed, &[][..]), ("hazard/1", Stage::Waiting, &[0])]
+    {
+        let (mut bench, maker) = half_verified(vec![block("hazard", 1, &["mesh/1"], false)]);
+        let runs_hazard = |bench: &Bench, node: usize| {
+            bench.hosts[node].jobs.first().is_some_and(|job| job.name == "hazard/1")
+        };
+        assert!(bench.run_until(|bench| (0..NODES).any(|node| runs_hazard(bench, node))));
+        bench.finish((0..NODES).find(|&node| runs_hazard(&bench, node)).unwrap(), false);
+        let task = failed_reader(&mut bench, input);
+        let tasks = std::iter::once(0..1).collect();
+        bench.command(0, Command::Order { plan: maker, tasks, order: Order::Cancel }).unwrap();
+        let view = bench.hosts[0].node.inspect(bench.now);
+        let state = view.with_suppliers(view.plan_state(task.plan).unwrap());
+        assert_eq!((stages(&bench, task.plan), state.stuck_tasks()), (vec![stage], stuck.into()));
+    }
+}

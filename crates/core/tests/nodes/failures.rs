@@ -331,8 +331,11 @@ fn failures_on_an_input_that_is_then_refused_do_not_count() {
     bench.finish(has_job(&bench, "mesh/1").unwrap(), true);
     let garbage = bench.runs.values().next().unwrap().hash;
     let is_fed_garbage = |job: &Job| job.inputs.iter().any(|(_, at)| at.blob.hash == garbage);
-    // The second run of the mesh takes until the map has failed for good.
-    let has_failed = |bench: &Bench| count(bench, id, Stage::Failed) == 1;
+    // The second run of the mesh takes until the map has used up its attempts.
+    let has_failed = |bench: &Bench| {
+        let cell = bench.hosts[0].node.ledger().task(TaskId { plan: id, index: 1 });
+        cell.is_some_and(|cell| cell.failures().count() == 3)
+    };
     for _ in 0..200 {
         for node in 0..NODES {
             let waits = |job: &mut Job| job.name == "mesh/1" && !has_failed(&bench);

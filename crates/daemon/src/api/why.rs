@@ -151,11 +151,14 @@ fn about_task(
         Wait::Producer(input, Stage::Cancelled) => {
             format!("is stuck, because its input {input} is cancelled")
         }
-        Wait::Producer(..) | Wait::FinalInputs | Wait::SecondRun | Wait::SecondCopy(_)
+        Wait::Producer(..) | Wait::Verdict(_) | Wait::FinalInputs | Wait::SecondRun | Wait::SecondCopy(_)
             if let Some((name, stage)) = behind => {
             let fate = if *stage == Stage::Failed { "failed" } else { "is cancelled" };
             format!("is stuck behind {name}, which {fate}")
         }
+        Wait::Verdict(input) => format!(
+            "failed on a provisional result of {input}, and runs again if another is accepted"
+        ),
         Wait::Producer(input, _) => format!("waits for its input {input} to be made{held}"),
         Wait::Input(input) => format!("waits for its input {input} to reach this node{held}"),
         Wait::Flagged(input) => {

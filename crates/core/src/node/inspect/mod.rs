@@ -13,6 +13,7 @@ mod lacks;
 mod measured;
 mod nodes;
 mod outlook;
+mod pardons;
 mod plan_state;
 mod preview;
 mod stage;

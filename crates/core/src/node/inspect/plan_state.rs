@@ -36,6 +36,8 @@ pub struct PlanState {
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
     chances: Chances,
+    /// The tasks whose attempts depend on the verdict on an input, sorted.
+    doubted: Vec<u32>,
     /// Empty but [on request](Inspector::with_suppliers).
     pub(super) suppliers: Vec<PlanState>,
     /// With those, the names that raw data is known to have, sorted.
@@ -140,6 +142,7 @@ impl Inspector<'_> {
             batches,
             base: self.base(id).cloned(),
             chances,
+            doubted: self.doubted_tasks(id),
             suppliers: Vec::new(),
             raw_names: Vec::new(),
         })
@@ -174,12 +177,18 @@ impl PlanState {
             let parts = plan.into_iter().flat_map(move |plan| plan.by_block(tasks.clone()));
             let parts = parts.map(|(tasks, block)| (tasks, Some(block))).chain(whole);
             parts.flat_map(move |(tasks, block)| {
-                // Each disputed task has a finding of its own.
-                let step =
-                    if cell.is_some_and(|it| it.flagged() && !it.closed) { 1 } else { tasks.len() };
+                // Each disputed task has a finding of its own, and each doubted one its own inputs.
+                let differ = |it: &TaskCell| {
+                    it.flagged() && !it.closed
+                        || !self.doubted.is_empty() && self.chances.needs_pardon(it)
+                };
+                let step = if cell.is_some_and(differ) { 1 } else { tasks.len() };
                 tasks.step_by(step).map(move |index| {
                     let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
-                    let stage = self.chances.stage(Case { block, base }, cell);
+                    let stage = match self.is_doubted(index) {
+                        true => self.chances.stage_if_pardoned(Case { block, base }, cell),
+                        false => self.chances.stage(Case { block, base }, cell),
+                    };
                     (index..index + step as u32, cell, stage)
                 })
             })
@@ -199,6 +208,10 @@ impl PlanState {
             let news = runs.news_in(&facts);
             Arc::make_mut(runs).overlay(&news);
         }
+    }
+
+    pub(super) fn is_doubted(&self, task: u32) -> bool {
+        self.doubted.binary_search(&task).is_ok()
     }
 
     pub(super) fn has_result(&self, task: u32) -> bool {

@@ -9,7 +9,7 @@ use crate::ledger::task::{Marks, Phase, Run, TaskCell};
 use crate::ledger::terms::Base;
 use crate::node::context::Context;
 use crate::node::transport::kind_digest;
-use crate::node::work::retrial;
+use crate::node::work::{pardon, retrial};
 use crate::plan::Block;
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
@@ -40,6 +40,12 @@ impl Stage {
 /// The runs that gave a result which is not refused or deleted, those that a claim gave up on included.
 pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED | Marks::REFUSED | Marks::DELETED))
+}
+
+/// The cell as it will be once the fleet has added this fact.
+fn after(cell: &TaskCell, mut fact: Option<TaskCell>) -> Option<TaskCell> {
+    fact.iter_mut().for_each(|fact| fact.join(cell));
+    fact
 }
 
 /// Why a task cannot finish.
@@ -109,6 +115,16 @@ impl Chances {
         }
     }
 
+    /// Whether it has no attempt left, and spent some on inputs that were not yet accepted.
+    pub fn needs_pardon(&self, cell: &TaskCell) -> bool {
+        cell.failures().count() >= self.attempts && pardon(cell).is_some()
+    }
+
+    /// The stage that it has if those attempts do not count.
+    pub fn stage_if_pardoned(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
+        self.stage(case, cell.and_then(|cell| after(cell, pardon(cell))).as_ref().or(cell))
+    }
+
     /// Whether it has no attempt left until the fleet gives it back those that its nodes lost.
     pub fn awaits_retrial(&self, cell: &TaskCell) -> bool {
         cell.failures().count() >= self.attempts && retrial(cell, self.attempts).is_some()
@@ -126,10 +142,7 @@ impl Chances {
     }
 
     pub fn dead_end(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
-        let retried = retrial(cell, self.attempts).map(|mut fact| {
-            fact.join(cell);
-            fact
-        });
+        let retried = after(cell, retrial(cell, self.attempts));
         let cell = retried.as_ref().unwrap_or(cell);
         let Case { block, base } = case;
         let is_split =

@@ -45,7 +45,9 @@ impl PlanState {
             {
                 plans[at].consumers(&name, |readers, _| {
                     for reader in readers {
-                        let may_run = at != maker && is_readable && !states[at].has_result(reader);
+                        let has_run =
+                            states[at].has_result(reader) || states[at].is_doubted(reader);
+                        let may_run = at != maker && is_readable && !has_run;
                         if fates[at][reader as usize] == Fate::Hopeful && !may_run {
                             fates[at][reader as usize] = Fate::Stuck;
                             ended.push((at, reader));

@@ -89,7 +89,10 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn stage(&self, task: TaskId) -> Stage {
-        self.chances.stage(self.case(task), self.cell(task))
+        match self.doubted_input(task) {
+            Some(_) => self.chances.stage_if_pardoned(self.case(task), self.cell(task)),
+            None => self.chances.stage(self.case(task), self.cell(task)),
+        }
     }
 
     pub(super) fn case(&self, task: TaskId) -> Case<'a> {

@@ -23,6 +23,8 @@ pub enum Wait {
     Retry(Vec<NodeId>),
     /// The further round of attempts that the fleet gives it by itself, hours after runs were lost.
     Retrial,
+    /// The verdict on this input. It failed on a provisional result, and runs again if that loses.
+    Verdict(String),
     /// Room for its output, on a node where that did not fit.
     OutputRoom,
     /// A new task in its place, since a retry would not help.
@@ -97,6 +99,7 @@ impl Inspector<'_> {
             Stage::Waiting if self.chances.awaits_room(cell) => {
                 self.outgrows_hosts(task).unwrap_or(Wait::OutputRoom)
             }
+            Stage::Waiting if let Some(input) = self.doubted_input(task) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
                 wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
                     self.outgrows_hosts(task).unwrap_or(wait)

@@ -142,6 +142,12 @@ fn unfounded_failures(cell: &TaskCell) -> impl Iterator<Item = &Run> {
     cell.failures().filter(is_own).take_while(|_| cell.runs.len() <= MOST_PARDONS)
 }
 
+/// The fact that gives a task those attempts back.
+pub fn pardon(cell: &TaskCell) -> Option<TaskCell> {
+    let runs = unfounded_failures(cell).map(|run| Run { marks: Marks::REFUSED, ..*run });
+    Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
+}
+
 impl WorkMut<'_> {
     /// Writes down a run that ended without a result. `needed` is the room that it lacked, if any.
     pub(super) fn run_failed(&mut self, task: TaskId, run: RunId, marks: Marks, needed: u64) {
@@ -230,12 +236,7 @@ impl WorkMut<'_> {
             }
         }
         for (plan, tasks) in readers {
-            self.cx.ledger.apply(plan, tasks, |_, cell| {
-                let runs =
-                    unfounded_failures(cell).map(|run| Run { marks: Marks::REFUSED, ..*run });
-                let fact = TaskCell { runs: runs.collect(), ..TaskCell::default() };
-                (!fact.runs.is_empty()).then_some(fact)
-            });
+            self.cx.ledger.apply(plan, tasks, |_, cell| pardon(cell));
         }
     }
 

@@ -17,6 +17,7 @@ pub use self::agenda::State;
 use self::execute::Slots;
 pub use self::execute::{LOGS, log_name, logged_task};
 use self::failures::Failures;
+pub use self::failures::pardon;
 use self::lost_runs::Roster;
 pub use self::lost_runs::retrial;
 pub use self::sharing::Earmarks;
