@@ -35,3 +35,5 @@ in `core/tests/nodes/puts.rs`. Both failed before. The case was not run again on
 
 **What is left.** Starts have no order. So if the two packs are of different starts, and the node starts again, it lists the dataset as unsaved
 until the pack is mended. It also does once it has evicted the new copy. Both errors are on the safe side.
+The node's list of departed names has the new pack's id, but not its priority, and so cannot show that it is later than the stuck one. To trust it could call a repeated put saved on the word of an older copy, which is worse.
+`known_issues::what_is_moved_out_of_an_unreadable_pack_stays_saved_when_its_new_one_leaves` in the same file is expected to fail.

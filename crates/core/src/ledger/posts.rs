@@ -1,7 +1,8 @@
 //! The few fingerprints of results that must travel, since their bytes no longer can.
 //!
 //! A node keeps the fingerprints of the accepted results that it deletes to itself. It posts one
-//! here only when asked, or if the run had not been judged when it was released.
+//! here only when asked, if another plan makes the name too, or if the run had not been judged when
+//! it was released.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

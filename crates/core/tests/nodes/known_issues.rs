@@ -151,27 +151,3 @@ fn what_is_moved_out_of_a_rotten_pack_stays_released() {
         |bench: &Bench| bench.hosts.iter().all(|host| host.node.locate("raw/2").is_none());
     assert!(bench.run_until(is_gone), "it has escaped its release");
 }
-
-#[test]
-#[should_panic(expected = "the mismatch is hidden")]
-fn twins_that_differ_are_flagged_though_each_was_released_on_its_own_side() {
-    let mut bench = Bench::new();
-    let tasks = [[0, 2, 3], [1, 4, 5]].map(|side @ [home, first, second]| {
-        for (a, b) in [(home, first), (home, second), (first, second)] {
-            bench.link(a, b);
-        }
-        let mesh =
-            BlockDef { args: vec![home.to_string()], ..on(home, block("mesh", 1, &[], false)) };
-        let mut def = plan(0..0, vec![mesh]);
-        def.witnesses = side.map(|node| NodeId(node as u16)).into();
-        let task = TaskId { plan: bench.submit(home, &def), index: 0 };
-        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
-        let release = Command::Release { prefixes: vec!["mesh/".into()], names: vec![] };
-        bench.command(home, release).unwrap();
-        task
-    });
-    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("mesh/1").is_none())));
-    bench.link_all();
-    bench.run_until(|_| false);
-    assert!(bench.hosts[0].node.inspect(0).is_flagged(tasks[0]), "the mismatch is hidden");
-}

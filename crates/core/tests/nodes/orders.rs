@@ -50,3 +50,26 @@ fn a_plan_is_known_whatever_the_order_of_its_variables() {
     assert_eq!(submit([("i", 3), ("k", 2)]), Some((id, true)));
     assert_eq!(submit([("i", 2), ("k", 3)]), None);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the earlier order holds")]
+    fn a_later_order_outranks_one_that_was_given_under_a_fast_clock() {
+        let mut bench = Bench::new();
+        let plan = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw"], false)]));
+        let task = TaskId { plan, index: 0 };
+        let give = |order| Command::Order { plan, tasks: vec![task.alone()], order };
+        bench.link(0, 5);
+        bench.drain();
+        bench.restart_with_wall(5, bench.hosts[5].disk.clone(), bench.now + 3 * HOUR);
+        bench.command(5, give(Order::Cancel)).unwrap();
+        bench.wait(HOUR);
+        bench.command(0, give(Order::Retry)).unwrap();
+        bench.link(0, 5);
+        bench.drain();
+        let cell = bench.hosts[0].node.ledger().task(task).unwrap();
+        assert!(!cell.cancelled(), "the earlier order holds");
+    }
+}

@@ -5,6 +5,7 @@ use corvid_core::io::{Command, Event, Refusal, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
 use corvid_core::record::{Record, RecordKey};
+use corvid_core::time::MINUTE;
 
 use crate::bench::Bench;
 use crate::{block, plan};
@@ -187,4 +188,23 @@ fn a_release_on_the_same_node_covers_a_repeated_put() {
     put_again(&mut bench);
     release_on(&mut bench, ROVER);
     assert!(!is_kept_in_the_end(&mut bench));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "saved data is listed as unsaved")]
+    fn what_is_moved_out_of_an_unreadable_pack_stays_saved_when_its_new_one_leaves() {
+        let mut bench = saved_beside_a_bad_sector();
+        let moved = bench.hosts[ROVER].node.inspect(0).copies("raw/1")[0].extent.pack;
+        bench.link(0, 1);
+        bench.drain();
+        bench.wait(MINUTE);
+        bench.drain();
+        bench.handle(ROVER, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+        bench.try_put(ROVER, "raw/2", "two").ok();
+        assert!(!bench.hosts[ROVER].node.has_pack(moved));
+        assert!(!is_unsaved(&bench), "saved data is listed as unsaved");
+    }
 }

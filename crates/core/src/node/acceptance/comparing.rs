@@ -88,6 +88,16 @@ impl AcceptanceMut<'_> {
         }
     }
 
+    /// Publishes whether two plans' accepted results of the name are equal. Tells whether that is known.
+    pub(super) fn compare_twins(&mut self, name: NameKey, task: TaskId, rival: TaskId) -> bool {
+        match self.lookup().are_equal(name, task, rival) {
+            Some(true) => self.cx.ledger.add_twins(task, rival),
+            Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
+            None => return false,
+        }
+        true
+    }
+
     /// Marks the runs of an open task that are posted as deleted, and refuses those of which an
     /// input has lost.
     fn mark_deleted(&mut self, task: TaskId) {
@@ -121,6 +131,11 @@ impl AcceptanceMut<'_> {
             }
             if self.names.rolls().bindings(name).any(|(bytes, _)| bytes != accepted.bytes) {
                 self.cx.flag(task);
+            }
+            let text = self.plans[&plan].plan.name(task.index);
+            for rival in Vec::from_iter(self.plans.producers(&text).filter(|&it| it != task)) {
+                self.cx.sync.take_plan(rival.plan);
+                self.compare_twins(name, task, rival);
             }
             let ledger = &self.cx.ledger;
             if ledger.is_print_asked_for(task) && ledger.posted_print(task).is_none() {

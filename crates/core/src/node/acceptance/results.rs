@@ -150,19 +150,15 @@ impl AcceptanceMut<'_> {
                 self.acceptance.watch.add(rival, name);
                 continue;
             }
-            match self.lookup().are_equal(name, task, rival) {
-                Some(true) => self.cx.ledger.add_twins(task, rival),
-                Some(false) => [task, rival].into_iter().for_each(|it| self.cx.flag(it)),
-                None => {
-                    // A withdrawal of this task must reach equal bytes, though it may never be accepted.
-                    let own = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
-                    if self.lookup().accepted_print(name, rival).is_some_and(|it| it.bytes == own) {
-                        self.cx.ledger.add_alike(task, rival);
-                    }
-                    // This task may yet be accepted, or another node be the first to compare them.
-                    [task, rival].into_iter().for_each(|it| self.acceptance.watch.add(it, name));
-                    self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
+            if !self.compare_twins(name, task, rival) {
+                // A withdrawal of this task must reach equal bytes, though it may never be accepted.
+                let own = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
+                if self.lookup().accepted_print(name, rival).is_some_and(|it| it.bytes == own) {
+                    self.cx.ledger.add_alike(task, rival);
                 }
+                // This task may yet be accepted, or another node be the first to compare them.
+                [task, rival].into_iter().for_each(|it| self.acceptance.watch.add(it, name));
+                self.cx.signal(Signal::Wanted(name, RIVAL_PATIENCE));
             }
         }
     }
@@ -383,8 +379,12 @@ impl AcceptanceMut<'_> {
         names.into_iter().for_each(|name| self.judge(name));
     }
 
-    /// Takes a new plan, which may make the names of tasks that are watched.
+    /// Takes a new plan, which may make the names of tasks that are watched, or of deleted results.
     pub fn wake_watchers_of_twins(&mut self, id: PlanId) {
+        // Those that a start finds on its disk were posted before it.
+        if self.cx.has_recovered() {
+            self.cx.ledger.post(self.lookup().prints_of_twins(id));
+        }
         let plan = &self.plans[&id].plan;
         let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
         for rival in rivals.into_iter().filter(|&rival| rival != id) {

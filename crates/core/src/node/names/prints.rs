@@ -4,7 +4,8 @@
 //! can come long after a release or an eviction has taken those. So the nodes to which results
 //! drain keep enough of each to compare, until every node has had time to bring its runs in,
 //! and every other plan that makes the name has been compared with it. Another node gets
-//! one by [asking](crate::ledger::posts).
+//! one by [asking](crate::ledger::posts). One that has such a twin is posted unasked, since the
+//! twin's bytes may be gone too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -40,6 +41,12 @@ pub struct Prints {
     results: Vec<(u32, Print)>,
     /// The positions of the inputs that each gather did without.
     voids: Vec<(u32, Vec<Range<u32>>)>,
+}
+
+impl Prints {
+    fn posts(&self, plan: PlanId) -> impl Iterator<Item = (TaskId, Post)> {
+        self.results.iter().map(move |&(index, it)| (TaskId { plan, index }, Post::Accepted(it)))
+    }
 }
 
 pub(super) type AllPrints = BTreeMap<PrintsKey, Prints>;
@@ -94,6 +101,20 @@ impl<'a> Lookup<'a> {
         self.plans.producers(&known.plan.name(task.index)).any(|it| it != task && !is_settled(it))
     }
 
+    /// Those that are kept of other plans' results whose names this plan makes.
+    pub fn prints_of_twins(self, id: PlanId) -> Vec<(TaskId, Post)> {
+        let plan = &self.plans[&id].plan;
+        let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
+        let kept =
+            self.names.prints.iter().filter(|(key, _)| key.1 != id && rivals.contains(&key.1));
+        let kept = kept.flat_map(|(key, prints)| prints.posts(key.1));
+        let is_twin = |&(task, _): &(TaskId, Post)| {
+            let name = self.plans.plan_of(task).map(|known| known.plan.name(task.index));
+            name.is_some_and(|name| plan.producer(&name).is_some()) && self.awaits_twin(task)
+        };
+        kept.filter(is_twin).collect()
+    }
+
     /// Whether that result did without this input.
     pub(super) fn deleted_result_lacked(self, task: TaskId, position: u32) -> bool {
         let mut voids = self.prints_of(task).flat_map(|prints| &prints.voids);
@@ -121,12 +142,16 @@ impl NamesMut<'_> {
             let voids = ranges_of(voids.map(|(position, _)| position));
             prints.voids.extend((!voids.is_empty()).then_some((task.index, voids)));
         }
+        let is_released = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released);
         for (key, mut prints) in all {
+            let posts = prints.posts(key.1).filter(|_| is_released && self.plans.len() > 1);
+            let posts = Vec::from_iter(posts.filter(|it| self.lookup().awaits_twin(it.0)));
+            self.cx.ledger.post(posts);
             prints.results.shrink_to_fit();
             self.cx.write(Write::Put(Record::Prints(key, prints.clone())));
             self.load_prints(key, prints);
         }
-        if self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released) {
+        if is_released {
             self.post_unjudged(pack);
         }
     }

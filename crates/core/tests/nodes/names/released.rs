@@ -9,7 +9,7 @@ use corvid_core::plan::BlockDef;
 use corvid_core::time::{MINUTE, SOL};
 
 use super::verdicts::run_on_both_sides;
-use super::{MAP, map, near, order, pass, read, release, stage, task};
+use super::{HOMES, MAP, map, near, order, pass, read, release, split_fleet, stage, task};
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
 
@@ -185,6 +185,46 @@ fn a_retried_task_finishes_though_its_run_was_released_before_its_input_was_acce
     assert!(bench.run_until(|bench| bench.finals.contains(&task(id, 1))));
 }
 
+fn release_everywhere(bench: &mut Bench, homes: &[usize], name: &str) {
+    for &home in homes {
+        let release = Command::Release { prefixes: vec![], names: vec![name.into()] };
+        bench.command(home, release).unwrap();
+    }
+    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate(name).is_none())));
+}
+
+#[test]
+fn twins_that_differ_are_flagged_though_each_was_released_on_its_own_side() {
+    for (second, restarts) in [("new", false), ("new", true), ("old", false)] {
+        let (mut bench, plans) = split_fleet(vec![map("old")], vec![map(second)]);
+        release_everywhere(&mut bench, &HOMES, MAP);
+        for node in (0..NODES).filter(|_| restarts) {
+            bench.restart(node, bench.hosts[node].disk.clone());
+        }
+        bench.link_all();
+        bench.drain();
+        pass(&mut bench, 1);
+        let [a, b] = plans.map(|id| task(id, 0));
+        for node in bench.hosts.iter().map(|host| &host.node) {
+            let flags = [a, b].map(|it| node.inspect(0).is_flagged(it));
+            assert_eq!(flags, [second == "new"; 2], "the mismatch is hidden");
+            assert_eq!(node.ledger().are_twins(a, b), second == "old");
+        }
+    }
+}
+
+#[test]
+fn twins_are_compared_though_their_plans_met_before_both_were_released() {
+    let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("new")]);
+    bench.messages_of_a_meeting(2, 3);
+    bench.cut(2, 3);
+    pass(&mut bench, 1);
+    release_everywhere(&mut bench, &HOMES, MAP);
+    bench.link_all();
+    pass(&mut bench, 1);
+    assert!(plans.iter().all(|&id| bench.hosts[0].node.inspect(0).is_flagged(task(id, 0))));
+}
+
 mod known_issues {
     use super::*;
 
@@ -201,6 +241,57 @@ mod known_issues {
         pass(&mut bench, 2);
         let is_flagged = bench.hosts[0].node.inspect(0).has_flag("raw/1");
         assert!(is_refused || is_flagged, "the name has had two contents");
+    }
+
+    #[test]
+    #[should_panic(expected = "it is accepted, and has no bytes")]
+    fn a_retry_makes_a_result_again_that_was_released_before_it_was_accepted() {
+        let mut bench = Bench::new();
+        let map = task(bench.submit(0, &plan(2..6, vec![near(0, map(""))])), 0);
+        assert!(bench.finish(0, false));
+        order(&mut bench, map, Order::Cancel);
+        bench.link(0, 1);
+        pass(&mut bench, 1);
+        release(&mut bench, MAP, 2);
+        order(&mut bench, map, Order::Retry);
+        bench.link_all();
+        assert!(bench.run_until(|bench| stage(bench, map) == Stage::Accepted));
+        pass(&mut bench, 1);
+        assert!(read(&bench, 0, MAP).is_ok(), "it is accepted, and has no bytes");
+    }
+
+    #[test]
+    #[should_panic(expected = "its votes stay with the released run")]
+    fn a_retried_task_finishes_though_the_last_of_many_inputs_of_its_released_run_lost() {
+        assert!(finishes_after_a_release_and_a_lost_input(64));
+        assert!(
+            finishes_after_a_release_and_a_lost_input(65),
+            "its votes stay with the released run"
+        );
+    }
+
+    fn finishes_after_a_release_and_a_lost_input(inputs: u32) -> bool {
+        let mut bench = Bench::new();
+        let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+        let maps = near(0, block("map", inputs.into(), &[], true));
+        let plan = bench.submit(0, &plan(0..4, vec![maps, route]));
+        let give = |bench: &mut Bench, tasks, order| {
+            bench.command(0, Command::Order { plan, tasks: vec![tasks], order }).unwrap();
+        };
+        while let Some(job) = bench.hosts[0].jobs.first() {
+            let is_last = job.task.index + 1 == inputs;
+            bench.finish(0, is_last);
+        }
+        assert!(bench.hosts[0].node.locate("route/1").is_some());
+        give(&mut bench, 0..inputs + 1, Order::Cancel);
+        bench.link_all();
+        pass(&mut bench, 1);
+        bench
+            .command(0, Command::Release { prefixes: vec!["map/".into()], names: vec![] })
+            .unwrap();
+        release(&mut bench, "route/1", NODES);
+        give(&mut bench, 0..inputs + 1, Order::Retry);
+        bench.run_until(|bench| bench.finals.contains(&task(plan, inputs)))
     }
 }
 
