@@ -5,4 +5,3 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | Fault | How it is known |
 | --- | --- |
 | [Crashes under every run](lost-task-reads-failed-and-then-finishes.md) of its second round fail a sound task, since nothing tells them from a task that kills its nodes | Read |
-| After rot, a lander counts the names that it rescued as its own, and may take a seal of them | Read |

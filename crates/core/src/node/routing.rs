@@ -77,6 +77,7 @@ impl Node {
                 self.names_mut().keep_prints(&manifest);
                 self.names_mut().keep_remains(&manifest);
             }
+            Signal::Rescued(manifest, items) => self.names_mut().note_rescue(&manifest, items),
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
                 self.names_mut().review_remains(name, place);

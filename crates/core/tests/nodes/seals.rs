@@ -2,8 +2,8 @@
 
 pub mod cost;
 
-use corvid_core::ids::{PlanId, TaskId};
-use corvid_core::io::{Command, Event, Refusal, Reply, Sealing};
+use corvid_core::ids::{NodeId, PlanId, TaskId};
+use corvid_core::io::{Command, Event, Refusal, Reply, Sealing, Staged};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, MINUTE, SOL};
@@ -332,6 +332,46 @@ fn a_seal_lists_a_rotted_frame_whose_acknowledgment_was_lost() {
     bench.handle(ROVER, Event::Rotten(pack));
     bench.put(ROVER, "raw/2", "two");
     assert_eq!(seal(&mut bench).unwrap(), ["raw/1", "raw/2"], "the list is short");
+}
+
+/// Whether the lander refuses to seal what the rover took, also after a restart.
+fn lander_refuses_to_seal(bench: &mut Bench) -> bool {
+    bench.restart(0, bench.hosts[0].disk.clone());
+    bench.link(0, 1);
+    rest(bench);
+    assert!(bench.hosts[0].node.locate("raw/1").is_some());
+    let seal = Command::Seal(Sealing { prefix: "raw/".into(), empty: false, partial: false });
+    bench.command(0, seal).is_err_and(|it| it.to_string().contains("ask the one that took it"))
+}
+
+#[test]
+fn a_lander_takes_no_seal_of_what_it_has_moved_out_of_a_rotten_pack() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.link(0, ROVER);
+    rest(&mut bench);
+    bench.cut(0, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    let pack = bench.hosts[0].node.locate("raw/1").unwrap().1.pack;
+    bench.handle(0, Event::Salvaged { pack, index: 0, bytes: Staged(0) });
+    bench.handle(0, Event::Rotten(pack));
+    assert!(lander_refuses_to_seal(&mut bench));
+}
+
+#[test]
+fn a_lander_takes_no_seal_of_released_data_that_it_has_kept_for_a_pin() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.link(1, ROVER);
+    bench.link(0, 1);
+    rest(&mut bench);
+    bench.cut(0, 1);
+    let names = vec!["raw/1".to_owned()];
+    bench.command(0, Command::Pin { node: NodeId(0), names: names.clone(), keep: true }).unwrap();
+    bench.command(1, Command::Release { prefixes: vec![], names }).unwrap();
+    rest(&mut bench);
+    bench.cut(1, ROVER);
+    assert!(lander_refuses_to_seal(&mut bench));
 }
 
 mod known_issues {

@@ -1,5 +1,6 @@
 //! The names of raw data that was put on this node and has moved on. A seal must still list it,
-//! and a put must not bind it again.
+//! and a put must not bind it again. Another node's names are here only if this one has moved them to a
+//! pack of its own, and then with that node's pack.
 
 use std::collections::BTreeMap;
 
@@ -114,8 +115,18 @@ impl Departed {
 
     /// Oldest first.
     pub fn names(&self) -> impl Iterator<Item = Box<str>> {
+        self.entries().map(|entry| name_in(&entry).into())
+    }
+
+    /// Those that were put on another node than this.
+    pub fn rescued_by(&self, me: NodeId) -> impl Iterator<Item = Box<str>> {
+        let is_rescued = move |entry: &str| pack_in(entry).is_some_and(|it| it.start.node != me);
+        self.entries().filter(move |entry| is_rescued(entry)).map(|entry| name_in(&entry).into())
+    }
+
+    fn entries(&self) -> impl Iterator<Item = Box<str>> {
         let bundled = self.bundles.values().flat_map(|(_, names)| unpack(names));
-        bundled.chain(self.loose.values().flatten().cloned()).map(|entry| name_in(&entry).into())
+        bundled.chain(self.loose.values().flatten().cloned())
     }
 
     fn numbers(&self) -> impl DoubleEndedIterator<Item = u32> {

@@ -2,19 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::departed::{Departed, entry};
 use super::revival::Late;
-use crate::ids::{NameKey, PlanId};
+use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::{Refusal, Reply, Sealing};
 use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
-use crate::pack::Manifest;
+use crate::pack::{Item, Manifest};
 use crate::plan::{Outline, Plan, check_name, check_prefix};
 
 #[derive(Debug, Default)]
@@ -170,13 +170,28 @@ impl NamesMut<'_> {
         for (pack, name) in stored.chain(told).filter(|(_, name)| name.starts_with(prefix)) {
             if pack.start.node == self.cx.me { &mut own } else { &mut others }.insert(name.into());
         }
+        let rescued = self.names.seals.departed.rescued_by(self.cx.me);
+        others.extend(rescued.filter(|name| own.remove(name)));
         (own, others)
     }
 
     pub fn note_departure(&mut self, pack: &Manifest) {
-        let names: Vec<_> =
-            pack.raw().map(|item| entry(&item.name, item.blob.hash, pack.id)).collect();
-        if pack.id.start.node == self.cx.me && !names.is_empty() {
+        if pack.id.start.node == self.cx.me {
+            self.add_departed(pack.id, &pack.items);
+        }
+    }
+
+    /// Takes items that go on in a pack of this node's, which does not make them its own.
+    pub fn note_rescue(&mut self, pack: &Manifest, items: Range<usize>) {
+        if pack.id.start.node != self.cx.me {
+            self.add_departed(pack.id, &pack.items[items]);
+        }
+    }
+
+    fn add_departed(&mut self, pack: PackId, items: &[Item]) {
+        let raw = items.iter().filter(|item| item.is_raw());
+        let names: Vec<_> = raw.map(|item| entry(&item.name, item.blob.hash, pack)).collect();
+        if !names.is_empty() {
             self.names.seals.departed.add(names, &mut self.cx.step.writes);
         }
     }

@@ -369,10 +369,12 @@ impl StorageMut<'_> {
     pub fn salvage(&mut self, pack: PackId, index: u32, bytes: Staged) {
         self.close_if_open(pack);
         let manifest = self.storage.shelf.get(pack).map(|stored| stored.manifest.clone());
-        match manifest.as_ref().and_then(|m| Some((m.items.get(index as usize)?, &m.label))) {
-            Some((item, label)) => self.append(item.clone(), label.clone(), bytes),
-            None => self.cx.effect(Effect::Discard(bytes)),
-        }
+        let index = index as usize;
+        let Some(manifest) = manifest.filter(|it| index < it.items.len()) else {
+            return self.cx.effect(Effect::Discard(bytes));
+        };
+        self.append(manifest.items[index].clone(), manifest.label.clone(), bytes);
+        self.cx.signal(Signal::Rescued(manifest, index..index + 1));
     }
 
     fn close_if_open(&mut self, pack: PackId) {

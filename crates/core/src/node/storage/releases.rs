@@ -18,6 +18,7 @@ use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::signals::Signal;
 use crate::node::work::LOGS;
 use crate::pack::{Item, Manifest, Origin};
 use crate::plan::{Plan, check_name, check_prefix};
@@ -271,6 +272,7 @@ impl StorageMut<'_> {
             if self.cx.sync.is_level() {
                 self.forget_pack(pack);
                 self.reissue(Manifest::clone(&manifest));
+                self.cx.signal(Signal::Rescued(manifest.clone(), 0..manifest.items.len()));
             }
         } else if self.may_delete_released(&manifest, &cell) {
             match is_fresh {
