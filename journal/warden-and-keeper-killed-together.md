@@ -7,8 +7,11 @@ their sandbox but with no limits. No result is taken from that run.
 
 **Cause.** Those two are the only processes that adopt the task's orphans.
 
-**It is open.** I considered two fixes, and built neither. A PID namespace would have the kernel kill them all, but not every machine allows one, and
-`/proc`, by which the warden finds and measures processes, would have to be mounted anew. A node that adopts orphans would have to tell them from its
-other children, and `killall -9` would usually take it too.
+**It is open.** Any further process that watches can be killed with them, and `killall -9` would usually take the node too. So a fix needs the kernel.
+
+I tried a PID namespace by hand, with `unshare -pf --mount-proc`. The end of its first process did kill a descendant in another session. But each slot then
+gives out the same process ids. Of two programs that named an abstract socket by their id, one failed with `EADDRINUSE`, and Python 3.9's `multiprocessing`
+[meets that](https://github.com/HALFpipe/HALFpipe/issues/266). Each slot would need a network namespace too. Not every machine allows these, and `/proc`
+would have to be mounted anew. I judged that riskier to sound tasks than this bug, which loses no data, and did not build it.
 
 **Test.** `known_issues::descendants_survive_if_warden_and_keeper_are_killed_together` in `crates/runner/tests/tasks` passes for as long as it shows.
