@@ -13,4 +13,7 @@
 **Two holes in it,** which the next tester showed. I had taken more off the empty disk than an output must leave free (`too-large-output-fails-then-finishes`). And a node excused only its last such run of a task, so that the task
 waited for room that had come (`waits-for-room-on-empty-disk`). The second case of that test, and `a_task_fails_by_itself_once_its_only_host_has_room`, failed before.
 
-**Cost.** Where room never comes, `wait` goes on until its `--timeout`.
+**A third,** from the tester after that (`foreign-file-fails-task-then-finishes`). The empty disk was taken to be what the file system had free, so another program's file made an output seem too large for good.
+It now goes by the node's `storage` alone. The third case of that test failed before.
+
+**Cost.** Where room never comes, as on a file system that is smaller than `storage`, `wait` goes on until its `--timeout`.

@@ -212,17 +212,23 @@ fn a_task_of_a_newer_version_has_not_failed_where_a_peer_has_only_its_fleet_file
     assert_eq!(stages(&bench, id), [Stage::Waiting]);
 }
 
-fn measure(bench: &mut Bench, metadata_bytes: u64) {
-    let disk = || Event::Disk { metadata_bytes, free_bytes: u64::MAX / 2 };
+/// What a node's records take, and what its file system has free.
+type Space = (u64, u64);
+
+const EMPTY: Space = (0, u64::MAX / 2);
+const FULL_OF_RECORDS: Space = (9_000_000_000, u64::MAX / 2);
+
+fn measure(bench: &mut Bench, (metadata_bytes, free_bytes): Space) {
+    let disk = || Event::Disk { metadata_bytes, free_bytes };
     (0..NODES).for_each(|node| bench.handle(node, disk()));
 }
 
 /// A task for these nodes, whose output of this size has found no room three times.
-fn cramped(nodes: Option<Vec<NodeId>>, size: u64) -> (Bench, TaskId) {
+fn cramped(nodes: Option<Vec<NodeId>>, size: u64, space: Space) -> (Bench, TaskId) {
     let mut bench = Bench::new();
     bench.link_all();
     bench.slow_jobs = true;
-    measure(&mut bench, 9_000_000_000);
+    measure(&mut bench, space);
     let keys = Needs { nodes, ..Needs::default() }.into_keys();
     let id = bench.submit(0, &plan(0..4, vec![BlockDef { keys, ..block("t", 1, &[], false) }]));
     for _ in 0..100 {
@@ -242,10 +248,15 @@ fn cramped(nodes: Option<Vec<NodeId>>, size: u64) -> (Bench, TaskId) {
 #[test]
 fn a_task_that_lacked_only_room_waits_for_it() {
     let rovers = Some((2..5).map(NodeId).collect());
-    for (nodes, size) in [(None, 2_000_000_000), (rovers, 9_500_000_000)] {
-        let (mut bench, task) = cramped(nodes, size);
+    let filled_by_others = (0, 1_000_000_000);
+    for (nodes, size, space) in [
+        (None, 2_000_000_000, FULL_OF_RECORDS),
+        (rovers, 9_500_000_000, FULL_OF_RECORDS),
+        (None, 3_000_000_000, filled_by_others),
+    ] {
+        let (mut bench, task) = cramped(nodes, size, space);
         assert_eq!(stages(&bench, task.plan), [Stage::Waiting], "{size}");
-        measure(&mut bench, 0);
+        measure(&mut bench, EMPTY);
         bench.slow_jobs = false;
         assert!(bench.run_until(|bench| bench.finals.contains(&task)));
     }
@@ -253,8 +264,8 @@ fn a_task_that_lacked_only_room_waits_for_it() {
 
 #[test]
 fn a_task_fails_by_itself_once_its_only_host_has_room() {
-    let (mut bench, task) = cramped(Some(vec![NodeId(2)]), 2_000_000_000);
-    measure(&mut bench, 0);
+    let (mut bench, task) = cramped(Some(vec![NodeId(2)]), 2_000_000_000, FULL_OF_RECORDS);
+    measure(&mut bench, EMPTY);
     for _ in 0..100 {
         bench.wait(5 * MINUTE);
         bench.drain();

@@ -227,6 +227,21 @@ fn a_task_fails_though_fewer_than_three_nodes_have_its_program() {
 }
 
 #[test]
+fn a_retry_waits_for_a_node_only_until_that_says_that_it_lacks_the_program() {
+    let mut bench = Bench::new();
+    bench.slow_jobs = true;
+    (0..NODES).for_each(|node| install(&mut bench, node, node == 2 || node == 5));
+    bench.link_all();
+    bench.drain();
+    install(&mut bench, 5, false);
+    let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &[], false)]));
+    assert_eq!(play_for_hours(&mut bench, 4, |_, _| End::Fails), 1);
+    bench.link(4, 5);
+    play_for_hours(&mut bench, 1, |_, _| End::Fails);
+    assert_eq!(count(&bench, id, Stage::Failed), 1);
+}
+
+#[test]
 fn a_node_that_has_got_the_program_since_has_its_turn() {
     let mut bench = Bench::new();
     bench.slow_jobs = true;

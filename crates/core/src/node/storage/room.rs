@@ -116,10 +116,11 @@ impl Storage {
         raw.saturating_add(storage / RESULTS_SHARE).min(storage - for_guests)
     }
 
-    /// What an output could have if there were nothing else on the disk.
+    /// What an output could have if there were nothing else on the disk. A file system with less
+    /// may only have been filled by others for a while.
     pub fn most_for_an_output(&self, cx: &Context) -> u64 {
-        let whole = self.capacity_for(cx, Tenant::Output).saturating_add(self.disk.metadata_bytes);
-        whole.saturating_sub(self.reserve(cx) / 32)
+        let storage = cx.spec().storage_bytes;
+        (storage - storage / GROWTH_SHARE).saturating_sub(self.reserve(cx) / 32)
     }
 
     /// A result that is accepted before it gets here is no longer counted, and shows only as a shortage.
