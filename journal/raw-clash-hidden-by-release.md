@@ -22,3 +22,11 @@ that is 28 MB on each of three landers, and 6 MB more a sol while a dead node is
 **What is left.** Other bytes that are put once every node has been in touch for four sols after the release meet nothing, unless they are put on the same node. Nor does a repair copy
 these rolls, so a clash can be missed if the one keeper that the two packs would have had in common has lost its disk. To keep every name for good would cost a lander 2 GB of memory a year, or an index on its disk.
 `known_issues::a_name_that_is_used_again_long_after_its_release_is_refused_or_flagged` is expected to fail.
+
+**Two attempts at that, neither kept.** To tell any later bytes from the first, a node must keep something of every released name for good, so no fix has a bounded cost.
+
+- *Never dropping the remains* makes that test pass. It also fails the check that they leave the disk, and costs the 2 GB a year above. Packed tightly, with the names gone, it would still be 350 MB.
+- *A row on the disk for each name*, looked up by its key, keeps the memory flat. A model of the store's table with 2.4 million such rows, which is 30 sols of one lander, took 276 MB. SQLite's
+  integrity check, which every start runs, took 8.6 s of processor time on it. So after a year each restart would cost a lander a whole contact, and a repair would hold all those rows in memory.
+
+Both would undo what a release is for, in every fleet, to flag a name that two nodes use sols apart. An index in a file of its own, which a start need not read, is left to try.

@@ -76,7 +76,7 @@ impl AllRemains {
             let names = (0..plan.task_count()).map(|task| NameKey::of(&plan.name(task)));
             names.flat_map(|name| self.hinted(name)).collect()
         } else {
-            self.with(|name| plan.producer(name).is_some()).collect()
+            self.with(|name, _| plan.producer(name).is_some()).collect()
         }
     }
 
@@ -87,9 +87,11 @@ impl AllRemains {
     }
 
     /// The packs that had such a name.
-    pub fn with(&self, is_sought: impl Fn(&str) -> bool) -> impl Iterator<Item = PackId> {
+    pub fn with(&self, is_sought: impl Fn(&str, PackId) -> bool) -> impl Iterator<Item = PackId> {
         let packs = self.packs.iter().map(|(&pack, (_, remains))| (pack, remains));
-        packs.filter(move |(_, it)| it.entries().any(|(name, _)| is_sought(name))).map(|it| it.0)
+        packs
+            .filter(move |(pack, it)| it.entries().any(|(name, _)| is_sought(name, *pack)))
+            .map(|it| it.0)
     }
 
     pub fn forget_before(&mut self, time: Millis, writes: &mut Vec<Write>) {

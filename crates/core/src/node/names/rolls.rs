@@ -250,6 +250,7 @@ impl NamesMut<'_> {
     /// Publishes the rolls that are called for. Tells whether there were any, since one can call for more.
     #[inline]
     pub fn publish_rolls(&mut self) -> bool {
+        self.check_stems_in_time();
         let Rolls { unreviewed, unsearched, .. } = &self.names.rolls;
         !(unreviewed.is_empty() && unsearched.is_empty()) && self.review_packs()
     }
@@ -267,7 +268,7 @@ impl NamesMut<'_> {
                 continue;
             };
             let manifest = stored.manifest.clone();
-            self.add_stems(&manifest);
+            self.add_stems(pack, manifest.raw().map(|item| &*item.name));
             if let Some(audience) = self.audience_of(&manifest) {
                 self.publish_roll(pack, Roll::of(&manifest), audience);
             }
@@ -279,6 +280,7 @@ impl NamesMut<'_> {
 
     fn review_released(&mut self, pack: PackId) {
         let Some(roll) = self.names.rolls.remains.roll(pack) else { return };
+        self.add_stems(pack, roll.names());
         let clashes = |(name, bytes): &(Box<str>, Fingerprint)| {
             let (name, shelf) = (NameKey::of(name), self.storage.shelf());
             let here = shelf.usable(name).map(|it| Fingerprint::of(shelf.item(it).blob.hash));
@@ -299,7 +301,10 @@ impl NamesMut<'_> {
         }
         let is_under = |name: &str| prefixes.iter().any(|prefix| name.starts_with(&**prefix));
         if self.names.stems.compares {
-            self.names.rolls.unreviewed.extend(self.names.rolls.remains.with(is_under));
+            self.names
+                .rolls
+                .unreviewed
+                .extend(self.names.rolls.remains.with(|name, _| is_under(name)));
         }
         let concerned = |item: &Item| is_under(&item.name);
         let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);

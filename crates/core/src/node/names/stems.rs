@@ -10,12 +10,12 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 
 use crate::fleet::{Fleet, Role};
-use crate::ids::NodeId;
-use crate::ledger::rolls::Stems;
+use crate::ids::{NodeId, PackId};
+use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
-use crate::pack::Manifest;
+use crate::time::{Millis, SECOND};
 
 /// A stem is a whole name, or ends with one of these, or is empty.
 const JOINTS: [char; 4] = ['/', '-', '_', '.'];
@@ -26,6 +26,9 @@ const BRANCHES: usize = 4;
 const AMPLE_STEMS: usize = 1_000;
 /// Among so few nodes, any two pairs of keepers have one in common.
 const FEW_KEEPERS: usize = 3;
+/// The stowed names are checked so many at a time.
+const TURN_NAMES: usize = 5_000;
+const TURN_GAP: Millis = SECOND;
 
 /// Who has each stem.
 #[derive(Debug)]
@@ -33,6 +36,8 @@ pub struct StemIndex {
     /// Whether this node compares its raw data with other nodes'.
     pub(super) compares: bool,
     makers: BTreeMap<Box<str>, SmallVec<[NodeId; 1]>>,
+    /// The stowed name from which this start has yet to check, and when it will.
+    unchecked: Option<(Box<str>, Millis)>,
 }
 
 impl StemIndex {
@@ -42,11 +47,16 @@ impl StemIndex {
             0 => fleet.nodes.len() > FEW_KEEPERS,
             _ => carriers > FEW_KEEPERS && fleet.role(me) != Role::Rover,
         };
-        Self { compares, makers: BTreeMap::new() }
+        Self { compares, makers: BTreeMap::new(), unchecked: compares.then(Default::default) }
     }
 
     fn of(&self, stem: &str) -> &[NodeId] {
         self.makers.get(stem).map_or(&[], |makers| makers)
+    }
+
+    /// Those who have the longest stem of the name that anyone has.
+    fn nearest(&self, name: &str) -> Option<&[NodeId]> {
+        stems_of(name).map(|stem| self.of(stem)).find(|makers| !makers.is_empty())
     }
 }
 
@@ -77,17 +87,47 @@ fn choose<'a>(name: &'a str, maker: &str, known: &Stems) -> &'a str {
 }
 
 impl NamesMut<'_> {
-    /// Gives each name in the pack a stem.
-    pub(super) fn add_stems(&mut self, pack: &Manifest) {
-        let maker = pack.id.start.node;
+    /// Takes a turn at finding the packs that left memory before the fleet was large enough for stems.
+    pub(super) fn check_stems_in_time(&mut self) {
+        let due = |(_, at): &mut (_, Millis)| self.cx.is_due(*at);
+        let Some((first, _)) = self.names.stems.unchecked.take_if(due) else { return };
+        let (ledger, stems, rolls) = (&self.cx.ledger, &self.names.stems, &mut self.names.rolls);
+        let is_neglected = |name: &str, pack: PackId| {
+            stems.nearest(name) != Some(&[pack.start.node])
+                && ledger.roll(pack, Audience::Keepers).is_none()
+                && ledger.roll(pack, Audience::Fleet).is_none()
+        };
+        let mut packs = BTreeSet::new();
+        if first.is_empty() {
+            packs.extend(rolls.remains.with(is_neglected));
+        }
+        let mut entries = self.storage.shelf().stowed.vault.under("", &first);
+        for (name, pack) in entries.by_ref().take(TURN_NAMES) {
+            if ledger.pack(pack).is_none_or(|it| it.arrivals.is_empty())
+                && is_neglected(&name, pack)
+            {
+                packs.insert(pack);
+            }
+        }
+        packs.into_iter().for_each(|pack| rolls.review(pack));
+        let next = self.cx.now + TURN_GAP;
+        if let Some((name, _)) = entries.next() {
+            self.names.stems.unchecked = Some((name, next));
+            self.cx.wake_at(next);
+        }
+    }
+
+    /// Gives each of these names of the pack a stem.
+    pub(super) fn add_stems<'n>(&mut self, pack: PackId, names: impl Iterator<Item = &'n str>) {
+        let maker = pack.start.node;
         if !self.names.stems.compares || !self.cx.fleet.contains(maker) {
             return;
         }
-        for item in pack.raw() {
-            if !stems_of(&item.name).any(|stem| self.names.stems.of(stem).contains(&maker)) {
-                let (name, none) = (&self.cx.fleet.node(maker).name, Stems::default());
+        for name in names {
+            if !stems_of(name).any(|stem| self.names.stems.of(stem).contains(&maker)) {
+                let (signature, none) = (&self.cx.fleet.node(maker).name, Stems::default());
                 let stem =
-                    choose(&item.name, name, self.cx.ledger.stems(maker).map_or(&none, |s| s));
+                    choose(name, signature, self.cx.ledger.stems(maker).map_or(&none, |s| s));
                 let stems = Shard::Stems(Shared::new(Stems([stem.into()].into())));
                 self.cx.ledger.add(ShardKey::Stems(maker), stems);
                 // The next name may have the same stem.
@@ -110,11 +150,8 @@ impl NamesMut<'_> {
 
     /// Whether another node has a stem of this name that is as long as any of its maker's.
     pub(super) fn may_be_shared(&self, name: &str, maker: NodeId) -> bool {
-        if !self.names.stems.compares {
-            return false;
-        }
-        let longest = stems_of(name).map(|stem| self.names.stems.of(stem)).find(|m| !m.is_empty());
-        longest.is_some_and(|makers| makers != [maker])
+        let stems = &self.names.stems;
+        stems.compares && stems.nearest(name).is_some_and(|makers| makers != [maker])
     }
 }
 
