@@ -124,6 +124,11 @@ impl<'a> Demand<'a> {
         self.nodes.iter().flatten().all(|nodes| nodes.binary_search(&node).is_ok())
     }
 
+    /// The nodes that its block names. A plan can be ahead of the fleet file.
+    pub fn named(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+        self.nodes[1].into_iter().flatten().copied()
+    }
+
     /// The nodes that it [`fits`](Self::fits).
     pub fn hosts(self) -> impl Iterator<Item = NodeId> + use<'a> {
         self.fleet.ids().filter(move |&node| self.fits(node))

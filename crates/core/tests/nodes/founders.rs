@@ -1,7 +1,11 @@
-//! The default witnesses of a fleet that began small and has grown.
+//! A fleet that has grown.
+
+use std::sync::Arc;
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Reply};
+use corvid_core::needs::Needs;
+use corvid_core::node::inspect::Stage;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::HOUR;
 
@@ -61,4 +65,32 @@ fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
     let plan = bench.submit(0, &plan(0..2, vec![task]));
     let is_final = bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 }));
     assert!(is_final, "they wait for the others");
+}
+
+#[test]
+fn a_task_for_an_added_node_has_not_failed_where_the_fleet_file_lacks_that() {
+    const ADDED: usize = NODES - 1;
+    let by_name = Needs { nodes: Some(vec![NodeId(ADDED as u16)]), ..Needs::default() };
+    let by_size = Needs { cores: Some(8), ..Needs::default() };
+    for (needs, has_started) in [(&by_name, true), (&by_name, false), (&by_size, true)] {
+        let mut bench = Bench::founded_by(ADDED);
+        let mut grown = bench.fleet.clone();
+        Arc::make_mut(&mut grown).nodes[ADDED].slots = 8;
+        Arc::make_mut(&mut bench.fleet).nodes.pop();
+        bench.restart(2, Default::default());
+        bench.fleet = grown;
+        [0, 1, 3, 4, ADDED].into_iter().for_each(|node| bench.restart(node, Default::default()));
+        bench.link_among(0..ADDED);
+        if has_started {
+            bench.link(0, ADDED);
+        }
+        let task = BlockDef { keys: needs.clone().into_keys(), ..block("t", 1, &["raw"], false) };
+        let plan = bench.submit(0, &plan(0..0, vec![task]));
+        bench.drain();
+        bench.wait(HOUR);
+        bench.drain();
+        let state = bench.hosts[2].node.inspect(bench.now).plan_state(plan).unwrap();
+        let stages = Vec::from_iter(state.stages(state.all()).map(|(_, stage)| stage));
+        assert_eq!(stages, [Stage::Waiting], "{needs:?}");
+    }
 }

@@ -81,6 +81,8 @@ pub(in crate::node) struct Chances {
     retired: Arc<[NodeId]>,
     /// Those that are not gone, and have not been heard of since this node took up its fleet file.
     unheard: Arc<[NodeId]>,
+    /// Those that were heard of, and that only a later fleet file has.
+    added: Arc<[NodeId]>,
     /// The programs in the fleet files of linked peers, which may differ from this node's.
     offered: Arc<[u64]>,
 }
@@ -95,7 +97,9 @@ impl Chances {
                 && cx.sync.start_of(node).is_none()
         };
         let unheard = cx.fleet.ids().filter(is_unheard).collect();
-        Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, unheard, offered }
+        let heard = cx.clocks.beacons(cx.now).map(|beacon| beacon.start.node);
+        let added = heard.filter(|&node| !cx.fleet.contains(node)).collect();
+        Self { fleet: cx.fleet.clone(), attempts: cx.attempts(), retired, unheard, added, offered }
     }
 
     pub fn stage(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
@@ -168,19 +172,25 @@ impl Chances {
             return Some(DeadEnd::Cancelled);
         } else if cell.failures().count() >= self.attempts {
             return (!self.awaits_room(cell)).then_some(DeadEnd::Attempts);
-        } else if block.is_some_and(|block| !self.has_program(block)) {
+        }
+        let demand = block.map(|block| block.demand(&self.fleet));
+        // Nothing tells what a node can run that this node's fleet file lacks.
+        let named = demand.iter().flat_map(|demand| demand.named());
+        let mut known = named.chain(cell.holder()).chain(self.added.iter().copied());
+        let has_stranger = known.any(|node| !self.fleet.contains(node) && is_left(&node));
+        if !has_stranger && block.is_some_and(|block| !self.has_program(block)) {
             // Its holder may be running it on an earlier fleet file.
             let is_heard = cell.holder().is_none_or(|holder| !self.unheard.contains(&holder));
             return is_heard.then_some(DeadEnd::Version);
         }
-        let demand = block.map(|block| block.demand(&self.fleet));
         let mut runners = self.fleet.ids().filter(|&id| self.fleet.node(id).slots > 0).peekable();
         // A fleet with no slots at all is waiting for more nodes.
         runners.peek()?;
-        let has_host = runners.filter(is_left).any(|node| {
-            demand.is_none_or(|demand| demand.fits(node))
-                && !cell.results().any(|run| run.id.start.node == node)
-        });
+        let has_host = has_stranger
+            || runners.filter(is_left).any(|node| {
+                demand.is_none_or(|demand| demand.fits(node))
+                    && !cell.results().any(|run| run.id.start.node == node)
+            });
         if cell.flagged() {
             (!has_host || !cell.needs_run(true, self.attempts)).then_some(DeadEnd::Disagreement)
         } else {
