@@ -65,3 +65,56 @@ fn a_task_runs_on_the_equal_twin_of_its_input() {
     bench.put(5, "go", "go");
     assert!(bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 1 })));
 }
+
+/// Lander 0 has `maps/1` to `maps/10`, and rover 5 has pinned so many names that do not exist.
+fn with_unmet_pins(count: u32) -> (Bench, Vec<String>) {
+    let mut bench = Bench::new();
+    let maps = Vec::from_iter((1..=10).map(|k| format!("maps/{k}")));
+    bench.link(0, 1);
+    for name in &maps {
+        bench.put(0, name, name);
+        bench.wait(10 * MINUTE);
+        bench.drain();
+    }
+    pin(&mut bench, (0..count).map(|k| format!("later/{k}")).collect());
+    (bench, maps)
+}
+
+fn pin(bench: &mut Bench, names: Vec<String>) {
+    bench.command(5, Command::Pin { node: NodeId(5), names, keep: true }).unwrap();
+}
+
+fn stay_linked(bench: &mut Bench, minutes: u32) {
+    bench.link(0, 5);
+    for _ in 0..minutes {
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+}
+
+fn has_all(bench: &Bench, names: &[String]) -> bool {
+    names.iter().all(|name| bench.hosts[5].node.locate(name).is_some())
+}
+
+#[test]
+fn pins_of_data_to_come_hold_up_no_fetch_and_no_input() {
+    let (mut bench, maps) = with_unmet_pins(10_000);
+    bench.command(5, Command::Fetch(maps[..5].to_vec())).unwrap();
+    bench.put(5, "lead", "lead");
+    let keys = Needs { nodes: Some(vec![NodeId(5)]), ..Needs::default() }.into_keys();
+    let task = block("t", 1, &["lead", "maps/{6..10}"], false);
+    bench.submit(5, &plan(0..4, vec![BlockDef { keys, near: Some("node-5".into()), ..task }]));
+    stay_linked(&mut bench, 5);
+    assert!(has_all(&bench, &maps));
+}
+
+#[test]
+fn every_pin_has_its_turn_on_a_node_that_restarts_often() {
+    let (mut bench, maps) = with_unmet_pins(2_000);
+    pin(&mut bench, maps.clone());
+    for _ in 0..12 {
+        bench.restart(5, bench.hosts[5].disk.clone());
+        stay_linked(&mut bench, 20);
+    }
+    assert!(has_all(&bench, &maps));
+}

@@ -28,6 +28,8 @@ use crate::time::{HOUR, Millis};
 
 /// The most names that a node asks for at once: 6 kB to gossip. Each brings a whole pack.
 const WANTS: usize = 512;
+/// Inputs go first, then fetches, then pins, but each kind is sure of this many.
+const SURE_WANTS: usize = WANTS / 4;
 pub const REQUEST_LIFE: Millis = 24 * HOUR;
 /// When there are too many names to ask for at once, each share is asked for this many beats.
 const TURN_BEATS: u64 = 90;
@@ -137,6 +139,17 @@ fn is_made_or_stopped(cx: &Context, task: TaskId) -> bool {
     cx.has_result(task) || cx.ledger.task(task).is_some_and(|cell| is_stopped(cell))
 }
 
+/// Up to `most` of the names. Taking turns keeps those that will never exist from crowding out the rest.
+fn take_turn(mut names: Vec<NameKey>, most: usize, turn: u64) -> Vec<NameKey> {
+    if names.len() > most {
+        names.sort_unstable();
+        let first = (turn as usize).wrapping_mul(most) % names.len();
+        names.rotate_left(first);
+        names.truncate(most);
+    }
+    names
+}
+
 impl Names {
     /// The short tasks that read the same name as this one.
     fn short_readers(
@@ -241,29 +254,27 @@ impl NamesMut<'_> {
         let met = Vec::from_iter(self.names.requests.fetches.names().filter(|&it| self.is_met(it)));
         met.into_iter().for_each(|name| self.names.requests.fetches.remove(name));
         self.names.requests.fetches.expire(self.cx);
-        let turn = self.cx.now / (TURN_BEATS * self.cx.pace.tempo());
+        // By mission time, so that a restart does not begin the round again.
+        let turn = self.cx.mission_time() / (TURN_BEATS * self.cx.pace.tempo());
+        let Requests { fetches, pinned, .. } = &self.names.requests;
+        let is_unmet = |&name: &NameKey| !self.lookup().has_final_copies(name);
+        let fetches = Vec::from_iter(fetches.names().filter(is_unmet));
+        let pins = Vec::from_iter(pinned.iter().copied().filter(is_unmet));
+        let most_inputs = WANTS - fetches.len().min(SURE_WANTS) - pins.len().min(SURE_WANTS);
         let recalled = self.recall_displaced();
         let mut missing = std::mem::take(&mut self.names.requests.missing);
-        let inputs = missing.pick(WANTS, turn, |name, reader| {
+        let inputs = missing.pick(most_inputs, turn, |name, reader| {
             (self.names.requests.displaced.pack_of(name).is_none() || recalled.contains(&name))
                 && !self.lookup().has_final_copies(name)
                 && (self.work.agenda().short.contains(&reader.task)
                     || self.names.short_readers(self.plans, self.work, reader).next().is_some())
         });
         self.names.requests.missing = missing;
-        let Requests { fetches, pinned, .. } = &self.names.requests;
-        let asked = fetches.names().chain(pinned.iter().copied());
-        let unmet = asked.filter(|&name| !self.lookup().has_final_copies(name));
-        let mut names: Vec<NameKey> = unmet.chain(inputs).collect();
+        let mut names = inputs;
+        names.extend(take_turn(fetches, WANTS - names.len() - pins.len().min(SURE_WANTS), turn));
+        names.extend(take_turn(pins, WANTS - names.len(), turn));
         names.sort_unstable();
         names.dedup();
-        if names.len() > WANTS {
-            // Taking turns keeps names that will never exist from crowding out the rest.
-            let first = (turn as usize).wrapping_mul(WANTS) % names.len();
-            names.rotate_left(first);
-            names.truncate(WANTS);
-            names.sort_unstable();
-        }
         names
     }
 
