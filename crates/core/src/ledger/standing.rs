@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::ops::Range;
 
-use rangemap::RangeSet;
+use rangemap::{RangeInclusiveSet, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use super::runs::Lattice;
@@ -77,22 +77,23 @@ impl StandingOrders {
         self.0.iter().map(|order| order.tasks.len()).sum()
     }
 
-    /// Whether all the `tasks` of a repeat are cancelled at one stroke, so that it need not be made.
-    fn calls_off(&self, number: u32, tasks: u32) -> bool {
-        let decides = |order: &&StandingOrder| match order.setting {
-            Setting::Cancelled(cancelled) => !cancelled || order.tasks == [(0, tasks)],
-            _ => false,
-        };
-        self.of(number).rfind(decides).is_some_and(|it| it.setting == Setting::Cancelled(true))
+    /// The repeats of which all the `tasks` are cancelled at one stroke, so that they need not be made.
+    pub fn called_off(&self, tasks: u32) -> RangeInclusiveSet<u32> {
+        let mut numbers = RangeInclusiveSet::new();
+        for order in self.0.iter().filter(|order| order.repeats.0 <= order.repeats.1) {
+            let repeats = order.repeats.0..=order.repeats.1;
+            match order.setting {
+                Setting::Cancelled(false) => numbers.remove(repeats),
+                Setting::Cancelled(true) if order.tasks == [(0, tasks)] => numbers.insert(repeats),
+                _ => {}
+            }
+        }
+        numbers
     }
 
     /// The first repeat from `number` on that is not called off.
     pub fn next_wanted(&self, number: u32, tasks: u32) -> Option<u32> {
-        // The answer changes only where some order's repeats begin or end.
-        let edges = self.0.iter().flat_map(|it| [Some(it.repeats.0), it.repeats.1.checked_add(1)]);
-        let later = edges.flatten().filter(|&edge| edge > number);
-        let candidates = BTreeSet::from_iter(later.chain([number]));
-        candidates.into_iter().find(|&candidate| !self.calls_off(candidate, tasks))
+        self.called_off(tasks).get(&number).map_or(Some(number), |off| off.end().checked_add(1))
     }
 }
 

@@ -299,3 +299,29 @@ fn a_standing_plan_that_takes_no_more_orders_can_still_be_stopped() -> Outcome {
     order(Vec::from([const { 0..20_000 }]), Order::Cancel)?;
     Ok(())
 }
+
+/// If each item's turn worked the orders out afresh, this would take hours.
+#[test]
+fn a_release_is_carried_out_though_a_standing_plan_has_had_many_pauses() -> Outcome {
+    let plan = "repeat = { every = '2m' }\n[[tasks]]\nname = 'daily/{sol}'\nkind = 'work'\n\
+                inputs = []\nruntime = '1s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let mut world = Script::new().silence("4m").landers(2).submit("lander-1", plan).start();
+    let [home, other] = world.ids(["lander-1", "lander-2"]);
+    world.connect(home, other, FAST);
+    world.run_until(MINUTE)?;
+    let plan = world.plan_id(0).ok_or("no plan")?;
+    for _ in 0..150 {
+        for (order, minutes) in [(Order::Cancel, 8), (Order::Retry, 2)] {
+            let (tasks, orders) = (Vec::from([const { 0..1 }]), vec![order]);
+            let numbers = (world.now() / (2 * MINUTE)) as u32..=u32::MAX;
+            world.command(home, Command::OrderRepeats { plan, numbers, tasks, orders })?;
+            world.run_for(minutes * MINUTE)?;
+        }
+    }
+    (0..10_000).try_for_each(|k| world.put_now(home, &format!("raw/{k}"), 100))?;
+    world.run_for(10 * MINUTE)?;
+    world.command(home, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })?;
+    let is_gone = |world: &Simulation| world.node(home).unwrap().locate("raw/9999").is_none();
+    assert!(!is_gone(&world) && world.wait_for(HOUR, is_gone)?);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 //! The home that leads the latest repeat makes the next. That repeat always lies in the future, so
 //! whoever takes it over carries the standing plan on. Two homes that cannot talk make the same plan.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
@@ -50,8 +51,13 @@ pub struct Chain {
     /// When the latest begins, in mission time.
     begins: Millis,
     /// The numbers that this start has made, has heard of, or has left out for good.
-    dealt_with: RangeInclusiveSet<u32>,
+    dealt_with: Numbers,
+    /// A release asks for these with each of its items. They stand for so many orders, and for that
+    /// [first open](Self::first_open) repeat.
+    to_make: RefCell<Option<((usize, u32), Numbers)>>,
 }
+
+type Numbers = RangeInclusiveSet<u32>;
 
 impl Chain {
     pub fn plans(
@@ -99,22 +105,30 @@ impl Chain {
     pub fn next_to_make(&self, cx: &Context, from: u32) -> Option<u32> {
         let (plan, repeat) = &self.latest;
         let orders = cx.ledger.standing_orders(repeat.standing);
-        let tasks = cx.ledger.header(*plan)?.tasks;
-        let first_unmade = |mut number: u32, last: u32| loop {
-            let is_meant = |&number: &u32| number <= last && repeat.has(number);
-            number = orders.next_wanted(number, tasks).filter(is_meant)?;
-            let Some(numbers) = self.dealt_with.get(&number) else { return Some(number) };
-            number = numbers.end().checked_add(1)?;
-        };
-        let open = self.first_open(cx.mission_time());
+        let (tasks, open) = (cx.ledger.header(*plan)?.tasks, self.first_open(cx.mission_time()));
+        let mut kept = self.to_make.borrow_mut();
+        kept.take_if(|(basis, _)| *basis != (orders.0.len(), open));
+        let work_out = || ((orders.0.len(), open), self.numbers_to_make(orders, tasks, open));
+        let (_, numbers) = kept.get_or_insert_with(work_out);
+        numbers.overlapping(from..=u32::MAX).next().map(|numbers| from.max(*numbers.start()))
+    }
+
+    fn numbers_to_make(&self, orders: &StandingOrders, tasks: u32, open: u32) -> Numbers {
         let retries = orders.0.iter().filter(|it| it.setting == Setting::Cancelled(false));
-        let asked_in_time = retries.filter_map(|StandingOrder { revision, repeats, .. }| {
-            let first = self.number_at(Millis::from(*revision) * SECOND).max(repeats.0).max(from);
-            let numbers = first..=repeats.1.min(open.checked_sub(1)?);
-            let gap = (!numbers.is_empty()).then(|| self.dealt_with.gaps(&numbers).next())??;
-            first_unmade(*gap.start(), *numbers.end())
+        let asked_in_time = retries.map(|StandingOrder { revision, repeats, .. }| {
+            (self.number_at(Millis::from(*revision) * SECOND).max(repeats.0), repeats.1)
         });
-        asked_in_time.min().or_else(|| first_unmade(open.max(from), u32::MAX))
+        let last = self.latest.1.last.unwrap_or(u32::MAX);
+        let meant = asked_in_time.chain([(open, last)]).map(|(first, end)| first..=end.min(last));
+        let mut numbers = Numbers::from_iter(meant.filter(|numbers| !numbers.is_empty()));
+        let called_off = orders.called_off(tasks);
+        called_off.iter().chain(self.dealt_with.iter()).for_each(|it| numbers.remove(it.clone()));
+        numbers
+    }
+
+    fn deal_with(&mut self, number: u32) {
+        self.dealt_with.insert(number..=number);
+        self.to_make.take();
     }
 
     /// Whether a repeat that is under way or to come is not called off.
@@ -158,11 +172,12 @@ impl Standing {
             repeats: BTreeSet::new(),
             latest: latest.clone(),
             begins,
-            dealt_with: RangeInclusiveSet::new(),
+            dealt_with: Numbers::new(),
+            to_make: RefCell::default(),
         };
         let chain = self.chains.entry(repeat.standing).or_insert_with(new);
         chain.repeats.insert((repeat.number, plan));
-        chain.dealt_with.insert(repeat.number..=repeat.number);
+        chain.deal_with(repeat.number);
         if chain.repeats.last() == Some(&(repeat.number, plan)) {
             (chain.latest, chain.begins) = (latest, begins);
         }
@@ -265,7 +280,7 @@ impl PlansMut<'_> {
             {
                 self.make_repeat(latest, plan, begins);
             }
-            self.plans.standing.chains.get_mut(&standing)?.dealt_with.insert(number..=number);
+            self.plans.standing.chains.get_mut(&standing)?.deal_with(number);
         }
         Some(self.cx.mission_time() + MINUTE)
     }
