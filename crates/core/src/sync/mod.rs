@@ -21,6 +21,7 @@ mod parcel;
 mod parts;
 mod progress;
 mod region;
+mod retries;
 mod scope;
 mod session;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::iter::repeat;
 
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
+use super::retries::{has_cancel, retries_in};
 use super::scope::Scope;
 use super::withheld::{Withheld, comes_last};
 use super::{Parcel, SyncMessage};
@@ -25,6 +26,8 @@ pub struct Session {
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
+    /// The ledger's version when retries were last sent ahead of a comparison.
+    retried: u64,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     withheld: Withheld,
@@ -80,6 +83,7 @@ impl Session {
             scope: None,
             known: Known::default(),
             heard: Vec::new(),
+            retried: 0,
             listed: 0,
             withheld: Withheld::default(),
             level: None,
@@ -164,12 +168,12 @@ impl Session {
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
                 let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
                 send(SyncMessage::Choices(theirs.iter().map(choose).collect()));
-                self.stage = compare(ledger, &self.known, &mut self.withheld, duties, send);
+                self.compare(ledger, duties, send);
             }
             (SyncMessage::Choices(choices), Stage::AwaitingChoices(mine)) => {
                 let each = |(listing, choice): (&Listing, _)| listing.keys().zip(repeat(choice));
-                let duties = mine.iter().zip(choices).flat_map(each);
-                self.stage = compare(ledger, &self.known, &mut self.withheld, duties, send);
+                let duties = Vec::from_iter(mine.iter().zip(choices).flat_map(each));
+                self.compare(ledger, duties, send);
             }
             (SyncMessage::Compare(parcel), stage) => {
                 // A peer that compares once it is level asks for detail that it has let go of.
@@ -178,7 +182,11 @@ impl Session {
                     let since = if is_level { 0 } else { self.known.version_of(*key) };
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
-                send_facts(parcel.shards().iter().filter_map(lacking).collect(), None, send);
+                let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
+                if !is_level {
+                    self.send_retries_ahead_of(&answer, ledger, send);
+                }
+                send_facts(answer, None, send);
                 parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
@@ -213,6 +221,52 @@ impl Session {
             _ => {}
         }
     }
+
+    /// Sends the shards to compare, and keeps the others until the peer's have been answered.
+    fn compare(
+        &mut self,
+        ledger: &Ledger,
+        duties: impl IntoIterator<Item = (ShardKey, Choice)>,
+        send: &mut impl FnMut(SyncMessage),
+    ) {
+        let (mut compared, mut owed) = (Vec::new(), Vec::new());
+        for (key, choice) in duties {
+            match choice {
+                Choice::Skip => {}
+                Choice::Compare => compared.push(key),
+                Choice::Send => owed.push(key),
+            }
+        }
+        // What holds data back goes ahead of the tokens, in which a cancel may let go of it.
+        let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
+        let holds = [self.known.news(ledger, &headers), self.withheld.take_pins(&owed)];
+        send_facts(holds.concat(), None, send);
+        let compared = self.known.news(ledger, &compared);
+        self.send_retries_ahead_of(&compared, ledger, send);
+        Parcel::cut(compared).for_each(|parcel| send(SyncMessage::Compare(parcel)));
+        send(SyncMessage::Compared);
+        self.stage = Stage::Answering(owed);
+    }
+
+    /// If `next` has a cancel, sends all retries that the peer may lack.
+    fn send_retries_ahead_of(
+        &mut self,
+        next: &[(ShardKey, Shard)],
+        ledger: &Ledger,
+        send: &mut impl FnMut(SyncMessage),
+    ) {
+        if next.iter().any(has_cancel) {
+            let taken = ledger.shards().filter(|(key, shard)| covers(&self.scope, *key, shard));
+            let lacking = taken.filter_map(|(key, _)| {
+                let since = self.known.version_of(key).max(self.retried);
+                retries_in(&(key, ledger.shard_since(key, since)?))
+            });
+            let mut retries = Vec::from_iter(lacking);
+            retries.sort_unstable_by_key(|(key, _)| *key);
+            send_facts(retries, None, send);
+            self.retried = ledger.version();
+        }
+    }
 }
 
 fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
@@ -233,31 +287,6 @@ fn changed_or_gained(
     );
     shards.sort_unstable();
     shards
-}
-
-/// Sends the shards to compare, and keeps the others until the peer's have been answered.
-fn compare(
-    ledger: &Ledger,
-    known: &Known,
-    withheld: &mut Withheld,
-    duties: impl IntoIterator<Item = (ShardKey, Choice)>,
-    send: &mut impl FnMut(SyncMessage),
-) -> Stage {
-    let (mut compared, mut owed) = (Vec::new(), Vec::new());
-    for (key, choice) in duties {
-        match choice {
-            Choice::Skip => {}
-            Choice::Compare => compared.push(key),
-            Choice::Send => owed.push(key),
-        }
-    }
-    // What holds data back goes ahead of the tokens, in which a cancel may let go of it.
-    let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
-    send_facts([known.news(ledger, &headers), withheld.take_pins(&owed)].concat(), None, send);
-    Parcel::cut(known.news(ledger, &compared))
-        .for_each(|parcel| send(SyncMessage::Compare(parcel)));
-    send(SyncMessage::Compared);
-    Stage::Answering(owed)
 }
 
 fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
@@ -281,12 +310,18 @@ pub fn send_facts(
     }
     // A contact that is cut between parcels must not leave tokens without their definition, nor a
     // release or an unpin without the pins that hold it back, nor findings without their tasks.
-    shards.sort_by_key(|(key, shard)| match key {
+    let rank = |(key, shard): &(ShardKey, Shard)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
         _ if matches!(shard, Shard::PinPage(page) if page.keeps_all()) => 0,
         _ if comes_last(*key) => 2,
         _ => 1,
-    });
+    };
+    shards.sort_by_key(rank);
+    if shards.iter().any(has_cancel) {
+        let first = shards.partition_point(|shard| rank(shard) == 0);
+        let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
+        shards.splice(first..first, retries);
+    }
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));

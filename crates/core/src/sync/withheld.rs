@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use super::retries::has_cancel;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
@@ -22,7 +23,7 @@ pub fn comes_last(key: ShardKey) -> bool {
 pub struct Withheld {
     listed: BTreeMap<ShardKey, Shard>,
     pushed: BTreeMap<ShardKey, Shard>,
-    /// Pushed slices of batches that have a cancelled task.
+    /// What was pushed of shards that have a cancel.
     cancels: Vec<(ShardKey, Shard)>,
 }
 
@@ -34,11 +35,16 @@ impl Withheld {
         Self { listed, ..Self::default() }
     }
 
-    /// Takes them out of a push.
+    /// Takes them out of a push, which keeps its pins.
     pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
-        self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
-        let has_cancel = |(_, shard): &mut (ShardKey, Shard)| matches!(shard, Shard::Tasks(runs) if runs.iter().any(|(_, cell)| cell.cancelled()));
-        self.cancels.extend(news.extract_if(.., has_cancel));
+        for (key, shard) in Vec::from_iter(news.extract_if(.., |(key, _)| comes_last(*key))) {
+            if let Shard::PinPage(page) = &shard {
+                let pins = page.halves().filter(|half| half.keeps_all());
+                news.extend(pins.map(|pins| (key, Shard::PinPage(Shared::new(pins)))));
+            }
+            self.pushed.insert(key, shard);
+        }
+        self.cancels.extend(news.extract_if(.., |it| has_cancel(it)));
     }
 
     /// Takes the pins out of the pages that are `owed`, to go ahead of all tokens.

@@ -9,9 +9,9 @@ use corvid_core::ids::{Hash, NodeId, TaskId};
 use corvid_core::io::{Command, Order};
 use corvid_core::ledger::pins::{OldPins, Pin};
 use corvid_core::ledger::{Shard, ShardKey};
-use corvid_core::plan::BlockDef;
+use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
 use corvid_core::record::Record;
-use corvid_core::time::MINUTE;
+use corvid_core::time::{MINUTE, SOL};
 
 use crate::bench::{Bench, NODES};
 use crate::{block, plan};
@@ -243,6 +243,83 @@ fn no_cancel_gets_ahead_of_an_earlier_plan_or_pin_wherever_a_contact_ends() {
             let is_cancelled = node.ledger().task(task).unwrap().cancelled();
             assert!(is_held || !is_cancelled, "{is_plan} {is_in_contact} {messages}");
             assert!(is_cancelled || messages < 11);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Hold {
+    Retry,
+    RetryOfRepeats,
+    Pin,
+}
+
+#[test]
+fn no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening() {
+    let holds = [Hold::Retry, Hold::RetryOfRepeats, Hold::Pin];
+    for (hold, is_in_contact) in holds.into_iter().flat_map(|hold| [(hold, false), (hold, true)]) {
+        for (giver, keeper, messages) in (1..14).flat_map(|it| [(5, 0, it), (0, 5, it)]) {
+            let mut bench = Bench::new();
+            let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never"], false)]);
+            let old = bench.submit(keeper, &reader("old"));
+            let mut again = reader("again/{sol}");
+            again.blocks[0].each.push(("sol".into(), Values::range(0, 0)));
+            let repeat = Repeat {
+                standing: [1; 8],
+                name: "again".into(),
+                variable: "sol".into(),
+                number: 0,
+                first: 0,
+                last: None,
+                period: SOL,
+                start: None,
+            };
+            again.keys = [PlanKey::Repeat(repeat)].into();
+            let again = bench.submit(keeper, &again);
+            let order = |plan, index, order| {
+                let tasks = Vec::from_iter(Some(index..index + 1));
+                Command::Order { plan, tasks, order }
+            };
+            let of_repeats = |order| Command::OrderRepeats {
+                plan: again,
+                numbers: 1..=1,
+                tasks: Vec::from_iter(Some(0..2)),
+                orders: vec![order],
+            };
+            bench.command(keeper, order(again, 0, Order::Cancel)).unwrap();
+            bench.command(keeper, of_repeats(Order::Cancel)).unwrap();
+            bench.messages_of_a_meeting(keeper, giver);
+            bench.cut(keeper, giver);
+            // Both sides have then changed the batch.
+            bench.command(keeper, order(old, 1, Order::Cancel)).unwrap();
+            if is_in_contact {
+                bench.link(keeper, giver);
+                while bench.deliver(keeper, giver) {}
+            }
+            let holding = match hold {
+                Hold::Retry => order(again, 0, Order::Retry),
+                Hold::RetryOfRepeats => of_repeats(Order::Retry),
+                Hold::Pin => Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true },
+            };
+            bench.command(giver, holding).unwrap();
+            bench.command(giver, order(old, 0, Order::Cancel)).unwrap();
+            bench.link(keeper, giver);
+            for _ in 0..messages {
+                while bench.deliver(keeper, giver) {}
+                bench.deliver(giver, keeper);
+            }
+            let node = &bench.hosts[keeper].node;
+            let is_cancelled =
+                |plan| node.ledger().task(TaskId { plan, index: 0 }).unwrap().cancelled();
+            let is_held = match hold {
+                Hold::Retry => !is_cancelled(again),
+                Hold::RetryOfRepeats => {
+                    node.ledger().standing_orders([1; 8]).next_wanted(1, 2) == Some(1)
+                }
+                Hold::Pin => !node.inspect(bench.now).pinned_on("raw/1").is_empty(),
+            };
+            assert!(is_held || !is_cancelled(old), "{hold:?} {is_in_contact} {giver} {messages}");
+            assert!(is_cancelled(old) || messages < 13);
         }
     }
 }

@@ -1,0 +1,41 @@
+//! A retry holds data back that a later cancel may let go of, so it is sent ahead of any cancel.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::ledger::runs::{Runs, Shared};
+use crate::ledger::standing::{Setting, StandingOrders};
+use crate::ledger::task::{Orders, TaskCell};
+use crate::ledger::{Shard, ShardKey};
+
+pub fn has_cancel((_, shard): &(ShardKey, Shard)) -> bool {
+    match shard {
+        Shard::Tasks(runs) => runs.iter().any(|(_, cell)| cell.cancelled()),
+        Shard::StandingOrders(orders) => {
+            orders.0.iter().any(|order| order.setting == Setting::Cancelled(true))
+        }
+        _ => false,
+    }
+}
+
+/// The shard's retries of tasks that may yet run, and nothing else of it.
+pub fn retries_in((key, shard): &(ShardKey, Shard)) -> Option<(ShardKey, Shard)> {
+    match shard {
+        Shard::Tasks(runs) => {
+            let mut retries = Runs::default();
+            for (tasks, cell) in runs.iter().filter(|(_, it)| !it.is_over() && !it.cancelled()) {
+                if let cancelled @ Some(_) = cell.orders.as_ref().and_then(|it| it.cancelled) {
+                    let orders = Some(Box::new(Orders { cancelled, ..Orders::default() }));
+                    retries.push(tasks, Shared::new(TaskCell { orders, ..TaskCell::default() }));
+                }
+            }
+            (!retries.is_empty()).then(|| (*key, Shard::Tasks(Arc::new(retries))))
+        }
+        Shard::StandingOrders(orders) => {
+            let retries = orders.0.iter().filter(|it| it.setting == Setting::Cancelled(false));
+            let retries = StandingOrders(BTreeSet::from_iter(retries.cloned()));
+            (!retries.0.is_empty()).then(|| (*key, Shard::StandingOrders(Shared::new(retries))))
+        }
+        _ => None,
+    }
+}
