@@ -15,4 +15,4 @@ So does a retry of a standing plan's repeats. And a pin that was given in the op
 **Test.** `no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening` in crates/core/tests/nodes/pins.rs ends the contact after each message in turn.
 It failed before for a retry, and fails for a pin without that half of the fix.
 
-**Cost.** A retry that goes with a cancel is sent twice. It takes about a byte for each range of tasks.
+**Cost.** A retry that goes with a cancel is sent twice.

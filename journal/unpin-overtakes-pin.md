@@ -7,6 +7,7 @@
 **Cause.** Only releases came last. An unpin lets data go just as well, and pages went in the order of their nodes.
 
 **Fix.** Pages wait for the opening of a contact, as releases do. Each is sent as its pins and then, after all other pins, its unpins.
+That [jammed thin links](unpins-jam-thin-link-for-good.md), so unpins now have pages of their own.
 
 **The option that lost.** Deleting nothing while any exchange is unfinished. With short contacts, one always is.
 

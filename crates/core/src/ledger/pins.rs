@@ -2,6 +2,7 @@
 //!
 //! A node's pins are cut into numbered pages, so that no message and no later order carries them
 //! all. Writers that are apart may file one name on two pages. Its latest order holds, on whichever.
+//! Each page has a twin for its unpins, since those must reach a peer after all pins.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,12 @@ use crate::ids::{NameKey, NodeId};
 pub const PINS: usize = 100_000;
 /// A writer begins a new page after this many names.
 const PAGE_NAMES: usize = 1024;
+/// Set in the number of a page of unpins.
+const UNPINS: u32 = 1 << 30;
+
+pub fn is_of_unpins(page: u32) -> bool {
+    page & UNPINS != 0
+}
 
 /// Orders of two series cannot be put in order, so a name is pinned if either series says so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -58,16 +65,6 @@ impl Lattice for PinPage {
 }
 
 impl PinPage {
-    /// Its pins and its unpins, but for either that it has none of.
-    pub fn halves(&self) -> impl Iterator<Item = Self> + use<> {
-        let (pins, unpins) = self.0.iter().partition(|(_, pin)| pin.keep);
-        [Self(pins), Self(unpins)].into_iter().filter(|half| !half.0.is_empty())
-    }
-
-    pub fn keeps_all(&self) -> bool {
-        self.0.values().all(|pin| pin.keep)
-    }
-
     pub fn most_bytes(&self) -> usize {
         self.0.len() * size_of::<(NameKey, Pin)>()
     }
@@ -88,6 +85,7 @@ pub(super) struct Book {
 
 impl Book {
     pub(super) fn read(&mut self, number: u32, page: &PinPage) {
+        let number = number & !UNPINS;
         self.last_page = self.last_page.max((number, page.0.len()));
         for (&name, &pin) in &page.0 {
             let known = self.names.entry(name).or_insert((pin, number));
@@ -151,6 +149,7 @@ impl Ledger {
                 length += 1;
                 last
             });
+            let number = if pin.keep { number } else { number | UNPINS };
             pages.entry(number).or_default().0.insert(name, pin);
         }
         for (number, page) in pages {

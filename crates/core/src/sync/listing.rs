@@ -6,7 +6,7 @@ use std::iter::successors;
 use serde::{Deserialize, Serialize};
 
 use super::progress;
-use super::withheld::comes_last;
+use super::withheld::{comes_last, is_pins};
 use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl Listing {
             Choice::Send
         } else if shorten(digests) == self.digest {
             Choice::Skip
-        } else if comes_last(self.key) {
+        } else if comes_last(self.key) || is_pins(self.key) {
             duties.extend(changed_here.then_some((self.key, Choice::Send)));
             Choice::Send
         } else if self.more == 0 && changed_here && is_ahead() {

@@ -8,10 +8,9 @@ use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
 use super::retries::{has_cancel, retries_in};
 use super::scope::Scope;
-use super::withheld::{Withheld, comes_last};
+use super::withheld::{Withheld, comes_last, is_pins};
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
-use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 #[derive(Debug)]
@@ -183,8 +182,8 @@ impl Session {
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
-                if !is_level {
-                    self.send_retries_ahead_of(&answer, ledger, send);
+                if answer.iter().any(has_cancel) {
+                    self.send_holds(ledger, send);
                 }
                 send_facts(answer, None, send);
                 parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
@@ -237,35 +236,32 @@ impl Session {
                 Choice::Send => owed.push(key),
             }
         }
-        // What holds data back goes ahead of the tokens, in which a cancel may let go of it.
         let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
-        let holds = [self.known.news(ledger, &headers), self.withheld.take_pins(&owed)];
-        send_facts(holds.concat(), None, send);
-        let compared = self.known.news(ledger, &compared);
-        self.send_retries_ahead_of(&compared, ledger, send);
-        Parcel::cut(compared).for_each(|parcel| send(SyncMessage::Compare(parcel)));
-        send(SyncMessage::Compared);
+        send_facts(self.known.news(ledger, &headers), None, send);
         self.stage = Stage::Answering(owed);
+        let (cancels, others): (Vec<_>, _) =
+            self.known.news(ledger, &compared).into_iter().partition(has_cancel);
+        Parcel::cut(others).for_each(|parcel| send(SyncMessage::Compare(parcel)));
+        if !cancels.is_empty() {
+            self.send_holds(ledger, send);
+            Parcel::cut(cancels).for_each(|parcel| send(SyncMessage::Compare(parcel)));
+        }
+        send(SyncMessage::Compared);
     }
 
-    /// If `next` has a cancel, sends all retries that the peer may lack.
-    fn send_retries_ahead_of(
-        &mut self,
-        next: &[(ShardKey, Shard)],
-        ledger: &Ledger,
-        send: &mut impl FnMut(SyncMessage),
-    ) {
-        if next.iter().any(has_cancel) {
-            let taken = ledger.shards().filter(|(key, shard)| covers(&self.scope, *key, shard));
-            let lacking = taken.filter_map(|(key, _)| {
-                let since = self.known.version_of(key).max(self.retried);
-                retries_in(&(key, ledger.shard_since(key, since)?))
-            });
-            let mut retries = Vec::from_iter(lacking);
-            retries.sort_unstable_by_key(|(key, _)| *key);
-            send_facts(retries, None, send);
-            self.retried = ledger.version();
-        }
+    /// Sends the pins and retries that are still owed, since a cancel is to follow.
+    fn send_holds(&mut self, ledger: &Ledger, send: &mut impl FnMut(SyncMessage)) {
+        let Stage::Answering(owed) = &mut self.stage else { return };
+        let pins = Vec::from_iter(owed.extract_if(.., |key| is_pins(*key)));
+        let taken = ledger.shards().filter(|(key, shard)| covers(&self.scope, *key, shard));
+        let retries = taken.filter_map(|(key, _)| {
+            let since = self.known.version_of(key).max(self.retried);
+            retries_in(&(key, ledger.shard_since(key, since)?))
+        });
+        let mut holds = Vec::from_iter(retries.chain(self.known.news(ledger, &pins)));
+        holds.sort_unstable_by_key(|(key, _)| *key);
+        send_facts(holds, None, send);
+        self.retried = ledger.version();
     }
 }
 
@@ -303,25 +299,17 @@ pub fn send_facts(
     if !stock.is_empty() {
         send(SyncMessage::Stock(stock));
     }
-    let pages = shards.extract_if(.., |(key, _)| matches!(key, ShardKey::PinPage(..)));
-    for (key, page) in Vec::from_iter(pages) {
-        let Shard::PinPage(page) = page else { continue };
-        shards.extend(page.halves().map(|half| (key, Shard::PinPage(Shared::new(half)))));
-    }
+    let cancels = shards.iter().filter(|shard| has_cancel(shard));
+    shards.extend(Vec::from_iter(cancels.filter_map(retries_in)));
     // A contact that is cut between parcels must not leave tokens without their definition, nor a
-    // release or an unpin without the pins that hold it back, nor findings without their tasks.
-    let rank = |(key, shard): &(ShardKey, Shard)| match key {
+    // cancel, a release or an unpin without what holds its data back, nor findings without their tasks.
+    shards.sort_by_cached_key(|shard| match shard.0 {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
-        _ if matches!(shard, Shard::PinPage(page) if page.keeps_all()) => 0,
-        _ if comes_last(*key) => 2,
+        key if is_pins(key) => 2,
+        _ if has_cancel(shard) => 3,
+        key if comes_last(key) => 4,
         _ => 1,
-    };
-    shards.sort_by_key(rank);
-    if shards.iter().any(has_cancel) {
-        let first = shards.partition_point(|shard| rank(shard) == 0);
-        let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
-        shards.splice(first..first, retries);
-    }
+    });
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));

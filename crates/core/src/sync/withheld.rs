@@ -1,4 +1,4 @@
-//! Terms, answers, releases and pins, which a peer is sent only after all that was known before them.
+//! Terms, answers, releases and unpins, which a peer is sent only after all that was known before them.
 //!
 //! A release, an unpin or a cancel must not get ahead of the pins and plans that hold its data back.
 //!
@@ -8,14 +8,18 @@
 use std::collections::BTreeMap;
 
 use super::retries::has_cancel;
-use crate::ledger::runs::Shared;
+use crate::ledger::pins::is_of_unpins;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 pub fn comes_last(key: ShardKey) -> bool {
-    matches!(
-        key,
-        ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_) | ShardKey::PinPage(..)
-    )
+    match key {
+        ShardKey::PinPage(_, page) => is_of_unpins(page),
+        _ => matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_)),
+    }
+}
+
+pub fn is_pins(key: ShardKey) -> bool {
+    matches!(key, ShardKey::PinPage(_, page) if !is_of_unpins(page))
 }
 
 /// The ledger's own versions would not do: they can be ahead of what has been pushed.
@@ -35,29 +39,10 @@ impl Withheld {
         Self { listed, ..Self::default() }
     }
 
-    /// Takes them out of a push, which keeps its pins.
+    /// Takes them out of a push.
     pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
-        for (key, shard) in Vec::from_iter(news.extract_if(.., |(key, _)| comes_last(*key))) {
-            if let Shard::PinPage(page) = &shard {
-                let pins = page.halves().filter(|half| half.keeps_all());
-                news.extend(pins.map(|pins| (key, Shard::PinPage(Shared::new(pins)))));
-            }
-            self.pushed.insert(key, shard);
-        }
+        self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
         self.cancels.extend(news.extract_if(.., |it| has_cancel(it)));
-    }
-
-    /// Takes the pins out of the pages that are `owed`, to go ahead of all tokens.
-    pub fn take_pins(&mut self, owed: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
-        let mut pins = Vec::new();
-        for &key in owed.iter().filter(|key| matches!(key, ShardKey::PinPage(..))) {
-            let Some(Shard::PinPage(page)) = self.listed.remove(&key) else { continue };
-            for half in page.halves() {
-                let (keeps, half) = (half.keeps_all(), Shard::PinPage(Shared::new(half)));
-                if keeps { pins.push((key, half)) } else { _ = self.listed.insert(key, half) }
-            }
-        }
-        pins
     }
 
     /// Those that were pushed, and those that it takes out of the `owed`.

@@ -194,12 +194,16 @@ impl Bench {
         true
     }
 
+    pub fn next_length(&self, from: usize, to: usize) -> Option<usize> {
+        self.lanes[&(from, to)].messages.front().map(Vec::len)
+    }
+
     /// Links two nodes, and lets them talk but move no pack. Gives the length of each message of the first.
     pub fn messages_of_a_meeting(&mut self, from: usize, to: usize) -> Vec<usize> {
         self.link(from, to);
         let mut lengths = Vec::new();
         loop {
-            lengths.extend(self.lanes[&(from, to)].messages.front().map(Vec::len));
+            lengths.extend(self.next_length(from, to));
             if !(self.deliver(from, to) | self.deliver(to, from)) {
                 return lengths;
             }

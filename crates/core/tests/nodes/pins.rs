@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_core::fleet::NodeSpec;
-use corvid_core::ids::{Hash, NodeId, TaskId};
+use corvid_core::ids::{Hash, NameKey, NodeId, TaskId};
 use corvid_core::io::{Command, Order};
-use corvid_core::ledger::pins::{OldPins, Pin};
+use corvid_core::ledger::pins::{OldPins, Pin, Series};
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
 use corvid_core::record::Record;
@@ -247,6 +247,56 @@ fn no_cancel_gets_ahead_of_an_earlier_plan_or_pin_wherever_a_contact_ends() {
     }
 }
 
+/// Lets the rover send the lander this many bytes in one contact.
+fn meet_briefly(bench: &mut Bench, mut bytes: usize) {
+    bench.link(0, 5);
+    loop {
+        while bench.deliver(0, 5) {}
+        match bench.next_length(5, 0).and_then(|length| bytes.checked_sub(length)) {
+            Some(left) => bytes = left,
+            None => return bench.cut(0, 5),
+        }
+        bench.deliver(5, 0);
+    }
+}
+
+/// Gives the rover an order and then 60,000 pins, of which it lifts one in fifty. They take about
+/// three brief contacts. Tells after how many the lander has the order, and the last unpin.
+fn contacts_until_heard(order: Order) -> [Option<usize>; 2] {
+    let mut bench = Bench::new();
+    let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &["never"], false)]));
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
+    let tasks = Vec::from_iter(Some(0..1));
+    bench.command(5, Command::Order { plan, tasks, order }).unwrap();
+    let all = names(0..60_000);
+    let some = Vec::from_iter(all.iter().rev().step_by(50).cloned());
+    let last = NameKey::of(&some[0]);
+    for (names, keep) in [(all, true), (some, false)] {
+        bench.command(5, Command::Pin { node: NodeId(1), names, keep }).unwrap();
+    }
+    let mut heard = [None; 2];
+    for contacts in 1..8 {
+        meet_briefly(&mut bench, 400_000);
+        let ledger = bench.hosts[0].node.ledger();
+        let has_order = ledger.task(TaskId { plan, index: 0 }).unwrap().orders.is_some();
+        let has_unpin = ledger.pin(NodeId(1), Series::Dated, last).is_some_and(|pin| !pin.keep);
+        heard[0] = heard[0].or(has_order.then_some(contacts));
+        heard[1] = heard[1].or(has_unpin.then_some(contacts));
+    }
+    heard
+}
+
+#[test]
+fn brief_contacts_finish_pins_that_have_unpins_among_them() {
+    assert!(contacts_until_heard(Order::Cancel).iter().all(Option::is_some));
+}
+
+#[test]
+fn tokens_with_no_cancel_go_ahead_of_pins() {
+    assert_eq!(contacts_until_heard(Order::Priority(9))[0], Some(1));
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Hold {
     Retry,
@@ -326,6 +376,16 @@ fn no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the cancel waits for the pins")]
+    fn a_cancel_crosses_in_the_first_contact_however_many_pins_there_are() {
+        assert_eq!(
+            contacts_until_heard(Order::Cancel)[0],
+            Some(1),
+            "the cancel waits for the pins"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "the later pin is lost")]
