@@ -190,6 +190,26 @@ fn a_release_on_the_same_node_covers_a_repeated_put() {
     assert!(!is_kept_in_the_end(&mut bench));
 }
 
+#[test]
+fn a_put_that_rots_seems_lost_while_no_other_copy_is_known() {
+    let seems_lost = |bench: &Bench| bench.hosts[ROVER].node.inspect(0).seems_lost("raw/1");
+    for is_copied in [false, true] {
+        let mut bench = Bench::new();
+        assert!(!seems_lost(&bench));
+        put_again(&mut bench);
+        bench.messages_of_a_meeting(ROVER, 0);
+        assert!(!is_copied || bench.transfer(ROVER, 0));
+        bench.cut(ROVER, 0);
+        let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+        bench.handle(ROVER, Event::Rotten(pack));
+        assert!(seems_lost(&bench));
+        bench.messages_of_a_meeting(ROVER, 0);
+        assert_eq!(seems_lost(&bench), !is_copied);
+        put_again(&mut bench);
+        assert!(!seems_lost(&bench));
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -17,6 +17,7 @@ use super::view::{self, Answer};
 
 const NAMED_PINS: usize = 8;
 const NAMED_LACKS: usize = 12;
+const LOST: &str = "seems to be lost: this node had it, and knows of no copy now; put it again";
 
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
@@ -142,6 +143,9 @@ fn about_task(
             let input = input.map_or("an input".to_owned(), |name| format!("its input {name}"));
             format!("is skipped, because {input} will never exist")
         }
+        Wait::Input(input) if node.seems_lost(&input) => {
+            format!("waits for its input {input}, which {LOST}{held}")
+        }
         Wait::Input(input) if node.is_released(&input) => {
             format!("waits for its input {input}, which was released and may be gone{held}")
         }
@@ -220,7 +224,9 @@ fn about_task(
 
 /// What there is to say of a dataset that this node has no bytes for.
 fn about_absent(node: &Inspector, name: &str) -> Option<String> {
-    if node.is_released(name) {
+    if node.seems_lost(name) {
+        return Some(LOST.to_owned());
+    } else if node.is_released(name) {
         return Some("was released, and may be gone from all nodes".to_owned());
     }
     Some(match node.trail(name)? {

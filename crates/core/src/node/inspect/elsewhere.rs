@@ -37,6 +37,18 @@ impl Inspector<'_> {
         Some((hash, cx.live_keepers(cell).collect()))
     }
 
+    /// Whether raw data has left this node, and no node is known to keep it, though it was not released.
+    /// A copy whose acknowledgment was lost may yet turn up.
+    pub fn seems_lost(&self, name: &str) -> bool {
+        let (cx, storage) = (&self.node.cx, &self.node.storage);
+        let departures = self.node.names.seals().departed.packs_of(name);
+        let mut packs = departures.iter().map(|it| it.1);
+        let is_kept = |pack| cx.ledger.pack(pack).is_some_and(|it| it.keepers().next().is_some());
+        !storage.shelf().holds(NameKey::of(name))
+            && packs.clone().any(|pack| !storage.releases().dooms(cx, name, pack))
+            && !packs.any(|pack| is_kept(pack) && !storage.releases().dooms(cx, name, pack))
+    }
+
     fn trail_of_input(&self, name: &str) -> Option<Trail> {
         let (mut read, mut expected_on) = (false, None);
         for (&id, known) in self.node.plans.iter() {
