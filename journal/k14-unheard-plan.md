@@ -12,3 +12,7 @@ rover would then stop all deletion, against promise 4, and landers would fill up
 **Cost.** The new pack stays until it is released again.
 
 **Tests.** `keeping::a_plan_that_the_keepers_hear_of_too_late_gets_any_copy_that_is_left`, and what is left in `keeping::known_issues`.
+
+**A skipped task is a second way to it.** It holds none of its inputs back. If a late name revives it after the others were released, it waits for them. To keep them, a keeper would have to
+rule out a late name, which no node can, so the inputs of skipped tasks could never be freed. A model read this in the code, and
+`known_issues::a_skipped_task_that_is_revived_runs_though_its_other_input_was_released` in crates/core/tests/nodes/seals.rs is expected to fail.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rolls::Fingerprint;
 use super::runs::{Lattice, Shared, digest_of};
+use super::task::Marks;
 use super::{BatchId, Ledger, Shard, ShardKey};
 use crate::ids::{Hash, PlanId, RunId, TaskId};
 use crate::pack::Lineage;
@@ -40,6 +41,12 @@ pub enum Post {
         run: RunId,
         input: TaskId,
         bytes: Fingerprint,
+    },
+    /// Such a run may have done without the inputs from the `first` position up to the `end`.
+    Lacked {
+        run: RunId,
+        first: u32,
+        end: u32,
     },
 }
 
@@ -81,7 +88,7 @@ impl Ledger {
     /// That of the task's accepted result.
     pub fn posted_print(&self, task: TaskId) -> Option<Print> {
         self.posts(task).find_map(|post| match post {
-            Post::Asked | Post::Read { .. } => None,
+            Post::Asked | Post::Read { .. } | Post::Lacked { .. } => None,
             Post::Accepted(print) => Some(print),
             Post::Deleted(run, print) => self.task(task)?.accepts(run).then_some(print),
         })
@@ -90,7 +97,17 @@ impl Ledger {
     pub fn deleted_runs(&self, task: TaskId) -> impl Iterator<Item = (RunId, Print)> {
         self.posts(task).filter_map(|post| match post {
             Post::Deleted(run, print) => Some((run, print)),
-            Post::Asked | Post::Accepted(_) | Post::Read { .. } => None,
+            Post::Asked | Post::Accepted(_) | Post::Read { .. } | Post::Lacked { .. } => None,
+        })
+    }
+
+    /// The deleted runs that may have done without this input, and that are or may yet be accepted.
+    pub fn deleted_runs_without(&self, task: TaskId, position: u32) -> impl Iterator<Item = RunId> {
+        self.posts(task).filter_map(move |post| {
+            let Post::Lacked { run, first, end } = post else { return None };
+            let cell = self.task(task)?;
+            let stands = cell.accepts(run) || !cell.closed && !cell.marked(run, Marks::REFUSED);
+            (stands && (first..end).contains(&position)).then_some(run)
         })
     }
 

@@ -3,7 +3,7 @@
 pub mod cost;
 
 use corvid_core::ids::{NodeId, PlanId, TaskId};
-use corvid_core::io::{Command, Event, Refusal, Reply, Sealing, Staged};
+use corvid_core::io::{Command, Event, Order, Refusal, Reply, Sealing, Staged};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{HOUR, MINUTE, SOL};
@@ -374,6 +374,44 @@ fn a_lander_takes_no_seal_of_released_data_that_it_has_kept_for_a_pin() {
     assert!(lander_refuses_to_seal(&mut bench));
 }
 
+#[test]
+fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() {
+    for is_accepted_first in [true, false] {
+        let mut bench = lose_a_frame_unnoticed();
+        seal(&mut bench).unwrap();
+        let map = BlockDef { gather: true, ..block("map", 1, &["raw/{1..4}"], false) };
+        let plan = bench.submit(0, &plan(2..6, vec![map]));
+        let map = TaskId { plan, index: 0 };
+        let give = |bench: &mut Bench, order| {
+            bench.command(0, Command::Order { plan, tasks: vec![map.alone()], order }).unwrap();
+        };
+        // Too few of its witnesses are in reach for a verdict.
+        (0..NODES).for_each(|peer| [2, 3].into_iter().for_each(|it| bench.cut(it, peer)));
+        assert!(bench.run_until(|bench| bench.hosts[1].node.locate("map/1").is_some()));
+        give(&mut bench, Order::Cancel);
+        let names = vec!["map/1".into()];
+        bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
+        assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
+        assert!(bench.accepted.is_empty());
+        if is_accepted_first {
+            give(&mut bench, Order::Retry);
+            bench.link_among(0..4);
+            assert!(bench.run_until(|bench| bench.accepted.contains_key(&map)));
+        }
+        bench.link(0, 4);
+        rest(&mut bench);
+        give(&mut bench, Order::Retry);
+        bench.link_all();
+        rest(&mut bench);
+        for node in 0..NODES {
+            bench.restart(node, bench.hosts[node].disk.clone());
+            let cell = bench.hosts[node].node.ledger().task(map).unwrap();
+            let is_short = bench.accepted[&map].inputs.len() < 2;
+            assert_eq!(cell.is_short(), is_short, "node {node}, {is_accepted_first}");
+        }
+    }
+}
+
 mod known_issues {
     use corvid_core::record::Record;
 
@@ -418,5 +456,22 @@ mod known_issues {
         rest(&mut bench);
         let cell = bench.hosts[0].node.ledger().task(task).unwrap();
         assert!(cell.is_short(), "nothing says that it is short");
+    }
+
+    #[test]
+    #[should_panic(expected = "its other input is gone")]
+    fn a_skipped_task_that_is_revived_runs_though_its_other_input_was_released() {
+        let mut bench = lose_a_frame_unnoticed();
+        bench.put(0, "pose/1", "pose");
+        let mesh = block("mesh", 1, &["raw/1", "pose/1"], false);
+        let mesh = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
+        seal(&mut bench).unwrap();
+        rest(&mut bench);
+        let prefixes = vec!["pose/".into()];
+        bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+        rest(&mut bench);
+        bench.link_all();
+        assert!(bench.run_until(|it| !it.hosts[0].node.ledger().task(mesh).unwrap().skipped()));
+        assert!(bench.run_until(|it| it.finals.contains(&mesh)), "its other input is gone");
     }
 }

@@ -6,6 +6,7 @@ use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::posts::{Post, Print};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
+use crate::node::signals::Signal;
 use crate::pack::Lineage;
 
 /// What is known of one run's result.
@@ -112,7 +113,7 @@ impl AcceptanceMut<'_> {
             Post::Read { run, input, bytes } if has_lost(input, bytes) => {
                 Some(TaskCell::run(run, 0, Marks::REFUSED))
             }
-            Post::Read { .. } | Post::Asked | Post::Accepted(_) => None,
+            Post::Read { .. } | Post::Lacked { .. } | Post::Asked | Post::Accepted(_) => None,
         });
         Vec::from_iter(facts).into_iter().for_each(|it| self.cx.ledger.add_to_task(task, it));
     }
@@ -124,10 +125,16 @@ impl AcceptanceMut<'_> {
         for task in self.cx.ledger.posted_tasks(plan, tasks.start..tasks.end.min(count)) {
             let Some(name) = self.output_of(task) else { continue };
             self.mark_deleted(task);
+            if self.cx.ledger.posts(task).any(|post| matches!(post, Post::Lacked { .. })) {
+                self.cx.signal(Signal::DidWithoutInput);
+            }
             self.compare(name, task);
             let Some(accepted) = self.lookup().accepted_print(name, task) else { continue };
-            for deleted in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {
-                self.compare_with_accepted(task, accepted, deleted);
+            for (run, print) in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {
+                self.compare_with_accepted(task, accepted, (run, print));
+                if print.bytes != accepted.bytes {
+                    self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::REFUSED));
+                }
             }
             if self.names.rolls().bindings(name).any(|(bytes, _)| bytes != accepted.bytes) {
                 self.cx.flag(task);

@@ -51,6 +51,20 @@ impl Prints {
 
 pub(super) type AllPrints = BTreeMap<PrintsKey, Prints>;
 
+/// The positions of the inputs that a run did without.
+fn voids_of(made: &Lineage) -> Vec<Range<u32>> {
+    let voids = (0..).zip(&made.inputs).filter(|(_, hash)| **hash == Hash::VOID);
+    ranges_of(voids.map(|(position, _)| position))
+}
+
+/// The same as posts. Too many are joined, so that a doubt ends in a flag.
+fn lacks_of(made: &Lineage) -> Vec<Post> {
+    let voids = voids_of(made);
+    let groups = voids.chunks(voids.len().div_ceil(MOST_READS).max(1));
+    let span = |it: &[Range<u32>]| (it[0].start, it[it.len() - 1].end);
+    groups.map(span).map(|(first, end)| Post::Lacked { run: made.run, first, end }).collect()
+}
+
 impl<'a> Lookup<'a> {
     fn prints_of(self, task: TaskId) -> impl Iterator<Item = &'a Prints> {
         let (all, cell) = (&self.names.prints, self.cx.ledger.task(task));
@@ -138,8 +152,7 @@ impl NamesMut<'_> {
             let Some(accepted) = cell.and_then(|cell| cell.accepted.first()) else { continue };
             let prints = all.entry((accepted.start, task.plan, pack.id)).or_default();
             prints.results.push((task.index, Print::of(item.blob.hash, made)));
-            let voids = (0..).zip(&made.inputs).filter(|(_, hash)| **hash == Hash::VOID);
-            let voids = ranges_of(voids.map(|(position, _)| position));
+            let voids = voids_of(made);
             prints.voids.extend((!voids.is_empty()).then_some((task.index, voids)));
         }
         let is_released = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released);
@@ -163,6 +176,7 @@ impl NamesMut<'_> {
             let Lineage { task, run, .. } = *made;
             if self.lookup().is_unjudged(item, made) {
                 posts.push((task, Post::Deleted(run, Print::of(item.blob.hash, made))));
+                posts.extend(lacks_of(made).into_iter().map(|post| (task, post)));
                 // Only its manifest told what it was built on.
                 if self.cx.ledger.task(task).is_some_and(|it| !it.marked(run, Marks::GROUNDED)) {
                     self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::EXCUSED));

@@ -236,7 +236,7 @@ impl NamesMut<'_> {
                 || !known.open_batches.contains(&BatchId::of(task).number))
     }
 
-    /// The runs that did without this input, among those that are here and the one that was accepted.
+    /// The runs that did without this input, among those that are here or posted, and the one that was accepted.
     fn runs_without(&self, task: TaskId, position: u32) -> Vec<RunId> {
         let (plan, shelf) = (&self.plans[&task.plan].plan, self.storage.shelf());
         if !plan.block(task.index).gather {
@@ -253,6 +253,7 @@ impl NamesMut<'_> {
             .filter(|_| self.lookup().deleted_result_lacked(task, position));
         short
             .map(|made| made.run)
+            .chain(self.cx.ledger.deleted_runs_without(task, position))
             .chain(cell.and_then(|cell| cell.accepted.first().copied()))
             .collect()
     }

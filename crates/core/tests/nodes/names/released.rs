@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, NodeSpec, Role};
-use corvid_core::io::{Command, Order};
+use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::node::inspect::{Stage, Unreadable};
 use corvid_core::plan::BlockDef;
 use corvid_core::time::{MINUTE, SOL};
@@ -364,4 +364,39 @@ fn a_result_is_compared_with_raw_data_that_other_landers_have_released() {
         pass(&mut bench, 2);
         assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Ambiguous), "{tasks} tasks");
     }
+}
+
+#[test]
+fn failures_on_a_wrong_run_do_not_count_though_it_was_released() {
+    let mut bench = Bench::new();
+    bench.slow_jobs = true;
+    let blocks = vec![near(0, block("map", 1, &[], true)), block("route", 1, &[MAP], false)];
+    let plan = bench.submit(0, &plan(0..4, blocks));
+    let [map, route] = [0, 1].map(|index| task(plan, index));
+    // This node later gives the retry, and has not heard of the failures by then.
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
+    assert!(bench.finish(0, true));
+    order(&mut bench, map, Order::Cancel);
+    bench.link_among(0..5);
+    for _ in 0..50 {
+        for node in 0..NODES {
+            for job in std::mem::take(&mut bench.hosts[node].jobs) {
+                let blob = job.inputs[0].1.blob;
+                bench.handle(node, Event::Failed { job: job.id, log: Staged(0), blob });
+            }
+        }
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    assert_eq!(bench.hosts[0].node.ledger().task(route).unwrap().failures().count(), 3);
+    order(&mut bench, route, Order::Cancel);
+    release(&mut bench, MAP, 5);
+    pass(&mut bench, 1);
+    let tasks = vec![map.alone(), route.alone()];
+    bench.command(5, Command::Order { plan, tasks, order: Order::Retry }).unwrap();
+    bench.slow_jobs = false;
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+    assert!(bench.run_until(|bench| bench.finals.contains(&route)), "{:?}", stage(&bench, route));
 }
