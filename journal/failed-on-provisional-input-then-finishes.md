@@ -10,7 +10,10 @@
 **Fix.** In `inspect/pardons`: while an input of such a task has a result that is on its way to a verdict, the task is judged as if it had been pardoned. It reads `waiting`, and `why` names the input.
 It reads `failed` once its inputs are accepted with no loser, or have themselves failed or been cancelled. If the input is stuck, so is the task. Nothing is stored.
 
-**Tests.** `a_task_has_not_failed_while_the_input_that_it_failed_on_may_lose` and the two after it, in crates/core/tests/nodes/dead_ends.rs.
+**The same for disputes.** The swarm's seed 73000588 showed a task whose five runs all differed. It read `failed` until their input lost, which refused them all, and was then accepted.
+So results on such an input are left out of the verdict too. Such a task reads `saved` meanwhile.
+
+**Tests.** `a_task_has_not_failed_while_the_input_that_it_failed_on_may_lose` and the three after it, in crates/core/tests/nodes/dead_ends.rs.
 `failures_on_an_input_that_is_then_refused_do_not_count` held a run back until the reader read `failed`. It now does so until the reader has failed three times.
 
 **Cost.** A broken program reads `failed` only once its inputs are accepted, which in a cut-off team without witnesses is after the cut. `retry` works meanwhile, but does not count the task.

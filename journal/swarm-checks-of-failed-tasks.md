@@ -3,7 +3,7 @@
 **Found by** the swarm, with seed 72000309, and by a model that reviewed the checks and had not written them.
 
 **How it showed.** A `verify` task with one saved run failed for the third time at 191,421.918 s. The check looked at 191,422 s, before the failure had left that node.
-One node said `failed`, and the next still said `saved`, which the check took for a task that had finished. The nodes were right.
+One node said `failed`, and the next still said `saved`, which the check took for a task that had finished. The nodes were right. Seeds 1073000477 and 1073000486 failed in the same way, in the instant of the report.
 
 **Fix.** In the instant of the first report only, the check passes over a node whose task is open and has no run or mark that the reporter lacks. Ten minutes later that node must agree.
 

@@ -360,3 +360,35 @@ fn it_has_failed_or_is_stuck_once_that_input_can_get_no_verdict() {
         assert_eq!((stages(&bench, task.plan), state.stuck_tasks()), (vec![stage], stuck.into()));
     }
 }
+
+#[test]
+fn a_task_whose_runs_all_differ_has_not_failed_while_their_input_may_lose() {
+    for (is_garbage, end) in [(true, Stage::Accepted), (false, Stage::Failed)] {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.slow_jobs = true;
+        let blocks = vec![block("mesh", 1, &[], true), block("map", 1, &["mesh/1"], true)];
+        let id = bench.submit(0, &plan(0..4, blocks));
+        assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+        assert!((0..NODES).any(|node| bench.finish(node, is_garbage)));
+        for _ in 0..60 {
+            for node in 0..NODES {
+                let jobs = &mut bench.hosts[node].jobs;
+                if let Some(at) = jobs.iter().position(|job| job.name == "map/1") {
+                    jobs.swap(0, at);
+                    bench.finish(node, true);
+                }
+            }
+            bench.wait(MINUTE);
+            bench.drain();
+        }
+        let map = TaskId { plan: id, index: 1 };
+        assert_eq!(bench.hosts[0].node.ledger().task(map).unwrap().mismatches, 5);
+        assert_eq!(stages(&bench, id), [Stage::Saved; 2], "it reads failed, but may run again");
+        let wait = bench.hosts[0].node.inspect(bench.now).wait(map);
+        assert_eq!(wait, Wait::Verdict("mesh/1".into()));
+        bench.slow_jobs = false;
+        bench.run_until(|bench| bench.finals.contains(&map));
+        assert_eq!(stages(&bench, id), [Stage::Accepted, end]);
+    }
+}

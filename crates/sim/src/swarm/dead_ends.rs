@@ -45,7 +45,7 @@ impl Verdict {
         let includes = |known: &TaskCell| {
             let mut both = known.clone();
             both.join(cell);
-            !both.closed && both.runs == known.runs && known != cell
+            !both.closed && both.runs == known.runs
         };
         self.at == world.now() && known.is_some_and(|known| includes(known))
     }

@@ -36,7 +36,7 @@ pub struct PlanState {
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
     chances: Chances,
-    /// The tasks whose attempts depend on the verdict on an input, sorted.
+    /// The tasks whose failure depends on the verdict on an input, sorted.
     doubted: Vec<u32>,
     /// Empty but [on request](Inspector::with_suppliers).
     pub(super) suppliers: Vec<PlanState>,
@@ -185,9 +185,9 @@ impl PlanState {
                 let step = if cell.is_some_and(differ) { 1 } else { tasks.len() };
                 tasks.step_by(step).map(move |index| {
                     let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
-                    let stage = match self.is_doubted(index) {
-                        true => self.chances.stage_if_pardoned(Case { block, base }, cell),
-                        false => self.chances.stage(Case { block, base }, cell),
+                    let stage = match cell.filter(|_| self.is_doubted(index)) {
+                        Some(cell) => self.chances.stage_in_doubt(Case { block, base }, cell),
+                        None => self.chances.stage(Case { block, base }, cell),
                     };
                     (index..index + step as u32, cell, stage)
                 })

@@ -89,8 +89,8 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn stage(&self, task: TaskId) -> Stage {
-        match self.doubted_input(task) {
-            Some(_) => self.chances.stage_if_pardoned(self.case(task), self.cell(task)),
+        match self.doubted_input(task).and(self.cell(task)) {
+            Some(cell) => self.chances.stage_in_doubt(self.case(task), cell),
             None => self.chances.stage(self.case(task), self.cell(task)),
         }
     }

@@ -99,7 +99,7 @@ impl Inspector<'_> {
             Stage::Waiting if self.chances.awaits_room(cell) => {
                 self.outgrows_hosts(task).unwrap_or(Wait::OutputRoom)
             }
-            Stage::Waiting if let Some(input) = self.doubted_input(task) => Wait::Verdict(input),
+            _ if let Some(input) = self.doubted_input(task) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
                 wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
                     self.outgrows_hosts(task).unwrap_or(wait)
