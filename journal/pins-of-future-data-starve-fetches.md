@@ -1,6 +1,6 @@
 # Pins of data to come held up fetches and inputs
 
-**Found by** a tester that is a model (t5), on real nodes with all links up. It is in 0.3.0 too.
+**Found by** a tester that is a model, on real nodes with all links up. It is in 0.3.0 too.
 
 **How it showed.** A rover pinned 10,000 frames of a coming sol. After three hours a task that was due in one still waited for ten small inputs on the lander beside it. With 100,000 pins,
 half of its fetches expired unmet.
@@ -14,4 +14,4 @@ came to the last names.
 
 **Cost.** While a node lacks hundreds of inputs, a round of its pins takes up to four times as long.
 
-**What is left.** A pin of data that exists still waits its turn among pins of data that does not: up to 10 hours among 10,000. The turns of over 512 missing inputs still begin anew at a restart.
+**What is left.** A pin of data that exists still waits its turn among pins of data that does not: up to 10 hours among 10,000. A test in `known_issues` there shows it. The turns of over 512 missing inputs still begin anew at a restart.

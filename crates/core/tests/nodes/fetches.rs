@@ -118,3 +118,16 @@ fn every_pin_has_its_turn_on_a_node_that_restarts_often() {
     }
     assert!(has_all(&bench, &maps));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the pins wait their turn")]
+    fn data_that_exists_is_pinned_within_an_hour_among_pins_of_data_to_come() {
+        let (mut bench, maps) = with_unmet_pins(10_000);
+        pin(&mut bench, maps.clone());
+        stay_linked(&mut bench, 60);
+        assert!(has_all(&bench, &maps), "the pins wait their turn");
+    }
+}
