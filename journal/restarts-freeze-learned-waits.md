@@ -14,6 +14,17 @@ short starts adds next to nothing, which was then rounded down to whole minutes.
 
 **Cost.** Five more profiles for each restart. A node that restarts in a cut rates its absent neighbours lower than it did, until it meets them.
 
-**Still open.** The wait for a link that is gone rises only to half of a start's length. If the other way has a link that was long down, or the node never stays up
-for ten minutes, the result still waits, and can do so for days. Seed 1000000836 shows that, and so does `a_rover_that_restarts_often_takes_a_way_that_is_new`, which is expected to fail.
-Adding each start's gap to the wait would inflate it for every neighbour that is met less often than the node restarts. The remedy is to keep on disk when each neighbour was last met.
+**The second fix.** That left the wait for a link that is gone at half of a start's length. If the other way had a link that was long down, the result still waited for days
+(seed 1000000836). A node now keeps on disk for how long it has been up without each neighbour (`Record::Gaps`, in disk format 1.5). A gap that is twice as long as any before it,
+or lasts two days, is taken to last as long again. It counts time that the node was up, so neither a wrong wall clock nor a long stop adds to it.
+`a_rover_that_restarts_often_takes_a_way_that_is_new` shows it.
+
+**Wrong guesses.** That only the restarts were to blame. The rule was first applied only to neighbours that a start had not met, and the test still failed. Another rover that never
+restarted had lost its link too, and its mean had hardly moved. Applying the rule to every gap that is the longest of its start
+then tripled the wait for a link that was only a little late, which `a_restart_keeps_the_neighbours_that_a_node_has_published` caught.
+
+**Cost of that.** One small record with each round of chores. In the reference scenario with seed 41, 17 fewer of 200,010 tasks are on time, and duplicate runs take 1.67% of slot time, up from 0.69%.
+With seeds 42 and 43, 3 and 58 more are on time, and duplicates go from 3.35% to 3.06% and from 3.88% to 4.18%.
+
+**What is left.** A result takes the new way only once the gap is longer than the wait that the new way is known for: about ten hours, after an outage of 25. A node that never stays up
+for five minutes learns nothing.

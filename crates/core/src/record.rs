@@ -66,6 +66,8 @@ pub enum Record {
     Fetches(u64, Millis, Vec<NameKey>),
     /// What is left of a pack of raw data that was released here.
     Remains(PackId, Remains),
+    /// For each neighbour.
+    Gaps(Vec<(NodeId, Gaps)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,6 +91,16 @@ pub enum RecordKey {
     Prints(PrintsKey),
     Fetches(u64),
     Remains(PackId),
+    Gaps,
+}
+
+/// For how long a node has been up without a neighbour, over all its starts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Gaps {
+    /// Since they last met.
+    pub open: Millis,
+    /// Between two meetings.
+    pub longest: Millis,
 }
 
 impl Record {
@@ -111,6 +123,7 @@ impl Record {
             }
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Waits(_) => RecordKey::Waits,
+            Self::Gaps(_) => RecordKey::Gaps,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Prints(key, _) => RecordKey::Prints(*key),

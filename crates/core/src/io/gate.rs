@@ -83,6 +83,7 @@ impl<T> Gate<T> {
                 Record::OpenItem { .. }
                 | Record::Partial(_)
                 | Record::Clocks(_)
+                | Record::Gaps(_)
                 | Record::Waits(_)
                 | Record::Running(_) => {}
                 _ => self.opaque = step,

@@ -61,6 +61,7 @@ impl Node {
 
     pub(super) fn save_clocks(&mut self) {
         self.cx.write(Write::Put(Record::Clocks(self.cx.clocks.beacons(self.cx.now).collect())));
+        self.transport_mut().save_gaps();
     }
 
     /// Sets the pace by the quickest plan that can still be on time, or only just is not.

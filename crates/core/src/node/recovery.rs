@@ -37,6 +37,7 @@ impl Node {
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
+                Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Prints(key, prints) => self.names_mut().load_prints(key, prints),
                 Record::Remains(pack, remains) => self.names_mut().load_remains(pack, remains),
                 Record::Fetches(number, until, names) => {

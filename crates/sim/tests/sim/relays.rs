@@ -84,11 +84,10 @@ fn a_rover_that_restarts_often_stops_counting_on_a_link_that_is_gone() -> Outcom
     gets_home_over_a_relay(2 * HOUR, false)
 }
 
-/// An open bug. The link that is gone still seems better than one that has long been down.
 #[test]
-#[should_panic(expected = "it is not home")]
-fn a_rover_that_restarts_often_takes_a_way_that_is_new() {
-    gets_home_over_a_relay(2 * HOUR, true).unwrap();
+fn a_rover_that_restarts_often_takes_a_way_that_is_new() -> Outcome {
+    gets_home_over_a_relay(2 * HOUR, true)?;
+    gets_home_over_a_relay(20 * MINUTE, true)
 }
 
 #[test]

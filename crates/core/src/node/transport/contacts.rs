@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use super::courier::LinkLore;
 use crate::ids::NodeId;
+use crate::io::Write;
 use crate::ledger::cards::{Latest, Profile};
 use crate::node::access::TransportMut;
+use crate::record::{Gaps, Record};
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
 use crate::wire::Gauges;
 
@@ -14,6 +16,9 @@ use crate::wire::Gauges;
 const STEADY_WAIT: Millis = SECOND;
 /// How many ended contacts are kept for the timeline: days of a lander's.
 const KEPT_CONTACTS: usize = 4096;
+
+/// A link is taken to be gone once a gap is twice its longest, or lasts this long.
+const SURELY_GONE: Millis = 48 * HOUR;
 
 /// What earlier starts learned weighs as much as this time of watching, at most.
 const EARLIER_WEIGHT: Millis = 24 * HOUR;
@@ -32,6 +37,8 @@ pub struct Contacts {
     pub well_connected: bool,
     pub links: LinkLore,
     earlier: Option<Earlier>,
+    /// As they stood at the end of the last start.
+    earlier_gaps: BTreeMap<NodeId, Gaps>,
     /// The revision of the last profile that this start wrote.
     pub published: Option<u32>,
     /// How many of the [`EARLY_PROFILES`] are past.
@@ -52,16 +59,19 @@ pub struct Meetings {
     pub parted: Option<Millis>,
     /// The sum of the squares of the gaps between meetings, in seconds.
     gaps_squared: u64,
+    longest_gap: Millis,
     /// What it last said of itself, and when on the local clock.
     pub gauges: Option<(Gauges, Millis)>,
 }
 
 impl Contacts {
     pub fn meet(&mut self, peer: NodeId, now: Millis) {
+        let Gaps { open, longest } = self.gaps(peer, now);
         let first = Meetings { parted: Some(0), ..Meetings::default() };
         let meetings = self.meetings.entry(peer).or_insert(first);
         let gap = meetings.parted.take().map_or(0, |parted| (now - parted) / SECOND);
         meetings.gaps_squared += gap * gap;
+        meetings.longest_gap = longest.max(open);
         meetings.count += 1;
     }
 
@@ -89,18 +99,40 @@ impl Contacts {
         }
     }
 
-    /// For each neighbour of this start or an earlier one, the mean wait from a random moment.
-    pub fn waits(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
+    /// Those of this start or an earlier one.
+    fn neighbours(&self) -> BTreeSet<NodeId> {
         let earlier = self.earlier.iter().flat_map(|earlier| earlier.waits.keys());
-        let nodes: BTreeSet<NodeId> = self.meetings.keys().chain(earlier).copied().collect();
-        nodes.into_iter().map(move |node| {
+        self.meetings.keys().chain(earlier).chain(self.earlier_gaps.keys()).copied().collect()
+    }
+
+    fn gaps(&self, node: NodeId, now: Millis) -> Gaps {
+        let Some(Meetings { parted, longest_gap, .. }) = self.meetings.get(&node) else {
+            let earlier = self.earlier_gaps.get(&node).copied().unwrap_or_default();
+            return Gaps { open: earlier.open.saturating_add(now), ..earlier };
+        };
+        Gaps { open: parted.map_or(0, |parted| now - parted), longest: *longest_gap }
+    }
+
+    /// For each neighbour, the mean wait from a random moment.
+    pub fn waits(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
+        self.neighbours().into_iter().map(move |node| {
             let earlier =
                 self.earlier.as_ref().and_then(|it| Some((*it.waits.get(&node)?, it.weight)));
             let (wait, weight) = earlier.unwrap_or_default();
             let watched = (now + weight).max(HOUR) / SECOND;
             let mean = (self.waited(node, now) + wait * (weight / SECOND)) / watched;
             // A gap that spans many short starts adds next to nothing to the mean in any of them.
-            (node, if self.meetings.contains_key(&node) { mean } else { mean.max(now / 2) })
+            let mean = if self.meetings.contains_key(&node) { mean } else { mean.max(now / 2) };
+            // A link that is gone is slow to move the mean, so such a gap is taken to last as long again.
+            let Gaps { open, longest } = self.gaps(node, now);
+            (
+                node,
+                if open > longest.saturating_mul(2).min(SURELY_GONE) {
+                    mean.max(open)
+                } else {
+                    mean
+                },
+            )
         })
     }
 
@@ -121,6 +153,18 @@ impl TransportMut<'_> {
             && contacts.earlier.is_some()
         {
             self.publish_profile(true);
+            self.save_gaps();
         }
+    }
+
+    pub fn save_gaps(&mut self) {
+        let (contacts, now) = (&self.transport.contacts, self.cx.now);
+        let gaps =
+            contacts.neighbours().into_iter().map(|it| (it, contacts.gaps(it, now))).collect();
+        self.cx.write(Write::Put(Record::Gaps(gaps)));
+    }
+
+    pub fn load_gaps(&mut self, gaps: Vec<(NodeId, Gaps)>) {
+        self.transport.contacts.earlier_gaps = gaps.into_iter().collect();
     }
 }
