@@ -82,6 +82,7 @@ impl<T> Gate<T> {
                 }
                 Record::OpenItem { .. }
                 | Record::Partial(_)
+                | Record::Piece(_)
                 | Record::Clocks(_)
                 | Record::Gaps(_)
                 | Record::Waits(_)

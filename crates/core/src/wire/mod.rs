@@ -2,6 +2,7 @@
 
 mod brief;
 mod codec;
+mod pieces;
 mod stream;
 
 use std::fmt::Display;
@@ -9,6 +10,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 
 pub use self::brief::Brief;
+pub use self::pieces::Piece;
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;
@@ -70,7 +72,8 @@ pub enum Message {
         /// Other nodes that are believed to have the pack.
         holders: Vec<NodeId>,
     },
-    /// Consigns a pack whose manifest the receiver is known to have, with or without its bytes.
+    /// Consigns a pack whose manifest the receiver is known to have, with or without its bytes, or
+    /// has just been sent a piece of.
     Entrust {
         pack: PackId,
         cell: PackCell,
@@ -97,6 +100,8 @@ pub enum Message {
         pack: PackId,
         cell: PackCell,
     },
+    /// Part of a long manifest. An [`Self::Entrust`] follows, whose receipt asks for the next.
+    Piece(Piece),
 }
 
 /// How much of a pack a node has.
@@ -105,6 +110,8 @@ pub enum Holding {
     Nothing,
     Manifest,
     Whole,
+    /// So many [pieces](Piece) of its manifest.
+    Pieces(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +124,8 @@ pub enum Outcome {
     NoRoom,
     /// It is coming from another peer, or did not arrive intact.
     NotNow,
+    /// Only so many [pieces](Piece) of its manifest are here.
+    Pieces(u32),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -182,7 +191,7 @@ impl Message {
             | Self::Receipt { .. }
             | Self::Inquiry(_)
             | Self::Standing { .. } => "offers",
-            Self::Consign { .. } | Self::Entrust { .. } => "manifests",
+            Self::Consign { .. } | Self::Entrust { .. } | Self::Piece(_) => "manifests",
         }
     }
 }

@@ -8,6 +8,7 @@ mod invariants;
 mod loans;
 mod packing;
 mod partials;
+mod piecing;
 mod reading;
 mod relayed;
 mod released;
@@ -31,6 +32,7 @@ pub use self::intake::Source;
 use self::loans::Loans;
 pub use self::packing::Leftover;
 use self::packing::Packing;
+use self::piecing::Piecing;
 use self::relayed::Relayed;
 use self::releases::Releases;
 use self::repairs::Repairs;
@@ -50,6 +52,7 @@ pub struct Storage {
     packing: Packing,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
+    piecing: Piecing,
     loans: Loans,
     relayed: Relayed,
     disk: Disk,
@@ -65,6 +68,7 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
+            piecing: Piecing::default(),
             loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),
