@@ -23,8 +23,8 @@ or lasts two days, is taken to last as long again. It counts time that the node 
 restarted had lost its link too, and its mean had hardly moved. Applying the rule to every gap that is the longest of its start
 then tripled the wait for a link that was only a little late, which `a_restart_keeps_the_neighbours_that_a_node_has_published` caught.
 
-**Cost of that.** One small record with each round of chores. In the reference scenario with seed 41, 17 fewer of 200,010 tasks are on time, and duplicate runs take 1.67% of slot time, up from 0.69%.
-With seeds 42 and 43, 3 and 58 more are on time, and duplicates go from 3.35% to 3.06% and from 3.88% to 4.18%.
+**Cost of that.** One small record with each round of chores. In the reference scenario with seeds 41 to 43, the tasks on time change by +18, -13 and -1 of 200,010.
+Duplicate runs go from 0.69%, 3.35% and 3.88% of slot time to 1.91%, 3.31% and 3.73%.
 
 **What is left.** A result takes the new way only once the gap is longer than the wait that the new way is known for: about ten hours, after an outage of 25. A node that never stays up
 for five minutes learns nothing.
