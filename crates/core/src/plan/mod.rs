@@ -44,6 +44,7 @@ use self::index::Index;
 pub use self::inside::lies_inside;
 use self::keys::Tail;
 pub use self::keys::{BlockKey, BlockKeys, PlanKey, PlanKeys};
+use self::later::LaterInputs;
 pub use self::later::NextRepeat;
 pub use self::names::{NameError, check_name, check_prefix};
 pub use self::outline::Outline;
@@ -201,6 +202,8 @@ pub struct Plan {
     /// Where each block ends, made on first use. A search of the blocks themselves reads a line of
     /// the processor's cache at every step.
     ends: OnceLock<Box<[u32]>>,
+    /// What the other repeats of a standing plan read, made on first use.
+    later: OnceLock<Box<LaterInputs>>,
 }
 
 impl Plan {
@@ -221,9 +224,20 @@ impl Plan {
             block.inputs.iter().zip(0..).map(move |((_, input), slot)| (input, (k, slot)))
         }));
         let nodes = fleet.ids().map(|id| (fleet.node(id).name.clone(), id)).collect();
-        let (needs, table, outlines, ends) = Default::default();
-        let mut plan =
-            Self { def, blocks, templates, names, inputs, needs, nodes, table, outlines, ends };
+        let (needs, table, outlines, ends, later) = Default::default();
+        let mut plan = Self {
+            def,
+            blocks,
+            templates,
+            names,
+            inputs,
+            needs,
+            nodes,
+            table,
+            outlines,
+            ends,
+            later,
+        };
         plan.needs = Needs::find(&plan)?;
         plan.spread_urgency();
         Ok(plan)

@@ -71,10 +71,10 @@ impl Repeat {
         (self.has(first) && first <= last).then_some(first..=last)
     }
 
-    /// Gives its variable among these this repeat's number.
-    pub(super) fn fill_in(&self, variables: &mut [(String, Values)]) {
+    /// Gives its variable among these that value.
+    pub(super) fn fill_in(&self, variables: &mut [(String, Values)], value: &Values) {
         let own = variables.iter_mut().filter(|(name, _)| *name == self.variable);
-        own.for_each(|it| *it = self.value());
+        own.for_each(|it| it.1 = value.clone());
     }
 
     pub(super) fn value(&self) -> (String, Values) {
@@ -99,7 +99,7 @@ impl PlanDef {
     }
 
     fn numbered(mut self, repeat: Repeat) -> Self {
-        self.blocks.iter_mut().for_each(|block| repeat.fill_in(&mut block.each));
+        self.blocks.iter_mut().for_each(|block| repeat.fill_in(&mut block.each, &repeat.value().1));
         self.name = format!("{}-{}", repeat.name, repeat.number);
         self.keys = [PlanKey::Repeat(repeat)].into();
         self

@@ -6,6 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use super::axis::Axis;
+use super::index::Index;
 use super::{MAX_ARG_BYTES, MAX_HOLES, MAX_NAME_BYTES, MAX_TASKS, Values};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +102,8 @@ pub(super) enum Source {
     /// A variable that an earlier hole has already fixed.
     Repeat,
     Range,
+    /// In a [`Numbered`], the number that an earlier hole has already fixed.
+    SameNumber,
 }
 
 #[derive(Clone, Debug)]
@@ -352,6 +355,51 @@ impl Template {
     }
 }
 
+/// A name in which one number is left open, though it has more values than a variable may have.
+/// That number is the variant.
+#[derive(Debug)]
+pub(super) struct Numbered(Template);
+
+impl Numbered {
+    /// Stands for the number in the text of a template. No name can hold it.
+    pub const MARK: &str = "\0";
+
+    pub fn new(marked: Template) -> Self {
+        let mut open = Template::blank();
+        let mut source = Source::Range;
+        let mut extend = |open: &mut Template, text: &str| {
+            let mut pieces = text.split(Self::MARK);
+            open.end().extend(pieces.next());
+            for tail in pieces {
+                let axis = Axis::Numbers { first: 0, last: u32::MAX.into(), width: 0 };
+                open.holes.push(Hole { axis, source, stride: 1, tail: tail.into() });
+                source = Source::SameNumber;
+            }
+        };
+        extend(&mut open, &marked.head);
+        for hole in marked.holes {
+            let stride = if hole.source == Source::Range { 0 } else { hole.stride };
+            open.holes.push(Hole { stride, tail: String::new(), ..hole });
+            extend(&mut open, &hole.tail);
+        }
+        Self(open)
+    }
+
+    pub fn index<'t>(all: impl Iterator<Item = &'t Self>) -> Index<u32> {
+        Index::new(all.map(|it| &it.0).zip(0..))
+    }
+
+    /// Whether it renders as `text` with a number that is `wanted`, or without any.
+    pub fn matches(&self, text: &str, wanted: impl Fn(u32) -> bool) -> bool {
+        let is_number = |hole: &Hole| hole.source == Source::Range && hole.stride == 1;
+        let mut found = false;
+        self.0.matches(text, |_, number| {
+            found = found || !self.0.holes.iter().any(is_number) || wanted(number);
+        });
+        found
+    }
+}
+
 /// As `strip_prefix`, whose call to `memcmp` costs more than comparing a byte or two.
 fn after<'t>(text: &'t [u8], literal: &str) -> Option<&'t [u8]> {
     let (start, rest) = text.split_at_checked(literal.len())?;
@@ -379,7 +427,8 @@ fn match_holes(
             Source::Variable => (combination + digit, variant),
             Source::Range => (combination, variant + digit),
             Source::Repeat if position == hole.position(combination, 0) => (combination, variant),
-            Source::Repeat => return,
+            Source::SameNumber if position == variant => (combination, variant),
+            Source::Repeat | Source::SameNumber => return,
         };
         match_holes(later, rest, combination, variant, found);
     });

@@ -20,6 +20,7 @@ mod pins;
 mod puts;
 mod room;
 mod seals;
+mod standing;
 mod urgency;
 mod withdrawals;
 

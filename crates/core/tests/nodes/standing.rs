@@ -1,0 +1,74 @@
+//! What the repeats that a standing plan has yet to make hold back from a release.
+
+use corvid_core::io::Command;
+use corvid_core::plan::{BlockDef, Draft, Plan, Repeat, Values};
+use corvid_core::time::SOL;
+
+use crate::bench::Bench;
+use crate::block;
+use crate::seals::cost::cost_of;
+
+/// Its first repeat is that of sol 12.
+fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -> Plan {
+    let repeat = Repeat { variable: "sol".into(), first: 12, period: SOL, ..Repeat::default() };
+    Draft::from_iter(blocks).into_standing(name.into(), vec![], repeat, &bench.fleet).unwrap()
+}
+
+#[test]
+fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
+    const FRAMES: u32 = 3_000;
+    let frame = |k: u32| format!("raw/rover-{}/sol-3/{k}/cam-{}", k % 2 + 1, k % 40);
+    let [plain, repeating] = ["12", "{sol}"].map(|sol| {
+        let mut bench = Bench::new();
+        bench.link(0, 1);
+        (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
+        for name in ["a", "b", "c"] {
+            let blocks = (0..40).map(|cam| {
+                let input = format!("raw/rover-{{i}}/sol-{sol}/0/cam-{cam}");
+                block(&format!("{name}/{sol}/{cam}"), 2, &[&input], false)
+            });
+            let def = match sol {
+                "12" => crate::plan(0..4, blocks.collect()),
+                _ => standing(&bench, name, blocks).def().clone(),
+            };
+            bench.submit(0, &def);
+        }
+        bench.wait(SOL / 24);
+        bench.drain();
+        cost_of(|| {
+            let prefixes = vec!["raw/".into()];
+            bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+            let is_gone = |it: &Bench, k| it.hosts[0].node.locate(&frame(k)).is_none();
+            assert!(bench.run_until(|it| (0..FRAMES).all(|k| is_gone(it, k))));
+        })
+    });
+    assert!(repeating < 5 * plain, "{repeating} ns against {plain}");
+}
+
+#[test]
+fn a_name_is_read_later_exactly_if_a_repeat_that_is_to_come_has_it_as_an_input() {
+    let bench = Bench::new();
+    let pieces = ["{sol}", "{i}", "{w}", "{1..2}", "{09..10}", "{{sol}}", "1", "0", "-"];
+    let next = |from: u32| [13, 21, 111].into_iter().find(|&number| number >= from);
+    let (mut read, mut unread) = (0, 0);
+    for k in 0..9 * 9 * 9 {
+        let input = format!("raw/{}", [k / 81, k / 9 % 9, k % 9].map(|k| pieces[k]).concat());
+        let mut reader = block("out/{sol}/{w}", 2, &[&input], false);
+        reader.each.push(("w".into(), Values::List(vec!["3".into(), "x".into()])));
+        let plan = standing(&bench, "daily", [reader].into_iter());
+        let inputs_of = |number| {
+            let plan = plan.repeated(number, &bench.fleet).unwrap().unwrap();
+            Vec::from_iter((0..plan.task_count()).flat_map(|task| plan.inputs(task)))
+        };
+        let to_come = [13, 21, 111].map(inputs_of).concat();
+        let others = [12, 31, 113, 121, u32::MAX].map(inputs_of).concat();
+        let mixed = to_come.iter().map(|name| name.replacen("13", "21", 1));
+        for name in to_come.iter().chain(&others).cloned().chain(mixed) {
+            let is_read = to_come.contains(&name);
+            assert_eq!(plan.is_read_later(&name, &next), is_read, "{name} by {input}");
+            assert!(!plan.is_read_later(&name, &|_| None));
+            *(if is_read { &mut read } else { &mut unread }) += 1;
+        }
+    }
+    assert!(read > 1_000 && unread > 1_000);
+}
