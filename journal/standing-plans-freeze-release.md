@@ -13,3 +13,4 @@
 **Cost.** A second copy of the inputs' templates, in a repeat that was the latest during a release.
 
 **What is left.** The packs in memory are still judged in one step, and each item is put to every standing plan.
+With 200 standing plans, the same release still silenced a lander for 9.8 s, against 3.4 s with plain plans, in a dev build on a loaded machine.
