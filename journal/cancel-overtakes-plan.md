@@ -10,4 +10,4 @@
 
 **Test.** `no_cancel_gets_ahead_of_an_earlier_plan_or_pin_wherever_a_contact_ends` in crates/core/tests/nodes/pins.rs failed before.
 
-**Cost.** One more message in an opening that has new plans or pins, and token state [waited behind those](pins-delay-token-agreement.md).
+**Cost.** One more message in an opening that has new plans or pins, and token state [waits behind those](pins-delay-token-agreement.md).

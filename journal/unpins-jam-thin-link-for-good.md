@@ -11,4 +11,4 @@ The test of that fix cut one contact at every message, but never asked what the 
 
 **Test.** `brief_contacts_finish_pins_that_have_unpins_among_them` in crates/core/tests/nodes/pins.rs failed before.
 
-**Cost.** An unpinned name has two entries of about 17 bytes. A node that hears of both for the first time takes the name for pinned until the unpin has come.
+**Cost.** An unpinned name has two entries of about 17 bytes. A node that hears of both for the first time takes the name for pinned until the unpin has come, which [needed a second fix](lifted-pin-revives-released-data.md).

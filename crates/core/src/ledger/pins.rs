@@ -2,7 +2,9 @@
 //!
 //! A node's pins are cut into numbered pages, so that no message and no later order carries them
 //! all. Writers that are apart may file one name on two pages. Its latest order holds, on whichever.
-//! Each page has a twin for its unpins, since those must reach a peer after all pins.
+//!
+//! Unpins must reach a peer after all pins, so each page has a twin for them. An unpin on the page
+//! itself only says that the pin is being lifted, which holds until the twin says so too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -85,8 +87,7 @@ pub(super) struct Book {
 
 impl Book {
     pub(super) fn read(&mut self, number: u32, page: &PinPage) {
-        let number = number & !UNPINS;
-        self.last_page = self.last_page.max((number, page.0.len()));
+        self.last_page = self.last_page.max((number & !UNPINS, page.0.len()));
         for (&name, &pin) in &page.0 {
             let known = self.names.entry(name).or_insert((pin, number));
             *known = (pin, number).max(*known);
@@ -94,9 +95,23 @@ impl Book {
     }
 }
 
+fn in_force(&(pin, page): &(Pin, u32)) -> Pin {
+    Pin { keep: pin.keep || !is_of_unpins(page), ..pin }
+}
+
 impl Ledger {
     pub fn pin(&self, node: NodeId, series: Series, name: NameKey) -> Option<Pin> {
-        Some(self.pins.get(&(node, series))?.names.get(&name)?.0)
+        self.last_order(node, series, name).map(in_force)
+    }
+
+    fn last_order(&self, node: NodeId, series: Series, name: NameKey) -> Option<&(Pin, u32)> {
+        self.pins.get(&(node, series))?.names.get(&name)
+    }
+
+    /// Whether the name has a pin that is not being lifted.
+    pub fn stays_pinned(&self, node: NodeId, name: NameKey) -> bool {
+        let stays = |series| self.last_order(node, series, name).is_some_and(|(pin, _)| pin.keep);
+        stays(Series::Dated) || stays(Series::Counted)
     }
 
     fn keeps(&self, node: NodeId, series: Series, name: NameKey) -> bool {
@@ -111,7 +126,7 @@ impl Ledger {
     pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
         let kept = move |series| {
             let names = self.pins.get(&(node, series)).into_iter().flat_map(|book| &book.names);
-            names.filter(|(_, (pin, _))| pin.keep).map(|(&name, _)| name)
+            names.filter(|(_, order)| in_force(order).keep).map(|(&name, _)| name)
         };
         let counted = kept(Series::Counted).filter(move |&it| !self.keeps(node, Series::Dated, it));
         kept(Series::Dated).chain(counted)
@@ -142,15 +157,20 @@ impl Ledger {
         let (mut last, mut length) = book.last_page.max((series.first_page(), 0));
         let mut pages = BTreeMap::<u32, PinPage>::new();
         for (name, pin) in pins {
-            let number = book.names.get(&name).map(|&(_, number)| number).unwrap_or_else(|| {
+            let known = book.names.get(&name);
+            let number = known.map(|&(_, number)| number & !UNPINS).unwrap_or_else(|| {
                 if length >= PAGE_NAMES {
                     (last, length) = (last.saturating_add(1), 0);
                 }
                 length += 1;
                 last
             });
-            let number = if pin.keep { number } else { number | UNPINS };
-            pages.entry(number).or_default().0.insert(name, pin);
+            if pin.keep || known.is_some_and(|(pin, _)| pin.keep) {
+                pages.entry(number).or_default().0.insert(name, pin);
+            }
+            if !pin.keep {
+                pages.entry(number | UNPINS).or_default().0.insert(name, pin);
+            }
         }
         for (number, page) in pages {
             self.add(ShardKey::PinPage(node, number), Shard::PinPage(Shared::new(page)));

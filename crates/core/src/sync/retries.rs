@@ -1,4 +1,4 @@
-//! A retry holds data back that a later cancel may let go of, so it is sent ahead of any cancel.
+//! A retry holds data back that a later cancel may let go of, so it is sent ahead of other tokens.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,16 +7,6 @@ use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::standing::{Setting, StandingOrders};
 use crate::ledger::task::{Orders, TaskCell};
 use crate::ledger::{Shard, ShardKey};
-
-pub fn has_cancel((_, shard): &(ShardKey, Shard)) -> bool {
-    match shard {
-        Shard::Tasks(runs) => runs.iter().any(|(_, cell)| cell.cancelled()),
-        Shard::StandingOrders(orders) => {
-            orders.0.iter().any(|order| order.setting == Setting::Cancelled(true))
-        }
-        _ => false,
-    }
-}
 
 /// The shard's retries of tasks that may yet run, and nothing else of it.
 pub fn retries_in((key, shard): &(ShardKey, Shard)) -> Option<(ShardKey, Shard)> {

@@ -6,7 +6,7 @@ use std::iter::repeat;
 
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
-use super::retries::{has_cancel, retries_in};
+use super::retries::retries_in;
 use super::scope::Scope;
 use super::withheld::{Withheld, comes_last, is_pins};
 use super::{Parcel, SyncMessage};
@@ -25,7 +25,7 @@ pub struct Session {
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
-    /// The ledger's version when retries were last sent ahead of a comparison.
+    /// The ledger's version when retries were last sent in the opening.
     retried: u64,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
@@ -127,6 +127,9 @@ impl Session {
         if !self.is_pushing() {
             self.withheld.take_from(&mut news);
         }
+        if matches!(self.stage, Stage::AwaitingSummary(_) | Stage::AwaitingChoices(_)) {
+            self.withheld.defer(&mut news);
+        }
         if !news.is_empty() {
             send_facts(news, self.is_pushing().then_some(version), send);
         }
@@ -182,16 +185,17 @@ impl Session {
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
-                if answer.iter().any(has_cancel) {
-                    self.send_holds(ledger, send);
+                if !is_level {
+                    self.send_retries(ledger, send);
                 }
                 send_facts(answer, None, send);
                 parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
-                let shards = self.known.news(ledger, owed).into_iter().chain(last);
-                send_facts(shards.collect(), Some(self.listed), send);
+                let shards = self.known.news(ledger, owed).into_iter().chain(last).collect();
+                self.send_retries(ledger, send);
+                send_facts(shards, Some(self.listed), send);
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
@@ -236,33 +240,32 @@ impl Session {
                 Choice::Send => owed.push(key),
             }
         }
-        let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
-        send_facts(self.known.news(ledger, &headers), None, send);
-        self.stage = Stage::Answering(owed);
-        let (cancels, others): (Vec<_>, _) =
-            self.known.news(ledger, &compared).into_iter().partition(has_cancel);
-        Parcel::cut(others).for_each(|parcel| send(SyncMessage::Compare(parcel)));
-        if !cancels.is_empty() {
-            self.send_holds(ledger, send);
-            Parcel::cut(cancels).for_each(|parcel| send(SyncMessage::Compare(parcel)));
-        }
+        let holds = Vec::from_iter(owed.extract_if(.., |key| holds_data_back(*key)));
+        send_facts(self.known.news(ledger, &holds), None, send);
+        self.send_retries(ledger, send);
+        send_facts(self.withheld.take_deferred(), None, send);
+        Parcel::cut(self.known.news(ledger, &compared))
+            .for_each(|parcel| send(SyncMessage::Compare(parcel)));
         send(SyncMessage::Compared);
+        self.stage = Stage::Answering(owed);
     }
 
-    /// Sends the pins and retries that are still owed, since a cancel is to follow.
-    fn send_holds(&mut self, ledger: &Ledger, send: &mut impl FnMut(SyncMessage)) {
-        let Stage::Answering(owed) = &mut self.stage else { return };
-        let pins = Vec::from_iter(owed.extract_if(.., |key| is_pins(*key)));
+    /// Precedes whatever the opening reads from the ledger, which can be ahead of the pushes.
+    fn send_retries(&mut self, ledger: &Ledger, send: &mut impl FnMut(SyncMessage)) {
         let taken = ledger.shards().filter(|(key, shard)| covers(&self.scope, *key, shard));
-        let retries = taken.filter_map(|(key, _)| {
+        let mut retries = Vec::from_iter(taken.filter_map(|(key, _)| {
             let since = self.known.version_of(key).max(self.retried);
-            retries_in(&(key, ledger.shard_since(key, since)?))
-        });
-        let mut holds = Vec::from_iter(retries.chain(self.known.news(ledger, &pins)));
-        holds.sort_unstable_by_key(|(key, _)| *key);
-        send_facts(holds, None, send);
+            let may_have = matches!(key, ShardKey::Tasks(_) | ShardKey::StandingOrders(_));
+            retries_in(&(key, may_have.then(|| ledger.shard_since(key, since))??))
+        }));
+        retries.sort_unstable_by_key(|(key, _)| *key);
+        Parcel::cut(retries).for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));
         self.retried = ledger.version();
     }
+}
+
+fn holds_data_back(key: ShardKey) -> bool {
+    matches!(key, ShardKey::Header(_)) || is_pins(key)
 }
 
 fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
@@ -299,18 +302,19 @@ pub fn send_facts(
     if !stock.is_empty() {
         send(SyncMessage::Stock(stock));
     }
-    let cancels = shards.iter().filter(|shard| has_cancel(shard));
-    shards.extend(Vec::from_iter(cancels.filter_map(retries_in)));
-    // A contact that is cut between parcels must not leave tokens without their definition, nor a
-    // cancel, a release or an unpin without what holds its data back, nor findings without their tasks.
-    shards.sort_by_cached_key(|shard| match shard.0 {
+    // A contact that is cut between parcels must not leave tokens without their definition, nor
+    // what lets data go without what holds it back, nor findings without their tasks.
+    shards.sort_by_key(|&(key, _)| match key {
         ShardKey::Header(_) | ShardKey::Part(..) => 0,
-        key if is_pins(key) => 2,
-        _ if has_cancel(shard) => 3,
-        key if comes_last(key) => 4,
-        _ => 1,
+        _ if is_pins(key) => 1,
+        _ if comes_last(key) => 3,
+        _ => 2,
     });
+    let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();
+    if parcels.len() > 1 {
+        parcels.splice(..0, Parcel::cut(retries));
+    }
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));
     last.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level }));

@@ -1,13 +1,13 @@
 //! Terms, answers, releases and unpins, which a peer is sent only after all that was known before them.
 //!
-//! A release, an unpin or a cancel must not get ahead of the pins and plans that hold its data back.
+//! A release or an unpin must not get ahead of the pins, plans and retries that hold its data back.
+//! Nor must any other fact, since a cancel, a skip, an acceptance and a retirement all let data go.
 //!
 //! Findings say that a task is accepted, and not by which run, and no term accepts such a task
 //! again. If they got ahead of that run and its only knower were lost, the task would never be final.
 
 use std::collections::BTreeMap;
 
-use super::retries::has_cancel;
 use crate::ledger::pins::is_of_unpins;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
@@ -27,8 +27,8 @@ pub fn is_pins(key: ShardKey) -> bool {
 pub struct Withheld {
     listed: BTreeMap<ShardKey, Shard>,
     pushed: BTreeMap<ShardKey, Shard>,
-    /// What was pushed of shards that have a cancel.
-    cancels: Vec<(ShardKey, Shard)>,
+    /// All else that was pushed before what holds data back had been sent.
+    early: Vec<(ShardKey, Shard)>,
 }
 
 impl Withheld {
@@ -42,7 +42,14 @@ impl Withheld {
     /// Takes them out of a push.
     pub fn take_from(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
         self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
-        self.cancels.extend(news.extract_if(.., |it| has_cancel(it)));
+    }
+
+    pub fn defer(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
+        self.early.append(news);
+    }
+
+    pub fn take_deferred(&mut self) -> Vec<(ShardKey, Shard)> {
+        std::mem::take(&mut self.early)
     }
 
     /// Those that were pushed, and those that it takes out of the `owed`.
@@ -50,10 +57,10 @@ impl Withheld {
         self,
         owed: &mut Vec<ShardKey>,
     ) -> impl Iterator<Item = (ShardKey, Shard)> + use<> {
-        let Self { mut listed, pushed, cancels } = self;
+        let Self { mut listed, pushed, .. } = self;
         let asked = owed.extract_if(.., |key| comes_last(*key));
         let mut all: BTreeMap<_, _> = asked.filter_map(|key| listed.remove_entry(&key)).collect();
         all.extend(pushed);
-        all.into_iter().chain(cancels)
+        all.into_iter()
     }
 }

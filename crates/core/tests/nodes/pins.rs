@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, NameKey, NodeId, TaskId};
-use corvid_core::io::{Command, Order};
+use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::ledger::pins::{OldPins, Pin, Series};
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
@@ -293,8 +293,100 @@ fn brief_contacts_finish_pins_that_have_unpins_among_them() {
 }
 
 #[test]
-fn tokens_with_no_cancel_go_ahead_of_pins() {
-    assert_eq!(contacts_until_heard(Order::Priority(9))[0], Some(1));
+fn a_cancel_waits_for_no_seal() {
+    let mut bench = Bench::new();
+    let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &["never"], false)]));
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
+    for name in names(0..8_000) {
+        bench.put(5, &name, "bytes");
+    }
+    bench.command(5, seal("tiles/")).unwrap();
+    let tasks = Vec::from_iter(Some(0..1));
+    bench.command(5, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+    bench.link(0, 5);
+    let lander = |bench: &Bench| {
+        let ledger = bench.hosts[0].node.ledger();
+        let has_seal = ledger.shards().any(|(key, _)| matches!(key, ShardKey::Seal(..)));
+        (ledger.task(TaskId { plan, index: 0 }).unwrap().cancelled(), has_seal)
+    };
+    while lander(&bench) == (false, false) {
+        assert!(bench.deliver(0, 5) || bench.deliver(5, 0));
+    }
+    assert!(lander(&bench).0);
+}
+
+fn seal(prefix: &str) -> Command {
+    Command::Seal(Sealing { prefix: prefix.into(), empty: true, partial: true })
+}
+
+#[test]
+fn nothing_that_lets_data_go_gets_ahead_of_an_earlier_pin() {
+    for (is_in_contact, is_retirement) in [(false, false), (true, false), (true, true)] {
+        let mut bench = Bench::new();
+        let plan =
+            bench.submit(0, &plan(0..4, vec![block("out", 2, &["raw/1", "never/{i}"], false)]));
+        bench.messages_of_a_meeting(0, 5);
+        bench.cut(0, 5);
+        // Both sides have then changed the batch.
+        let tasks = Vec::from_iter(Some(1..2));
+        bench.command(0, Command::Order { plan, tasks, order: Order::Priority(9) }).unwrap();
+        bench
+            .command(5, Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true })
+            .unwrap();
+        if is_in_contact {
+            bench.link(0, 5);
+            while bench.deliver(0, 5) {}
+        }
+        bench
+            .command(5, if is_retirement { Command::Retire(NodeId(4)) } else { seal("never/") })
+            .unwrap();
+        bench.wait(MINUTE);
+        bench.link(0, 5);
+        let has_let_go = |bench: &Bench| {
+            let ledger = bench.hosts[0].node.ledger();
+            ledger.task(TaskId { plan, index: 0 }).unwrap().skipped()
+                || ledger.shards().any(|(key, _)| key == ShardKey::Retired)
+        };
+        while !has_let_go(&bench) {
+            assert!(bench.deliver(5, 0) || bench.deliver(0, 5));
+        }
+        let is_pinned = bench.hosts[0].node.ledger().is_pinned(ON, NameKey::of("raw/1"));
+        assert!(is_pinned, "{is_in_contact} {is_retirement}");
+    }
+}
+
+#[test]
+fn a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data() {
+    for messages in 1..16 {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.command(4, Command::Fetch(vec!["raw/1".into()])).unwrap();
+        bench.run_until(|_| false);
+        assert!(bench.hosts[4].node.locate("raw/1").is_some());
+        (0..4).for_each(|peer| [4, 5].into_iter().for_each(|rover| bench.cut(rover, peer)));
+        let mut all = names(0..20_000);
+        all.push("raw/1".into());
+        for keep in [true, false] {
+            bench.command(0, Command::Pin { node: NodeId(1), names: all.clone(), keep }).unwrap();
+        }
+        bench
+            .command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
+            .unwrap();
+        bench.run_until(|_| false);
+        assert!(bench.hosts[0].node.locate("raw/1").is_none());
+        bench.link(0, 5);
+        for _ in 0..messages {
+            while bench.deliver(5, 0) {}
+            bench.deliver(0, 5);
+        }
+        bench.cut(0, 5);
+        bench.run_until(|_| false);
+        bench.link_all();
+        bench.run_until(|_| false);
+        assert!(bench.hosts.iter().all(|it| it.node.locate("raw/1").is_none()), "{messages}");
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -378,13 +470,9 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the cancel waits for the pins")]
-    fn a_cancel_crosses_in_the_first_contact_however_many_pins_there_are() {
-        assert_eq!(
-            contacts_until_heard(Order::Cancel)[0],
-            Some(1),
-            "the cancel waits for the pins"
-        );
+    #[should_panic(expected = "the order waits for the pins")]
+    fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
+        assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
     }
 
     #[test]

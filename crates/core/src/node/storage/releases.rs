@@ -299,7 +299,7 @@ impl StorageMut<'_> {
             self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
         };
         let mut nodes = self.cx.ledger.pinning_nodes().into_iter();
-        (nodes.any(|node| self.cx.ledger.is_pinned(node, name) && !self.cx.is_retired(node))
+        (nodes.any(|node| self.cx.ledger.stays_pinned(node, name) && !self.cx.is_retired(node))
             || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
             && shelf.usable(name).all(is_marked)
     }
