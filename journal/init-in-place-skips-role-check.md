@@ -8,8 +8,8 @@ witnesses, and one plan file became two plans.
 **Cause.** `init` took `basin/fleet.toml` for the file that it last signed, and so compared the edit with itself. The
 checks of the fleet's name and of programs' versions had the same flaw.
 
-**Fix.** Only a copy that verifies counts as the last one. `init` keeps a second as `fleet.toml.issued`. In a folder of
-0.3.0 it looks in the nodes' folders, and refuses an edited file if those are gone too.
+**Fix.** Only a copy that verifies counts as the last one. `init` keeps a second as `fleet.toml.issued`. A folder of
+0.3.0 has none, so there it refuses to sign its own file if that was edited.
 
 **The option that lost.** Having nodes refuse such a signed file would strand them on a change that 0.3.0 signed.
 

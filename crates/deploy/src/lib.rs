@@ -228,7 +228,7 @@ impl<'a> Deployment<'a> {
 
     /// Signs anew only if something has changed, since every node restarts for a new charter.
     fn sign(&mut self, source: &Source, hosts: &Hosts) -> Result<(), Error> {
-        let old = self.last_signed()?;
+        let old = self.last_signed(source)?;
         let founders = self.record.founders;
         let added = self.fleet.ids().skip(founders.unwrap_or_default());
         let dialled = added.filter(|&node| !self.record.radio && !self.is_retired(node));
@@ -258,24 +258,22 @@ impl<'a> Deployment<'a> {
         Ok(())
     }
 
-    /// The operator may have edited the folder's own file, so only a copy that verifies counts. Releases
-    /// before 0.4.0 kept a second one only in the nodes' folders.
-    fn last_signed(&self) -> Result<Option<Charter>, Error> {
+    /// The operator may have edited the folder's own file, so a copy that verifies counts first.
+    /// Releases before 0.4.0 kept no second one.
+    fn last_signed(&self, source: &Source) -> Result<Option<Charter>, Error> {
         let (path, any_key) = (self.dir.join(FLEET), self.authority.issue(AUTHORITY)?);
         let signed = |path: &Path| Charter::read(path).ok().filter(|it| it.verifies(&any_key));
-        let own = signed(&path).into_iter().chain(signed(&issued_path(&path)));
-        let of_nodes = (self.record.nodes.iter())
-            .filter_map(|name| signed(&node_dir(self.dir, name).join(FLEET)));
-        let last = own.max_by_key(Charter::rank).or_else(|| of_nodes.max_by_key(Charter::rank));
-        if last.is_some() {
-            return Ok(last);
+        let copies = signed(&path).into_iter().chain(signed(&issued_path(&path)));
+        if let Some(last) = copies.max_by_key(Charter::rank) {
+            return Ok(Some(last));
         }
-        // 0.1.0 signed nothing.
         let old = read_if_there(&path)?.as_ref().map(Charter::parse).transpose()?;
-        if old.as_ref().is_some_and(|old| old.terms.at.is_some()) && self.dir.join(RECORD).exists()
-        {
-            let cause = "it is not as it was signed, so a change cannot be checked; keep your \
-                         edits in another file, and copy a node's signed fleet file here";
+        // 0.1.0 signed nothing.
+        let was_signed = old.as_ref().is_some_and(|old| old.terms.at.is_some());
+        let is_source = source.path().canonicalize().ok() == path.canonicalize().ok();
+        if was_signed && is_source && self.dir.join(RECORD).exists() {
+            let cause = "it is not as it was signed, so the change cannot be checked; undo your \
+                         edits and run init once, or give init the file that it was made from";
             return Err(refusal(&path, cause));
         }
         Ok(old)

@@ -431,12 +431,36 @@ fn an_edit_of_the_signed_file_itself_is_checked_like_any_other() {
     assert!(promote().contains("first witnesses"));
     assert!(sign("name='f'", "name='g'").unwrap_err().contains("must stay f"));
 
-    // As 0.3.0 left it, and then with the nodes' folders sent away.
+    // As 0.3.0 left it.
     fs::remove_file(path.with_added_extension("issued")).unwrap();
-    assert!(promote().contains("first witnesses"));
-    fs::remove_dir_all(desk.dir().join("nodes")).unwrap();
-    assert!(promote().contains("copy a node's signed"));
+    assert!(promote().contains("undo your edits"));
     assert!(!sign("", "").unwrap().amended);
     fs::remove_dir_all(desk.dir().join("nodes")).unwrap();
     assert!(promote().contains("first witnesses"));
+}
+
+/// 0.3.0 kept no second copy, and its nodes' fleet files were hard links to the folder's own.
+fn edit_as_under_the_last_release(desk: &Desk, edited: &[&str]) {
+    let path = desk.dir().join("fleet.toml");
+    fs::remove_file(path.with_added_extension("issued")).unwrap();
+    let text = fs::read_to_string(&path).unwrap().replace("slots=1", "slots=2");
+    let of_nodes = edited.iter().map(|node| node_dir(&desk.dir(), node).join("fleet.toml"));
+    of_nodes.chain([path]).for_each(|path| fs::write(path, &text).unwrap());
+}
+
+#[test]
+fn the_operators_own_file_is_signed_though_no_copy_is_as_it_was_signed() {
+    let desk = Desk::new();
+    desk.init(&["a", "b"], Request::default()).unwrap();
+    edit_as_under_the_last_release(&desk, &["a", "b"]);
+    assert!(desk.init(&["a", "b"], Request::default()).unwrap().amended);
+}
+
+#[test]
+fn no_change_is_checked_against_the_old_file_of_a_retired_node() {
+    let desk = Desk::new();
+    desk.init(&["a", "b"], Request::default()).unwrap();
+    desk.init(&["a", "b"], Request { retire: vec!["b".into()], ..Request::default() }).unwrap();
+    edit_as_under_the_last_release(&desk, &["a"]);
+    assert!(init(&desk.dir().join("fleet.toml"), &desk.dir(), &Request::default()).is_err());
 }
