@@ -194,6 +194,12 @@ impl Bench {
         true
     }
 
+    /// How many messages and packs are on their way.
+    pub fn underway(&self, from: usize, to: usize) -> (usize, usize) {
+        let Lane { messages, packs } = &self.lanes[&(from, to)];
+        (messages.len(), packs.len())
+    }
+
     pub fn next_length(&self, from: usize, to: usize) -> Option<usize> {
         self.lanes[&(from, to)].messages.front().map(Vec::len)
     }

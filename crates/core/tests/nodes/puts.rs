@@ -5,7 +5,7 @@ use corvid_core::io::{Command, Event, Refusal, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
 use corvid_core::record::{Record, RecordKey};
-use corvid_core::time::MINUTE;
+use corvid_core::time::{MINUTE, SECOND};
 
 use crate::bench::Bench;
 use crate::{block, plan};
@@ -178,6 +178,34 @@ fn a_repeated_put_is_saved_with_the_copy_that_was_on_its_way() {
     assert!(!is_unsaved(&bench));
     let is_left = |it: &Record| matches!(it, Record::OpenItem { .. } | Record::Departed(..));
     assert!(!bench.hosts[ROVER].disk.values().any(is_left));
+}
+
+#[test]
+fn a_loop_of_puts_ends_on_a_steady_link_however_long_a_copy_takes() {
+    // In steps of the link's delay.
+    const TIMEOUT: usize = 5;
+    let phases = |steps| (0..TIMEOUT).map(move |phase| (steps, phase));
+    for (steps_a_copy, phase) in (1..=2 * TIMEOUT).flat_map(phases) {
+        let mut bench = Bench::new();
+        bench.messages_of_a_meeting(ROVER, 0);
+        let mut copied = 0;
+        let is_saved = (0..40 * TIMEOUT).any(|step| {
+            if step == 0 || step % TIMEOUT == phase {
+                put_again(&mut bench);
+            }
+            let ((out, packs), (back, _)) = (bench.underway(ROVER, 0), bench.underway(0, ROVER));
+            bench.wait(2 * SECOND);
+            (0..out).for_each(|_| _ = bench.deliver(ROVER, 0));
+            (0..back).for_each(|_| _ = bench.deliver(0, ROVER));
+            copied += packs.min(1);
+            if copied == steps_a_copy {
+                copied = 0;
+                bench.transfer(ROVER, 0);
+            }
+            !is_unsaved(&bench)
+        });
+        assert!(is_saved, "{steps_a_copy} {phase}");
+    }
 }
 
 #[test]

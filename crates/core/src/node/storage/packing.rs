@@ -28,7 +28,7 @@ const UNSAVED_COPIES: usize = 2;
 pub struct Packing {
     open: BTreeMap<Stream, PackId>,
     /// When each open pack must be closed if a peer is in reach, however busy this node is.
-    close_by: BTreeMap<Stream, Millis>,
+    pub(super) close_by: BTreeMap<Stream, Millis>,
     /// For raw data, and for results.
     next_seqs: [u32; 2],
     /// The packs of this start that no peer can have stored without saying so, since no link has ended
@@ -325,7 +325,8 @@ impl StorageMut<'_> {
         {
             self.cx.pace.packing.spend(self.cx.now);
             self.close_packs();
-        } else if waiting {
+        }
+        if !self.transport.peers().is_empty() {
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
             due.iter().for_each(|stream| self.close_pack(stream));

@@ -8,6 +8,7 @@
 use super::packing::Stream;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
+use crate::ledger::runs::digest_of;
 use crate::node::access::StorageMut;
 use crate::wire::Message;
 
@@ -47,8 +48,12 @@ impl StorageMut<'_> {
         });
         if is_needless && self.is_unsaved(pack) && !self.work.slots().reads(standby) {
             self.unshelve_unseen(standby);
-        } else {
-            self.close_pack(&stream);
+        } else if let Some(stored) = self.storage.shelf.get(standby) {
+            // A script repeats its put at a fixed period, and on a steady link every copy takes as
+            // long. With a fixed delay here, each put could again just miss the acknowledgment.
+            let round_trip = self.cx.now - stored.usage.arrived;
+            let delay = digest_of(&standby) % (2 * round_trip + 1);
+            self.storage.packing.close_by.entry(stream).or_insert(self.cx.now + delay);
         }
     }
 }
