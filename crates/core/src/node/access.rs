@@ -40,6 +40,7 @@ pub struct NamesMut<'a> {
     pub cx: &'a mut Context,
     pub storage: &'a mut Storage,
     pub plans: &'a Plans,
+    pub acceptance: &'a Acceptance,
     pub work: &'a Work,
     pub transport: &'a Transport,
 }
@@ -111,8 +112,8 @@ impl Node {
     }
 
     pub(super) fn names_mut(&mut self) -> NamesMut<'_> {
-        let Self { cx, storage, plans, names, work, transport, .. } = self;
-        NamesMut { cx, storage, plans, names, work, transport }
+        let Self { cx, storage, plans, names, acceptance, work, transport, .. } = self;
+        NamesMut { cx, storage, plans, names, acceptance, work, transport }
     }
 
     pub(super) fn acceptance_mut(&mut self) -> AcceptanceMut<'_> {
@@ -171,6 +172,11 @@ impl PlansMut<'_> {
 }
 
 impl NamesMut<'_> {
+    pub fn storage_mut(&mut self) -> StorageMut<'_> {
+        let Self { cx, storage, plans, names, acceptance, work, transport } = self;
+        StorageMut { cx, storage, plans, names, acceptance, work, transport }
+    }
+
     pub fn lookup(&self) -> Lookup<'_> {
         let Self { cx, storage, plans, names, .. } = self;
         Lookup { cx, storage, plans, names }

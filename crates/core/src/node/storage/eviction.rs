@@ -141,6 +141,15 @@ impl StorageMut<'_> {
         self.storage.capacity_for(self.cx, tenant).saturating_sub(self.taken_bytes() - freed)
     }
 
+    /// The most that fetches can take without driving out a copy that this node has a use for.
+    pub fn room_to_spare(&self) -> u64 {
+        let is_idle =
+            |it: &&Stored| !self.needs(it) && self.wanted_names(&it.manifest).count() == 0;
+        let idle: u64 = self.spares(Reach::Cached).filter(is_idle).map(|it| it.usage.bytes).sum();
+        let in_use = self.storage.custody.spare_bytes.saturating_sub(idle);
+        self.storage.room_for_fetches(self.cx).saturating_sub(in_use)
+    }
+
     /// The size of the results that clients still have time to read, or have yet to be told of.
     pub(super) fn held_bytes(&self) -> u64 {
         let comes_here = |manifest: &Manifest| manifest.label.to.contains(&self.cx.me);

@@ -2,7 +2,8 @@
 //!
 //! If they were asked for like the rest, each would drive out the next without end, and an input
 //! that ranks below them would never come. But they are known to exist, and so is their size. So
-//! they are asked for only by tasks that lack nothing else, and by no more of those than fit at once.
+//! they are asked for by tasks that lack nothing else, and by no more of those than fit at once.
+//! Other tasks ask for them only as far as they drive out nothing that this node has a use for.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -22,6 +23,16 @@ const ROOM_SHARE: u64 = 2;
 
 /// With the size of each, at full scale.
 type Packs = BTreeMap<PackId, u64>;
+
+/// What a short task needs.
+#[derive(Default)]
+struct Inputs {
+    displaced: Vec<(NameKey, Reader)>,
+    /// Those that it needs room for.
+    packs: Packs,
+    /// It also lacks an input that is not displaced.
+    lacks_others: bool,
+}
 
 #[derive(Debug, Default)]
 pub struct Displaced {
@@ -109,14 +120,19 @@ impl NamesMut<'_> {
         let room = self.storage.room_for_fetches(self.cx);
         let (mut recalled, mut taken, mut inputs) = (FxHashSet::default(), Packs::new(), 0);
         let tasks = (first.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded);
-        let mut taken_bytes = 0;
+        let (mut taken_bytes, mut ahead, mut next) = (0, Vec::new(), None);
         for (count, &task) in self.work.agenda().short.range(tasks).enumerate() {
             if count == TASKS_A_STEP || inputs >= INPUTS_A_STEP {
-                return (recalled, Some(task));
+                next = Some(task);
+                break;
             }
             inputs += self.plans[&task.plan].plan.block(task.index).input_count;
             self.names.requests.displaced.unfit.remove(&task);
-            let Some((lacks, packs)) = self.displaced_inputs(task) else { continue };
+            let Inputs { displaced, packs, lacks_others } = self.inputs_of(task);
+            if lacks_others {
+                ahead.extend(displaced);
+                continue;
+            }
             let bytes = packs.values().sum();
             if bytes > room {
                 self.names.requests.displaced.unfit.insert(task, bytes);
@@ -126,32 +142,64 @@ impl NamesMut<'_> {
                 packs.into_iter().filter(|&(pack, bytes)| taken.insert(pack, bytes).is_none());
             taken_bytes += new.map(|(_, bytes)| bytes).sum::<u64>();
             if taken_bytes > room / ROOM_SHARE && !recalled.is_empty() {
-                return (recalled, Some(task));
+                next = Some(task);
+                break;
             }
-            for (name, reader) in lacks {
-                self.names.requests.missing.add(name, reader, None);
-                recalled.insert(name);
-            }
+            recalled.extend(displaced.into_iter().map(|input| self.recall(input)));
         }
-        (recalled, None)
+        self.keep_what_fits(&mut ahead, taken_bytes);
+        recalled.extend(ahead.into_iter().map(|input| self.recall(input)));
+        (recalled, next)
     }
 
-    /// If a task lacks only displaced inputs: those, and the packs that it needs room for.
-    fn displaced_inputs(&self, task: TaskId) -> Option<(Vec<(NameKey, Reader)>, Packs)> {
-        let (mut lacks, mut packs) = (Vec::new(), Packs::new());
+    fn recall(&mut self, (name, reader): (NameKey, Reader)) -> NameKey {
+        self.names.requests.missing.add(name, reader, None);
+        name
+    }
+
+    /// Leaves the displaced inputs that fit together in the room to spare, beside `taken_bytes`.
+    fn keep_what_fits(&mut self, inputs: &mut Vec<(NameKey, Reader)>, taken_bytes: u64) {
+        if inputs.is_empty() {
+            return;
+        }
+        let mut room = self.storage_mut().room_to_spare().saturating_sub(taken_bytes);
+        let mut taken = FxHashSet::default();
+        inputs.retain(|&(name, _)| {
+            self.names.requests.displaced.pack_of(name).is_some_and(|(pack, bytes)| {
+                let bytes = if taken.contains(&pack) || self.is_arriving(pack) { 0 } else { bytes };
+                let fits = bytes <= room;
+                if fits {
+                    room -= bytes;
+                    taken.insert(pack);
+                }
+                fits
+            })
+        });
+    }
+
+    /// If so, its room is taken already.
+    fn is_arriving(&self, pack: PackId) -> bool {
+        self.storage.incoming().get(&pack).is_some_and(|it| it.from.is_some())
+    }
+
+    fn inputs_of(&self, task: TaskId) -> Inputs {
+        let mut inputs = Inputs::default();
         for (name, position) in self.plans[&task.plan].real_inputs(task.index) {
             if let Ok(place) = self.lookup().input_copy(task.plan, &name) {
                 let stored = self.storage.shelf().pack_at(place);
-                packs.extend(stored.spare.then_some((stored.manifest.id, stored.usage.bytes)));
+                inputs
+                    .packs
+                    .extend(stored.spare.then_some((stored.manifest.id, stored.usage.bytes)));
                 continue;
             }
             let name = NameKey::of(&name);
-            let (pack, bytes) = self.names.requests.displaced.pack_of(name)?;
-            let is_arriving =
-                self.storage.incoming().get(&pack).is_some_and(|it| it.from.is_some());
-            packs.extend((!is_arriving).then_some((pack, bytes)));
-            lacks.push((name, Reader { task, position }));
+            let Some((pack, bytes)) = self.names.requests.displaced.pack_of(name) else {
+                inputs.lacks_others = true;
+                continue;
+            };
+            inputs.packs.extend((!self.is_arriving(pack)).then_some((pack, bytes)));
+            inputs.displaced.push((name, Reader { task, position }));
         }
-        Some((lacks, packs))
+        inputs
     }
 }
