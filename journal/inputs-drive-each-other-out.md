@@ -10,8 +10,8 @@ ahead of the map, whose priority is 0.
 
 **Fix.** An input that a fetch has driven out is *displaced* (`names/wants/displaced.rs`). It is known to exist, and so is its size. It is asked for again only by a task that lacks
 nothing else, and by no more such tasks than fill half the room. They take turns, since an input may be out of reach, and the turns double in length with each round.
-A task whose own inputs do not fit together asks for none, and goes to a neighbour that has the room. `why` says when a task's inputs and expected output are more than any
-node that may run it holds.
+A task whose own inputs do not fit together asks for none, and goes to a neighbour that has the room. `why` says when a task's inputs are more than any
+node that may run it holds. Other tasks [use the room to spare](displaced-input-not-fetched-before-cut.md).
 
 **The option that lost.** Letting an input displace only those of later tasks. Tasks that wait for a name that never comes would then hold the disk for good.
 

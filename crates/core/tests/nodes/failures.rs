@@ -381,3 +381,38 @@ fn a_job_carries_the_runtime_that_was_learned_beside_the_planner_s() {
     let job = bench.hosts.iter().find_map(|host| host.jobs.last()).unwrap();
     assert!(job.runtime == SECOND && job.learned.runtime > 10 * SECOND, "{job:?}");
 }
+
+/// A task for node 2, which has 10 GB, whose runs have been lost this often while its file system
+/// had so much free.
+fn lost_with_estimate(output_bytes: u64, free_bytes: u64, losses: usize) -> (Bench, TaskId) {
+    let keys = Needs { nodes: Some(vec![NodeId(2)]), ..Needs::default() }.into_keys();
+    let (mut bench, plan) =
+        linked(vec![BlockDef { keys, output_bytes, ..block("t", 1, &[], false) }]);
+    bench.handle(2, Event::Disk { metadata_bytes: 0, free_bytes });
+    for _ in 0..losses {
+        assert!(bench.run_until(|bench| !bench.hosts[2].jobs.is_empty()), "it is not run again");
+        let job = bench.hosts[2].jobs.remove(0);
+        bench.handle(2, Event::Lost(job.id));
+    }
+    bench.drain();
+    (bench, TaskId { plan, index: 0 })
+}
+
+#[test]
+fn the_first_lost_runs_are_excused_whatever_the_estimate_of_the_output() {
+    for (estimate, free) in [(20_000_000_000, 10_000_000_000), (3_000_000_000, 1_000_000_000)] {
+        let (mut bench, task) = lost_with_estimate(estimate, free, 2);
+        assert_eq!(bench.hosts[2].node.ledger().task(task).unwrap().failures().count(), 0);
+        play(&mut bench, 20, |_, _| End::Well);
+        assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+    }
+}
+
+#[test]
+fn an_estimate_can_make_a_task_that_is_often_lost_wait_but_not_fail() {
+    let cases = [(20_000_000_000, Wait::Retrial), (3_000_000_000, Wait::OutputRoom)];
+    for (estimate, wait) in cases {
+        let (bench, task) = lost_with_estimate(estimate, 1_000_000_000, 5);
+        assert_eq!(bench.hosts[2].node.inspect(0).wait(task), wait);
+    }
+}

@@ -183,7 +183,7 @@ fn about_task(
             format!("waits for room on this node's disk, or for a node that has some{held}")
         }
         Wait::LargerNode { needed_bytes, most_bytes } => format!(
-            "cannot fit on any node that may run it: its inputs and expected output take {}, and \
+            "cannot fit on any node that may run it: its inputs take {}, and \
              the largest holds {}{held}",
             show_size(needed_bytes),
             show_size(most_bytes)

@@ -1,11 +1,13 @@
 //! Tasks on a node that is small for their inputs.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
 use corvid_core::node::inspect::Wait;
 use corvid_core::time::HOUR;
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
+use crate::hauling::has;
 use crate::{FAST, MB, Outcome, audited};
 
 /// Only `rover-1` may run the tasks, and it has 1,300 MB. Gives it, and the lander that it meets.
@@ -89,5 +91,42 @@ fn a_task_whose_output_cannot_fit_beside_its_input_fails() -> Outcome {
         assert!(matches!(wait, Wait::Retry(_)), "{wait:?}");
     }
     assert!(audited(world).payload_bytes <= 1400 * MB);
+    Ok(())
+}
+
+#[test]
+fn a_displaced_input_is_fetched_ahead_again_once_there_is_room() -> Outcome {
+    let (mut world, [host, near]) = small_host(1, "['map', 'frame']", "1 kB");
+    world.put_now(near, "map", 450 * MB)?;
+    world.put_now(near, "big", 900 * MB)?;
+    assert!(world.wait_for(3 * HOUR, |world| has(world, host, "map"))?);
+    world.command(host, Command::Fetch(vec!["big".into()]))?;
+    assert!(world.wait_for(3 * HOUR, |world| has(world, host, "big"))?);
+    assert!(!has(&world, host, "map"));
+    world.run_for(3 * HOUR)?;
+    world.cut(host, near);
+    world.put_now(host, "frame", MB)?;
+    assert!(world.wait_for(HOUR, |world| has(world, host, "t/1"))?, "it did not run in the cut");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn inputs_that_are_fetched_ahead_do_not_drive_each_other_out_for_ever() -> Outcome {
+    let (mut world, [_, near]) = small_host(20, "['a/{i}', 'frame']", "1 kB");
+    put_all(&mut world, near, &["a"], 20, 300 * MB);
+    world.run_for(12 * HOUR)?;
+    let moved = world.payload_bytes();
+    world.run_for(12 * HOUR)?;
+    assert_eq!(world.payload_bytes(), moved);
+    Ok(())
+}
+
+#[test]
+fn a_generous_estimate_does_not_hide_what_a_task_waits_for() -> Outcome {
+    let (mut world, [host, near]) = small_host(1, "['a/{i}', 'frame']", "700 MB");
+    put_all(&mut world, near, &["a"], 1, 700 * MB);
+    world.run_for(3 * HOUR)?;
+    assert_eq!(wait_of(&world, host), Wait::Input("frame".into()));
     Ok(())
 }

@@ -42,7 +42,7 @@ pub enum Wait {
     Slot,
     /// Room on this node's disk, or a node to hand it to.
     Room,
-    /// A larger node: its inputs and its expected output take more than any that may run it holds.
+    /// A larger node: its inputs alone take more than any that may run it holds.
     LargerNode {
         needed_bytes: u64,
         most_bytes: u64,
@@ -96,9 +96,7 @@ impl Inspector<'_> {
                 other => other.map_or(Wait::Nothing, Wait::Replacement),
             },
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
-            Stage::Waiting if self.chances.awaits_room(cell) => {
-                self.outgrows_hosts(task).unwrap_or(Wait::OutputRoom)
-            }
+            Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
             _ if let Some(input) = self.doubted_input(task) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
                 wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
@@ -113,7 +111,8 @@ impl Inspector<'_> {
         }
     }
 
-    /// Counts only the inputs whose size this node knows. A pack is stored whole or not at all.
+    /// Counts only the inputs whose size this node knows, and not the output, whose size is a guess.
+    /// A pack is stored whole or not at all.
     fn outgrows_hosts(&self, task: TaskId) -> Option<Wait> {
         let Node { cx, storage, names, plans, .. } = self.node;
         let pack_of = |(_, name): (_, String)| match self.node.lookup().input_copy(task.plan, &name)
@@ -125,8 +124,7 @@ impl Inspector<'_> {
         };
         let packs = BTreeMap::from_iter(self.inputs(task).filter_map(pack_of));
         let block = plans[&task.plan].plan.block(task.index);
-        let needed_bytes =
-            cx.ledger.expected(block).output_bytes.saturating_add(packs.values().sum());
+        let needed_bytes = packs.values().sum();
         let holds = |host| match host == cx.me {
             true => storage.most_for_an_output(cx),
             false => cx.fleet.node(host).storage_bytes,

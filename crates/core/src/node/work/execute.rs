@@ -289,14 +289,20 @@ impl WorkMut<'_> {
     pub fn job_lost(&mut self, id: JobId, bytes: Option<u64>) {
         if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
             let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
-            let estimate = self.plans[&task.plan].plan.block(task.index).output_bytes;
             // The output needs room beside the inputs, though they may be deleted at other times.
             let inputs = job.packs.iter().filter_map(|&pack| self.storage.shelf().get(pack));
             let beside: u64 = inputs.filter(|it| it.spare).map(|it| it.usage.bytes).sum();
-            let room = self.storage.room_for(self.cx, Tenant::Output).saturating_sub(beside);
-            let output = bytes.or((estimate > room).then_some(estimate));
-            match output.map(|bytes| bytes.saturating_add(beside)) {
-                Some(needed) if needed > self.storage.most_for_an_output(self.cx) => {
+            let most = self.storage.most_for_an_output(self.cx);
+            let expected = self.cx.ledger.expected(self.plans[&task.plan].plan.block(task.index));
+            let estimate = expected.output_bytes.saturating_add(beside);
+            // An estimate proves nothing. It only lets a task that is lost again and again wait for
+            // room that can come, where it would otherwise fail.
+            let may_lack_room = alone
+                && estimate <= most
+                && estimate > self.storage.room_for(self.cx, Tenant::Output);
+            let measured = bytes.map(|bytes| bytes.saturating_add(beside));
+            match measured.or(may_lack_room.then_some(estimate)) {
+                Some(needed) if needed > most => {
                     self.run_failed(task, run, Marks::NO_ROOM | Marks::TOO_LARGE, needed)
                 }
                 Some(needed) => self.run_failed(task, run, Marks::NO_ROOM, needed),
