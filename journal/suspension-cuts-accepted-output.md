@@ -16,20 +16,28 @@ a file are gone. That also ends the failed seek through a copy of the descriptor
 | --- | --- |
 | A late writer is awaited. | inotify tells when the last process has closed the file. |
 | `/dev/stdout` does not truncate it. | inotify tells of the opening, and the run starts again under a listener that answers each such opening with a copy of the descriptor (`warden/openings.rs`). |
-| A write cannot fail unseen. | The warden keeps room allocated past the end (`warden/reserve.rs`), and a try that outruns it does not count. See also [the check of room](own-scratch-hides-full-disk.md). |
+| A write cannot fail unseen. | The warden keeps 1 MiB allocated past the end. See also [the check of room](own-scratch-hides-full-disk.md). |
 
 **Options that lost, and where else I looked.** Stopping a thread only outside `write` leaves the program's own signals. A listener for
 every run would let a signal interrupt the openings of every program. A pipe for the second try would keep all five bugs for those
 programs. A lease on the file shows an opening too, but not every file system has them.
 
-**A disk that others fill and free between two checks.** At first 1 MiB was set aside, and a program that printed more in that moment, and ignored
-the error, was accepted cut. A write that fails has filled the room, so the file's size shows it afterwards. Such a try is now made again, with room
-for all that it printed. To make that rare, twice the estimate is set aside, and at least 32 MiB, but at most an eighth of what is free.
-`disks::standard_output_is_whole_though_others_fill_the_disk_between_two_checks` failed before, and passes on ext4 too. The cost is that room, which
-scratch files lack meanwhile, and a second run for a program that prints more at once.
+**What stays open.** If others fill and free the disk between two checks, a program that ignores the error is accepted cut. That holds for `{output}`,
+scratch files, and standard output that outruns its 1 MiB. `a_disk_that_others_fill_between_two_checks_cuts_standard_output` and
+`a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program` in `known_issues.rs` show it.
 
-**What stays open.** The same can cut `{output}` or a scratch file, as `known_issues::a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program` shows,
-and standard output that the program truncates or whose file system cannot allocate ahead.
+**A larger reserve, undone.** Each run set aside twice its estimate, at least 32 MiB and at most an eighth of what was free. A try that filled this room
+was made again, with room for all that it printed. That kept standard output whole, but a tester that is a model found two bugs in it that took only plain use:
+
+| Find | Cause | Test in `disks.rs` |
+| --- | --- | --- |
+| stdout-reserve-refuses-raw-data: eight idle runs took 231 of 363 MB, and a put of 150 MB was refused. | The cap held for each run, and the node cannot take the room back. | `a_run_that_has_printed_nothing_leaves_the_disk_to_others` |
+| stdout-reserve-counted-twice: a task that printed a scratch file of 60 MB was never accepted with 171 MB free. | The check of room charged bytes that landed in the reserve a second time. | `an_output_that_fits_beside_its_scratch_file_is_kept` |
+
+Both tests failed with the reserve. The second find has a small cure. The first needs a way for the node to take room from a running task, which then loses what the reserve was for.
+Refused raw data is lost for good, and the cut is rarer and stays open for `{output}` anyway, so the 1 MiB is back. Repeating a try that outruns
+1 MiB would run most programs twice, and the second try would hold all of its output's room from the start. A check of room that falls within a write still counts
+that write twice, whatever the file, so a sound run can be given up on a disk with less than twice its largest write free.
 
 | Attempt | Why it lost |
 | --- | --- |

@@ -136,7 +136,6 @@ fn limits(job: &Job, kind: &Kind, settings: &Settings) -> Limits {
         time: Duration::from_millis(set.time.unwrap_or(generous(expected, LEAST_TIME))),
         memory_bytes: job.share.memory_bytes.or(set.memory_bytes).unwrap_or(MEMORY_BYTES),
         output_bytes: set.output_bytes.unwrap_or(generous(output_bytes, LEAST_OUTPUT_BYTES)),
-        expected_bytes: output_bytes,
         log_bytes: set.log_bytes.unwrap_or(LOG_BYTES),
         patrol: kind.command.is_some(),
     }

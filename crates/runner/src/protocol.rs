@@ -82,8 +82,6 @@ pub struct Limits {
     pub time: Duration,
     pub memory_bytes: u64,
     pub output_bytes: u64,
-    /// What the output is estimated at.
-    pub expected_bytes: u64,
     pub log_bytes: u64,
     /// Whether to police the folder and the processes while the task runs. The synthetic program
     /// is one process that writes a known size, and thousands may share a machine.

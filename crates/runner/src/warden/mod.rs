@@ -9,7 +9,6 @@ mod open;
 mod openings;
 mod program;
 mod read_only;
-mod reserve;
 mod room;
 mod sandbox;
 mod shared;
@@ -200,7 +199,7 @@ impl Warden {
     }
 
     /// Starts the program again for as long as a try leaves its standard output in doubt. Each has
-    /// stricter terms or more room than the last. Openings are held up only once the program is known
+    /// stricter terms than the last. Openings are held up only once the program is known
     /// to need that, or if that cannot be told.
     fn supervise_until_sure(
         &mut self,
@@ -223,9 +222,8 @@ impl Warden {
                 ended => return ended.map(drop),
             };
             if inputs.as_ref().is_some_and(|it| *it != folder::state_of_inputs()) {
-                // It cannot start again. If only room is in doubt, the checks of the disk must do.
-                let was_cut = next.reopens != terms.reopens || next.rehearsed.is_some();
-                return if was_cut { Err(Fault::Reopened) } else { Ok(()) };
+                // It cannot start again.
+                return Err(Fault::Reopened);
             }
             self.shared.clear()?;
             self.folder.clear_all_but_inputs()?;
@@ -258,7 +256,7 @@ impl Warden {
             fs::create_dir(OUTPUT)?;
         }
         let events = self.events.as_ref().map(AsFd::as_fd);
-        let create = || Stdout::create(events, terms, order.limits.expected_bytes);
+        let create = || Stdout::create(events, terms);
         let (stdout, redirected) =
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let work = self.folder.work();

@@ -18,7 +18,7 @@ pub fn disk_is_full() -> bool {
 }
 
 /// What is free before the disk counts as full.
-pub fn free_bytes() -> u64 {
+fn free_bytes() -> u64 {
     rustix::fs::statvfs("/proc/self/cwd").map_or(u64::MAX, |disk| {
         let full = (disk.f_blocks * disk.f_frsize / 16).clamp(LEAST_FULL_BYTES, FULL_BYTES);
         (disk.f_bavail * disk.f_frsize).saturating_sub(full)

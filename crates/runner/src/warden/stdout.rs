@@ -1,9 +1,9 @@
 //! Standard output, where that is the task's output.
 //!
 //! It is a file, since a pipe cannot seek, and a signal cuts a write to one short. A file has two
-//! faults of its own. Opening it again, as by `/dev/stdout`, truncates it, and a write can fail
-//! unseen for lack of room. A try that leaves its bytes in doubt for either reason does not count,
-//! and gives the [`Terms`] of one that settles it.
+//! faults of its own. A write can fail unseen for lack of room, so a little is set aside ahead of the
+//! program. Opening it again, as by `/dev/stdout`, truncates it. A try that leaves its bytes in doubt
+//! for that reason does not count, and gives the [`Terms`] of one that settles it.
 
 use std::fs::File;
 use std::io::{self, Seek};
@@ -12,14 +12,16 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use libc::{O_ACCMODE, O_APPEND, O_TRUNC, O_WRONLY};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use super::family::Process;
 use super::folder::WRITTEN;
-use super::reserve::Reserve;
 use super::{Fault, open};
 
+/// Twice what a program can write between two patrols, even if others fill the disk meanwhile. The
+/// node cannot take this room back for raw data, so it must stay small.
+const AHEAD_BYTES: u64 = 1 << 20;
 const OPEN_OR_CLOSE: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
 
 /// A warden keeps its source of events, since closing one takes milliseconds.
@@ -34,8 +36,6 @@ pub struct Terms {
     pub reopens: bool,
     /// What it gave when those openings truncated and appended as it asked.
     pub rehearsed: Option<blake3::Hash>,
-    /// How much it printed.
-    pub bytes: u64,
 }
 
 pub struct Stdout<'a> {
@@ -47,7 +47,8 @@ pub struct Stdout<'a> {
     shared: Option<File>,
     is_closed: bool,
     terms: Terms,
-    reserve: Reserve,
+    /// Where the room that is set aside ends.
+    room_end: u64,
     /// What openings have truncated, once one has truncated or appended in this try.
     rehearsal: Option<blake3::Hasher>,
     had_plain_opening: bool,
@@ -55,22 +56,25 @@ pub struct Stdout<'a> {
 
 impl<'a> Stdout<'a> {
     /// Also gives the program's descriptor.
-    pub fn create(
-        events: Option<BorrowedFd<'a>>,
-        terms: Terms,
-        expected_bytes: u64,
-    ) -> io::Result<(Self, File)> {
+    pub fn create(events: Option<BorrowedFd<'a>>, terms: Terms) -> io::Result<(Self, File)> {
         let theirs = File::create_new(WRITTEN)?;
         let file = File::options().read(true).write(true).open(WRITTEN)?;
-        let reserve = Reserve::new(&file, expected_bytes, terms.bytes)?;
         let mask = if terms.reopens { WatchFlags::CLOSE_WRITE } else { OPEN_OR_CLOSE };
         let watch = events.and_then(|it| Some((it, inotify::add_watch(it, WRITTEN, mask).ok()?)));
         let shared = (terms.reopens || watch.is_none()).then(|| theirs.try_clone()).transpose()?;
         let (is_closed, rehearsal, had_plain_opening) = (false, None, false);
-        Ok((
-            Self { file, watch, shared, is_closed, terms, reserve, rehearsal, had_plain_opening },
-            theirs,
-        ))
+        let mut stdout = Self {
+            file,
+            watch,
+            shared,
+            is_closed,
+            terms,
+            room_end: 0,
+            rehearsal,
+            had_plain_opening,
+        };
+        stdout.set_room_aside()?;
+        Ok((stdout, theirs))
     }
 
     pub fn file(&self) -> BorrowedFd<'_> {
@@ -96,7 +100,15 @@ impl<'a> Stdout<'a> {
     }
 
     pub fn set_room_aside(&mut self) -> io::Result<()> {
-        if self.rehearsal.is_some() { Ok(()) } else { self.reserve.keep_ahead(&self.file) }
+        let bytes = self.file.metadata()?.len();
+        if bytes + AHEAD_BYTES / 2 < self.room_end {
+            return Ok(());
+        }
+        self.room_end = bytes + AHEAD_BYTES;
+        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, bytes, AHEAD_BYTES) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(errno) => Err(errno.into()),
+        }
     }
 
     /// The descriptor to copy for an opening with these flags, so that the program goes on where the
@@ -157,18 +169,17 @@ impl<'a> Stdout<'a> {
 
     /// Gives the terms of another try, if one is needed. Call it when no process of the task is left.
     pub fn finish(&mut self) -> Result<Option<Terms>, Fault> {
-        let bytes = self.bytes()?;
         if let Some(mut hasher) = self.rehearsal.take() {
             let rehearsed = Some(feed(&mut hasher, &self.file)?);
-            return Ok(Some(Terms { reopens: true, rehearsed, bytes }));
+            return Ok(Some(Terms { reopens: true, rehearsed }));
         }
         // This gives back the room that was not used.
-        self.file.set_len(bytes)?;
+        self.file.set_len(self.bytes()?)?;
         if let Some(rehearsed) = self.terms.rehearsed {
             let agrees = feed(&mut blake3::Hasher::new(), &self.file)? == rehearsed;
             return if agrees { Ok(None) } else { Err(Fault::Reopened) };
         }
-        Ok(self.reserve.shortfall(bytes).map(|bytes| Terms { bytes, ..self.terms }))
+        Ok(None)
     }
 }
 

@@ -46,19 +46,45 @@ pub async fn nearly_full(rig: &Rig) {
     assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
-pub async fn standard_output_is_whole_though_others_fill_the_disk_between_two_checks() {
+pub async fn a_short_output_is_whole_though_others_fill_the_disk_between_two_checks() {
     on_a_small_disk("briefly-full", 64);
 }
 
-/// The first fits in the room that is set aside, and the second does not.
 pub async fn briefly_full(rig: &Rig, disk: &Path) {
-    for size in [1_500_000, 20_000_000] {
-        let prints = format!("head -c {size} /dev/zero");
-        assert_eq!(bytes(while_others_fill(rig, disk, bash, &prints).await).len(), size);
-    }
+    let outcome = while_others_fill(rig, disk, bash, "head -c 500000 /dev/zero").await;
+    assert_eq!(bytes(outcome).len(), 500_000);
 }
 
-/// The disk is full for as long as the first try runs `work`. The warden is stopped, so that no
+pub async fn a_run_that_has_printed_nothing_leaves_the_disk_to_others() {
+    on_a_small_disk("left-free", 64);
+}
+
+pub async fn left_free(rig: &Rig, disk: &Path) {
+    let (go, raw) = (disk.join("go"), disk.join("raw"));
+    let program = bash(&format!("{}; echo done", awaiting(&go)));
+    let put = async {
+        warden_of_waiting_task(disk).await;
+        let written = fs::write(&raw, vec![0; 58 << 20]);
+        fs::remove_file(&raw).unwrap();
+        fs::write(&go, "").unwrap();
+        written
+    };
+    let (outcome, written) = tokio::join!(rig.run(&program, &[]), put);
+    written.unwrap();
+    assert_eq!(text(outcome), "done\n");
+}
+
+pub async fn an_output_that_fits_beside_its_scratch_file_is_kept() {
+    on_a_small_disk("just-fits", 64);
+}
+
+/// A check that falls within a write counts its bytes twice, so there is room for that.
+pub async fn just_fits(rig: &Rig) {
+    let program = bash("fallocate -l 50M f; sleep 0.5; dd if=f bs=3M count=1");
+    assert_eq!(bytes(rig.run(&program, &[]).await).len(), 3 << 20);
+}
+
+/// The disk is full for as long as the task runs `work`. The warden is stopped, so that no
 /// check falls in that moment.
 pub async fn while_others_fill(
     rig: &Rig,

@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
 use crate::disks::{is_given_up, on_a_small_disk, traffic, while_others_fill};
-use crate::rig::{Rig, bytes, kind, processes_under, sh, text, until};
+use crate::rig::{Rig, bash, bytes, kind, processes_under, sh, text, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     let (rig, script) = (Rig::new(), lingering());
@@ -33,6 +33,15 @@ pub async fn a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_progr
 
 pub async fn own_file_is_cut(rig: &Rig, disk: &Path) {
     let outcome = while_others_fill(rig, disk, sh, "head -c 1500000 /dev/zero > $0").await;
+    assert!(bytes(outcome).len() < 1_500_000, "this is no longer a known issue");
+}
+
+pub async fn a_disk_that_others_fill_between_two_checks_cuts_standard_output() {
+    on_a_small_disk("stdout-is-cut", 64);
+}
+
+pub async fn stdout_is_cut(rig: &Rig, disk: &Path) {
+    let outcome = while_others_fill(rig, disk, bash, "head -c 1500000 /dev/zero").await;
     assert!(bytes(outcome).len() < 1_500_000, "this is no longer a known issue");
 }
 
