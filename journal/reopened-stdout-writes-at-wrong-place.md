@@ -16,6 +16,8 @@ Otherwise a third goes on where the output stands, and must give the same hash. 
 `{output}`. The check of the position at each opening is gone; it raced with other writers. Only one opening that neither truncates nor appends is
 served, since two would share a position. A refusal no longer waits for inotify.
 
+[A later fix](cp-of-hole-to-stdout-accepted-wrong.md) made the rehearsal stricter.
+
 **Options that lost.** Holding up seeks [lets signals break them](seeking-stdout-now-fails.md). Taking the rehearsal's bytes mends the case above, and breaks
 its mirror, in which the first writer seeks back after another's opening. A hash of the earlier output misses a seek that lands just past it.
 

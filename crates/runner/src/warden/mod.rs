@@ -216,8 +216,8 @@ impl Warden {
         loop {
             let next = match self.supervise(order, program, terms, log) {
                 Ok(Some(next)) => next,
-                Err(Fault::Reopened) if !terms.reopens && self.openings.is_some() => {
-                    Terms { reopens: true, ..terms }
+                Err(Fault::Reopened) if self.openings.is_some() => {
+                    terms.stricter().ok_or(Fault::Reopened)?
                 }
                 ended => return ended.map(drop),
             };

@@ -22,6 +22,8 @@ use super::{Fault, open};
 /// Twice what a program can write between two patrols, even if others fill the disk meanwhile. The
 /// node cannot take this room back for raw data, so it must stay small.
 const AHEAD_BYTES: u64 = 1 << 20;
+/// Programs open their output once or twice before they write it.
+const MAX_SEPARATE: usize = 8;
 const OPEN_OR_CLOSE: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
 
 /// A warden keeps its source of events, since closing one takes milliseconds.
@@ -34,8 +36,17 @@ pub fn events() -> Option<OwnedFd> {
 pub struct Terms {
     /// The program opens its standard output again.
     pub reopens: bool,
-    /// What it gave when those openings truncated and appended as it asked.
+    /// Its output does not all come through one opening.
+    pub mixes: bool,
+    /// What it gave when those openings truncated as it asked, and every write went to the end.
     pub rehearsed: Option<blake3::Hash>,
+}
+
+impl Terms {
+    /// Those of the next try after [`Fault::Reopened`], if one could fare better.
+    pub fn stricter(self) -> Option<Self> {
+        (!self.mixes).then_some(Self { reopens: true, mixes: self.reopens, ..self })
+    }
 }
 
 pub struct Stdout<'a> {
@@ -45,11 +56,14 @@ pub struct Stdout<'a> {
     /// A copy of the program's descriptor, while its openings are answered with that. Until it is
     /// dropped, no event tells that the task has closed the file.
     shared: Option<File>,
-    is_closed: bool,
+    /// The openings that came before any output, and have positions of their own.
+    separate: Vec<File>,
+    /// How many of those and the program's descriptor no event has shown to be closed.
+    open_count: usize,
     terms: Terms,
     /// Where the room that is set aside ends.
     room_end: u64,
-    /// What openings have truncated, once one has truncated or appended in this try.
+    /// What openings have truncated, if this try is a rehearsal.
     rehearsal: Option<blake3::Hasher>,
     had_plain_opening: bool,
 }
@@ -58,20 +72,20 @@ impl<'a> Stdout<'a> {
     /// Also gives the program's descriptor.
     pub fn create(events: Option<BorrowedFd<'a>>, terms: Terms) -> io::Result<(Self, File)> {
         let theirs = File::create_new(WRITTEN)?;
-        let file = File::options().read(true).write(true).open(WRITTEN)?;
+        let file = open_written()?;
         let mask = if terms.reopens { WatchFlags::CLOSE_WRITE } else { OPEN_OR_CLOSE };
         let watch = events.and_then(|it| Some((it, inotify::add_watch(it, WRITTEN, mask).ok()?)));
         let shared = (terms.reopens || watch.is_none()).then(|| theirs.try_clone()).transpose()?;
-        let (is_closed, rehearsal, had_plain_opening) = (false, None, false);
         let mut stdout = Self {
             file,
             watch,
             shared,
-            is_closed,
+            separate: Vec::new(),
+            open_count: 1,
             terms,
             room_end: 0,
-            rehearsal,
-            had_plain_opening,
+            rehearsal: None,
+            had_plain_opening: false,
         };
         stdout.set_room_aside()?;
         Ok((stdout, theirs))
@@ -92,7 +106,7 @@ impl<'a> Stdout<'a> {
 
     /// Whether it is known that no process of the task has it open.
     pub fn is_closed(&self) -> bool {
-        self.is_closed
+        self.open_count == 0
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
@@ -111,9 +125,10 @@ impl<'a> Stdout<'a> {
         }
     }
 
-    /// The descriptor to copy for an opening with these flags, so that the program goes on where the
-    /// output stands, as on a pipe. It takes that for a file, though, and may count on positions. So
-    /// a rehearsal first truncates and appends as it asks, and both tries must give the same bytes.
+    /// The descriptor to copy for an opening with these flags. One that may write all of the output
+    /// gets what a plain file gives. Otherwise the program goes on where the output stands, as on a
+    /// pipe. It takes that for a file, though, and may count on positions. So a rehearsal first
+    /// truncates as it asks and sends every write to the end, and both tries must give the same bytes.
     pub fn open_again(&mut self, flags: i32) -> Result<BorrowedFd<'_>, Fault> {
         let mut shared = self.shared.as_ref().ok_or(Fault::Reopened)?;
         let is_unused = self.file.metadata()?.len() == 0 && shared.stream_position()? == 0;
@@ -123,18 +138,38 @@ impl<'a> Stdout<'a> {
             if !(is_first && is_unused && flags & O_ACCMODE == O_WRONLY) {
                 return Err(Fault::Reopened);
             }
-        } else if self.terms.rehearsed.is_none() {
-            if flags & O_TRUNC != 0 && !is_unused {
-                feed(self.rehearsal.get_or_insert_default(), &self.file)?;
-                self.file.set_len(0)?;
-                shared.rewind()?;
-            }
-            if flags & O_APPEND != 0 {
-                self.rehearsal.get_or_insert_default();
-                fcntl_setfl(shared, fcntl_getfl(shared)? | OFlags::APPEND)?;
-            }
+        }
+        if self.terms.rehearsed.is_some() {
+            return Ok(shared.as_fd());
+        }
+        let may_be_alone =
+            is_unused && flags & O_APPEND == 0 && !self.terms.mixes && self.rehearsal.is_none();
+        if may_be_alone && self.separate.len() < MAX_SEPARATE {
+            self.separate.push(open_written()?);
+            self.open_count += 1;
+            return Ok(self.separate[self.separate.len() - 1].as_fd());
+        }
+        if !self.separate.is_empty() {
+            return Err(Fault::Reopened);
+        }
+        let hasher = self.rehearsal.get_or_insert_default();
+        fcntl_setfl(shared, fcntl_getfl(shared)? | OFlags::APPEND)?;
+        if flags & O_TRUNC != 0 && !is_unused {
+            feed(hasher, &self.file)?;
+            self.file.set_len(0)?;
+            shared.rewind()?;
         }
         Ok(shared.as_fd())
+    }
+
+    /// Fails if an earlier descriptor than the last separate one was used, since each overwrites the other.
+    fn check_alone(&self) -> Result<(), Fault> {
+        for mut earlier in self.shared.iter().chain(&self.separate).rev().skip(1) {
+            if earlier.stream_position()? != 0 {
+                return Err(Fault::Reopened);
+            }
+        }
+        Ok(())
     }
 
     /// Drops the shared descriptor if none of these seems to have the file open, so that an event
@@ -144,7 +179,13 @@ impl<'a> Stdout<'a> {
         if !open::is_held(family, &self.file.metadata()?) {
             inotify::add_watch(events, WRITTEN, OPEN_OR_CLOSE)?;
             self.take_events()?;
+            self.check_alone()?;
             self.shared = None;
+            // Like events merge unless each is taken before the next.
+            for file in mem::take(&mut self.separate) {
+                self.take_events()?;
+                drop(file);
+            }
         }
         Ok(())
     }
@@ -162,16 +203,17 @@ impl<'a> Stdout<'a> {
                 Ok(event) if self.is_shared() || event.events().contains(ReadFlags::OPEN) => {
                     return Err(Fault::Reopened);
                 }
-                Ok(_) => self.is_closed = true,
+                Ok(_) => self.open_count = self.open_count.saturating_sub(1),
             }
         }
     }
 
     /// Gives the terms of another try, if one is needed. Call it when no process of the task is left.
     pub fn finish(&mut self) -> Result<Option<Terms>, Fault> {
+        self.check_alone()?;
         if let Some(mut hasher) = self.rehearsal.take() {
             let rehearsed = Some(feed(&mut hasher, &self.file)?);
-            return Ok(Some(Terms { reopens: true, rehearsed }));
+            return Ok(Some(Terms { reopens: true, mixes: true, rehearsed }));
         }
         // This gives back the room that was not used.
         self.file.set_len(self.bytes()?)?;
@@ -181,6 +223,10 @@ impl<'a> Stdout<'a> {
         }
         Ok(None)
     }
+}
+
+fn open_written() -> io::Result<File> {
+    File::options().read(true).write(true).open(WRITTEN)
 }
 
 /// Adds the whole file to a hash, and gives that.

@@ -121,6 +121,8 @@ fn main() -> ExitCode {
             standard_output_is_no_file_of_the_program,
             a_program_that_would_not_wait_for_its_pipe_loses_nothing,
             bytes_that_depend_on_how_an_opening_is_taken_fail_the_run,
+            nothing_is_printed_into_what_an_opening_has_left,
+            an_opening_may_seek_if_it_writes_all_of_the_output,
             processes_may_append_to_standard_output_at_once,
             standard_output_needs_no_inotify_watch,
             ordinary_programs_print_what_they_do_by_hand,

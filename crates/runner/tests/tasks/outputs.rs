@@ -135,6 +135,45 @@ pub async fn bytes_that_depend_on_how_an_opening_is_taken_fail_the_run() {
     }
 }
 
+/// Gives 4 bytes and a hole, and leaves its position short of the end.
+const COPIES_A_HOLE: &str = "printf DATA > f; truncate -s 1M f; cp --sparse=always f /dev/stdout";
+
+pub async fn nothing_is_printed_into_what_an_opening_has_left() {
+    let (rig, mut accepted) = (Rig::new(), Vec::new());
+    let plain = r#"d = os.open("/dev/stdout", 1); c.pwrite(d, b"body", 4, 0)"#;
+    for script in [
+        format!("{COPIES_A_HOLE}; echo END"),
+        format!("{COPIES_A_HOLE}; seq 500000"),
+        format!("echo header; {COPIES_A_HOLE}; seq 500000"),
+        format!("exec > /dev/stdout; {COPIES_A_HOLE}; echo END"),
+        format!("tail -f /dev/null > /dev/null & {COPIES_A_HOLE}; echo END"),
+        format!("{} > /dev/stdout; echo END", careless(MENDS_ITS_HEADER)),
+        format!("{}; echo END", careless(plain)),
+    ] {
+        match rig.run(&bash(&script), &[]).await {
+            failed @ Outcome::Failed(_) => drop(fails(failed, "write to {output}")),
+            _ => accepted.push(script),
+        }
+    }
+    assert!(accepted.is_empty(), "{accepted:#?}");
+}
+
+pub async fn an_opening_may_seek_if_it_writes_all_of_the_output() {
+    let (rig, copy) = (Rig::new(), "DATA".to_owned() + &"\0".repeat((1 << 20) - 4));
+    for first in ["true", "true > /dev/stdout", "exec > /dev/stdout"] {
+        let outcome = rig.run(&bash(&format!("{first}; {COPIES_A_HOLE}")), &[]).await;
+        assert!(text(outcome) == copy, "{first}");
+    }
+    for (script, printed) in [
+        ("echo 1 > /dev/stdout; echo 2", "1\n2\n"),
+        ("echo 1 | tee /dev/stdout", "1\n1\n"),
+        ("exec 3> /dev/stdout; echo 1 >&3; echo 2; echo 3 >&3", "1\n2\n3\n"),
+        ("for _ in {1..2000}; do true > /dev/stdout; done; echo 1", "1\n"),
+    ] {
+        assert_eq!(text(rig.run(&bash(script), &[]).await), printed);
+    }
+}
+
 pub async fn processes_may_append_to_standard_output_at_once() {
     let script =
         "for _ in 1 2 3 4; do for _ in {1..500}; do echo >> /dev/stdout; done & done; wait";
