@@ -12,4 +12,9 @@
 
 **Cost.** One more look at the task's processes every 100 ms.
 
+**What stays open.** On tmpfs the files can come and go between two checks, and the count of written bytes misses the page that each takes. The count for disks has it.
+[The larger reserve](suspension-cuts-accepted-output.md) hid this for standard output. With that undone, the tester's script showed it in one run of four, and
+`known_issues::on_tmpfs_small_files_that_come_and_go_between_two_checks_cut_the_output` always does. I tried to count each write as 4 KiB more. That caught it, but it doubles the count of
+ordinary buffered output, and gave up a sound run in `a_run_on_a_full_disk_gives_no_result`. The greater of the two counts would miss small files beside large writes.
+
 **Also changed.** Room is set aside for standard output only once half of the last is used. Each patrol's allocation had raced with the script `full-disk-cuts-accepted-output`, which takes exactly all that is free.

@@ -1,6 +1,7 @@
 //! No run counts whose writes may have failed for lack of room, and no other is given up.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -84,28 +85,43 @@ pub async fn just_fits(rig: &Rig) {
     assert_eq!(bytes(rig.run(&program, &[]).await).len(), 3 << 20);
 }
 
-/// The disk is full for as long as the task runs `work`. The warden is stopped, so that no
-/// check falls in that moment.
+/// The disk is full for as long as the task runs `work`.
 pub async fn while_others_fill(
     rig: &Rig,
     disk: &Path,
     shell: fn(&str) -> Kind,
     work: &str,
 ) -> Outcome {
-    let (go, filler) = (disk.join("go"), disk.join("filler"));
+    let fill = || {
+        let mut filler = tempfile::tempfile_in(disk).unwrap();
+        filler.write_all(&vec![0; 70_000_000]).unwrap_err();
+        filler
+    };
+    between_two_checks(rig, disk, shell, work, fill).await
+}
+
+/// The warden is stopped, and what `hold` gives is kept, for as long as the task runs `work`.
+pub async fn between_two_checks<T>(
+    rig: &Rig,
+    disk: &Path,
+    shell: fn(&str) -> Kind,
+    work: &str,
+    hold: impl FnOnce() -> T,
+) -> Outcome {
+    let go = disk.join("go");
     let program = shell(&format!("{}; {work}; touch done", awaiting(&go)));
-    let fill = async {
+    let pause = async {
         let folder = warden_of_waiting_task(disk).await;
         let warden = warden_under(disk);
         kill_process(warden, Signal::STOP).unwrap();
         until("the warden has stopped", || status(&folder, "State").contains("stopped")).await;
-        fs::write(&filler, vec![0; 70_000_000]).unwrap_err();
+        let held = hold();
         fs::write(&go, "").unwrap();
         until("it has printed", || folder.join("cwd/done").exists()).await;
-        fs::remove_file(&filler).unwrap();
+        drop(held);
         kill_process(warden, Signal::CONT).unwrap();
     };
-    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), fill);
+    let (outcome, ()) = tokio::join!(rig.run(&program, &[]), pause);
     fs::remove_file(go).unwrap();
     outcome
 }

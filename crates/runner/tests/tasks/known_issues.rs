@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
-use crate::disks::{is_given_up, on_a_small_disk, traffic, while_others_fill};
+use crate::disks::{between_two_checks, is_given_up, on_a_small_disk, traffic, while_others_fill};
 use crate::rig::{Rig, bash, bytes, kind, processes_under, sh, text, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
@@ -43,6 +43,16 @@ pub async fn a_disk_that_others_fill_between_two_checks_cuts_standard_output() {
 pub async fn stdout_is_cut(rig: &Rig, disk: &Path) {
     let outcome = while_others_fill(rig, disk, bash, "head -c 1500000 /dev/zero").await;
     assert!(bytes(outcome).len() < 1_500_000, "this is no longer a known issue");
+}
+
+pub async fn on_tmpfs_small_files_that_come_and_go_between_two_checks_cut_the_output() {
+    on_a_small_disk("full-of-pages", 64);
+}
+
+pub async fn full_of_pages(rig: &Rig, disk: &Path) {
+    let work = "seq 14000 | split -l 1 -a 5; head -c 20M /dev/zero; rm x*";
+    let outcome = between_two_checks(rig, disk, bash, work, || ()).await;
+    assert!(bytes(outcome).len() < 20 << 20, "this is no longer a known issue");
 }
 
 pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {
