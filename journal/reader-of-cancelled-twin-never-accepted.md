@@ -18,8 +18,10 @@ which frees its votes for a second result. Refusing the run fails in the same wa
 
 **Cost.** One more run of each such reader, also where the first plan is only slower. The mark is `EXCUSED`, which only failed runs had.
 
-**What is left.** If the accepted bytes differ from those that the run read, it still waits for the cancelled task. Retry that task, or redo the reader. The same holds for a passed-over run
-that has votes and differs from its successor. `known_issues::work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs` is expected to fail.
+**If the accepted bytes differ** from those that the run read, it needs the cancelled task's verdict. It now counts as stuck behind that task: `inspect/ties` reads from the run's lineage
+which task it was built on. Retry that task, or redo the reader. `work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs` failed without this.
+
+**What is left.** Only a node that has the reader's result can tell. Nothing is said if the reader has a second run that was not built on the cancelled task, while the first keeps the votes.
 
 Passing that run over too would not help. Its votes bind until it is refused, and it may be refused only once the cancelled task has a verdict, since a cut-off group can still accept both. Witnesses would have to vote only
 for grounded runs, which adds a round of votes to every step of every chain. No code was tried for that.

@@ -53,9 +53,11 @@ impl Inspector<'_> {
         let (mut pending, mut seen) = (vec![task], FxHashSet::default());
         let mut left = SEARCHED_INPUTS;
         while let Some(task) = pending.pop() {
-            for (_, name) in self.inputs(task) {
+            let ties = self.ties(task);
+            for (position, name) in self.inputs(task) {
                 left = left.checked_sub(1)?;
-                let Some(maker) = self.supplier(task.plan, &name) else { continue };
+                let tie = ties.get(&position).copied();
+                let Some(maker) = tie.or_else(|| self.supplier(task.plan, &name)) else { continue };
                 match self.stage(maker) {
                     stage if stage.is_stopped() => return Some((name, stage)),
                     stage if stage.is_on_its_way() && seen.insert(maker) => pending.push(maker),

@@ -21,6 +21,7 @@ mod standing;
 mod stuck;
 mod taint;
 mod tasks;
+mod ties;
 mod why;
 
 use std::cell::OnceCell;

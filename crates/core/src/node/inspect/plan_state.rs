@@ -42,6 +42,8 @@ pub struct PlanState {
     pub(super) suppliers: Vec<PlanState>,
     /// With those, the names that raw data is known to have, sorted.
     pub(super) raw_names: Vec<NameKey>,
+    /// With those, its tasks that are [tied](super::ties) to each of theirs.
+    pub(super) tied: BTreeMap<TaskId, Vec<u32>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -102,7 +104,14 @@ impl Inspector<'_> {
         };
         let suppliers = found.into_iter().take_while(|_| any_is_open);
         let raw_names = self.node.names.rolls().bound_names().take_while(|_| any_is_open).collect();
-        PlanState { suppliers: suppliers.filter_map(defined).collect(), raw_names, ..state }
+        let mut state =
+            PlanState { suppliers: suppliers.filter_map(defined).collect(), raw_names, ..state };
+        // Where a name has one source, the plans alone tell who waits for it.
+        if state.suppliers.len() > 1 || !state.raw_names.is_empty() {
+            state.tied = self.tied_tasks(state.id);
+            state.suppliers.iter_mut().for_each(|it| it.tied = self.tied_tasks(it.id));
+        }
+        state
     }
 
     /// Oldest first.
@@ -145,6 +154,7 @@ impl Inspector<'_> {
             doubted: self.doubted_tasks(id),
             suppliers: Vec::new(),
             raw_names: Vec::new(),
+            tied: BTreeMap::new(),
         })
     }
 

@@ -1,7 +1,7 @@
 //! Finding the tasks that wait behind one that has stopped.
 
 use super::PlanState;
-use crate::ids::NameKey;
+use crate::ids::{NameKey, TaskId};
 use crate::plan::Plan;
 
 /// What becomes of a task, as far as has been traced.
@@ -30,6 +30,15 @@ impl PlanState {
             ended.extend(stopped.map(|(task, _)| (at, task)));
         }
         while let Some((maker, task)) = ended.pop() {
+            let id = TaskId { plan: states[maker].id, index: task };
+            for (at, state) in states.iter().enumerate() {
+                for &reader in state.tied.get(&id).into_iter().flatten() {
+                    if fates[at][reader as usize] == Fate::Hopeful {
+                        fates[at][reader as usize] = Fate::Stuck;
+                        ended.push((at, reader));
+                    }
+                }
+            }
             let name = plans[maker].name(task);
             let makers = Vec::from_iter(plans.iter().map(|plan| plan.producer(&name)));
             let none_will = makers.iter().zip(&fates).all(|(task, fates)| {

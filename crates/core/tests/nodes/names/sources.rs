@@ -312,16 +312,18 @@ fn a_task_with_no_host_left_has_not_failed_while_its_passed_over_run_may_be_acce
     assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it neither ends nor says that it is stuck")]
-    fn work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs() {
-        let (bench, route) = build_on_cancelled_twin("second", "other");
+#[test]
+fn work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs() {
+    let (mut bench, route) = build_on_cancelled_twin("second", "other");
+    let stuck = |bench: &Bench| {
         let view = bench.hosts[0].node.inspect(bench.now);
         let state = view.with_suppliers(view.plan_state(route.plan).unwrap());
-        let ends = bench.finals.contains(&route) || state.stuck_tasks().contains(&route.index);
-        assert!(ends, "it neither ends nor says that it is stuck");
-    }
+        (state.stuck_tasks(), view.stuck_behind(route))
+    };
+    assert_eq!(stuck(&bench), (vec![route.index], Some((MAP.into(), Stage::Cancelled))));
+    let plans = bench.hosts[0].node.inspect(bench.now).plan_states();
+    let first = plans.iter().find(|it| it.progress().counts.contains_key(&Stage::Cancelled));
+    order(&mut bench, task(first.unwrap().id, 0), Order::Retry);
+    assert_eq!(stuck(&bench), (vec![], None));
+    assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
 }
