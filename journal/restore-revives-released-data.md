@@ -11,3 +11,5 @@ restore must then not count the new pack as unheard of.
 
 **Why it was not built.** The audit takes a pack for released only if it was whole before the release, so it would report each such deletion as a loss. To excuse it by its contents would also excuse deleting a
 file that is [put again](put-after-unheard-release.md), which is a real loss. The audit needs evidence of a pack's former id first. The bug costs only room, at most one pack for each priority, and a second release frees it.
+
+There is a second risk, read in the code. `has_made_since` takes any pack of this start for later than those of earlier starts. So the renamed pack could displace a repeated put, and then be released.

@@ -48,6 +48,21 @@ pub enum Post {
         first: u32,
         end: u32,
     },
+    /// The [`digest_of_reads`] of such a run from the `first` position up to the `end`, if it read too
+    /// many undecided results to post each. Tasks of its own plan make all of these inputs.
+    ReadMany {
+        run: RunId,
+        first: u32,
+        end: u32,
+        digest: u64,
+    },
+}
+
+/// `None` if the run did without one of these inputs.
+pub fn digest_of_reads(made: &Lineage, positions: Range<u32>) -> Option<u64> {
+    let read = made.inputs.get(positions.start as usize..positions.end as usize)?;
+    let prints = Vec::from_iter(read.iter().copied().map(Fingerprint::of));
+    (!read.contains(&Hash::VOID)).then(|| digest_of(&prints))
 }
 
 /// Those of one batch, by their tasks' indices.
@@ -88,7 +103,7 @@ impl Ledger {
     /// That of the task's accepted result.
     pub fn posted_print(&self, task: TaskId) -> Option<Print> {
         self.posts(task).find_map(|post| match post {
-            Post::Asked | Post::Read { .. } | Post::Lacked { .. } => None,
+            Post::Asked | Post::Read { .. } | Post::Lacked { .. } | Post::ReadMany { .. } => None,
             Post::Accepted(print) => Some(print),
             Post::Deleted(run, print) => self.task(task)?.accepts(run).then_some(print),
         })
@@ -97,7 +112,7 @@ impl Ledger {
     pub fn deleted_runs(&self, task: TaskId) -> impl Iterator<Item = (RunId, Print)> {
         self.posts(task).filter_map(|post| match post {
             Post::Deleted(run, print) => Some((run, print)),
-            Post::Asked | Post::Accepted(_) | Post::Read { .. } | Post::Lacked { .. } => None,
+            _ => None,
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
-use crate::ledger::posts::{Post, Print};
+use crate::ledger::posts::{Post, Print, digest_of_reads};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
 use crate::node::signals::Signal;
@@ -107,13 +107,26 @@ impl AcceptanceMut<'_> {
             let accepted = name.and_then(|name| self.lookup().accepted_print(name, input));
             accepted.is_some_and(|it| it.bytes != bytes)
         };
+        // What a grounded run read of its own plan's results is what was accepted.
+        let one_has_lost = |positions: Range<u32>, digest| {
+            let (shelf, cell) = (self.storage.shelf(), self.cx.ledger.task(task));
+            let places = self.output_of(task).into_iter().flat_map(|name| shelf.usable(name));
+            places.filter_map(|place| shelf.item(place).lineage()).any(|made| {
+                made.task == task
+                    && cell.is_some_and(|cell| cell.marked(made.run, Marks::GROUNDED))
+                    && digest_of_reads(made, positions.clone()).is_some_and(|it| it != digest)
+            })
+        };
         let posts = self.cx.ledger.posts(task).filter(|_| !self.cx.is_closed(task));
         let facts = posts.filter_map(|post| match post {
             Post::Deleted(run, _) => Some(TaskCell::run(run, 0, Marks::DELETED)),
             Post::Read { run, input, bytes } if has_lost(input, bytes) => {
                 Some(TaskCell::run(run, 0, Marks::REFUSED))
             }
-            Post::Read { .. } | Post::Lacked { .. } | Post::Asked | Post::Accepted(_) => None,
+            Post::ReadMany { run, first, end, digest } if one_has_lost(first..end, digest) => {
+                Some(TaskCell::run(run, 0, Marks::REFUSED))
+            }
+            _ => None,
         });
         Vec::from_iter(facts).into_iter().for_each(|it| self.cx.ledger.add_to_task(task, it));
     }

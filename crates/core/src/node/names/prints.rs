@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PackId, PlanId, StartId, TaskId};
 use crate::io::Write;
-use crate::ledger::posts::{Post, Print};
+use crate::ledger::posts::{Post, Print, digest_of_reads};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::{Marks, TaskCell};
@@ -105,6 +105,22 @@ impl<'a> Lookup<'a> {
         })
     }
 
+    /// What a run read of its own plan's results, in stretches of consecutive inputs.
+    fn own_reads(self, made: &Lineage) -> Vec<Post> {
+        let Some(known) = self.plans.plan_of(made.task) else { return Vec::new() };
+        let count = known.plan.block(made.task.index).input_count;
+        let own = (0..count).zip(&made.inputs).filter(|&(position, hash)| {
+            *hash != Hash::VOID
+                && known.plan.producer(&known.plan.input(made.task.index, position)).is_some()
+        });
+        let post = |Range { start: first, end }| {
+            let digest = digest_of_reads(made, first..end)?;
+            Some(Post::ReadMany { run: made.run, first, end, digest })
+        };
+        let stretches = ranges_of(own.map(|(position, _)| position));
+        stretches.into_iter().take(MOST_READS).filter_map(post).collect()
+    }
+
     /// Whether another plan's result of the task's name has yet to be compared with it.
     fn awaits_twin(self, task: TaskId) -> bool {
         let Some(known) = self.plans.plan_of(task) else { return false };
@@ -180,8 +196,13 @@ impl NamesMut<'_> {
                 // Only its manifest told what it was built on.
                 if self.cx.ledger.task(task).is_some_and(|it| !it.marked(run, Marks::GROUNDED)) {
                     self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::EXCUSED));
-                    let reads = self.lookup().doubtful_reads(made).take(MOST_READS);
-                    posts.extend(reads.map(|post| (task, post)));
+                    let mut doubtful = self.lookup().doubtful_reads(made);
+                    let mut reads = Vec::from_iter(doubtful.by_ref().take(MOST_READS));
+                    if doubtful.next().is_some() {
+                        reads.extend(self.lookup().own_reads(made));
+                    }
+                    drop(doubtful);
+                    posts.extend(reads.into_iter().map(|post| (task, post)));
                 }
             }
         }

@@ -259,40 +259,35 @@ mod known_issues {
         pass(&mut bench, 1);
         assert!(read(&bench, 0, MAP).is_ok(), "it is accepted, and has no bytes");
     }
+}
 
-    #[test]
-    #[should_panic(expected = "its votes stay with the released run")]
-    fn a_retried_task_finishes_though_the_last_of_many_inputs_of_its_released_run_lost() {
-        assert!(finishes_after_a_release_and_a_lost_input(64));
-        assert!(
-            finishes_after_a_release_and_a_lost_input(65),
-            "its votes stay with the released run"
-        );
+#[test]
+fn a_retried_task_finishes_though_the_last_of_many_inputs_of_its_released_run_lost() {
+    for inputs in [64, 65, 200] {
+        assert!(finishes_after_a_release_and_a_lost_input(inputs), "{inputs} inputs");
     }
+}
 
-    fn finishes_after_a_release_and_a_lost_input(inputs: u32) -> bool {
-        let mut bench = Bench::new();
-        let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
-        let maps = near(0, block("map", inputs.into(), &[], true));
-        let plan = bench.submit(0, &plan(0..4, vec![maps, route]));
-        let give = |bench: &mut Bench, tasks, order| {
-            bench.command(0, Command::Order { plan, tasks: vec![tasks], order }).unwrap();
-        };
-        while let Some(job) = bench.hosts[0].jobs.first() {
-            let is_last = job.task.index + 1 == inputs;
-            bench.finish(0, is_last);
-        }
-        assert!(bench.hosts[0].node.locate("route/1").is_some());
-        give(&mut bench, 0..inputs + 1, Order::Cancel);
-        bench.link_all();
-        pass(&mut bench, 1);
-        bench
-            .command(0, Command::Release { prefixes: vec!["map/".into()], names: vec![] })
-            .unwrap();
-        release(&mut bench, "route/1", NODES);
-        give(&mut bench, 0..inputs + 1, Order::Retry);
-        bench.run_until(|bench| bench.finals.contains(&task(plan, inputs)))
+fn finishes_after_a_release_and_a_lost_input(inputs: u32) -> bool {
+    let mut bench = Bench::new();
+    let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+    let maps = near(0, block("map", inputs.into(), &[], true));
+    let plan = bench.submit(0, &plan(0..4, vec![maps, route]));
+    let give = |bench: &mut Bench, tasks, order| {
+        bench.command(0, Command::Order { plan, tasks: vec![tasks], order }).unwrap();
+    };
+    while let Some(job) = bench.hosts[0].jobs.first() {
+        let is_last = job.task.index + 1 == inputs;
+        bench.finish(0, is_last);
     }
+    assert!(bench.hosts[0].node.locate("route/1").is_some());
+    give(&mut bench, 0..inputs + 1, Order::Cancel);
+    bench.link_all();
+    pass(&mut bench, 1);
+    bench.command(0, Command::Release { prefixes: vec!["map/".into()], names: vec![] }).unwrap();
+    release(&mut bench, "route/1", NODES);
+    give(&mut bench, 0..inputs + 1, Order::Retry);
+    bench.run_until(|bench| bench.finals.contains(&task(plan, inputs)))
 }
 
 #[test]
@@ -399,4 +394,22 @@ fn failures_on_a_wrong_run_do_not_count_though_it_was_released() {
     bench.link_all();
     assert!(bench.run_until(|bench| bench.finals.contains(&map)));
     assert!(bench.run_until(|bench| bench.finals.contains(&route)), "{:?}", stage(&bench, route));
+}
+
+#[test]
+fn a_retry_does_not_hold_up_a_released_result_whose_input_is_gone_too() {
+    let mut bench = Bench::new();
+    bench.put(0, "raw/1", "frame");
+    let blocks = vec![near(0, block("map", 1, &["raw/1"], false))];
+    let map = task(bench.submit(0, &plan(2..6, blocks)), 0);
+    assert!(bench.finish(0, false));
+    order(&mut bench, map, Order::Cancel);
+    bench.link(0, 1);
+    pass(&mut bench, 1);
+    ["raw/1", MAP].into_iter().for_each(|name| release(&mut bench, name, 2));
+    // It is not stopped, so the answer to a retry does not count it.
+    assert_eq!(stage(&bench, map), Stage::Waiting);
+    order(&mut bench, map, Order::Retry);
+    bench.link_all();
+    assert!(bench.run_until(|bench| stage(bench, map) == Stage::Accepted));
 }
