@@ -1,6 +1,6 @@
 # A copy with a bad inode still counted as saved
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** One bit flipped in the ext4 inode of a keeper's pack file. Three scrubs later the node had logged
 nothing, `get` failed there with "Bad message", and the other keeper still counted the copy.

@@ -1,6 +1,6 @@
 # One bad inode stopped a node for good
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** After one bit flipped in the inode of a file in `bytes/`, every start failed with "Bad message",
 and `fsck` exited 2.

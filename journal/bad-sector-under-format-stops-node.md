@@ -1,6 +1,6 @@
 # A bad sector under `FORMAT` or `commits` stopped a node
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** With `EIO` from the one sector of either file, the node never came up, though all its data was
 sound.

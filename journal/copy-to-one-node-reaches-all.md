@@ -1,6 +1,6 @@
 # A fleet file that was copied to one node reached all
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** With nodes running in the folders that `init` made, `cp` over one `fleet.toml` changed every
 node's, and the operator's signed one.

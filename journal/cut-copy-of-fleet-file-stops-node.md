@@ -1,6 +1,6 @@
 # A cut copy of the fleet file stopped a node at its next start
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** A copy over a running node's `fleet.toml` was cut short. The node logged nothing, and exited 2 at
 its next start, with the sound `fleet.toml.held` beside it.

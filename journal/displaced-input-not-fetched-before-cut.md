@@ -1,6 +1,6 @@
 # A displaced input was not fetched again before a cut
 
-**Found by** a tester that is a model (b7), on real nodes. The fix of [inputs-drive-each-other-out](inputs-drive-each-other-out.md) caused it.
+**Found by** a tester that is a model, on real nodes. The fix of [inputs-drive-each-other-out](inputs-drive-each-other-out.md) caused it.
 
 **How it showed.** A rover had fetched the map that a task would read with a later frame. One `get` of a large file drove the map out. The rover then idled in contact for an hour,
 was cut off and took the frame. The task waited for the map until the next contact.

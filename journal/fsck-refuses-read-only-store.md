@@ -1,6 +1,6 @@
 # `fsck` refused a store on a read-only file system
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** It checked nothing, and exited 2 with "unable to open database file".
 

@@ -1,6 +1,6 @@
 # `init` checked no change that was made in the signed file itself
 
-**Found by** a tester that is a model (t7), on real nodes.
+**Found by** a tester that is a model, on real nodes.
 
 **How it showed.** The operator edited a role in `basin/fleet.toml` and ran `init` on that file. It signed other first
 witnesses, and one plan file became two plans.

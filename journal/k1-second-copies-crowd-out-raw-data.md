@@ -34,7 +34,14 @@ The times leave out what was still unsaved at the end. Every audit was clean. Th
 So such a team has about three times as much data with one copy, some of it for eight sols. That data is lost only if its rover is, and refused data is lost for certain. The rule acts on any rover that is nearly full of backlog,
 whether or not a lander was lost.
 
-**The two thirty-sol runs at full size were started, and stopped before they ended.** So the 4 to 6% has not been measured again. Why the case with plans gains less was not traced.
+**The two thirty-sol runs at full size**, at 119945a, took 81 and 94 minutes on a shared machine.
+
+| Seed | Refused before, of 3.54 million | Refused now | Saved at the end | On time, of the ceiling | Audit |
+| --- | --: | --: | --: | --: | --- |
+| 41 | 136,766 | 94,174 | 90.5% | 95.3% | One late [agreement](k6-agreeing-in-60-seconds.md) |
+| 42 | 214,704 | 155,511 | 87.9% | 54.8% | Clean |
+
+Seed 42 leaves out 2.15 million tasks that were on time at the lost home. Why the cases with plans gain less than those without was not traced.
 
 ## What lost
 

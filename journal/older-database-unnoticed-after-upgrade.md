@@ -1,6 +1,6 @@
 # An older database went unnoticed just after the upgrade
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** A node was upgraded and stored nothing. Its `records.db` was replaced by an earlier one of 0.3.0.
 The start found no damage, and freed the newer datasets.

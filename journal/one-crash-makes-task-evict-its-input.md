@@ -1,6 +1,6 @@
 # A task deleted its own input to make room for its output
 
-**Found by** a tester that is a model (t6), on real nodes. It is in 0.3.0 too.
+**Found by** a tester that is a model, on real nodes. It is in 0.3.0 too.
 
 **How it showed.** A task read 12 MB on rovers of 22 MB, and its `output_size` was a generous 11 MB. After one `kill -9` no host started it again. Each fetched the input, deleted it
 and asked for it again. A task whose output really did not fit beside its input did the same with no fault, and never failed.

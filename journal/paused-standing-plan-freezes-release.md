@@ -1,6 +1,6 @@
 # A release froze the landers once a standing plan had often been paused
 
-**Found by** a tester that is a model (t7), on real nodes with no fault.
+**Found by** a tester that is a model, on real nodes with no fault.
 
 **How it showed.** A standing plan was cancelled and retried 60 times. A release of 10,000 unrelated frames then kept both landers from answering for over a minute.
 

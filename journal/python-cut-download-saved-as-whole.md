@@ -1,6 +1,6 @@
 # Python's `put` stored half of a download
 
-**Found by** a tester that is a model (t7), on real nodes.
+**Found by** a tester that is a model, on real nodes.
 
 **How it showed.** `put(name, urlopen(url))` returned after the download had ended at 400,000 of 1,000,000 bytes, and
 the name was bound to those.

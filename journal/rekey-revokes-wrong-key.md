@@ -1,6 +1,6 @@
 # `--rekey` revoked the wrong key
 
-**Found by.** A tester that is a model (t2), on the real programs.
+**Found by.** A tester that is a model, on the real programs.
 
 **How it showed.** The operator kept no `node.key` of a rover. A plain `init` issued a new pair, and a later `--rekey`
 revoked only that one. The leaked key went on linking.

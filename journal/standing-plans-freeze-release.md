@@ -1,6 +1,6 @@
 # A release froze the landers beside standing plans
 
-**Found by** a tester that is a model (t7), on real nodes with no fault.
+**Found by** a tester that is a model, on real nodes with no fault.
 
 **How it showed.** 20 standing plans of 10 blocks read frames from sol 12 on. A release of 45,000 frames of sol 3 kept a lander from answering for over 20 seconds.
 

@@ -1,6 +1,6 @@
 # A task for an added node read `failed` where the fleet file lacked that node
 
-**Found by** a tester that is a model (t7), on real nodes.
+**Found by** a tester that is a model, on real nodes.
 
 **How it showed.** A plan named a node that was just added. On a node that could not yet write the new fleet file, `wait`
 exited 1 and `why` said that no node was left, while the task ran and was accepted.

@@ -75,6 +75,27 @@ fn a_task_fails_once_all_nodes_that_are_not_retired_disagree() {
     assert_eq!(stages(&bench, id), [Stage::Failed], "it has not failed");
 }
 
+/// If that run were never saved, a claim would give up on it and the task would run again.
+#[test]
+fn a_task_whose_runs_all_differ_has_not_failed_until_the_last_is_saved() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    let keys = Needs { nodes: Some(vec![NodeId(0), NodeId(1)]), ..Needs::default() }.into_keys();
+    let task = BlockDef { keys, near: Some("node-1".into()), ..block("mesh", 1, &[], true) };
+    let plan = bench.submit(0, &plan(0..4, vec![task]));
+    for node in [1, 0] {
+        assert!(bench.run_until(|bench| !bench.hosts[node].jobs.is_empty()));
+        bench.drain();
+        bench.finish(node, true);
+    }
+    bench.wait(MINUTE);
+    assert!(bench.hosts[0].node.ledger().task(TaskId { plan, index: 0 }).unwrap().flagged());
+    assert_eq!(stages(&bench, plan), [Stage::Saved]);
+    bench.run_until(|_| false);
+    assert_eq!(stages(&bench, plan), [Stage::Failed]);
+}
+
 #[test]
 fn a_result_that_was_built_on_a_failed_task_is_stuck() {
     let (mut bench, id) = half_verified(vec![block("hazard", 1, &["mesh/1"], false)]);

@@ -192,7 +192,10 @@ impl Chances {
                     && !cell.results().any(|run| run.id.start.node == node)
             });
         if cell.flagged() {
-            (!has_host || !cell.needs_run(true, self.attempts)).then_some(DeadEnd::Disagreement)
+            // A claim gives up on a run that is not saved, and its node may then run the task again.
+            let is_settled = results().all(|run| run.marks.has(Marks::SAVED));
+            (is_settled && (!has_host || !cell.needs_run(true, self.attempts)))
+                .then_some(DeadEnd::Disagreement)
         } else {
             (!has_host).then_some(DeadEnd::Hosts)
         }
