@@ -23,3 +23,20 @@ The late windows of the scaled runs were not traced, and no run had 63 processes
 The long contacts are those of [the measurements](../docs/measurements.md#agreeing-after-a-long-absence). A cut wastes 100 to 200 kB, which is the message that it interrupts and the next summary. With 63 nodes, 60 s carry about 1.5 million such changes, where the bound is 1.7 million.
 
 **Test.** `a_cut_contact_keeps_what_arrived` in crates/core/src/sync/tests.rs already shows that no shard crosses twice.
+
+## Late windows on 63 processes
+
+These are of `corvid run` on the reference scenario with seed 41, at `time_scale` 200, on 32 cores.
+
+| Commit | Other work on the machine | Late windows, of about 2,570 | Time for which a thread waited for a processor in those |
+| --- | --- | --- | --- |
+| 4180e7a | Two test runs, at a higher priority | 9, of which 3 were excused | 51 to 94 of the 60 s |
+| 119945a | None at first, then a load of 110 | 20, all after the load began, of which 3 were excused | 40 to 68 s |
+| 86a5acd | A load of 14 to 35, at a lower priority | None | |
+
+So the host was the cause of those.
+
+## One late window in simulation
+
+The [thirty-sol run](k1-second-copies-crowd-out-raw-data.md) of seed 41 at 119945a had one late contact of 93,689, at 1,950,126 s, between `rover-22` and `rover-25`. It concerned eight tasks.
+The link had 20 Mbit/s and no host was in the way, so that is a fault of the node or of the check. **It has not been traced.**

@@ -19,11 +19,7 @@ In the test, the first meeting queued 2.2 MB ahead of the first byte of data, an
 **The option that lost.** Letting headers and tokens overtake manifests. The messages of a session share a compression context, and a
 consignment carries a pack's cell, so they must arrive in order. With the queue at a few seconds, there is little left to gain.
 
-**One long manifest.** A result lists all its inputs: with 200,000 that is 6.4 MB, or 205 s at 250 kbit/s, so it never crossed. A manifest of over 256 kB now travels in pieces
-of 128 kB (`wire/pieces.rs`), one for each receipt. The receiver writes each to disk, and says how many it has, so they outlast cuts and restarts and may come from any peer.
-It keeps the pieces of 16 manifests at most. That costs a round trip and a write for each piece, and adds to wire version 5 and disk format 1.5.
-
-**What is left.** A far link is sent all the missing pieces at once, so token state waits behind them there.
+**What is left.** One result's list of inputs is never cut. With 200,000 inputs it is 6.4 MB, or 205 s at 250 kbit/s. Cutting it in pieces [was tried, and undone](pieces-evict-each-other.md).
 
 **Tests.** crates/core/tests/nodes/manifests.rs.
 

@@ -14,7 +14,6 @@ use crate::ledger::{Shard, ShardKey};
 use crate::node::{Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
-use crate::wire::Piece;
 
 /// The version of the encoding of [`Record`] and [`RecordKey`]. Each only adds variants to the last.
 pub const DISK_VERSION: u32 = 5;
@@ -69,8 +68,6 @@ pub enum Record {
     Remains(PackId, Remains),
     /// For each neighbour.
     Gaps(Vec<(NodeId, Gaps)>),
-    /// Part of a long manifest that is on its way here.
-    Piece(Piece),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,7 +92,6 @@ pub enum RecordKey {
     Fetches(u64),
     Remains(PackId),
     Gaps,
-    Piece(PackId, u32),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -128,7 +124,6 @@ impl Record {
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Waits(_) => RecordKey::Waits,
             Self::Gaps(_) => RecordKey::Gaps,
-            Self::Piece(piece) => RecordKey::Piece(piece.pack, piece.index),
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),
             Self::Prints(key, _) => RecordKey::Prints(*key),

@@ -82,7 +82,6 @@ impl<T> Gate<T> {
                 }
                 Record::OpenItem { .. }
                 | Record::Partial(_)
-                | Record::Piece(_)
                 | Record::Clocks(_)
                 | Record::Gaps(_)
                 | Record::Waits(_)

@@ -48,7 +48,6 @@ impl Node {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)
                 }
                 Record::Pack(manifest) => packs.push(manifest),
-                Record::Piece(piece) => self.storage_mut().load_piece(piece),
                 Record::Partial(manifest) => self.storage_mut().resume_partial(manifest),
                 Record::OpenItem { pack, index, label, item, .. } => {
                     open_items.push(Leftover { pack, index, label, item });

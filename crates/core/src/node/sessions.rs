@@ -76,7 +76,6 @@ impl Node {
                     cell,
                 )
             }
-            Message::Piece(piece) => self.storage_mut().hear_piece(piece),
             Message::Entrust { pack, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(pack, from, &holders);
                 self.storage_mut().entrusted(

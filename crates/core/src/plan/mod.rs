@@ -63,7 +63,7 @@ use crate::time::Millis;
 pub const MAX_TASKS: u32 = 20_000_000;
 /// The most inputs of one task.
 pub const MAX_INPUTS: u32 = 1_000_000;
-/// The most inputs of a task that is submitted now. Its result lists them all.
+/// The most inputs of a task that is submitted now. Its result lists them all, in one message.
 pub const MAX_LISTED_INPUTS: u32 = 200_000;
 /// A task with more inputs than this is wide.
 pub const NARROW_INPUTS: u32 = 256;

@@ -2,7 +2,6 @@
 
 mod brief;
 mod codec;
-mod pieces;
 mod stream;
 
 use std::fmt::Display;
@@ -10,7 +9,6 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 
 pub use self::brief::Brief;
-pub use self::pieces::Piece;
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;
@@ -72,8 +70,7 @@ pub enum Message {
         /// Other nodes that are believed to have the pack.
         holders: Vec<NodeId>,
     },
-    /// Consigns a pack whose manifest the receiver is known to have, with or without its bytes, or
-    /// has just been sent a piece of.
+    /// Consigns a pack whose manifest the receiver is known to have, with or without its bytes.
     Entrust {
         pack: PackId,
         cell: PackCell,
@@ -100,8 +97,6 @@ pub enum Message {
         pack: PackId,
         cell: PackCell,
     },
-    /// Part of a long manifest. An [`Self::Entrust`] follows, whose receipt asks for the next.
-    Piece(Piece),
 }
 
 /// How much of a pack a node has.
@@ -110,8 +105,6 @@ pub enum Holding {
     Nothing,
     Manifest,
     Whole,
-    /// So many [pieces](Piece) of its manifest.
-    Pieces(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,8 +117,6 @@ pub enum Outcome {
     NoRoom,
     /// It is coming from another peer, or did not arrive intact.
     NotNow,
-    /// Only so many [pieces](Piece) of its manifest are here.
-    Pieces(u32),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -191,7 +182,7 @@ impl Message {
             | Self::Receipt { .. }
             | Self::Inquiry(_)
             | Self::Standing { .. } => "offers",
-            Self::Consign { .. } | Self::Entrust { .. } | Self::Piece(_) => "manifests",
+            Self::Consign { .. } | Self::Entrust { .. } => "manifests",
         }
     }
 }

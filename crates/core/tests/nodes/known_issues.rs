@@ -104,6 +104,19 @@ fn a_seal_after_a_wipe_lists_what_only_an_absent_node_has() {
 }
 
 #[test]
+#[should_panic(expected = "one message outlasts a contact")]
+fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
+    const INPUTS: u32 = 100_000;
+    let mut bench = Bench::new();
+    (1..=INPUTS).for_each(|k| bench.put(5, &format!("raw/{k}"), &k.to_string()));
+    let wide = on(5, block("wide", 1, &[&format!("raw/{{1..{INPUTS}}}")], false));
+    bench.submit(5, &plan(0..4, vec![wide]));
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
+    let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
+    assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
+}
+
+#[test]
 #[should_panic(expected = "released data is back")]
 fn a_restored_disk_brings_no_released_data_back() {
     let mut bench = Bench::new();

@@ -155,12 +155,8 @@ impl World {
             return;
         };
         let (direction, thorough) = (session.link.direction(id), self.setting.options.thorough);
-        let whole = match &message {
-            Message::Consign { manifest, .. } if thorough => Some(manifest.clone().into_manifest()),
-            Message::Piece(piece) => self.hosts[id].disk.manifest(piece.pack).cloned(),
-            _ => None,
-        };
-        if let Some(whole) = whole {
+        if thorough && let Message::Consign { manifest, .. } = &message {
+            let whole = manifest.clone().into_manifest();
             self.hosts[direction.ends().1].consigned.insert(whole.id, whole);
         }
         let connection = self.connection(session).expect("checked above");

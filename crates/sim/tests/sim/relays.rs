@@ -5,7 +5,7 @@ use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::{FaultKind, RawItem};
 use corvid_sim::{Script, Simulation};
 
-use crate::{FAST, Outcome, SLOW, audited};
+use crate::{FAST, Outcome, audited};
 
 const TASK: &str = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = []\nruntime = '60s'\n\
     output_size = '10 kB'\ndeadline = '2d'\nnear = 'rover-1'\ndeliver = ['rover-3']";
@@ -108,28 +108,4 @@ fn tasks_finish_though_their_inputs_are_more_than_their_only_host_holds() {
     world.run_for(24 * HOUR).unwrap();
     let is_done = (1..=54).all(|i| world.audit().is_final(&format!("t/{i}")));
     assert!(is_done, "its host fetches for ever");
-}
-
-#[test]
-fn the_result_of_a_wide_task_crosses_in_contacts_that_are_too_short_for_its_manifest() -> Outcome {
-    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/{1..20000}']\nruntime = '1m'\n\
-                output_size = '1 kB'\ndeadline = '1d'\nnodes = ['rover-1']";
-    let mut world = Script::new().rovers(1, "64 GB").landers(2).submit("lander-1", plan).start();
-    let [maker, home, other] = world.ids(["rover-1", "lander-1", "lander-2"]);
-    world.stand_still(maker, HOUR)?;
-    world.connect_all(&[maker, home, other], FAST);
-    (1..=20_000).try_for_each(|k| world.put_now(maker, &format!("raw/{k}"), 100))?;
-    world.run_for(HOUR / 2)?;
-    [home, other].into_iter().for_each(|lander| world.cut(maker, lander));
-    for _ in 0..8 {
-        world.run_for(HOUR)?;
-        world.connect(maker, home, SLOW);
-        world.run_for(15 * SECOND)?;
-        world.cut(maker, home);
-        world.inject(home, FaultKind::Crash { lasting: SECOND });
-    }
-    world.run_for(HOUR)?;
-    assert!(world.audit().is_final("t"));
-    audited(world);
-    Ok(())
 }

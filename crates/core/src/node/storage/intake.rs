@@ -54,7 +54,7 @@ impl StorageMut<'_> {
         let holding = |pack| match self.storage.shelf.has(pack) {
             true => Holding::Whole,
             false if self.storage.incoming.contains_key(&pack) => Holding::Manifest,
-            false => self.storage.piecing.holding(pack),
+            false => Holding::Nothing,
         };
         self.cx.send(peer, Message::Lacks(packs.iter().copied().map(holding).collect()));
     }
@@ -62,16 +62,11 @@ impl StorageMut<'_> {
     /// Takes up a consignment that came without its manifest.
     pub fn entrusted(&mut self, source: Source, pack: PackId, cell: PackCell) {
         let begun = || Some(self.storage.incoming.get(&pack)?.manifest.clone());
-        let known = self.storage.shelf.get(pack).map(|it| it.manifest.clone()).or_else(begun);
-        if let Some(manifest) = known.or_else(|| self.join_pieces(pack)) {
-            return self.consigned(source, manifest, cell);
-        }
-        let outcome = match self.storage.piecing.holding(pack) {
-            Holding::Pieces(count) => Outcome::Pieces(count),
+        match self.storage.shelf.get(pack).map(|stored| stored.manifest.clone()).or_else(begun) {
+            Some(manifest) => self.consigned(source, manifest, cell),
             // It has been deleted since, and the peer will ask about it again.
-            _ => Outcome::NotNow,
-        };
-        self.cx.send(source.peer, Message::Receipt { pack, outcome });
+            None => self.cx.send(source.peer, Message::Receipt { pack, outcome: Outcome::NotNow }),
+        }
     }
 
     pub fn consigned(&mut self, source: Source, manifest: SharedManifest, cell: PackCell) {

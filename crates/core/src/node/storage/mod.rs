@@ -8,7 +8,6 @@ mod invariants;
 mod loans;
 mod packing;
 mod partials;
-mod piecing;
 mod reading;
 mod relayed;
 mod released;
@@ -32,7 +31,6 @@ pub use self::intake::Source;
 use self::loans::Loans;
 pub use self::packing::Leftover;
 use self::packing::Packing;
-use self::piecing::Piecing;
 use self::relayed::Relayed;
 use self::releases::Releases;
 use self::repairs::Repairs;
@@ -52,7 +50,6 @@ pub struct Storage {
     packing: Packing,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
-    piecing: Piecing,
     loans: Loans,
     relayed: Relayed,
     disk: Disk,
@@ -68,7 +65,6 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
-            piecing: Piecing::default(),
             loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),

@@ -53,7 +53,6 @@ impl StorageMut<'_> {
         let stale = self.storage.incoming.values().filter(is_stale);
         let packs: Vec<_> = stale.map(|incoming| incoming.manifest.id).collect();
         packs.into_iter().for_each(|pack| self.drop_partial(pack));
-        self.drop_needless_pieces();
     }
 
     /// Takes the room of the chosen packs that peers are sending, the latest to begin first. Each stays

@@ -335,18 +335,15 @@ impl TransportMut<'_> {
             };
             let (cell, has_manifest) = (PackCell::clone(cell), peer.courier.has_manifest(pack));
             let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
-            let pieces =
-                if has_manifest { Vec::new() } else { peer.courier.next_pieces(&stored.manifest) };
             peer.courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
             let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
             holders.retain(|&node| !cell.kept_by(node));
             let repair = self.goes_before_results(to, stored, &cell);
             let manifest = Brief::of(stored.manifest.clone());
-            let message = match has_manifest || !pieces.is_empty() {
+            let message = match has_manifest {
                 true => Message::Entrust { pack, cell, custody, repair, rank, holders },
                 false => Message::Consign { manifest, cell, custody, repair, rank, holders },
             };
-            pieces.into_iter().for_each(|piece| self.cx.send(to, Message::Piece(piece)));
             self.cx.send(to, message);
         }
     }

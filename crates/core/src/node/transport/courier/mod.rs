@@ -18,10 +18,9 @@ pub use self::lore::LinkLore;
 use self::room::PeerRoom;
 use self::window::Window;
 use crate::ids::{NodeId, PackId};
-use crate::pack::SharedManifest;
 use crate::policy::Load;
 use crate::time::{HOUR, MINUTE, Millis, SECOND};
-use crate::wire::{Holding, Outcome, Piece};
+use crate::wire::{Holding, Outcome};
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
@@ -61,8 +60,7 @@ pub struct Courier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stock {
     Asked,
-    /// It has only so many pieces of the manifest, which for most is none.
-    Lacks(u32),
+    Lacks,
     /// It has the manifest, and perhaps some of the bytes.
     Begun,
     Has,
@@ -81,7 +79,7 @@ impl Courier {
     }
 
     pub fn lacks(&mut self, pack: PackId) {
-        self.stock.insert(pack, Stock::Lacks(0));
+        self.stock.insert(pack, Stock::Lacks);
     }
 
     pub fn has(&mut self, pack: PackId) {
@@ -93,23 +91,11 @@ impl Courier {
     }
 
     pub fn known_to_lack(&self, pack: PackId) -> bool {
-        matches!(self.stock.get(&pack), Some(Stock::Lacks(_) | Stock::Begun))
+        matches!(self.stock.get(&pack), Some(Stock::Lacks | Stock::Begun))
     }
 
     pub fn has_manifest(&self, pack: PackId) -> bool {
         self.known_to_have(pack) || self.stock.get(&pack) == Some(&Stock::Begun)
-    }
-
-    /// Those of a long manifest's pieces that go with its next consignment. A far link has no time
-    /// to wait for a receipt after each.
-    pub fn next_pieces(&self, manifest: &SharedManifest) -> Vec<Piece> {
-        let pieces = Piece::cut(manifest);
-        let first = match self.stock.get(&manifest.id) {
-            Some(&Stock::Lacks(count)) if (count as usize) < pieces.len() => count as usize,
-            _ => 0,
-        };
-        let most = if self.window.is_far() { usize::MAX } else { 1 };
-        pieces.into_iter().skip(first).take(most).collect()
     }
 
     pub fn has_declined(&self, pack: PackId) -> bool {
@@ -122,7 +108,7 @@ impl Courier {
 
     /// Whether the pack is neither on its way, nor asked about, nor done with for now.
     pub fn is_open(&self, pack: PackId) -> bool {
-        matches!(self.stock.get(&pack), None | Some(Stock::Lacks(_) | Stock::Begun | Stock::Has))
+        matches!(self.stock.get(&pack), None | Some(Stock::Lacks | Stock::Begun | Stock::Has))
             && self.window.since(pack).is_none()
     }
 
@@ -144,7 +130,7 @@ impl Courier {
         self.cached.retain(|_, at| now - *at < CACHED_MEMORY);
         // A pack that it has got since costs only a manifest, and asking again costs a round trip.
         let is_far = self.window.is_far();
-        self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks(0));
+        self.stock.retain(|_, stock| *stock == Stock::Asked || is_far && *stock == Stock::Lacks);
         // What it has put off stays put off, or each round would begin the quick tries again.
         self.stock.extend(self.declined.iter().map(|&(pack, _)| (pack, Stock::Declined)));
         self.pauses.retain(|pack, _| self.stock.contains_key(pack));
@@ -248,8 +234,7 @@ impl Courier {
         let (_, packs) = self.offers.pop_front().unwrap_or_default();
         for (&(pack, rank), holding) in packs.iter().zip(holdings) {
             let stock = match holding {
-                Holding::Nothing => Stock::Lacks(0),
-                &Holding::Pieces(count) => Stock::Lacks(count),
+                Holding::Nothing => Stock::Lacks,
                 Holding::Manifest => Stock::Begun,
                 Holding::Whole => Stock::Has,
             };
@@ -273,10 +258,6 @@ impl Courier {
             Outcome::Stored { cell, .. } => {
                 self.cached.extend((!cell.kept_by(peer)).then_some((pack, now)));
                 Stock::Receipted
-            }
-            &Outcome::Pieces(count) => {
-                self.pending.push(pack);
-                Stock::Lacks(count)
             }
             Outcome::NoRoom => {
                 self.room.note_refusal(bytes);
