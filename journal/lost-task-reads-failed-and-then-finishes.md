@@ -24,3 +24,4 @@ and `that_round_is_kept_until_the_nodes_have_stopped_going_down`. The first, and
 but does not count it among the tasks that it changed.
 
 **Still open.** Nodes that go down again under every run of the retrial fail a sound task for good. Nothing tells that from a task that kills them.
+The swarm's seeds 1075001198 and 1075001407 seem to be that, since every run in them is marked as lost. `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is expected to fail.

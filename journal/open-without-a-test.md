@@ -4,7 +4,6 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 
 | Fault | How it is known |
 | --- | --- |
-| [Crashes under every run](lost-task-reads-failed-and-then-finishes.md) of its second round fail a sound task, since nothing tells them from a task that kills its nodes | Read |
 | A task [reads `failed` and then runs again](failed-on-provisional-input-then-finishes.md) if the run that it read is found to have lost only after its input was accepted | Read |
 | Two rovers [had not agreed after 60 s](k6-agreeing-in-60-seconds.md) in one of 93,689 contacts of a simulated run of thirty sols | Seen at 119945a |
 | A release [silences a lander for seconds](standing-plans-freeze-release.md) if there are hundreds of standing plans | Seen |

@@ -199,6 +199,17 @@ fn that_round_is_kept_until_the_nodes_have_stopped_going_down() {
 }
 
 /// Starts the node again, with or without the program.
+#[test]
+#[should_panic(expected = "it failed for the fault of its nodes")]
+fn a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds() {
+    let (mut bench, id) = linked(vec![block("t", 1, &[], false)]);
+    for end in [[End::Kills; 8], [End::Well; 8]].concat() {
+        play(&mut bench, 40, |_, _| end);
+        bench.wait(3 * HOUR);
+    }
+    assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its nodes");
+}
+
 fn install(bench: &mut Bench, node: usize, is_installed: bool) {
     Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().absent = !is_installed;
     bench.restart(node, bench.hosts[node].disk.clone());

@@ -10,7 +10,7 @@ use std::io::{self, Seek};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use libc::{O_ACCMODE, O_APPEND, O_TRUNC, O_WRONLY};
+use libc::{O_ACCMODE, O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
@@ -132,18 +132,19 @@ impl<'a> Stdout<'a> {
     pub fn open_again(&mut self, flags: i32) -> Result<BorrowedFd<'_>, Fault> {
         let mut shared = self.shared.as_ref().ok_or(Fault::Reopened)?;
         let is_unused = self.file.metadata()?.len() == 0 && shared.stream_position()? == 0;
+        let may_be_alone =
+            is_unused && flags & O_APPEND == 0 && !self.terms.mixes && self.rehearsal.is_none();
         if flags & (O_TRUNC | O_APPEND) == 0 {
             // It counts on a position of its own, at the start.
             let is_first = !mem::replace(&mut self.had_plain_opening, true);
-            if !(is_first && is_unused && flags & O_ACCMODE == O_WRONLY) {
+            let mode = flags & O_ACCMODE;
+            if !(is_first && is_unused && (mode == O_WRONLY || mode == O_RDWR && may_be_alone)) {
                 return Err(Fault::Reopened);
             }
         }
         if self.terms.rehearsed.is_some() {
             return Ok(shared.as_fd());
         }
-        let may_be_alone =
-            is_unused && flags & O_APPEND == 0 && !self.terms.mixes && self.rehearsal.is_none();
         if may_be_alone && self.separate.len() < MAX_SEPARATE {
             self.separate.push(open_written()?);
             self.open_count += 1;

@@ -124,6 +124,7 @@ fn main() -> ExitCode {
             a_program_that_would_not_wait_for_its_pipe_loses_nothing,
             bytes_that_depend_on_how_an_opening_is_taken_fail_the_run,
             nothing_is_printed_into_what_an_opening_has_left,
+            the_only_opening_may_be_for_reading_and_writing,
             an_opening_may_seek_if_it_writes_all_of_the_output,
             processes_may_append_to_standard_output_at_once,
             standard_output_needs_no_inotify_watch,

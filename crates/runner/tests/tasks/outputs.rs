@@ -100,6 +100,15 @@ pub async fn opening_standard_output_again_goes_on_where_it_was() {
     }
 }
 
+/// Fortran's `open` does so by default.
+pub async fn the_only_opening_may_be_for_reading_and_writing() {
+    let opens = r#"python3 -c "f = open('/dev/stdout', 'r+b', 0); f.write(b'ab'); f.seek(0); f.write(f.read()[::-1])""#;
+    assert_eq!(text(Rig::new().run(&bash(opens), &[]).await), "abba");
+    for script in [format!("echo header; {opens}"), format!("{opens}; echo end")] {
+        fails(Rig::new().run(&bash(&script), &[]).await, "write to {output}");
+    }
+}
+
 pub async fn a_program_that_cannot_be_given_its_output_again_is_told_the_way_out() {
     let openat2 = r#"c.syscall(437, -100, b"/dev/stdout", (ctypes.c_uint64 * 3)(513), 24)"#;
     let by_stealth = bash(&format!("echo 1; {}", careless(openat2)));
