@@ -17,3 +17,5 @@ a run is taken to have lacked room if the corrected estimate does not fit now, b
 crates/core/tests/nodes/failures.rs, and `a_generous_estimate_does_not_hide_what_a_task_waits_for` in crates/sim/tests/sim/cramped.rs. All failed without the fix.
 
 **Cost.** A task that really fills the file system as it runs has two more runs before it moves on. If its estimate can never fit, it fails only after the retrial, as a lost task.
+
+**What is left.** The guess can be wrong. `a_task_that_is_often_lost_finishes_though_its_estimate_is_generous` in crates/core/tests/nodes/failures.rs is expected to fail.

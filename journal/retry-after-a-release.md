@@ -28,3 +28,4 @@ another digest refuses the released run.
 **Test.** `a_retried_task_finishes_though_the_last_of_many_inputs_of_its_released_run_lost` in the same file failed with 65 inputs.
 
 **What is left.** An input past the first 64 that another plan makes, or that shares a stretch with one that the new run did without.
+`known_issues::a_retried_task_finishes_though_the_last_of_many_inputs_from_another_plan_lost` shows the first, and is expected to fail.

@@ -427,3 +427,15 @@ fn an_estimate_can_make_a_task_that_is_often_lost_wait_but_not_fail() {
         assert_eq!(bench.hosts[2].node.inspect(0).wait(task), wait);
     }
 }
+
+#[test]
+#[should_panic(expected = "it waits for room that it does not need")]
+fn a_task_that_is_often_lost_finishes_though_its_estimate_is_generous() {
+    let [exact, generous] = [1_000, 3_000_000_000].map(|estimate| {
+        let (mut bench, task) = lost_with_estimate(estimate, 1_000_000_000, 5);
+        play_for_hours(&mut bench, 24, |_, _| End::Well);
+        (count(&bench, task.plan, Stage::Accepted), bench.hosts[2].node.inspect(0).wait(task))
+    });
+    assert_eq!(exact.0, 1);
+    assert_ne!(generous, (0, Wait::OutputRoom), "it waits for room that it does not need");
+}

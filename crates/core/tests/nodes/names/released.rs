@@ -259,6 +259,42 @@ mod known_issues {
         pass(&mut bench, 1);
         assert!(read(&bench, 0, MAP).is_ok(), "it is accepted, and has no bytes");
     }
+
+    #[test]
+    #[should_panic(expected = "it stays saved with 65 inputs")]
+    fn a_retried_task_finishes_though_the_last_of_many_inputs_from_another_plan_lost() {
+        for inputs in [64, 65] {
+            let mut bench = Bench::new();
+            let maps = near(0, block("map", u64::from(inputs), &[], true));
+            let maps = bench.submit(0, &plan(0..4, vec![maps]));
+            let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+            let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
+            let give = |bench: &mut Bench, order: Order| {
+                for (plan, tasks) in [(maps, 0..inputs), (route.plan, 0..1)] {
+                    bench
+                        .command(
+                            0,
+                            Command::Order { plan, tasks: vec![tasks], order: order.clone() },
+                        )
+                        .unwrap();
+                }
+            };
+            while let Some(job) = bench.hosts[0].jobs.first() {
+                bench.finish(0, job.task == task(maps, inputs - 1));
+            }
+            assert!(bench.hosts[0].node.locate("route/1").is_some());
+            give(&mut bench, Order::Cancel);
+            bench.link_all();
+            pass(&mut bench, 1);
+            let all_maps = Command::Release { prefixes: vec!["map/".into()], names: vec![] };
+            bench.command(0, all_maps).unwrap();
+            release(&mut bench, "route/1", NODES);
+            give(&mut bench, Order::Retry);
+            let is_final = bench.run_until(|bench| bench.finals.contains(&route));
+            assert!(is_final || stage(&bench, route) == Stage::Saved);
+            assert!(is_final, "it stays saved with {inputs} inputs");
+        }
+    }
 }
 
 #[test]
