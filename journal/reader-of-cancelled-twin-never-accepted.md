@@ -25,3 +25,5 @@ which task it was built on. Retry that task, or redo the reader. `work_on_the_re
 
 Passing that run over too would not help. Its votes bind until it is refused, and it may be refused only once the cancelled task has a verdict, since a cut-off group can still accept both. Witnesses would have to vote only
 for grounded runs, which adds a round of votes to every step of every chain. No code was tried for that.
+
+`known_issues::a_task_ends_or_is_stuck_though_only_one_of_its_runs_was_built_on_a_cancelled_task` in the same file shows what is left, and is expected to fail.
