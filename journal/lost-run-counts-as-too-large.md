@@ -16,6 +16,9 @@ a run is taken to have lacked room if the corrected estimate does not fit now, b
 **Tests.** `the_first_lost_runs_are_excused_whatever_the_estimate_of_the_output` and `an_estimate_can_make_a_task_that_is_often_lost_wait_but_not_fail` in
 crates/core/tests/nodes/failures.rs, and `a_generous_estimate_does_not_hide_what_a_task_waits_for` in crates/sim/tests/sim/cramped.rs. All failed without the fix.
 
-**Cost.** A task that really fills the file system as it runs has two more runs before it moves on. If its estimate can never fit, it fails only after the retrial, as a lost task.
+**Cost.** A task that really fills the file system as it runs has two more runs before it moves on. If its estimate can never fit and it has one host, it fails only after the retrial, as a lost task.
+
+**A fault of this fix.** The case `output-fits-nowhere` then took ten runs, where nine are allowed. So once a task has been lost on several nodes, an estimate that is more than the whole disk counts again.
+`a_task_whose_output_fits_no_disk_is_given_up_within_nine_runs` in crates/sim/tests/sim/cramped.rs has such a task.
 
 **What is left.** The guess can be wrong. `a_task_that_is_often_lost_finishes_though_its_estimate_is_generous` in crates/core/tests/nodes/failures.rs is expected to fail.

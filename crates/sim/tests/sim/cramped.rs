@@ -130,3 +130,16 @@ fn a_generous_estimate_does_not_hide_what_a_task_waits_for() -> Outcome {
     assert_eq!(wait_of(&world, host), Wait::Input("frame".into()));
     Ok(())
 }
+
+#[test]
+fn a_task_whose_output_fits_no_disk_is_given_up_within_nine_runs() -> Outcome {
+    let plan = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = []\nruntime = '1m'\n\
+                output_size = '3 GB'\ndeadline = '1d'\nnodes = ['rover-{1..7}']";
+    let mut world = Script::new().rovers(7, "2 GB").landers(2).submit("lander-1", plan).start();
+    let nodes = Vec::from_iter(world.scenario().fleet.ids());
+    world.connect_all(&nodes, FAST);
+    world.run_for(24 * HOUR)?;
+    let runs = audited(world).most_runs;
+    assert!((1..=9).contains(&runs), "{runs} runs");
+    Ok(())
+}

@@ -297,8 +297,17 @@ impl WorkMut<'_> {
             let estimate = expected.output_bytes.saturating_add(beside);
             // An estimate proves nothing. It only lets a task that is lost again and again wait for
             // room that can come, where it would otherwise fail.
+            // Losses on several nodes are put down to an output that is expected to outgrow the disk.
+            let is_lost_elsewhere =
+                |run: &Run| run.marks.has(Marks::LOST) && run.id.start.node != self.cx.me;
+            let outgrows = expected.output_bytes > most
+                && self
+                    .cx
+                    .ledger
+                    .task(task)
+                    .is_some_and(|it| it.runs.iter().any(is_lost_elsewhere));
             let may_lack_room = alone
-                && estimate <= most
+                && (estimate <= most || outgrows)
                 && estimate > self.storage.room_for(self.cx, Tenant::Output);
             let measured = bytes.map(|bytes| bytes.saturating_add(beside));
             match measured.or(may_lack_room.then_some(estimate)) {
