@@ -39,4 +39,8 @@ So the host was the cause of those.
 ## One late window in simulation
 
 The [thirty-sol run](k1-second-copies-crowd-out-raw-data.md) of seed 41 at 119945a had one late contact of 93,689, at 1,950,126 s, between `rover-22` and `rover-25`. It concerned eight tasks.
-The link had 20 Mbit/s and no host was in the way, so that is a fault of the node or of the check. **It has not been traced.**
+The link had 20 Mbit/s and no host was in the way, so that is a fault of the node or of the check.
+
+A replay that printed both cells took 45 minutes. Both rovers had the tasks as accepted, with the same run. Only `rover-25` had the note that a duplicate run gave the same bytes, and it never sent that.
+A second batch differed in the same way. **The cause is a guess, and nothing was changed.** Abridging drops such notes. If `rover-22` had been level with `rover-25`, abridged the batch, and later got
+its detail back from a third node that lacked the note, `rover-25` would take it for known.

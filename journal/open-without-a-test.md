@@ -5,7 +5,7 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | Fault | How it is known |
 | --- | --- |
 | A task [reads `failed` and then runs again](failed-on-provisional-input-then-finishes.md) if the run that it read is found to have lost only after its input was accepted | Read |
-| Two rovers [had not agreed after 60 s](k6-agreeing-in-60-seconds.md) in one of 93,689 contacts of a simulated run of thirty sols | Seen at 119945a |
+| Two rovers [had not agreed after 60 s](k6-agreeing-in-60-seconds.md) in one of 93,689 contacts of a simulated run of thirty sols. One lacked a note on a duplicate run of accepted tasks | Seen at 119945a |
 | A release [silences a lander for seconds](standing-plans-freeze-release.md) if there are hundreds of standing plans | Seen |
 | A sound run is [given up on a nearly full disk](small-files-hide-full-disk.md), if a check falls inside one large write | Seen once |
 | A task [drives out its own input](inputs-drive-each-other-out.md) if that leaves under 1% of the disk free | Read |
@@ -14,3 +14,5 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | Two plans' differing results stay unflagged if both were released under 0.3.0, which kept nothing of them | Seen once |
 | An edited copy of a signed fleet file is taken for a cut one if it has no final newline | Seen once |
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
+| The first `init` of 0.4.0 checks no roles if the folder's signed file was edited, and a copy of that is its source | Read |
+| [A lifted pin revives released data](lifted-pin-revives-released-data.md) if the node that lifted it had not heard of it | Read |

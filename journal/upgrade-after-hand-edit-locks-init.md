@@ -13,3 +13,4 @@ The test had imitated 0.3.0 with separate copies.
 **Tests.** `the_operators_own_file_is_signed_though_no_copy_is_as_it_was_signed` and `no_change_is_checked_against_the_old_file_of_a_retired_node` in crates/deploy/tests/init.rs failed before.
 
 **Cost.** An operator who edits the signed file before the first `init` of 0.4.0 must undo that once. Until that `init`, nodes that have only the edited file refuse plans that name no witnesses.
+The tester's script submits before it runs `init`, so it still exits 1. After `init`, all five of its nodes take a plan.
