@@ -12,7 +12,5 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | A small node takes hours for minutes of work whose inputs do not fit together, and an input that is out of reach [holds up others](displaced-input-not-fetched-before-cut.md) | Seen once, and read |
 | After a lost run, a command's note on a full disk can quote the task's estimate as the room that it needs | Seen |
 | Two plans' differing results stay unflagged if both were released under 0.3.0, which kept nothing of them | Seen once |
-| An edited copy of a signed fleet file is taken for a cut one if it has no final newline | Seen once |
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
-| The first `init` of 0.4.0 checks no roles if the folder's signed file was edited, and a copy of that is its source | Read |
 | [A lifted pin revives released data](lifted-pin-revives-released-data.md) if the node that lifted it had not heard of it | Read |

@@ -22,6 +22,8 @@ const HEAD: &str =
     "#signed # A signed fleet file, which is not whole without its #signature line.\n";
 /// Covers every line but its own, and those below.
 const SIGNATURE: &str = "#signature ";
+/// Those of an Ed25519 signature, in hex.
+const SIGNATURE_DIGITS: usize = 128;
 /// Starts each line of [`Charter::outdated`].
 const OUTDATED: &str = "#outdated ";
 /// Starts each line of [`Charter::notes`].
@@ -51,17 +53,19 @@ pub struct Terms {
 pub struct Notes {
     /// Stands in for [`Terms::founders`] in an unsigned file.
     pub founders: Option<usize>,
-    /// The kinds that earlier fleet files had, since one may come back with another version.
+    /// Each kind's programs on this node, the latest last. A program or its kind may go away, and
+    /// come back under another version.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub removed: BTreeMap<String, Removed>,
+    pub seen: BTreeMap<String, Vec<Seen>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Removed {
-    /// `None` if the node's program was outdated even then.
-    pub version: Option<String>,
-    pub command: Option<Vec<String>>,
+pub struct Seen {
     pub stamp: i64,
+    /// The one that it was installed for, if that is known.
+    pub version: Option<String>,
+    /// A digest. `None` once the program was found to be old, since no command then renews it.
+    pub command: Option<String>,
 }
 
 /// Any fleet file reads as one, but only one that [verifies](Self::verifies) may travel.
@@ -70,7 +74,7 @@ pub struct Charter {
     pub fleet: Fleet,
     pub terms: Terms,
     /// One node's own note, which is not signed and does not travel: the kinds whose program it
-    /// has only in an earlier version, each with that program's stamp.
+    /// took for an old one when this charter came, each with that program's stamp.
     pub outdated: BTreeMap<String, i64>,
     pub notes: Notes,
     signed: String,
@@ -106,9 +110,10 @@ impl Charter {
         Ok(format!("{signed}{SIGNATURE}{}\n", authority.sign(&signed)?))
     }
 
-    /// Whether the text begins as a charter, and ends before the line of its signature does.
+    /// Whether the text begins as a charter, and ends before its signature does.
     pub fn is_cut(text: &str) -> bool {
-        let is_signature = |line: &str| line.starts_with(SIGNATURE) && line.ends_with('\n');
+        let is_whole = |rest: &str| rest.ends_with('\n') || rest.len() >= SIGNATURE_DIGITS;
+        let is_signature = |line: &str| line.strip_prefix(SIGNATURE).is_some_and(is_whole);
         text.starts_with(HEAD.trim_end()) && !text.split_inclusive('\n').any(is_signature)
     }
 

@@ -3,6 +3,7 @@
 //! A charter can arrive before a program does. The old program must not then run under the new
 //! version's name, or one plan would mix the results of two.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -17,13 +18,15 @@ use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::ioctl_fionread;
 
-use crate::charter::{Charter, Removed};
+use crate::charter::{Charter, Seen};
 
 /// Paths that lead to the node's own files, such as its log. Like folders, they change with no
 /// installation.
 const VIEWS: [&str; 5] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
 /// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
 const MOST_SPOILT_RUNS: u32 = 3;
+/// How many of a kind's programs are remembered.
+const MOST_SEEN: usize = 16;
 
 /// As a charter gives it.
 fn hash(kind: &Kind) -> Option<String> {
@@ -59,48 +62,70 @@ pub fn lack(charter: &Charter, name: &str) -> Option<&'static str> {
 
 /// Whether the kind's program is one that an earlier charter left behind.
 pub fn is_outdated(charter: &Charter, name: &str) -> bool {
-    let stamp = || stamp(charter.fleet.kinds.get(name)?);
-    charter.outdated.get(name).is_some_and(|&noted| stamp() == Some(noted))
+    let Some(kind) = charter.fleet.kinds.get(name) else { return false };
+    let seen = charter.notes.seen.get(name).filter(|_| !charter.terms.programs.contains_key(name));
+    // A command that changed with the version is itself the new program.
+    let earlier = seen.into_iter().flatten().filter(|was| {
+        was.version.as_ref() != Some(&kind.version)
+            && was.command.as_ref().is_none_or(|command| *command == command_digest(kind))
+    });
+    let (mut old, now) = (earlier.map(|was| &was.stamp), LazyCell::new(|| stamp(kind)));
+    let is_installed = |&stamp| *now == Some(stamp);
+    old.any(is_installed) || charter.outdated.get(name).is_some_and(is_installed)
+}
+
+fn command_digest(kind: &Kind) -> String {
+    blake3::hash(kind.command.as_deref().unwrap_or_default().join("\0").as_bytes()).to_string()
+}
+
+/// The charter's [notes of programs](crate::charter::Notes::seen), with those that are installed now.
+pub fn seen_by_now(charter: &Charter) -> BTreeMap<String, Vec<Seen>> {
+    let mut seen = charter.notes.seen.clone();
+    for (name, kind) in &charter.fleet.kinds {
+        let Some(stamp) = stamp(kind) else { continue };
+        let all = seen.entry(name.clone()).or_default();
+        let was = all.iter().position(|was| was.stamp == stamp).map(|at| all.remove(at));
+        let other = was.and_then(|was| was.version).filter(|version| *version != kind.version);
+        let is_old = is_outdated(charter, name) || other.is_some() && lack(charter, name).is_some();
+        all.push(match is_old {
+            true => Seen { stamp, version: other, command: None },
+            false => Seen {
+                stamp,
+                version: Some(kind.version.clone()),
+                command: Some(command_digest(kind)),
+            },
+        });
+        all.drain(..all.len().saturating_sub(MOST_SEEN));
+    }
+    seen
 }
 
 /// Gives `new` the notes of a node that comes to it from `old`.
 pub fn carry_over(old: &Charter, new: &mut Charter) {
-    let mut earlier = old.notes.removed.clone();
-    earlier.extend(old.fleet.kinds.iter().filter_map(|(name, kind)| {
-        let version = (!is_outdated(old, name)).then(|| kind.version.clone());
-        Some((
-            name.clone(),
-            Removed { version, command: kind.command.clone(), stamp: stamp(kind)? },
-        ))
-    }));
-    let mut outdated = BTreeMap::new();
-    for (name, kind) in &new.fleet.kinds {
-        let was = earlier.remove(name);
-        let Some(stamp) = stamp(kind) else { continue };
-        let is_same = was.as_ref().is_some_and(|was| was.version.as_ref() == Some(&kind.version));
-        let is_old = match new.terms.programs.get(name) {
-            Some(signed) if is_same && old.terms.programs.get(name) == Some(signed) => false,
-            Some(signed) => hash(kind).as_ref() != Some(signed),
-            // A command that changed with the version is itself the new program.
-            None => was.is_some_and(|was| {
-                !is_same
-                    && was.stamp == stamp
-                    && (was.version.is_none() || was.command == kind.command)
-            }),
-        };
-        outdated.extend(is_old.then(|| (name.clone(), stamp)));
-    }
-    (new.outdated, new.notes.removed) = (outdated, earlier);
+    let outdated = new.terms.programs.iter().filter_map(|(name, signed)| {
+        let kind = new.fleet.kinds.get(name)?;
+        let is_same = old.terms.programs.get(name) == Some(signed)
+            && old.fleet.kinds.get(name).is_some_and(|was| was.version == kind.version)
+            && !is_outdated(old, name);
+        let stamp = stamp(kind)?;
+        (!is_same && hash(kind).as_ref() != Some(signed)).then(|| (name.clone(), stamp))
+    });
+    (new.outdated, new.notes.seen) = (outdated.collect(), seen_by_now(old));
 }
 
 /// As [`carry_over`], for a file that an operator put in place unsigned. That vouches for the
-/// programs, except those that the node knows to be of another version.
+/// installed programs, except those that the node knows to be of another version.
 pub fn carry_over_by_hand(old: &Charter, new: &mut Charter) {
     carry_over(old, new);
-    new.outdated.retain(|name, _| {
-        let is_signed = |signed| hash(&new.fleet.kinds[name]).as_ref() == Some(signed);
-        is_outdated(old, name) || old.terms.programs.get(name).is_some_and(is_signed)
-    });
+    for (name, kind) in &new.fleet.kinds {
+        let is_signed = |signed| hash(kind).as_ref() == Some(signed);
+        if !is_outdated(old, name) && !old.terms.programs.get(name).is_some_and(is_signed) {
+            new.outdated.remove(name);
+            if let Some(all) = new.notes.seen.get_mut(name) {
+                all.retain(|was| was.command.is_none() || Some(was.stamp) != stamp(kind));
+            }
+        }
+    }
 }
 
 /// For a node that has run on an earlier charter and cannot read it, so that any version may be new.
@@ -191,13 +216,17 @@ impl Guard {
     /// Whether the kind may run, for as long as its program has this identity.
     pub fn allows(&self, name: &str, identity: Option<Identity>) -> bool {
         let is_verified = |identity| self.verified.lock().get(name) == Some(&identity);
-        if !self.charter.terms.programs.contains_key(name) || identity.is_some_and(is_verified) {
-            return true;
-        }
-        let right = identity.filter(|_| lack(&self.charter, name).is_none());
-        self.verified.lock().extend(right.map(|identity| (name.to_owned(), identity)));
-        self.refused.fetch_or(right.is_none(), Ordering::Relaxed);
-        right.is_some()
+        let is_right = if !self.charter.terms.programs.contains_key(name) {
+            !is_outdated(&self.charter, name)
+        } else if identity.is_some_and(is_verified) {
+            true
+        } else {
+            let right = identity.filter(|_| lack(&self.charter, name).is_none());
+            self.verified.lock().extend(right.map(|identity| (name.to_owned(), identity)));
+            right.is_some()
+        };
+        self.refused.fetch_or(!is_right, Ordering::Relaxed);
+        is_right
     }
 
     /// Whether a job was turned away since the last call.
@@ -276,7 +305,13 @@ mod tests {
         let raised = follow(Some(&first), 2, "-a", None);
         let later = follow(Some(&raised), 2, "-a", None);
         assert!(!runs(&raised) && !runs(&later));
-        File::open(&program).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert!(!runs(&follow(Some(&later), 3, "-b", None)));
+        let (file, guard) = (File::open(&program).unwrap(), Guard::new(&Arc::new(later.clone())));
+        let old_time = file.metadata().unwrap().modified().unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
         assert!(runs(&later) && runs(&follow(Some(&later), 2, "-a", None)));
+        assert!(guard.allows("k", None));
+        file.set_modified(old_time).unwrap();
+        assert!(!guard.allows("k", None), "the old one came back under a running node");
     }
 }

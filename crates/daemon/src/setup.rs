@@ -50,7 +50,8 @@ impl Setup {
             Err(error) => return Self::on(Charter::read(&held).or(Err(error))?, settings),
         };
         let warn = |error: &_| tracing::warn!(%error, "cannot read the last fleet file");
-        let held = held.exists().then(|| Charter::read(&held).inspect_err(warn).ok()).flatten();
+        let was_kept = held.exists();
+        let held = was_kept.then(|| Charter::read(&held).inspect_err(warn).ok()).flatten();
         let is_signed = charter.verifies(&credentials);
         if !is_signed {
             let issued = Charter::read(&issued_path(&settings.fleet)).ok();
@@ -69,7 +70,9 @@ impl Setup {
                 charter = held;
             }
             Some(held) => programs::carry_over(&held, &mut charter),
-            None if read_latest(&settings).is_some_and(|at| Some(at) < charter.terms.at) => {
+            None if was_kept
+                || read_latest(&settings).is_some_and(|at| Some(at) < charter.terms.at) =>
+            {
                 programs::doubt_unsigned(&mut charter);
             }
             None => {}
@@ -95,7 +98,8 @@ impl Setup {
         Ok(next)
     }
 
-    fn on(charter: Charter, settings: Settings) -> Result<Self, Error> {
+    fn on(mut charter: Charter, settings: Settings) -> Result<Self, Error> {
+        charter.notes.seen = programs::seen_by_now(&charter);
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
             if let Some(cause) = programs::lack(&charter, name) {

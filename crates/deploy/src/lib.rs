@@ -269,9 +269,10 @@ impl<'a> Deployment<'a> {
         }
         let old = read_if_there(&path)?.as_ref().map(Charter::parse).transpose()?;
         // 0.1.0 signed nothing.
-        let was_signed = old.as_ref().is_some_and(|old| old.terms.at.is_some());
-        let is_source = source.path().canonicalize().ok() == path.canonicalize().ok();
-        if was_signed && is_source && self.dir.join(RECORD).exists() {
+        let was_signed = |it: &Charter| it.terms.at.is_some();
+        let is_edit =
+            Charter::parse(source).is_ok_and(|it| was_signed(&it) && !it.verifies(&any_key));
+        if old.as_ref().is_some_and(was_signed) && is_edit && self.dir.join(RECORD).exists() {
             let cause = "it is not as it was signed, so the change cannot be checked; undo your \
                          edits and run init once, or give init the file that it was made from";
             return Err(refusal(&path, cause));

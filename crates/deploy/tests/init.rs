@@ -1,6 +1,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 use corvid_daemon::{Settings, Setup};
 use corvid_deploy::{Error, Request, Summary, init, node_dir};
@@ -265,6 +266,80 @@ fn a_node_that_lacks_its_earlier_fleet_file_takes_unsigned_programs_for_old_ones
     assert!(is_absent());
 }
 
+/// One node, whose kind runs `sh` on a script. Neither has a signed hash.
+struct Unhashed(Desk);
+
+impl Unhashed {
+    fn at_version_1() -> Self {
+        let node = Self(Desk::new());
+        for name in ["sh", "script"] {
+            fs::set_permissions(node.0.file(name, "one"), fs::Permissions::from_mode(0o755))
+                .unwrap();
+        }
+        node.sign(1);
+        assert!(node.runs_after_a_start());
+        node
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.0.path().join(name)
+    }
+
+    fn sign(&self, version: u32) {
+        let command = ["sh", "script"].map(|name| self.path(name));
+        let text = format!(
+            "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
+            kind.k={{version='{version}',command={command:?}}}"
+        );
+        init(&self.0.file("fleet.toml", &text), &self.0.dir(), &Request::default()).unwrap();
+    }
+
+    fn held(&self) -> PathBuf {
+        self.0.settings("a").fleet.with_added_extension("held")
+    }
+
+    fn runs_after_a_start(&self) -> bool {
+        let setup = Setup::read(self.0.settings("a")).unwrap();
+        fs::write(self.held(), setup.charter.local_text()).unwrap();
+        !setup.fleet.kinds["k"].absent
+    }
+
+    fn install(&self, name: &str) {
+        let time = UNIX_EPOCH + Duration::from_secs(1);
+        fs::File::open(self.path(name)).unwrap().set_modified(time).unwrap();
+    }
+}
+
+#[test]
+fn an_old_program_that_was_away_during_a_start_is_still_old() {
+    for (name, is_raised_first) in ["sh", "script"].map(|it| [(it, true), (it, false)]).concat() {
+        let node = Unhashed::at_version_1();
+        if is_raised_first {
+            node.sign(2);
+            assert!(!node.runs_after_a_start());
+        }
+        fs::rename(node.path(name), node.path("away")).unwrap();
+        node.runs_after_a_start();
+        node.sign(2);
+        node.runs_after_a_start();
+        fs::rename(node.path("away"), node.path(name)).unwrap();
+        assert!(!node.runs_after_a_start(), "{name}, {is_raised_first}");
+        node.install(name);
+        assert!(node.runs_after_a_start());
+    }
+}
+
+#[test]
+fn an_old_program_is_still_old_when_the_note_of_that_cannot_be_read() {
+    let node = Unhashed::at_version_1();
+    node.sign(2);
+    assert!(!node.runs_after_a_start());
+    fs::write(node.held(), "rotted").unwrap();
+    assert!(!node.runs_after_a_start() && !node.runs_after_a_start());
+    node.install("script");
+    assert!(node.runs_after_a_start());
+}
+
 #[test]
 fn a_fleet_that_began_with_three_nodes_keeps_its_first_witnesses() {
     let desk = Desk::new();
@@ -398,9 +473,11 @@ fn a_copy_that_is_cut_anywhere_is_not_taken_for_an_unsigned_file() {
         let setup = Setup::read(desk.settings("a")).unwrap();
         assert!(setup.is_signed && setup.charter.text() == old, "it runs on {:?}", &new[..len]);
     }
-    fs::write(&path, new.replace("'tac'", "'rev'")).unwrap();
-    let edited = Setup::read(desk.settings("a")).unwrap();
-    assert_eq!(edited.fleet.kinds["k"].command, Some(vec!["rev".into()]));
+    for whole in [&new, new.trim_end()] {
+        fs::write(&path, whole.replace("'tac'", "'rev'")).unwrap();
+        let edited = Setup::read(desk.settings("a")).unwrap();
+        assert_eq!(edited.fleet.kinds["k"].command, Some(vec!["rev".into()]));
+    }
 }
 
 #[test]
@@ -454,6 +531,19 @@ fn the_operators_own_file_is_signed_though_no_copy_is_as_it_was_signed() {
     desk.init(&["a", "b"], Request::default()).unwrap();
     edit_as_under_the_last_release(&desk, &["a", "b"]);
     assert!(desk.init(&["a", "b"], Request::default()).unwrap().amended);
+}
+
+#[test]
+fn an_edited_signed_file_is_not_checked_against_its_own_copy() {
+    let desk = Desk::new();
+    desk.init(&["a", "b", "c", "d", "e"], Request::default()).unwrap();
+    edit_as_under_the_last_release(&desk, &[]);
+    let path = desk.dir().join("fleet.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let text = text.replace("'e'\nrole='rover'", "'e'\nrole='lander'");
+    fs::write(path, &text).unwrap();
+    let error = init(&desk.file("copy.toml", &text), &desk.dir(), &Request::default()).unwrap_err();
+    assert!(error.to_string().contains("undo your edits"), "{error}");
 }
 
 #[test]
