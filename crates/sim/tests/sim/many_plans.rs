@@ -17,8 +17,16 @@ fn busy_ns() -> Result<u64, Box<dyn Error>> {
     Ok(counts.split(' ').next().unwrap_or_default().parse()?)
 }
 
-/// Submits a plan a second, each of two tasks that read what `input` names.
+/// A busy host only ever adds to a time, so each counts with its least in several runs.
 fn later_plans_cost_about_the_same(input: impl Fn(u64) -> String) -> Outcome {
+    let runs = (0..5).map(|_| early_and_late_ns(&input)).collect::<Result<Vec<_>, _>>()?;
+    let [early, late] = [0, 1].map(|span| runs.iter().map(|run| run[span]).min().unwrap());
+    assert!(late < 3 * early, "the late plans took {late} ns, and the early ones {early}");
+    Ok(())
+}
+
+/// Submits a plan a second, each of two tasks that read what `input` names.
+fn early_and_late_ns(input: impl Fn(u64) -> String) -> Result<[u64; 2], Box<dyn Error>> {
     let mut script = Script::new().rovers(1, "64 GB").landers(1);
     for k in 0..PLANS {
         let tasks = format!(
@@ -44,12 +52,11 @@ fn later_plans_cost_about_the_same(input: impl Fn(u64) -> String) -> Outcome {
         }
         Ok(cost)
     };
-    let (early, late) = (cost_from(TIMED / 3)?, cost_from(PLANS - TIMED)?);
-    assert!(late < 3 * early, "the late plans took {late} ns, and the early ones {early}");
+    let costs = [cost_from(TIMED / 3)?, cost_from(PLANS - TIMED)?];
     world.put_now(rover, "raw/last", 10)?;
     world.run_for(20 * MINUTE)?;
     assert_eq!(audited(world).accepted, 2 * PLANS);
-    Ok(())
+    Ok(costs)
 }
 
 #[test]

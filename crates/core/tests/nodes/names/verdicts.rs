@@ -8,7 +8,7 @@ use corvid_core::time::SOL;
 
 use super::{MAP, map, near, pass, read, release, split_fleet, task};
 use crate::bench::{Bench, NODES};
-use crate::seals::cost::cost_of;
+use crate::seals::cost::{least_times, time_of};
 use crate::{block, plan};
 
 fn seal(bench: &mut Bench, node: usize, prefix: &str) {
@@ -256,7 +256,7 @@ fn a_fetch_outlasts_restarts_until_it_is_met() {
 #[test]
 fn tracing_withdrawals_costs_little_more_for_plans_that_do_not_read_them() {
     const WITHDRAWN: u32 = 20_000;
-    let [few, many] = [1, 200].map(|others| {
+    let [few, many] = least_times([1, 200], |others| {
         let mut bench = Bench::new();
         let id = bench.submit(0, &plan(0..4, vec![block("t", WITHDRAWN.into(), &["raw"], false)]));
         let order = Order::Withdraw { reason: "dust".into(), successor: None };
@@ -267,7 +267,7 @@ fn tracing_withdrawals_costs_little_more_for_plans_that_do_not_read_them() {
         }
         let last = bench.submit(0, &plan(0..4, vec![block("map", 1, &["t/7"], false)]));
         let view = bench.hosts[0].node.inspect(0);
-        cost_of(|| assert_eq!(view.withdrawal(task(last, 0)).unwrap().0, task(id, 6)))
+        time_of(|| assert_eq!(view.withdrawal(task(last, 0)).unwrap().0, task(id, 6)))
     });
     assert!(many < 4 * few, "{many} ns against {few}");
 }

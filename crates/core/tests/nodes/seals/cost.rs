@@ -8,8 +8,20 @@ use corvid_core::time::SECOND;
 use crate::bench::Bench;
 use crate::{block, plan};
 
-/// In nanoseconds of this thread's processor time, which other tests do not add to.
+/// In bytes that this thread allocates, freed or not. That is the same in every run.
 pub fn cost_of(work: impl FnOnce()) -> u64 {
+    allocation_counter::measure(work).bytes_total
+}
+
+/// For work that would allocate no more if it were slow. A busy host only ever adds to a time, so
+/// each case counts with the least of several, and they take turns.
+pub fn least_times(cases: [u32; 2], time: impl Fn(u32) -> u64) -> [u64; 2] {
+    let rounds = [(); 5].map(|()| cases.map(&time));
+    [0, 1].map(|case| rounds.iter().map(|round| round[case]).min().unwrap())
+}
+
+/// In nanoseconds of this thread's processor time.
+pub fn time_of(work: impl FnOnce()) -> u64 {
     let busy = || {
         let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         counts.split(' ').next().unwrap().parse::<u64>().unwrap()
@@ -36,11 +48,11 @@ fn a_plan_of_rows_costs_the_same_after_many_seals() {
         ..block(&format!("raw/rover-{}/mesh-{k}", k % 60), 1, &[], false)
     };
     let rows: PlanDef = plan(0..4, (0..20_000).map(row).collect());
-    let [one, many] = [1, 3_600].map(|seals| {
+    let [one, many] = least_times([1, 3_600], |seals| {
         let mut bench = Bench::new();
         (0..seals)
             .for_each(|k| seal(&mut bench, 0, &format!("raw/rover-{}/sol-{}/", k % 60, k / 60)));
-        cost_of(|| _ = bench.submit(0, &rows))
+        time_of(|| _ = bench.submit(0, &rows))
     });
     assert!(many < 4 * one, "{many} ns against {one}");
 }
@@ -54,7 +66,7 @@ fn a_long_list_is_not_unpacked_for_each_name() {
         let view = bench.hosts[0].node.inspect(0);
         cost_of(|| assert!((5_000..10_000).all(|k| view.is_void(&format!("raw/{k}")))))
     });
-    assert!(long < 4 * short, "{long} ns against {short}");
+    assert!(long < 4 * short, "{long} bytes against {short}");
 }
 
 #[test]
@@ -78,5 +90,5 @@ fn tasks_that_a_late_name_revives_cost_about_what_others_do() {
             assert!(bench.run_until(|bench| bench.finals.len() as u64 == TASKS));
         })
     });
-    assert!(revived < 4 * plain, "{revived} ns against {plain}");
+    assert!(revived < 4 * plain, "{revived} bytes against {plain}");
 }
