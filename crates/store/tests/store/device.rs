@@ -70,6 +70,16 @@ impl Device {
     /// A command that another test is starting holds copies of our descriptors for a moment.
     fn unmount(&self) {
         self.run("timeout 60 sh -c 'until umount on; do sleep 0.05; done'");
+        self.release_image();
+    }
+
+    /// Each mount namespace that was made on the host meanwhile has a copy of the mount, which keeps
+    /// the file system alive. Removing the folder ends those, but for one that is ending by itself.
+    fn release_image(&self) {
+        self.run("rmdir on; mkdir on");
+        self.try_run(
+            "timeout 30 sh -c 'while losetup -j box/disk | grep -q .; do sleep 0.05; done'",
+        );
     }
 
     fn try_run(&self, script: &str) -> bool {
