@@ -27,14 +27,23 @@ fn fail_commit(device: &Device, mut disk: Disk, writes: impl Fn(&Disk) -> Vec<Wr
     device.heal();
 }
 
-#[test]
-#[ignore = "needs root, to mount a loop device"]
-fn a_commit_whose_log_failed_to_sync_costs_no_earlier_one() {
-    for (evicted, commits_again) in [(false, false), (false, true), (true, false), (true, true)] {
+/// The kernel is free to drop those pages, and now and then does so at once.
+fn with_a_failed_commit_in_the_cache() -> Device {
+    let attempt = |_| {
         let device = Device::new();
         let mut disk = Disk::open(&device.data());
         disk.commit(names(0..100));
         fail_commit(&device, disk, |_| names(100..400));
+        std::fs::read(device.data().join("records.db-wal")).is_ok().then_some(device)
+    };
+    (0..5).find_map(attempt).expect("the log never stays readable")
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn a_commit_whose_log_failed_to_sync_costs_no_earlier_one() {
+    for (evicted, commits_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let device = with_a_failed_commit_in_the_cache();
         if evicted {
             // The blocks that failed can then be unreadable, which is named as damage.
             device.evict("records.db-wal");
