@@ -23,5 +23,26 @@ and `that_round_is_kept_until_the_nodes_have_stopped_going_down`. The first, and
 **Cost.** A task that does take its node down reads `failed` three to six hours later than it did, and `wait` waits that long. `retry` still gives it its attempts at once,
 but does not count it among the tasks that it changed.
 
-**Still open.** Nodes that go down again under every run of the retrial fail a sound task for good. Nothing tells that from a task that kills them.
-The swarm's seeds 1075001198 and 1075001407 seem to be that, since every run in them is marked as lost. `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is expected to fail.
+## A second storm used up the retrial
+
+**Found by** the swarm: seeds 1075001198, 1075001407, 1090000422 and 1090000500.
+
+**How it showed.** The retrial began in a calm. Then the nodes began to go down every few minutes again, and the three runs were lost within half an hour at most.
+In the first seed that took three minutes, on the task's only host.
+
+**Cause.** Only the beginning of the round waited for steady nodes. Each further run began as soon as a node was back.
+
+**Fix.** A node that has not stopped cleanly *puts off* the runs of a retrial until it has been up for an hour (`must_put_off`). It keeps the token meanwhile, since two such nodes would
+hand it back and forth. Three runs do not wait: one after an excused loss, one that a planner has asked for, and any once the first counted loss is a day old.
+
+**The option that lost.** Giving the attempts back one at a time spaces the runs too, but a task that kills its nodes would then read `failed` only after up to 18 hours.
+
+**Tests.** `a_second_storm_does_not_use_up_that_round` in crates/core/tests/nodes/failures.rs failed before. The three after it pin the limits of the wait, and passed before too.
+
+**Cost.** A task that kills its only host reads `failed` two hours later. A sound one can wait on a node that goes on crashing, for up to a day after its first counted loss, though another is steady.
+
+## What no fix can end
+
+A task that kills its nodes, and a sound one under whose every run a node happens to go down, give every node the same events. So a rule that fails the first after some number of runs fails the second too.
+A rule that never fails it lets one task take nodes down for ever, and `wait` never ends. It now takes three crashes in the second round, each under a run on a node that had been up for an hour, or
+a storm of over a day. `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is such a history, and is expected to fail.

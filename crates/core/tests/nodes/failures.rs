@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
-use corvid_core::io::{Event, Job, Staged};
+use corvid_core::io::{Command, Event, Job, Order, Staged};
 use corvid_core::needs::Needs;
 use corvid_core::node::inspect::{Stage, Wait};
 use corvid_core::pack::Blob;
@@ -198,7 +198,64 @@ fn that_round_is_kept_until_the_nodes_have_stopped_going_down() {
     assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its nodes");
 }
 
-/// Starts the node again, with or without the program.
+/// A task for node 2 alone, which has lost the first round, and has just begun the second.
+fn in_its_second_round() -> (Bench, TaskId) {
+    let keys = Needs { nodes: Some(vec![NodeId(2)]), ..Needs::default() }.into_keys();
+    let (mut bench, plan) = linked(vec![BlockDef { keys, ..block("t", 1, &[], false) }]);
+    play(&mut bench, 100, |_, _| End::Kills);
+    let task = TaskId { plan, index: 0 };
+    assert_eq!(bench.hosts[2].node.inspect(0).wait(task), Wait::Retrial);
+    assert!(bench.run_until(|bench| !bench.hosts[2].jobs.is_empty()));
+    (bench, task)
+}
+
+/// Node 2 goes down this often, each ten minutes. Runs end well if `may_finish`, and else last.
+fn storm(bench: &mut Bench, crashes: u32, may_finish: bool) {
+    for _ in 0..crashes {
+        bench.restart(2, bench.hosts[2].disk.clone());
+        bench.link_all();
+        bench.drain();
+        bench.wait(HOUR / 6);
+        if may_finish {
+            bench.finish(2, false);
+        }
+        bench.drain();
+    }
+}
+
+#[test]
+fn a_second_storm_does_not_use_up_that_round() {
+    let (mut bench, task) = in_its_second_round();
+    storm(&mut bench, 12, false);
+    assert_eq!(bench.hosts[2].node.inspect(0).wait(task), Wait::Retrial);
+    play_for_hours(&mut bench, 2, |_, _| End::Well);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+}
+
+#[test]
+fn a_storm_that_never_ends_puts_that_round_off_by_a_day_at_most() {
+    let (mut bench, task) = in_its_second_round();
+    storm(&mut bench, 24 * 6, true);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+}
+
+#[test]
+fn a_task_that_kills_its_only_host_fails_in_that_round() {
+    let (mut bench, task) = in_its_second_round();
+    assert_eq!(play_for_hours(&mut bench, 6, |_, _| End::Kills), 3);
+    assert_eq!(count(&bench, task.plan, Stage::Failed), 1);
+}
+
+#[test]
+fn a_retry_does_not_wait_for_the_node_to_stay_up() {
+    let (mut bench, task) = in_its_second_round();
+    storm(&mut bench, 1, false);
+    let retry = Command::Order { plan: task.plan, tasks: vec![task.alone()], order: Order::Retry };
+    bench.command(2, retry).unwrap();
+    play(&mut bench, 10, |_, _| End::Well);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+}
+
 #[test]
 #[should_panic(expected = "it failed for the fault of its nodes")]
 fn a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds() {
@@ -210,6 +267,7 @@ fn a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds() {
     assert_eq!(count(&bench, id, Stage::Accepted), 1, "it failed for the fault of its nodes");
 }
 
+/// Starts the node again, with or without the program.
 fn install(bench: &mut Bench, node: usize, is_installed: bool) {
     Arc::make_mut(&mut bench.fleet).kinds.get_mut(KIND).unwrap().absent = !is_installed;
     bench.restart(node, bench.hosts[node].disk.clone());

@@ -180,6 +180,7 @@ impl Inspector<'_> {
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
+            Some(State::PutOff) => Wait::Retrial,
         }
     }
 

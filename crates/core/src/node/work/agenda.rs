@@ -22,6 +22,7 @@ pub struct Agenda {
     pub groups: Groups,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
+    pub put_off: BTreeSet<TaskId>,
     pub arrears: super::duties::Arrears,
 }
 
@@ -51,6 +52,8 @@ pub enum State {
     Ready,
     /// Its inputs are here, but another node must run it.
     Misfit,
+    /// It is in its retrial, and waits for this node to stay up.
+    PutOff,
     Running,
 }
 
@@ -151,6 +154,7 @@ impl Agenda {
                 file(&mut self.groups, task, duty.lane(), duty.work);
             }
             State::Misfit => list(&mut self.misfits),
+            State::PutOff => list(&mut self.put_off),
             State::Running => {}
         }
         if queue.ready_work + queue.waiting_work == 0 {

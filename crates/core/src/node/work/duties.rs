@@ -86,6 +86,7 @@ impl WorkMut<'_> {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
                         _ if self.work.slots.runs(task) => Some(State::Running),
+                        Inputs::All if fits && self.must_put_off(cell) => Some(State::PutOff),
                         Inputs::All if fits => Some(State::Ready),
                         _ if !held => None,
                         Inputs::All => Some(State::Misfit),

@@ -266,6 +266,7 @@ impl WorkMut<'_> {
     pub fn review_failures(&mut self) {
         self.end_rests();
         self.retry_lost_tasks();
+        self.take_up_put_off_tasks();
     }
 
     /// Excuses the runs that lacked room, and would now fit.

@@ -46,6 +46,7 @@ impl Work {
         };
         agrees("the tasks that lack inputs", &agenda.short, &those(State::Short))?;
         agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
+        agrees("the tasks that it puts off", &agenda.put_off, &those(State::PutOff))?;
         let ready = agenda.lanes().filter_map(|lane| agenda.ready(lane.id)).flatten();
         agrees("the tasks that are ready", ready.copied().collect(), those(State::Ready))?;
         agrees(

@@ -3,6 +3,7 @@
 //! That happens to sound tasks too, so a lost run is excused until its task has a record of them. The
 //! task then runs alone, so that no neighbour can share the blame. Even that is no proof while nodes
 //! go down often, so some hours later, when they stay up, any node gives the task one more round of attempts.
+//! A node that has just gone down puts those off, so that one bad hour does not use them all up.
 //!
 //! To know at a start what was running, a node keeps a list on its disk. Jobs do not wait for that
 //! list to be durable, so one that takes the node down at once is missed. But the node then knows
@@ -44,6 +45,8 @@ struct LastLook {
 pub struct Roster {
     /// `None` if there is no record, because no job has started since the last clean stop.
     written: Option<Vec<TaskId>>,
+    /// The last start did not stop cleanly.
+    follows_crash: bool,
     careful_jobs: u32,
     closed: bool,
     last_look: LastLook,
@@ -118,6 +121,30 @@ impl WorkMut<'_> {
         found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));
     }
 
+    /// Whether the task is in its retrial, and this node has yet to stay up. A planner's retry does
+    /// not wait, nor does the run after one that was excused, which settles whether the task is to blame.
+    pub(super) fn must_put_off(&self, cell: &TaskCell) -> bool {
+        if !self.work.roster.follows_crash || self.cx.now >= STEADY {
+            return false;
+        }
+        let lost = |marks| {
+            let is_so = move |run: &&Run| run.marks.has(Marks::LOST) && run.marks.has(marks);
+            cell.runs.iter().filter(is_so).map(|run| run.id.start)
+        };
+        let ages = lost(Marks::REFUSED).map(|start| self.cx.clocks.bound(start, self.cx.now));
+        ages.max().is_some_and(|age| (1..LONGEST_WAIT).contains(&age))
+            && cell.orders.as_ref().is_none_or(|orders| orders.cancelled.is_none())
+            && lost(Marks::EXCUSED).all(|start| start != self.cx.start)
+    }
+
+    pub(super) fn take_up_put_off_tasks(&mut self) {
+        if !self.work.agenda.put_off.is_empty() && self.cx.is_due(STEADY) {
+            for task in self.work.agenda.put_off.clone() {
+                self.review_duties(task.plan, task.alone());
+            }
+        }
+    }
+
     pub(super) fn run_lost(&mut self, task: TaskId, run: RunId, alone: bool) {
         let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.closed) else { return };
         // Any node can go down once, whatever it runs.
@@ -143,6 +170,7 @@ impl WorkMut<'_> {
     /// Takes the list that a start left which did not stop cleanly.
     pub fn load_roster(&mut self, tasks: Vec<TaskId>) {
         (self.work.roster.written, self.work.roster.careful_jobs) = (Some(tasks), CAREFUL_JOBS);
+        self.work.roster.follows_crash = true;
     }
 
     pub fn close_roster(&mut self) {
