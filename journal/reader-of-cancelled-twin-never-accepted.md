@@ -21,9 +21,9 @@ which frees its votes for a second result. Refusing the run fails in the same wa
 **If the accepted bytes differ** from those that the run read, it needs the cancelled task's verdict. It now counts as stuck behind that task: `inspect/ties` reads from the run's lineage
 which task it was built on. Retry that task, or redo the reader. `work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs` failed without this.
 
-**What is left.** Only a node that has the reader's result can tell. Nothing is said if the reader has a second run that was not built on the cancelled task, while the first keeps the votes.
+**If the reader has a second run** that was not built on the cancelled task, nothing was said, because that run seemed free to win. It is not while the first has the votes.
+`ties` now leaves such a run out, by the rule that finds split votes (`TaskCell::is_held_by`). Only votes for the tied runs count there, so two other runs that have yet to be compared do not make a task stuck.
+`a_task_ends_or_is_stuck_though_only_one_of_its_runs_was_built_on_a_cancelled_task` in the same file failed before.
 
-Passing that run over too would not help. Its votes bind until it is refused, and it may be refused only once the cancelled task has a verdict, since a cut-off group can still accept both. Witnesses would have to vote only
-for grounded runs, which adds a round of votes to every step of every chain. No code was tried for that.
-
-`known_issues::a_task_ends_or_is_stuck_though_only_one_of_its_runs_was_built_on_a_cancelled_task` in the same file shows what is left, and is expected to fail.
+Such a task is stuck, and not accepted. Its votes bind until the run is refused, and it may be refused only once the cancelled task has a verdict, since a cut-off group can still accept both.
+Only a node that has the reader's result can tell, as its home does.

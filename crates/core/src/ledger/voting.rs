@@ -88,14 +88,26 @@ impl TaskCell {
         BTreeSet::from_iter(runs.map(|run| self.equals_of(run).into_iter().min())).len()
     }
 
+    /// Whether the votes for the runs that pass the test leave no other run a majority, in this open
+    /// term and so in all later ones, for as long as those are not refused.
+    pub fn is_held_by(
+        &self,
+        is_rival: impl Fn(&RunId) -> bool,
+        term: &Term,
+        finding: Option<&Finding>,
+    ) -> bool {
+        let binds = |run: &RunId| is_rival(run) && !self.marked(*run, Marks::REFUSED);
+        let rivals = || self.votes.iter().filter(|vote| vote.term == term.id && binds(&vote.run));
+        finding.is_some_and(|finding| finding.suspects.iter().any(binds))
+            || !term.has_majority(|seat| rivals().all(|vote| vote.voter != seat.node))
+    }
+
     /// Whether votes for differing runs keep every confirmed result from winning, in this open term
     /// and so in all later ones.
     pub fn is_split(&self, term: &Term, finding: Option<&Finding>) -> bool {
         let may_win = |run| {
             let equals = self.equals_of(run);
-            let rivals = || self.standing_votes().filter(|vote| !equals.contains(&vote.run));
-            let is_spent = |node| rivals().any(|vote| vote.voter == node && vote.term == term.id);
-            self.respects(run, finding) && term.has_majority(|seat| !is_spent(seat.node))
+            !self.is_held_by(|other| !equals.contains(other), term, finding)
         };
         let mut confirmed = self.saved_runs().filter(|&run| self.confirmed(run)).peekable();
         // With more classes than outputs, some have yet to be found the same.

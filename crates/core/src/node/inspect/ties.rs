@@ -29,7 +29,16 @@ impl Inspector<'_> {
         }
         let (shelf, name) = (self.node.storage.shelf(), NameKey::of(&known.plan.name(task.index)));
         let enough = if verify || cell.flagged() { 2 } else { 1 };
-        let mut tied_runs = BTreeMap::<_, usize>::new();
+        // A run that was not built on the input is of no use while those that were have the votes.
+        let free_runs = |tied: &[RunId]| {
+            let is_tied = |run: &RunId| tied.contains(run);
+            let is_held = self.base(task.plan).is_some_and(|base| {
+                cell.is_held_by(is_tied, &base.term, base.findings.of_task(task))
+            });
+            let others = cell.possible_results().filter(|run| !is_tied(&run.id));
+            others.filter(|run| !is_held || cell.equals_of(run.id).iter().any(is_tied)).count()
+        };
+        let mut tied_runs = BTreeMap::<_, Vec<_>>::new();
         for run in ungrounded_runs(cell) {
             let mut here = shelf.usable(name).filter_map(|place| shelf.item(place).lineage());
             let Some(made) = here.find(|made| (made.task, made.run) == (task, run)) else {
@@ -37,8 +46,8 @@ impl Inspector<'_> {
             };
             for input in made.provisional.iter().filter(|it| self.has_no_stand_in(made, it)) {
                 let tied = tied_runs.entry((input.position, input.task)).or_default();
-                *tied += 1;
-                if cell.possible_results().count() - *tied < enough {
+                tied.push(run);
+                if free_runs(tied) < enough {
                     ties.insert(input.position, input.task);
                 }
             }

@@ -328,38 +328,32 @@ fn work_on_the_result_of_a_cancelled_task_ends_though_its_twin_differs() {
     assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_task_ends_or_is_stuck_though_only_one_of_its_runs_was_built_on_a_cancelled_task() {
+    let mut bench = Bench::new();
+    let route = near(0, block("route", 1, &[MAP], false));
+    let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
+    let keys = Needs { nodes: Some(vec![NodeId(0), NodeId(1)]), ..Needs::default() }.into_keys();
+    let first = BlockDef { verify: true, keys, ..near(0, map("same")) };
+    let first = task(bench.submit(0, &plan(0..4, vec![first])), 0);
+    let second = task(bench.submit(5, &plan(2..6, vec![near(5, map("other"))])), 0);
+    assert!(bench.finish(0, false) && bench.finish(0, false));
+    order(&mut bench, first, Order::Cancel);
+    bench.link_among(0..4);
+    bench.link(4, 5);
+    let runs = |bench: &Bench| bench.runs.keys().filter(|(task, _)| *task == route).count();
+    assert!(bench.run_until(|bench| runs(bench) == 2));
+    assert!(!bench.hosts[0].node.ledger().task(route).unwrap().votes.is_empty());
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&second)));
 
-    #[test]
-    #[should_panic(expected = "it waits, and is not shown as stuck")]
-    fn a_task_ends_or_is_stuck_though_only_one_of_its_runs_was_built_on_a_cancelled_task() {
-        let mut bench = Bench::new();
-        let route = near(0, block("route", 1, &[MAP], false));
-        let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
-        bench.messages_of_a_meeting(0, 5);
-        bench.cut(0, 5);
-        let keys =
-            Needs { nodes: Some(vec![NodeId(0), NodeId(1)]), ..Needs::default() }.into_keys();
-        let first = BlockDef { verify: true, keys, ..near(0, map("same")) };
-        let first = task(bench.submit(0, &plan(0..4, vec![first])), 0);
-        let second = task(bench.submit(5, &plan(2..6, vec![near(5, map("other"))])), 0);
-        assert!(bench.finish(0, false) && bench.finish(0, false));
-        order(&mut bench, first, Order::Cancel);
-        bench.link_among(0..4);
-        bench.link(4, 5);
-        let runs = |bench: &Bench| bench.runs.keys().filter(|(task, _)| *task == route).count();
-        assert!(bench.run_until(|bench| runs(bench) == 2));
-        assert!(!bench.hosts[0].node.ledger().task(route).unwrap().votes.is_empty());
-        bench.link_all();
-        assert!(bench.run_until(|bench| bench.finals.contains(&second)));
-
-        let is_final = bench.run_until(|bench| bench.finals.contains(&route));
-        let view = bench.hosts[0].node.inspect(bench.now);
-        let stuck = view.with_suppliers(view.plan_state(route.plan).unwrap()).stuck_tasks();
-        // The cancelled task is all that holds it up.
-        order(&mut bench, first, Order::Retry);
-        assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
-        assert!(is_final || stuck == [route.index], "it waits, and is not shown as stuck");
-    }
+    let is_final = bench.run_until(|bench| bench.finals.contains(&route));
+    let view = bench.hosts[0].node.inspect(bench.now);
+    let stuck = view.with_suppliers(view.plan_state(route.plan).unwrap()).stuck_tasks();
+    // The cancelled task is all that holds it up.
+    order(&mut bench, first, Order::Retry);
+    assert!(bench.run_until(|bench| bench.accepted.contains_key(&route)));
+    assert!(is_final || stuck == [route.index], "it waits, and is not shown as stuck");
 }
