@@ -42,5 +42,15 @@ The [thirty-sol run](k1-second-copies-crowd-out-raw-data.md) of seed 41 at 11994
 The link had 20 Mbit/s and no host was in the way, so that is a fault of the node or of the check.
 
 A replay that printed both cells took 45 minutes. Both rovers had the tasks as accepted, with the same run. Only `rover-25` had the note that a duplicate run gave the same bytes, and it never sent that.
-A second batch differed in the same way. **The cause is a guess, and nothing was changed.** Abridging drops such notes. If `rover-22` had been level with `rover-25`, abridged the batch, and later got
-its detail back from a third node that lacked the note, `rover-25` would take it for known.
+A second batch differed in the same way.
+
+**Cause.** Abridging drops such notes. A rover is level with a peer, abridges the batch, and later recalls the detail from a third node that lacks the note. The peer takes the note for known, and never sends it.
+A test shows that this happens. That it is what happened in that run is inferred: the thirty sols were not played again.
+
+**Fix.** The recalled detail is a change, so the rover sends it at the next contact. A peer that sees in it less than the rover has had from it counts those tasks as changed (`Ledger::renew_forgotten`), and pushes them.
+
+**The option that lost.** Forgetting whom it was level with at each recall would cost a rover a listing of every shard with every peer.
+
+**Test.** `detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level` in crates/core/src/sync/tests.rs failed before.
+
+**Cost.** One more lookup for each accepted lot that a peer sends. The note follows with the next push, and not in the opening.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use super::runs::{Lattice, Runs, Shared, ranges_of};
 use super::task::{Closing, TaskCell};
-use super::{BatchId, Ledger, Shard, ShardKey};
+use super::{BatchId, Change, Ledger, Shard, ShardKey};
 use crate::ids::{NodeId, TaskId};
 
 #[derive(Debug, Default)]
@@ -139,6 +139,34 @@ impl Ledger {
             (ShardKey::Tasks(batch), Shard::Tasks(Arc::new(runs.clone())))
         };
         self.abridging.recalled.iter().map(shard).collect()
+    }
+
+    /// Counts as changed the accepted tasks that a peer had in full at this `version`, if its `facts`
+    /// show that it now knows less of them. It has recalled them from a node that lacked something.
+    pub fn renew_forgotten(&mut self, key: ShardKey, facts: &Shard, version: u64) {
+        let (ShardKey::Tasks(batch), Shard::Tasks(theirs)) = (key, facts) else { return };
+        let Some(mine) = self.batch(batch).filter(|_| version > 0) else { return };
+        let mut lacked = Runs::default();
+        for (tasks, told) in theirs.iter().filter(|(_, cell)| !cell.accepted.is_empty()) {
+            let has_more = |cell: &TaskCell| {
+                cell.accepted.iter().any(|run| !told.accepted.contains(run))
+                    || cell.same.iter().any(|pair| !told.same.contains(pair))
+            };
+            let fuller = mine.within(tasks).filter(|(_, cell)| has_more(cell));
+            fuller.for_each(|(tasks, cell)| lacked.push(tasks, cell.clone()));
+        }
+        if lacked.is_empty() {
+            return;
+        }
+        let mut lacked = Shard::Tasks(Arc::new(lacked));
+        if let Some(sent_anyway) = self.shard_since(key, version) {
+            let Some(rest) = sent_anyway.news_in(&lacked) else { return };
+            lacked = rest;
+        }
+        let Some(entry) = self.shards.get_mut(&key) else { return };
+        entry.change(key, &lacked, self.version + 1);
+        self.count_change(key);
+        lacked.for_each_range(|range| self.changes.push(Change { key, range, source: None }));
     }
 
     /// Takes the mark off the recalled tasks whose detail is among these facts.

@@ -189,7 +189,7 @@ impl Session {
                     self.send_retries(ledger, send);
                 }
                 send_facts(answer, None, send);
-                parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
+                self.merge(ledger, &parcel);
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
@@ -199,7 +199,7 @@ impl Session {
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
-                parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, source));
+                self.merge(ledger, &parcel);
                 self.level = level.or(self.level);
             }
             (SyncMessage::Stock(keys), _) => keys.into_iter().for_each(|key| self.pulls.add(key)),
@@ -222,6 +222,13 @@ impl Session {
             }
             (SyncMessage::Widened, _) => self.widenings = self.widenings.saturating_sub(1),
             _ => {}
+        }
+    }
+
+    fn merge(&self, ledger: &mut Ledger, parcel: &Parcel) {
+        for (key, shard) in parcel.shards() {
+            ledger.renew_forgotten(*key, shard, self.known.version_of(*key));
+            ledger.merge(*key, shard, Some(self.peer));
         }
     }
 
