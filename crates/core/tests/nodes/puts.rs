@@ -209,6 +209,22 @@ fn a_loop_of_puts_ends_on_a_steady_link_however_long_a_copy_takes() {
 }
 
 #[test]
+fn a_repeated_put_leaves_within_a_minute_of_an_answer_that_took_long() {
+    for stall in [10 * MINUTE, 20 * MINUTE, 60 * MINUTE] {
+        let mut bench = Bench::new();
+        put_again(&mut bench);
+        bench.messages_of_a_meeting(ROVER, 0);
+        assert!(bench.transfer(ROVER, 0));
+        put_again(&mut bench);
+        bench.wait(stall);
+        bench.drain();
+        bench.wait(MINUTE);
+        bench.drain();
+        assert!(!is_unsaved(&bench), "after a stall of {stall} ms");
+    }
+}
+
+#[test]
 fn a_release_on_the_same_node_covers_a_repeated_put() {
     let mut bench = Bench::new();
     put_again(&mut bench);

@@ -10,7 +10,11 @@ use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::digest_of;
 use crate::node::access::StorageMut;
+use crate::time::{MINUTE, Millis};
 use crate::wire::Message;
+
+/// An answer that was held up says nothing of the link's delay, and the put is unsaved meanwhile.
+const LONGEST_DELAY: Millis = MINUTE;
 
 impl StorageMut<'_> {
     /// The peers that have been asked to fetch the pack, and have yet to say how that ended.
@@ -52,7 +56,7 @@ impl StorageMut<'_> {
             // A script repeats its put at a fixed period, and on a steady link every copy takes as
             // long. With a fixed delay here, each put could again just miss the acknowledgment.
             let round_trip = self.cx.now - stored.usage.arrived;
-            let delay = digest_of(&standby) % (2 * round_trip + 1);
+            let delay = digest_of(&standby) % (2 * round_trip + 1).min(LONGEST_DELAY);
             self.storage.packing.close_by.entry(stream).or_insert(self.cx.now + delay);
         }
     }
