@@ -13,6 +13,12 @@ fn so_do_fleets_with_more_ways_for_work_to_get_stuck() {
     check(FIRST_TWISTED_SEED..=FIRST_TWISTED_SEED + 49);
 }
 
+/// The power is cut between a repeat's takeover and the notice that says which repeat it is.
+#[test]
+fn a_takeover_counts_though_its_node_crashes_as_it_makes_the_repeat() {
+    check(1_085_013_055..=1_085_013_055);
+}
+
 fn check(seeds: RangeInclusive<u64>) {
     let failure = |seed| {
         let case = Case::new(seed);

@@ -148,6 +148,7 @@ impl World {
                             | Notice::Flagged(_)
                             | Notice::Keeps { .. }
                             | Notice::TookOver(_)
+                            | Notice::Repeat { .. }
                     )
                 );
                 if is_out && !matches!(effect, Effect::Run(_)) || binds {
