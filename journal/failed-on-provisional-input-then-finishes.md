@@ -20,3 +20,6 @@ So results on such an input are left out of the verdict too. Such a task reads `
 A plan's status takes one more pass over its open batches on the node's thread, and looks up the inputs of each such task. The outlook still counts the task as failed.
 
 **Still open.** A run can be found to have lost after its task was accepted, if no node had both until then. Its readers read `failed` meanwhile.
+Acceptance drops the other runs from a task's cell, and a failed run does not record what it read. So no node but the one where it failed can tell this from a failure on the accepted bytes.
+Two fixes were weighed, and no code was tried. Giving such attempts back at every acceptance runs each broken task of a chain six times. Waiting for the word of the failing nodes makes `wait` hang on a broken program
+for as long as one of them is away. `a_task_has_not_failed_while_the_run_that_it_read_is_uncompared` in the same file is expected to fail.

@@ -37,6 +37,9 @@ impl Node {
         self.ask_peers_to_recall();
         self.storage_mut().feed_archives();
         self.settle();
+        while self.acceptance_mut().post_questions_and_answers() {
+            self.settle();
+        }
         let newly_wanted = self.names_mut().take_newly_wanted();
         self.transport_mut().dispatch(newly_wanted);
         self.transport_mut().push_in_time();

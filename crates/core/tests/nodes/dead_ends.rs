@@ -5,12 +5,12 @@ use std::sync::Arc;
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::needs::Needs;
-use corvid_core::node::inspect::{DeadEnd, Stage, Wait};
+use corvid_core::node::inspect::{DeadEnd, Firmness, Stage, Wait};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::MINUTE;
 
-use crate::bench::{Bench, KIND, NODES};
+use crate::bench::{Bench, Host, KIND, NODES};
 use crate::{block, plan};
 
 fn stages(bench: &Bench, plan: PlanId) -> Vec<Stage> {
@@ -321,8 +321,12 @@ fn a_task_that_can_read_its_input_is_not_stuck_behind_the_cancelled_plan_that_ma
 
 /// A plan of its own with one task, which has failed three times on that provisional input.
 fn failed_reader(bench: &mut Bench, input: &str) -> TaskId {
+    failed_reader_of(bench, 0, input)
+}
+
+fn failed_reader_of(bench: &mut Bench, home: usize, input: &str) -> TaskId {
     let map = vec![block("map", 1, &[input], false)];
-    let plan = bench.submit(0, &PlanDef { name: "reader".into(), ..plan(0..4, map) });
+    let plan = bench.submit(home, &PlanDef { name: "reader".into(), ..plan(0..4, map) });
     for _ in 0..60 {
         for node in 0..NODES {
             if bench.hosts[node].jobs.last().is_some_and(|job| job.name == "map/1") {
@@ -333,7 +337,7 @@ fn failed_reader(bench: &mut Bench, input: &str) -> TaskId {
         bench.drain();
     }
     let task = TaskId { plan, index: 0 };
-    assert_eq!(bench.hosts[0].node.ledger().task(task).unwrap().failures().count(), 3);
+    assert_eq!(bench.hosts[home].node.ledger().task(task).unwrap().failures().count(), 3);
     task
 }
 
@@ -411,5 +415,82 @@ fn a_task_whose_runs_all_differ_has_not_failed_while_their_input_may_lose() {
         bench.slow_jobs = false;
         bench.run_until(|bench| bench.finals.contains(&map));
         assert_eq!(stages(&bench, id), [Stage::Accepted, end]);
+    }
+}
+
+/// Nodes 0 to 2 have accepted a result of `mesh/1`. Cut off from them, nodes 3 to 5 have saved another
+/// run, which is `wrong` or not. Node 3 has then told node 0 all that it knows, but no bytes have crossed.
+fn accepted_beside_a_duplicate(
+    wrong: bool,
+    deliver: &[&str],
+    meanwhile: impl FnOnce(&mut Bench),
+) -> Bench {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let near = Some("node-0".into());
+    let deliver = deliver.iter().map(|&node| node.into()).collect();
+    let blocks = vec![BlockDef { near, deliver, ..block("mesh", 1, &["raw/go"], false) }];
+    let mesh = TaskId { plan: bench.submit(0, &plan(0..3, blocks)), index: 0 };
+    bench.run_until(|_| false);
+    (0..3).for_each(|a| (3..NODES).for_each(|b| bench.cut(a, b)));
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.finals.contains(&mesh)));
+    bench.slow_jobs = true;
+    bench.put(3, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+    assert!((3..NODES).any(|node| bench.finish(node, wrong)));
+    bench.run_until(|_| false);
+    meanwhile(&mut bench);
+    bench.messages_of_a_meeting(3, 0);
+    bench.cut(3, 0);
+    bench
+}
+
+#[test]
+fn a_delivered_duplicate_is_judged_in_a_contact_that_is_too_short_for_the_accepted_bytes() {
+    for wrong in [false, true] {
+        let read = |bench: &Bench| {
+            let view = bench.hosts[3].node.inspect(bench.now);
+            view.choose("mesh/1", None).map(|it| it.firmness == Firmness::Accepted).ok()
+        };
+        let is_served = |bench: &mut Bench| assert_eq!(read(bench), Some(false));
+        let bench = accepted_beside_a_duplicate(wrong, &["node-3"], is_served);
+        assert_eq!(read(&bench), (!wrong).then_some(true), "wrong: {wrong}");
+        let view = bench.hosts[3].node.inspect(bench.now);
+        assert_eq!(view.is_flagged(view.producer("mesh/1").unwrap()), wrong);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was reported as failed, and then finished")]
+    fn a_task_has_not_failed_while_the_run_that_it_read_is_uncompared() {
+        let mut reader = None;
+        let mut bench = accepted_beside_a_duplicate(true, &[], |bench| {
+            reader = Some(failed_reader_of(bench, 3, "mesh/1"));
+        });
+        let reader = reader.unwrap();
+        let stage = bench.hosts[3].node.inspect(bench.now).task(reader).unwrap().stage;
+        bench.slow_jobs = false;
+        bench.link_all();
+        assert!(bench.run_until(|bench| bench.finals.contains(&reader)));
+        assert_ne!(stage, Stage::Failed, "it was reported as failed, and then finished");
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits for the accepted bytes")]
+    fn a_team_reads_its_sound_duplicate_of_a_result_that_was_accepted_elsewhere() {
+        let can_read = |bench: &Bench| {
+            let reads = |host: &Host| host.node.inspect(bench.now).choose("mesh/1", None).is_ok();
+            bench.hosts[3..].iter().any(reads)
+        };
+        let mut bench = accepted_beside_a_duplicate(false, &[], |bench| assert!(can_read(bench)));
+        bench.run_until(|_| false);
+        let is_read_in_the_cut = can_read(&bench);
+        bench.link_all();
+        assert!(bench.run_until(can_read));
+        assert!(is_read_in_the_cut, "it waits for the accepted bytes");
     }
 }

@@ -134,7 +134,6 @@ impl AcceptanceMut<'_> {
     /// Compares what is posted of these tasks with what is here, and answers the questions.
     pub fn review_posts(&mut self, plan: PlanId, tasks: Range<u32>) {
         let count = self.plans.get(&plan).map_or(0, |known| known.plan.task_count());
-        let mut answers = Vec::new();
         for task in self.cx.ledger.posted_tasks(plan, tasks.start..tasks.end.min(count)) {
             let Some(name) = self.output_of(task) else { continue };
             self.mark_deleted(task);
@@ -159,11 +158,21 @@ impl AcceptanceMut<'_> {
             }
             let ledger = &self.cx.ledger;
             if ledger.is_print_asked_for(task) && ledger.posted_print(task).is_none() {
-                answers.push((task, Post::Accepted(accepted)));
+                self.acceptance.unposted.insert((task, Post::Accepted(accepted)));
             }
             self.wake_watchers(plan, task.alone());
         }
-        self.cx.ledger.post(answers);
+    }
+
+    /// Tells whether there were any. Posted one by one, each would have its whole batch reviewed.
+    pub fn post_questions_and_answers(&mut self) -> bool {
+        let posts = std::mem::take(&mut self.acceptance.unposted);
+        if posts.is_empty() {
+            return false;
+        }
+        self.cx.ledger.post(posts);
+        self.cx.push_soon();
+        true
     }
 
     /// Asks for the fingerprints of the accepted results that this node waits for in vain, since

@@ -14,11 +14,14 @@ use self::panels::Panels;
 use self::results::Watch;
 pub use self::selection::Choice;
 use crate::ids::TaskId;
+use crate::ledger::posts::Post;
 
 #[derive(Default)]
 pub struct Acceptance {
     watch: Watch,
     /// The results that are for this node, and of whose arrival it has yet to tell.
     undelivered: BTreeSet<TaskId>,
+    /// Questions about fingerprints, and answers, that are posted together at the end of the step.
+    unposted: BTreeSet<(TaskId, Post)>,
     panels: Panels,
 }

@@ -15,7 +15,7 @@ use crate::fleet::Role;
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::BatchId;
-use crate::ledger::posts::Print;
+use crate::ledger::posts::{Post, Print};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::AcceptanceMut;
@@ -217,6 +217,9 @@ impl AcceptanceMut<'_> {
                 if awaited_here || places.len() > 1 {
                     self.acceptance.watch.add(task, name);
                 }
+                if awaited_here {
+                    self.ask_about_delivery(task, place);
+                }
             }
         }
         if places.len() > 1 {
@@ -224,6 +227,18 @@ impl AcceptanceMut<'_> {
         }
         if let Some(&place) = places.first().filter(|_| self.plans.has_held_back) {
             self.cx.signal(Signal::NameJudged(self.storage.shelf().item(place).name.clone()));
+        }
+    }
+
+    /// Takes a result that is not known to be the accepted one. If another run is, this one cannot be
+    /// read until they are compared, and a fingerprint crosses in contacts that the bytes do not.
+    fn ask_about_delivery(&mut self, task: TaskId, place: Place) {
+        let (ledger, pack) = (&self.cx.ledger, &self.storage.shelf().pack_at(place).manifest);
+        if ledger.task(task).is_some_and(|cell| !cell.accepted.is_empty())
+            && !ledger.is_print_asked_for(task)
+            && self.acceptance.is_delivered_here(self.cx, self.plans, task, pack)
+        {
+            self.acceptance.unposted.insert((task, Post::Asked));
         }
     }
 
