@@ -8,8 +8,16 @@
 on it is stuck. The hostile schedules now require that of every task that stays open. My first rule counted refused and abandoned runs as not yet compared, and nine of 64 seeds showed it. Runs that were lost unsaved, and two equal runs on one node, did the same to 12 of 2,700.
 The first test of this bug showed no split at all: every node ran the task wrongly, and no vote stood. It passed without the fix, which gave it away.
 
-**What is open: it is not accepted.** No code was tried for that. A new term could clear a suspect if its answers showed who had voted for what, and that too few had. [acceptance-by-terms.md](acceptance-by-terms.md) says why that frees fewer than it
-seems. It changes the rules that carry promise 3, and the model check with them. It takes a program that gives differing bytes, and `redo` is the way out.
+**What is open: it is not accepted.** It takes a program that gives differing bytes, and `redo` is the way out. No code was tried.
+
+**No rule can accept every such task.** Take a term of seven seats, of which three voted for run A and three for a run B that differs. The last member is then destroyed.
+It may have heard the votes for A, added its own, accepted A and told a client. It may as well have done so for B. The other nodes have had the same events in both histories, so whatever they accept is a second
+result in one of them. The same holds if that member is back, but has restarted, since its disk may be an old one. One lost disk is within promise 3.
+To keep votes from splitting, one member would have to choose the run first. All acceptance would then wait while that member is away.
+
+**The proof does not cover** a split of which every member still runs, and answers. The test below is of that kind. A new term could clear its suspects if the answers said who had voted for what,
+and the ledger said which runs differ. It says only which are the same, so votes for two runs may always have counted together somewhere. Both are new stored facts, in the rules that carry promise 3 and in
+[their model check](acceptance-by-terms.md#the-model-check).
 
 **Tests.** `a_task_whose_votes_are_split_for_good_has_failed` in crates/core/tests/nodes/dead_ends.rs.
 `a_task_is_accepted_though_two_differing_runs_got_votes` in crates/core/tests/nodes/known_issues.rs is expected to fail.
