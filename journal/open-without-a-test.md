@@ -4,8 +4,6 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 
 | Fault | How it is known |
 | --- | --- |
-| A task [reads `failed` and then runs again](failed-on-provisional-input-then-finishes.md) if the run that it read is found to have lost only after its input was accepted | Read |
-| Two rovers [had not agreed after 60 s](k6-agreeing-in-60-seconds.md) in one of 93,689 contacts of a simulated run of thirty sols. One lacked a note on a duplicate run of accepted tasks | Seen at 119945a |
 | A release [silences a lander for seconds](standing-plans-freeze-release.md) if there are hundreds of standing plans | Seen |
 | A sound run is [given up on a nearly full disk](small-files-hide-full-disk.md), if a check falls inside one large write | Seen once |
 | A task [drives out its own input](inputs-drive-each-other-out.md) if that leaves under 1% of the disk free | Read |
