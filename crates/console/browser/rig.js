@@ -16,6 +16,8 @@ export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 const CORVID =
   process.env.CORVID ?? join(process.env.CARGO_TARGET_DIR ?? join(ROOT, "target"), "debug/corvid");
 const PATIENCE_MS = Number(process.env.PATIENCE_S ?? 120) * 1000;
+/** A loopback address of this process's own, so that no other takes a port while its node is down. */
+const HOST = `127.${64 | (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
 
 export async function until(goal, look) {
   for (const began = Date.now(); Date.now() - began < PATIENCE_MS; await pause(50)) {
@@ -56,8 +58,8 @@ export class Rig {
     );
     this.corvid("init", fleet, "--dir", "fleet", "--time-scale", "60");
     const servers = names.flatMap(() => [createServer(), createServer()]);
-    await Promise.all(servers.map((server) => once(server.listen(0, "127.0.0.1"), "listening")));
-    const addresses = servers.map((server) => `"127.0.0.1:${server.address().port}"`);
+    await Promise.all(servers.map((server) => once(server.listen(0, HOST), "listening")));
+    const addresses = servers.map((server) => `"${HOST}:${server.address().port}"`);
     servers.forEach((server) => server.close());
     return names.map((name, place) => {
       const path = `fleet/nodes/${name}/node.toml`;
