@@ -228,6 +228,8 @@ pub enum Refusal {
     Underway(String),
     #[error("the name {0} is already bound to other bytes")]
     NameTaken(String),
+    #[error("{0} is already stored with other attributes; repeat the put with those, or with none")]
+    OtherAttributes(String),
     #[error("{name} cannot be added, because {prefix} is sealed")]
     Sealed { name: String, prefix: String },
     #[error("plan {0} is not known on this node")]

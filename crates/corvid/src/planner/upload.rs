@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
+use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, stat};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -46,6 +47,19 @@ impl Read for Redirected {
     }
 }
 
+/// Rust reads a closed standard input as empty, and so one that is open only for writing. In place of
+/// the first it has opened the null device both ways.
+fn is_stdin_closed() -> bool {
+    let device = |file: Stat| (FileType::from_raw_mode(file.st_mode), file.st_rdev);
+    let is_null =
+        || stat("/dev/null").is_ok_and(|null| fstat(io::stdin()).map(device) == Ok(device(null)));
+    match fcntl_getfl(io::stdin()).map(|flags| flags & OFlags::RWMODE) {
+        Ok(OFlags::RDONLY) => false,
+        Ok(OFlags::RDWR) => is_null(),
+        _ => true,
+    }
+}
+
 pub enum Source {
     Stdin,
     File(PathBuf),
@@ -64,6 +78,19 @@ impl Source {
     fn size(&self) -> Option<u64> {
         let Self::File(path) = self else { return None };
         path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len())
+    }
+
+    fn check_is_open(&self) -> anyhow::Result<()> {
+        let is_stdin = match self {
+            Self::Stdin => true,
+            Self::File(path) => path == "/dev/stdin",
+            Self::Folder(_) => false,
+        };
+        ensure!(
+            !(is_stdin && is_stdin_closed()),
+            "standard input is closed; to store empty data, give /dev/null as the path"
+        );
+        Ok(())
     }
 
     fn is_read_once(&self) -> bool {
@@ -113,6 +140,7 @@ impl Write for Pipe {
 }
 
 pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow::Result<Stored> {
+    source.check_is_open().or_bad_input()?;
     if source.is_read_once() {
         // A node that is simply down must not cost the input.
         client.health().await?;

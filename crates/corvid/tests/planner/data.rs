@@ -97,6 +97,19 @@ fn a_name_bound_twice_is_flagged_and_read_only_by_hash() {
 }
 
 #[test]
+fn a_repeated_put_is_refused_if_its_attributes_would_be_dropped() {
+    let basin = Basin::of(1);
+    basin.write("frame", "frame");
+    for attributes in [" -a site=ridge -a camera=nav", " -a camera=nav", ""] {
+        basin.run("r1", &format!("put raw frame{attributes}")).exits(0);
+    }
+    for attributes in ["-a site=crater", "-a site=ridge -a sol=3"] {
+        basin.run("r1", &format!("put raw frame {attributes}")).exits(2).says("attributes");
+    }
+    assert_eq!(basin.run("r1", "ls -a site=ridge -a camera=nav --json").names(), ["raw"]);
+}
+
+#[test]
 fn listing_selects_by_prefix_and_attribute() {
     let basin = Basin::of(1);
     for file in ["frames/0", "frames/1", "frames/night/2"] {

@@ -204,6 +204,23 @@ fn a_repeated_put_of_standard_input_stores_all_of_it_or_is_not_invited() {
 }
 
 #[test]
+fn standard_input_that_cannot_be_read_is_not_stored_as_empty_data() {
+    let basin = Basin::of(1);
+    let put = |rest: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("\"$0\" put raw {rest}"), env!("CARGO_BIN_EXE_corvid")]);
+        shell.env_clear().env("CORVID_NODE", basin.fleet.node("r1").dir());
+        shell.output().unwrap().status.code()
+    };
+    // `nohup` leaves the second, and the third is the wrong end of a pipe.
+    for rest in ["- <&-", "- 0> /dev/null", "- <&1", "/dev/stdin <&-"] {
+        assert_eq!(put(rest), Some(2), "{rest}");
+    }
+    assert!(basin.run("r1", "ls --json").names().is_empty());
+    assert_eq!(put("- < /dev/null"), Some(0));
+}
+
+#[test]
 fn a_node_that_dies_amid_a_listing_or_a_folder_gives_one_error() {
     let basin = Basin::of(2);
     basin.submit("r1", "p", &[("t/{0..10000}", "copy", "inputs = ['never']")]).exits(0);

@@ -54,7 +54,9 @@ impl From<Refusal> for Refused {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::Full { .. } | Refusal::Underway(_) => Code::Full,
-            Refusal::NameTaken(_) | Refusal::Sealed { .. } => Code::NameTaken,
+            Refusal::NameTaken(_) | Refusal::OtherAttributes(_) | Refusal::Sealed { .. } => {
+                Code::NameTaken
+            }
             Refusal::UnknownPlan(_) => Code::Unknown,
             Refusal::Incomplete { .. } => Code::Incomplete,
             Refusal::Unreadable(_) => Code::Damaged,

@@ -124,19 +124,18 @@ impl StorageMut<'_> {
         priority: u8,
         attributes: Vec<(String, String)>,
     ) -> Result<(), Refusal> {
-        let admission = self.admit_raw(&name, blob, priority);
-        let Ok(admission @ (Admission::Store | Admission::StandBy(_))) = admission else {
+        let admission = self
+            .origin_of_put(&name, blob, attributes)
+            .and_then(|origin| Ok((self.admit_raw(&name, blob, priority)?, origin)));
+        let Ok((admission @ (Admission::Store | Admission::StandBy(_)), origin)) = admission else {
             self.cx.effect(Effect::Discard(bytes));
-            if let Admission::Had(pack) = admission?
+            if let (Admission::Had(pack), _) = admission?
                 && let Some(first) = self.storage.packing.first_of(pack)
             {
                 self.inquire_after(first);
             }
             return Ok(());
         };
-        let earlier = self.unreleased_copies(&name).map(|(_, item)| item).find(|it| it.is_raw());
-        let given = || Origin::Raw { attributes: attributes.into() };
-        let origin = earlier.map_or_else(given, |item| item.origin.clone());
         let item = Item { name: name.into(), blob, origin };
         let label = Label { to: Vec::new(), priority, due: None };
         if let Admission::StandBy(first) = admission {
@@ -146,6 +145,26 @@ impl StorageMut<'_> {
             self.append(item, label, bytes);
         }
         Ok(())
+    }
+
+    /// A repeat keeps the attributes of a copy that is here, so that must have all that it gives.
+    fn origin_of_put(
+        &self,
+        name: &str,
+        blob: Blob,
+        given: Vec<(String, String)>,
+    ) -> Result<Origin, Refusal> {
+        let copies = self.unreleased_copies(name).map(|(_, item)| item);
+        let mut copies = copies.filter(|item| item.is_raw() && item.blob == blob).peekable();
+        if copies.peek().is_none() {
+            return Ok(Origin::Raw { attributes: given.into() });
+        }
+        let has_all = |item: &&Item| match &item.origin {
+            Origin::Raw { attributes } => given.iter().all(|pair| attributes.contains(pair)),
+            _ => false,
+        };
+        let origin = copies.find(has_all).map(|item| item.origin.clone());
+        origin.ok_or_else(|| Refusal::OtherAttributes(name.into()))
     }
 
     /// Whether the pack was made here, and is not known to have had a second keeper.
