@@ -45,6 +45,10 @@ pub struct Terms {
     /// The BLAKE3 hash of each kind's program, where the authority had it at hand.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub programs: BTreeMap<String, String>,
+    /// The earlier versions of each kind that has no hash, and whether a later version has called
+    /// for a new program. A node that was cut off did not see those steps.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub superseded: BTreeMap<String, BTreeMap<String, bool>>,
 }
 
 /// What a node keeps from its earlier fleet files. It is not signed and does not travel.

@@ -34,17 +34,30 @@ fn hash(kind: &Kind) -> Option<String> {
     Some(blake3::Hasher::new().update_reader(file).ok()?.finalize().to_string())
 }
 
+/// The program, and each absolute path in its command. `None` if there is no such program.
+fn paths(kind: &Kind) -> Option<Vec<PathBuf>> {
+    let program = path(kind).filter(|path| path.is_file())?;
+    let words = kind.command.iter().flatten().skip(1).filter(|word| word.starts_with('/'));
+    Some(words.map(PathBuf::from).chain([program]).collect())
+}
+
+/// Those of its [`paths`] that an installation may change.
+fn files(kind: &Kind) -> Option<Vec<PathBuf>> {
+    let mut paths = paths(kind)?;
+    paths.retain(|path| path.is_file() && !VIEWS.iter().any(|view| path.starts_with(view)));
+    Some(paths)
+}
+
+fn sum_of_times(paths: &[PathBuf]) -> i64 {
+    let files = paths.iter().filter_map(|path| path.metadata().ok());
+    let times = files.map(|file| file.mtime().wrapping_mul(1_000_000_000) ^ file.mtime_nsec());
+    times.fold(0, i64::wrapping_add)
+}
+
 /// Changes whenever the program does, or a file that its command names, such as a script. `None`
 /// if there is no such program.
 pub fn stamp(kind: &Kind) -> Option<i64> {
-    let program = path(kind).filter(|path| path.is_file())?;
-    let words = kind.command.iter().flatten().skip(1).filter(|word| word.starts_with('/'));
-    let named = words
-        .map(PathBuf::from)
-        .filter(|path| path.is_file() && !VIEWS.iter().any(|view| path.starts_with(view)));
-    let files = named.chain([program]).filter_map(|path| path.metadata().ok());
-    let times = files.map(|file| file.mtime().wrapping_mul(1_000_000_000) ^ file.mtime_nsec());
-    Some(times.fold(0, i64::wrapping_add))
+    files(kind).as_deref().map(sum_of_times)
 }
 
 /// Why this node cannot run the kind, if it cannot. Where the charter has a hash, only bytes count.
@@ -62,16 +75,26 @@ pub fn lack(charter: &Charter, name: &str) -> Option<&'static str> {
 
 /// Whether the kind's program is one that an earlier charter left behind.
 pub fn is_outdated(charter: &Charter, name: &str) -> bool {
-    let Some(kind) = charter.fleet.kinds.get(name) else { return false };
-    let seen = charter.notes.seen.get(name).filter(|_| !charter.terms.programs.contains_key(name));
-    // A command that changed with the version is itself the new program.
-    let earlier = seen.into_iter().flatten().filter(|was| {
-        was.version.as_ref() != Some(&kind.version)
-            && was.command.as_ref().is_none_or(|command| *command == command_digest(kind))
-    });
-    let (mut old, now) = (earlier.map(|was| &was.stamp), LazyCell::new(|| stamp(kind)));
-    let is_installed = |&stamp| *now == Some(stamp);
-    old.any(is_installed) || charter.outdated.get(name).is_some_and(is_installed)
+    let now = LazyCell::new(|| stamp(charter.fleet.kinds.get(name)?));
+    old_stamps(charter, name).any(|stamp| *now == Some(stamp))
+}
+
+fn old_stamps(charter: &Charter, name: &str) -> impl Iterator<Item = i64> {
+    let kind = charter.fleet.kinds.get(name).filter(|_| !charter.terms.programs.contains_key(name));
+    let is_superseded = |was: &Seen| {
+        charter.terms.superseded.get(name).and_then(|all| all.get(was.version.as_ref()?))
+            == Some(&true)
+    };
+    // Otherwise a command that changed with the version is itself the new program.
+    let is_old = move |was: &&Seen| {
+        kind.is_some_and(|kind| {
+            let has_command = |command: &String| *command == command_digest(kind);
+            was.version.as_ref() != Some(&kind.version)
+                && (is_superseded(was) || was.command.as_ref().is_none_or(has_command))
+        })
+    };
+    let seen = charter.notes.seen.get(name).into_iter().flatten();
+    seen.filter(is_old).map(|was| was.stamp).chain(charter.outdated.get(name).copied())
 }
 
 fn command_digest(kind: &Kind) -> String {
@@ -102,15 +125,40 @@ pub fn seen_by_now(charter: &Charter) -> BTreeMap<String, Vec<Seen>> {
 
 /// Gives `new` the notes of a node that comes to it from `old`.
 pub fn carry_over(old: &Charter, new: &mut Charter) {
-    let outdated = new.terms.programs.iter().filter_map(|(name, signed)| {
-        let kind = new.fleet.kinds.get(name)?;
-        let is_same = old.terms.programs.get(name) == Some(signed)
-            && old.fleet.kinds.get(name).is_some_and(|was| was.version == kind.version)
-            && !is_outdated(old, name);
-        let stamp = stamp(kind)?;
-        (!is_same && hash(kind).as_ref() != Some(signed)).then(|| (name.clone(), stamp))
+    new.notes.seen = seen_by_now(old);
+    new.outdated.clear();
+    let outdated = new.fleet.kinds.iter().filter_map(|(name, kind)| {
+        let (was, stamp) = (old.fleet.kinds.get(name), stamp(kind)?);
+        let is_old = match new.terms.programs.get(name) {
+            Some(signed) => {
+                let is_same = old.terms.programs.get(name) == Some(signed)
+                    && was.is_some_and(|was| was.version == kind.version)
+                    && !is_outdated(old, name);
+                !is_same && hash(kind).as_ref() != Some(signed)
+            }
+            // An old program has another stamp if its command names a file more, or one less.
+            None => {
+                let (before, now) = (files(was?)?, files(kind)?);
+                let is_within = |one: &[_], other: &[_]| one.iter().all(|it| other.contains(it));
+                (is_within(&before, &now) || is_within(&now, &before))
+                    && before != now
+                    && old_stamps(new, name).any(|stamp| stamp == sum_of_times(&before))
+            }
+        };
+        is_old.then(|| (name.clone(), stamp))
     });
-    (new.outdated, new.notes.seen) = (outdated.collect(), seen_by_now(old));
+    new.outdated = outdated.collect();
+}
+
+/// For notes that 0.3.0 left in the fleet file. Its stamps took in folders too.
+pub fn adopt_notes(charter: &mut Charter) {
+    for (name, noted) in &charter.outdated {
+        let kind = charter.fleet.kinds.get(name);
+        let unchanged =
+            kind.filter(|kind| paths(kind).as_deref().map(sum_of_times) == Some(*noted));
+        let stamp = unchanged.and_then(stamp).unwrap_or(*noted);
+        charter.notes.seen.insert(name.clone(), vec![Seen { stamp, version: None, command: None }]);
+    }
 }
 
 /// As [`carry_over`], for a file that an operator put in place unsigned. That vouches for the

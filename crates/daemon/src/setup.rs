@@ -75,7 +75,7 @@ impl Setup {
             {
                 programs::doubt_unsigned(&mut charter);
             }
-            None => {}
+            None => programs::adopt_notes(&mut charter),
         }
         Self::on(charter, settings)
     }

@@ -240,7 +240,9 @@ impl<'a> Deployment<'a> {
             revoked: self.revoked.entries().map(String::from).collect(),
             addresses: dialled.map(address).collect(),
             programs: self.programs.iter().map(hash).collect(),
+            superseded: old.iter().flat_map(|old| programs::superseded(old, &self.fleet)).collect(),
         };
+        terms.superseded.retain(|kind, _| !terms.programs.contains_key(kind));
         let mut text = Charter::sign(source.text(), &terms, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {
             // The operator's clock may have been set back.

@@ -1,9 +1,12 @@
 //! The programs that a fleet file names by a path from its own folder. They go wherever it goes.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 
+use corvid_core::fleet::Fleet;
 use corvid_core::ledger::decrees::FILE_BYTES;
+use corvid_daemon::charter::Charter;
 use corvid_formats::Source;
 
 use crate::{Error, refusal};
@@ -59,4 +62,20 @@ pub fn gather(fleet: &Source, warnings: &mut Vec<String>) -> Result<Vec<Program>
         }
     }
     Ok(programs)
+}
+
+/// The [earlier versions](corvid_daemon::charter::Terms::superseded) for a step from `old` to `fleet`.
+pub fn superseded(old: &Charter, fleet: &Fleet) -> BTreeMap<String, BTreeMap<String, bool>> {
+    let kinds = fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some());
+    let earlier = kinds.filter_map(|(name, kind)| {
+        let mut versions = old.terms.superseded.get(name).cloned().unwrap_or_default();
+        let was = old.fleet.kinds.get(name)?;
+        if was.version != kind.version {
+            versions.insert(was.version.clone(), false);
+            versions.remove(&kind.version);
+            versions.values_mut().for_each(|is_old| *is_old |= was.command == kind.command);
+        }
+        (!versions.is_empty()).then(|| (name.clone(), versions))
+    });
+    earlier.collect()
 }

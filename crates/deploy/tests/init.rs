@@ -1,5 +1,5 @@
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -286,7 +286,11 @@ impl Unhashed {
     }
 
     fn sign(&self, version: u32) {
-        let command = ["sh", "script"].map(|name| self.path(name));
+        self.sign_with(version, &[]);
+    }
+
+    fn sign_with(&self, version: u32, more: &[PathBuf]) {
+        let command = [&["sh", "script"].map(|name| self.path(name)), more].concat();
         let text = format!(
             "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
             kind.k={{version='{version}',command={command:?}}}"
@@ -326,6 +330,53 @@ fn an_old_program_that_was_away_during_a_start_is_still_old() {
         assert!(!node.runs_after_a_start(), "{name}, {is_raised_first}");
         node.install(name);
         assert!(node.runs_after_a_start());
+    }
+}
+
+#[test]
+fn a_later_change_of_the_command_does_not_renew_an_old_program() {
+    for (hears_each, adds_file, last_version) in
+        [(false, false, 2), (false, false, 3), (false, true, 2), (true, false, 2), (true, true, 2)]
+    {
+        let node = Unhashed::at_version_1();
+        node.sign(2);
+        assert!(!hears_each || !node.runs_after_a_start());
+        let word = if adds_file { node.0.file("table", "") } else { "--quiet".into() };
+        node.sign_with(last_version, &[word]);
+        let case = (hears_each, adds_file, last_version);
+        assert!(!node.runs_after_a_start() && !node.runs_after_a_start(), "{case:?}");
+        node.install("script");
+        assert!(node.runs_after_a_start(), "{case:?}");
+    }
+}
+
+#[test]
+fn a_command_that_changes_with_each_version_is_itself_the_new_program() {
+    let node = Unhashed::at_version_1();
+    node.sign_with(2, &["--fine".into()]);
+    node.sign_with(3, &["--finer".into()]);
+    assert!(node.runs_after_a_start());
+    node.sign_with(4, &[node.0.file("table", "")]);
+    assert!(node.runs_after_a_start());
+}
+
+#[test]
+fn a_program_that_the_last_release_took_for_old_stays_old_until_it_is_installed() {
+    for was_installed in [false, true] {
+        let node = Unhashed::at_version_1();
+        fs::create_dir(node.path("models")).unwrap();
+        node.sign_with(2, &[node.path("models")]);
+        // As 0.3.0 left it, which counted folders too.
+        fs::remove_file(node.held()).unwrap();
+        let files = ["sh", "script", "models"].map(|name| node.path(name).metadata().unwrap());
+        let times = files.iter().map(|file| (file.mtime() * 1_000_000_000) ^ file.mtime_nsec());
+        let (stamp, path) = (times.fold(0, i64::wrapping_add), node.0.settings("a").fleet);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("{text}#outdated k = {stamp}\n")).unwrap();
+        if was_installed {
+            node.install("script");
+        }
+        assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [was_installed; 2]);
     }
 }
 

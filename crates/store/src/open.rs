@@ -63,6 +63,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     }
     directory::drop_spares(dir);
     let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
+    reserve.free_inodes();
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let files = heap::list(&heap_dir)?;
 
@@ -138,6 +139,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let (state, lookups) = (Mutex::new(state), Lookups::new(&database));
     let (failed_sync, on_rot) = (Mutex::default(), options.on_rot);
     let store = Store(Arc::new(Shared { heap, state, lookups, failed_sync, on_rot, _lock: lock }));
+    reserve.hold_inodes();
     match reserve.refill() {
         Ok(()) | Err(Error::Full(_)) => {}
         Err(error) => return Err(error),

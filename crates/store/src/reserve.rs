@@ -3,16 +3,18 @@
 //! Deleting a pack takes a commit, and SQLite cannot even open with no bytes free. The reserve is
 //! given up a slice at a time, so that a program that is still filling the disk gets little of it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
 
-use crate::directory;
+use crate::directory::{self, RESERVE};
 use crate::error::{At, Error, Result};
 
 const SLICE_BYTES: u64 = 128 << 10;
+/// A clean stop deletes SQLite's log and its index, and a start must create both. These last for two.
+const INODES: usize = 4;
 
 pub struct Reserve {
     path: PathBuf,
@@ -26,6 +28,21 @@ impl Reserve {
         let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
         let held = file.metadata().at(path)?.len();
         Ok(Self { path: path.into(), file, held, wanted })
+    }
+
+    /// Empty files, for a file system that has bytes left and no inodes.
+    fn inodes(&self) -> impl Iterator<Item = PathBuf> {
+        (0..INODES).map(|k| self.path.with_file_name(format!("{RESERVE}.{k}")))
+    }
+
+    /// A file that stays only keeps its inode.
+    pub fn free_inodes(&self) {
+        self.inodes().for_each(|path| drop(fs::remove_file(path)));
+    }
+
+    /// Takes as many as there are.
+    pub fn hold_inodes(&self) {
+        self.inodes().for_each(|path| drop(File::create_new(path)));
     }
 
     pub fn held(&self) -> u64 {

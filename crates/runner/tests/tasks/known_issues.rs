@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
 use crate::disks::{between_two_checks, is_given_up, on_a_small_disk, traffic, while_others_fill};
-use crate::rig::{Rig, bash, bytes, kind, processes_under, sh, text, until};
+use crate::rig::{Rig, bash, bytes, kind, play, processes_under, sh, text, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
     let (rig, script) = (Rig::new(), lingering());
@@ -53,6 +53,20 @@ pub async fn full_of_pages(rig: &Rig, disk: &Path) {
     let work = "seq 14000 | split -l 1 -a 5; head -c 20M /dev/zero; rm x*";
     let outcome = between_two_checks(rig, disk, bash, work, || ()).await;
     assert!(bytes(outcome).len() < 20 << 20, "this is no longer a known issue");
+}
+
+pub async fn a_file_system_that_is_out_of_inodes_cuts_the_output() {
+    play("out-of-inodes", "mount -t tmpfs -o size=64m,nr_inodes=1k tmpfs $1");
+}
+
+pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
+    let files = |count| (0..count).map(|name: u32| disk.join(name.to_string()));
+    let made = files(2000).take_while(|path| fs::write(path, "").is_ok()).count();
+    files(100).for_each(|path| fs::remove_file(path).unwrap());
+    let program = bash("for k in {1..200}; do echo $k > tile.$k; done; cat tile.*; rm tile.*");
+    let lines = text(rig.run(&program, &[]).await).lines().count();
+    // A kernel may take the limit and not keep to it.
+    assert_eq!(lines < 200, made < 2000, "this is no longer a known issue");
 }
 
 pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {

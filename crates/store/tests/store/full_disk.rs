@@ -39,6 +39,25 @@ fn a_full_store_starts_refuses_bytes_deletes_and_recovers() {
 }
 
 #[test]
+fn a_store_with_no_inode_left_starts_and_commits() {
+    if !in_own_namespace() {
+        return;
+    }
+    let mount = tempfile::tempdir().unwrap();
+    let (tmpfs, dir) = (Tmpfs::with_few_inodes(mount.path()), mount.path().join("data"));
+    let sample = |seq| Sample::new(seq, &[KB]);
+    let mut disk = Disk::open(&dir);
+    (0..3).for_each(|seq| disk.put(&sample(seq)));
+    drop(disk);
+    for seq in 0..2 {
+        tmpfs.fill_with_files();
+        let mut disk = Disk::open(&dir);
+        assert!(disk.read(id(2)).unwrap() == sample(2).bytes);
+        disk.commit(deleting(id(seq)));
+    }
+}
+
+#[test]
 fn a_store_with_room_for_part_of_a_batch_takes_that_part() {
     if !in_own_namespace() {
         return;
