@@ -8,6 +8,9 @@
 
 **Fix.** The store holds four empty files. A start deletes them first, and in the end makes as many again as it can.
 
+`fsck` exited 2 on a stopped store for the same reason, also with no bytes free. It now reads such a store as it does a read-only one, which
+`a_stopped_store_on_a_full_disk_can_be_inspected` shows. That failed before.
+
 **The option that lost.** Keeping the log at a stop. A stopped store's `records.db` would no longer be whole by itself.
 
 **Test.** `a_store_with_no_inode_left_starts_and_commits` in crates/store/tests/store/full_disk.rs failed before. The tester's script passes.

@@ -38,12 +38,16 @@ Both tests failed with the reserve. The second find has a small cure. The first 
 Refused raw data is lost for good, and the cut is rarer and stays open for `{output}` anyway, so the 1 MiB is back. Repeating a try that outruns
 1 MiB would run most programs twice, and the second try would hold all of its output's room from the start. A check of room that falls within a write still counts
 that write twice, whatever the file, so a sound run can be given up on a disk with less than twice its largest write free.
+`known_issues::a_write_whose_room_was_taken_before_a_check_is_counted_twice` shows that. Crediting the run with room that went between the earlier checks would mend it,
+but others may have taken that room, and a cut output would then be accepted.
 
 | Attempt | Why it lost |
 | --- | --- |
 | Set room aside in the program's files | Tried: a truncation, which nearly every opening asks for, gives it back. Scratch files have no known names. |
 | Trace the writes | Tried with `strace -f --seccomp-bpf`. It sees `ENOSPC`. But a sound program built with `-fsanitize=address` then exits 1, and a loop of `echo` took 3.2 s for 0.4 s. |
 | Work on a tmpfs | Not built. Output and scratch files would have to fit in memory, which 0.3.0 did not ask. |
+| Run in a private tmpfs whenever the disk is short | Tried in a build that was not kept. It caused four new bugs, and may be why no node ran tasks on one host. |
+| Check more often | Not built. It narrows the gap and does not close it, since a disk can fill and empty within one write. |
 | A disk image or a quota for each run | Not built. Both need root. |
 
 [A signal can interrupt an opening](signal-interrupts-held-opening.md) in the second try.

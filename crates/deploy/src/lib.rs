@@ -251,7 +251,19 @@ impl<'a> Deployment<'a> {
         }
         if let Some(old) = old {
             self.amended = old.text() != text;
-            self.compare(&old, &terms).map_err(|cause| refusal(source.path(), cause))?;
+            self.compare(&old).map_err(|cause| refusal(source.path(), cause))?;
+            // Releases before 0.4.0 recorded none.
+            self.record.note_programs(&old.fleet, &old.terms.programs);
+        }
+        let changed = self.record.note_programs(&self.fleet, &terms.programs);
+        if let Some(name) = changed.iter().find(|name| !self.request.same_output.contains(name)) {
+            // A plan's results would come from two programs, and nothing would flag that.
+            let cause = format!(
+                "the program of kind {name} has changed and its version has not, or was used \
+                 before; raise the version, or add --same-output {name} if it gives the same \
+                 bytes as before"
+            );
+            return Err(refusal(source.path(), cause));
         }
         if text.len() > FILE_BYTES {
             self.warnings.push("the fleet file is over 1 MB, so copy it to each node".into());
@@ -282,26 +294,13 @@ impl<'a> Deployment<'a> {
         Ok(old)
     }
 
-    fn compare(&self, old: &Charter, terms: &Terms) -> Result<(), String> {
+    fn compare(&self, old: &Charter) -> Result<(), String> {
         old.check_roles_of(&self.fleet)?;
         if self.fleet.name != old.fleet.name {
             return Err(format!(
                 "the fleet's name must stay {}, which is in every store",
                 old.fleet.name
             ));
-        }
-        for (name, hash) in &terms.programs {
-            let version = |fleet: &Fleet| fleet.kinds.get(name).map(|kind| kind.version.clone());
-            if old.terms.programs.get(name).is_some_and(|old| old != hash)
-                && version(&old.fleet) == version(&self.fleet)
-                && !self.request.same_output.contains(name)
-            {
-                // A plan's results would come from two programs, and nothing would flag that.
-                return Err(format!(
-                    "the program of kind {name} has changed and its version has not; raise the \
-                     version, or add --same-output {name} if it gives the same bytes as before"
-                ));
-            }
         }
         Ok(())
     }

@@ -25,6 +25,9 @@ pub struct Record {
     /// By node. A node may be using one that is no longer in its folder.
     #[serde(default)]
     pub certificates: BTreeMap<String, Certificates>,
+    /// By kind and version, the hash of the program that was last signed. A version may come back.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub programs: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 /// All that one node has been given.
@@ -48,7 +51,22 @@ impl Record {
             forecast: None,
             rehearsal: None,
             certificates: BTreeMap::new(),
+            programs: BTreeMap::new(),
         }
+    }
+
+    /// Gives the kinds whose version had another program.
+    pub fn note_programs(
+        &mut self,
+        fleet: &Fleet,
+        hashes: &BTreeMap<String, String>,
+    ) -> Vec<String> {
+        let changed = fleet.kinds.iter().filter_map(|(name, kind)| {
+            let hash = hashes.get(name)?;
+            let versions = self.programs.entry(name.clone()).or_default();
+            (versions.insert(kind.version.clone(), hash.clone())? != *hash).then(|| name.clone())
+        });
+        changed.collect()
     }
 
     pub fn update(&mut self, fleet: &Fleet, request: &Request) -> Result<(), String> {

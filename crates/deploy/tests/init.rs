@@ -171,6 +171,8 @@ fn a_changed_program_needs_a_new_version_or_the_operator_s_word() {
     assert_eq!(init_with("two", 2, Request::default()), (Ok(()), "two".into()));
     let vouched = Request { same_output: vec!["k".into()], ..Request::default() };
     assert_eq!(init_with("three", 2, vouched), (Ok(()), "three".into()));
+    assert!(init_with("three", 1, Request::default()).0.unwrap_err().contains("raise the"));
+    assert_eq!(init_with("one", 1, Request::default()), (Ok(()), "one".into()));
 }
 
 #[test]

@@ -223,8 +223,14 @@ pub fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
 pub fn connect_to_inspect(dir: &Path) -> Result<Connection> {
     let (path, flags) = (&dir.join(DATABASE), OpenFlags::SQLITE_OPEN_READ_ONLY);
     let [has_log, has_index] = ["-wal", "-shm"].map(|suffix| with_suffix(path, suffix).exists());
-    if has_log && has_index || rustix::fs::access(dir, Access::WRITE_OK).is_ok() {
-        return connect(path, flags);
+    let may_lock = has_log && has_index || rustix::fs::access(dir, Access::WRITE_OK).is_ok();
+    // An earlier look at a full disk may have left an empty one.
+    let has_log = with_suffix(path, "-wal").metadata().map_or(has_log, |log| log.len() > 0);
+    if may_lock {
+        let connection = connect(path, flags)?;
+        if has_log || !finds_no_room(&connection) {
+            return Ok(connection);
+        }
     }
     let absolute = std::path::absolute(path).at(path)?;
     let name: String =
@@ -236,6 +242,13 @@ pub fn connect_to_inspect(dir: &Path) -> Result<Connection> {
     // This keeps the log's index in memory.
     connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE").at(path)?;
     Ok(connection)
+}
+
+/// Whether a read fails because the log or its index cannot be made.
+fn finds_no_room(connection: &Connection) -> bool {
+    let error = connection.execute_batch("SELECT count(*) FROM sqlite_schema").err();
+    let code = error.and_then(|error| Some(error.sqlite_error()?.extended_code.get()));
+    matches!(code, Some(rusqlite::ffi::SQLITE_CANTOPEN | rusqlite::ffi::SQLITE_IOERR_SHMSIZE))
 }
 
 /// Sets a pragma and reads it back. SQLite reports no error for a value that it does not take, as

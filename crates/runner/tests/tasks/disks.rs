@@ -149,6 +149,18 @@ pub async fn full_of_files(rig: &Rig, disk: &Path) {
     assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
+/// The task runs `first`, and `then` only once the warden has checked the disk.
+pub async fn around_a_check(rig: &Rig, disk: &Path, first: &str, then: &str) -> Outcome {
+    let go = disk.join("go");
+    let script = format!("{first}; {}; {then}", awaiting(&go));
+    let wait = async {
+        patrols_pass(&warden_of_waiting_task(disk).await, disk).await;
+        fs::write(&go, "").unwrap();
+    };
+    let program = bash(&script);
+    tokio::join!(rig.run(&program, &[]), wait).0
+}
+
 /// Waits for two seconds in which the warden wakes twenty times, or until the task is gone.
 async fn patrols_pass(warden: &Path, disk: &Path) {
     let wakings = || status(warden, "voluntary_ctxt_switches").parse::<u64>().unwrap();

@@ -6,7 +6,9 @@ use std::path::Path;
 use rustix::process::{Signal, kill_process};
 
 use crate::descendants::{brood_is_up, lingering, pid, warden_under};
-use crate::disks::{between_two_checks, is_given_up, on_a_small_disk, traffic, while_others_fill};
+use crate::disks::{
+    around_a_check, between_two_checks, is_given_up, on_a_small_disk, traffic, while_others_fill,
+};
 use crate::rig::{Rig, bash, bytes, kind, play, processes_under, sh, text, until};
 
 pub async fn descendants_survive_if_warden_and_keeper_are_killed_together() {
@@ -67,6 +69,17 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     let lines = text(rig.run(&program, &[]).await).lines().count();
     // A kernel may take the limit and not keep to it.
     assert_eq!(lines < 200, made < 2000, "this is no longer a known issue");
+}
+
+pub async fn a_write_whose_room_was_taken_before_a_check_is_counted_twice() {
+    on_a_small_disk("counted-twice", 64);
+}
+
+/// `fallocate` stands for the part of a write that comes before the check.
+pub async fn counted_twice(rig: &Rig, disk: &Path) {
+    let write = "dd if=/dev/zero of=f bs=40M count=1 conv=notrunc";
+    let outcome = around_a_check(rig, disk, "fallocate -l 40M f", write).await;
+    assert!(is_given_up(&outcome), "this is no longer a known issue");
 }
 
 pub async fn on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk() {

@@ -2,7 +2,7 @@
 
 use corvid_core::io::Write;
 use corvid_core::record::{Record, RecordKey};
-use corvid_store::Error;
+use corvid_store::{Error, Inspection};
 
 use crate::support::*;
 use crate::tmpfs::{Tmpfs, in_own_namespace};
@@ -54,6 +54,24 @@ fn a_store_with_no_inode_left_starts_and_commits() {
         let mut disk = Disk::open(&dir);
         assert!(disk.read(id(2)).unwrap() == sample(2).bytes);
         disk.commit(deleting(id(seq)));
+    }
+}
+
+#[test]
+fn a_stopped_store_on_a_full_disk_can_be_inspected() {
+    if !in_own_namespace() {
+        return;
+    }
+    for fill in [Tmpfs::fill, Tmpfs::fill_with_files] {
+        let mount = tempfile::tempdir().unwrap();
+        let (tmpfs, dir) = (Tmpfs::with_few_inodes(mount.path()), mount.path().join("data"));
+        Disk::open(&dir).put(&Sample::new(0, &[KB]));
+        fill(&tmpfs);
+        for _ in 0..2 {
+            let found = Inspection::open(&dir).unwrap();
+            assert_eq!((found.packs().count(), found.damage), (1, vec![]));
+        }
+        assert_eq!(Disk::open(&dir).damage, []);
     }
 }
 
