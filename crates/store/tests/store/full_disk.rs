@@ -7,6 +7,13 @@ use corvid_store::{Error, Inspection};
 use crate::support::*;
 use crate::tmpfs::{Tmpfs, in_own_namespace};
 
+const FEW_INODES: &str = "size=16m,nr_inodes=1k";
+
+fn take_inodes(tmpfs: &Tmpfs) {
+    let files = (0..2000).map(|k| tmpfs.filler().with_extension(k.to_string()));
+    files.for_each(|path| drop(std::fs::File::create(path)));
+}
+
 #[test]
 fn a_full_store_starts_refuses_bytes_deletes_and_recovers() {
     if !in_own_namespace() {
@@ -44,13 +51,13 @@ fn a_store_with_no_inode_left_starts_and_commits() {
         return;
     }
     let mount = tempfile::tempdir().unwrap();
-    let (tmpfs, dir) = (Tmpfs::with_few_inodes(mount.path()), mount.path().join("data"));
+    let (tmpfs, dir) = (Tmpfs::mount_with(mount.path(), FEW_INODES), mount.path().join("data"));
     let sample = |seq| Sample::new(seq, &[KB]);
     let mut disk = Disk::open(&dir);
     (0..3).for_each(|seq| disk.put(&sample(seq)));
     drop(disk);
     for seq in 0..2 {
-        tmpfs.fill_with_files();
+        take_inodes(&tmpfs);
         let mut disk = Disk::open(&dir);
         assert!(disk.read(id(2)).unwrap() == sample(2).bytes);
         disk.commit(deleting(id(seq)));
@@ -62,9 +69,9 @@ fn a_stopped_store_on_a_full_disk_can_be_inspected() {
     if !in_own_namespace() {
         return;
     }
-    for fill in [Tmpfs::fill, Tmpfs::fill_with_files] {
+    for fill in [Tmpfs::fill, take_inodes] {
         let mount = tempfile::tempdir().unwrap();
-        let (tmpfs, dir) = (Tmpfs::with_few_inodes(mount.path()), mount.path().join("data"));
+        let (tmpfs, dir) = (Tmpfs::mount_with(mount.path(), FEW_INODES), mount.path().join("data"));
         Disk::open(&dir).put(&Sample::new(0, &[KB]));
         fill(&tmpfs);
         for _ in 0..2 {

@@ -29,12 +29,7 @@ impl Tmpfs {
         Self::mount_with(at, "size=16m")
     }
 
-    /// It has room for a thousand files, where the kernel keeps to such a limit.
-    pub fn with_few_inodes(at: &Path) -> Self {
-        Self::mount_with(at, "size=16m,nr_inodes=1k")
-    }
-
-    fn mount_with(at: &Path, options: &str) -> Self {
+    pub fn mount_with(at: &Path, options: &str) -> Self {
         std::fs::create_dir_all(at).unwrap();
         let mut mount = Command::new("mount");
         assert!(
@@ -45,11 +40,6 @@ impl Tmpfs {
 
     pub fn filler(&self) -> PathBuf {
         self.0.join("filler")
-    }
-
-    /// Takes every inode that is left.
-    pub fn fill_with_files(&self) {
-        (0..2000).for_each(|name| drop(std::fs::File::create(self.0.join(name.to_string()))));
     }
 
     /// Takes every byte that is left.
