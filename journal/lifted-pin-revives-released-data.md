@@ -15,3 +15,7 @@
 **Test.** `a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data` in crates/core/tests/nodes/pins.rs ends the contact after each message in turn, and failed before.
 
 **Cost.** An unpin sends two pages.
+
+**What is left.** A node that lifts a pin of which it has not heard cannot write on that pin's page, so the pin can still arrive alone and revive the data.
+`a_pin_that_was_lifted_by_a_node_that_had_not_heard_of_it_revives_no_released_data` in crates/core/tests/nodes/known_issues.rs is expected to fail. No fix was tried:
+it errs towards keeping data, and every change to how pins travel has so far caused a worse bug.

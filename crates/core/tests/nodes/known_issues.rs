@@ -202,3 +202,41 @@ fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() 
     let was_paused = [Order::Cancel, Order::Retry];
     assert!(is_deleted(&was_paused), "it is kept for a repeat that will never be made");
 }
+
+#[test]
+#[should_panic(expected = "the released data is back")]
+fn a_pin_that_was_lifted_by_a_node_that_had_not_heard_of_it_revives_no_released_data() {
+    // The pins of node 0 are the control, since it has heard of them.
+    for (giver, messages) in [0, 3].into_iter().flat_map(|giver| (1..16).map(move |it| (giver, it)))
+    {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.command(4, Command::Fetch(vec!["raw/1".into()])).unwrap();
+        bench.run_until(|_| false);
+        [3, 4, 5].into_iter().for_each(|node| isolate(&mut bench, node));
+        let names = (0..900).map(|number| format!("raw/{number}"));
+        let pin = |keep| Command::Pin { node: NodeId(1), names: names.clone().collect(), keep };
+        bench.command(giver, pin(true)).unwrap();
+        bench.wait(MINUTE);
+        bench.command(0, pin(false)).unwrap();
+        let release = Command::Release { prefixes: vec!["raw/".into()], names: vec![] };
+        bench.command(0, release).unwrap();
+        assert!(bench.run_until(|bench| bench.hosts[0].node.locate("raw/1").is_none()));
+        bench.link_among(0..4);
+        bench.run_until(|_| false);
+        bench.link(0, 5);
+        for _ in 0..messages {
+            while bench.deliver(5, 0) {}
+            bench.deliver(0, 5);
+        }
+        bench.cut(0, 5);
+        bench.link(4, 5);
+        bench.run_until(|_| false);
+        bench.link_all();
+        bench.run_until(|_| false);
+        let is_gone = bench.hosts.iter().all(|host| host.node.locate("raw/1").is_none());
+        assert!(is_gone || giver == 3);
+        assert!(is_gone, "the released data is back");
+    }
+}

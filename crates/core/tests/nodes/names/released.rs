@@ -226,7 +226,26 @@ fn twins_are_compared_though_their_plans_met_before_both_were_released() {
 }
 
 mod known_issues {
+    use corvid_core::record::Record;
+
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the mismatch is hidden")]
+    fn twins_that_differ_are_flagged_though_both_were_deleted_before_an_upgrade() {
+        let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("new")]);
+        release_everywhere(&mut bench, &HOMES, MAP);
+        for node in 0..NODES {
+            let mut disk = bench.hosts[node].disk.clone();
+            disk.retain(|_, record| !matches!(record, Record::Prints(..)));
+            bench.restart(node, disk);
+        }
+        bench.link_all();
+        bench.drain();
+        pass(&mut bench, 1);
+        let is_flagged = bench.hosts[0].node.inspect(0).is_flagged(task(plans[0], 0));
+        assert!(is_flagged, "the mismatch is hidden");
+    }
 
     #[test]
     #[should_panic(expected = "the name has had two contents")]
