@@ -43,6 +43,35 @@ whether or not a lander was lost.
 
 Seed 42 leaves out 2.15 million tasks that were on time at the lost home. Why the cases with plans gain less than those without was not traced.
 
+## Parts of packs that were sent in vain
+
+A trace of the first case showed that its team had next to no second copies left at the end, and that only 85% of its links out carried new packs. Most of the rest was the part of a pack with which each contact ends.
+The next link out took that pack from the start, since every link had the same order.
+
+**Fix.** A node remembers which packs were on their way when a contact ended. In a backlog they go first to that neighbour, and last to any other, unless that neighbour is overdue. Priorities and places in a contact are as before.
+
+**Test.** `draining::a_backlog_loses_no_part_of_a_pack_to_the_end_of_a_contact` refused 31 of 180 items without it.
+
+The cases were cut out anew, with `lander-2` destroyed as above, so they differ a little from the first table. Every audit was clean.
+
+| Case | Refused | Unsaved at the end | Hours to save: median, p95, p99 | Tasks on time |
+| --- | --: | --: | --- | --: |
+| No plans, items of 88 MB | 845 | 3,300 | 0.26, 181, 217 | |
+| With the fix | 324 | 2,943 | 0.26, 147, 234 | |
+| No plans, 99,000 items of 32 MB | 1,379 | 8,234 | 0.25, 154, 178 | |
+| With the fix | 860 | 7,587 | 0.24, 142, 197 | |
+| With plans, 16 sols | 14,766 | 35,354 | 0.23, 22, 182 | 718,552 |
+| With the fix | 12,374 | 35,560 | 0.22, 22, 174 | 720,852 |
+
+One sol of `reference` with seed 41 had 189,982 tasks on time before, and 190,090 after. The runs of thirty sols were not repeated.
+
+With plans, a team still holds about 60 GB of packs with both copies when its refusals begin, and results take about a sixth of its links out. These were tried on top of the fix, and lost:
+
+| Rule | Refused, in the three cases |
+| --- | --- |
+| The order of a crowded rover, from half the disk | 274, 1,251, 13,918 |
+| A full rover looks at 4,096 packs of its backlog in a contact, and not 256 | 464, 1,135, 12,074 |
+
 ## What lost
 
 These were tried on the first case.

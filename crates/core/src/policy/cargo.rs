@@ -22,6 +22,8 @@ pub struct Cargo<'a> {
     pub repair: bool,
     /// It is on its way to another peer, or is unsaved and about to go to its destination.
     pub leaving: bool,
+    /// The neighbour that it was on its way to when a contact ended, and that may have a part of it.
+    pub begun_by: Option<NodeId>,
     /// The peer took it as cache within the last two hours of this session.
     pub lately_cached: bool,
     /// This node has steady links to most of the fleet, and every node that awaits the pack is

@@ -89,7 +89,10 @@ pub fn goes_by_room(view: &View<'_>, cargo: &Cargo<'_>, duty: Duty) -> bool {
 ///
 /// A crowded rover's unsaved pack goes after those with both copies in the team, which free twice
 /// the room for the same bytes, and before those that have a way out already.
-pub fn order(routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> u64 {
+///
+/// Before all that, a backlog finishes each pack on the link that began it. Otherwise the next link
+/// out would take it, and every contact would end with bytes that are sent in vain.
+pub fn order(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> u64 {
     let lowness = MAX_PRIORITY.saturating_sub(cargo.label.priority);
     let order = u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32;
     if !is_backlogged(view) {
@@ -101,7 +104,12 @@ pub fn order(routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> u64 {
         true => routes.delay(view, view.me, above) * PAST_PERCENT / 100,
         false => others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min),
     };
-    order | ((FAR - delay) / MINUTE)
+    let turn = match cargo.begun_by {
+        Some(node) if node == peer => 0,
+        Some(node) if !view.absences.is_overdue(node) => 2,
+        _ => 1,
+    };
+    order | turn << 30 | ((FAR - delay) / MINUTE)
 }
 
 /// Why the peer should take a copy token, if it should.

@@ -89,7 +89,7 @@ pub fn carry(
     {
         (Reason::Popular, cargo.bytes)
     } else if let Some(reason) = keeping {
-        (reason, keeping::order(routes, view, cargo))
+        (reason, keeping::order(routes, view, peer, cargo))
     } else if breaks_jam(routes, view, peer, cargo) {
         (Reason::Transit, lowness.into())
     } else if keeping::is_flooded(tuning, cargo) {

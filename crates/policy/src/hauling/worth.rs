@@ -283,7 +283,7 @@ impl Question<'_> {
             Duty::Drain => Tier::Drain,
             Duty::Relay => Tier::Relay,
         };
-        let rank = Rank { tier, order: keeping::order(self.routes, view, cargo) };
+        let rank = Rank { tier, order: keeping::order(self.routes, view, self.peer, cargo) };
         Some(self.as_popular().map_or(rank, |popular| popular.min(rank)))
     }
 

@@ -249,3 +249,30 @@ fn a_team_that_is_short_of_links_gives_the_room_of_second_copies_to_new_data() -
     assert_eq!((raw.items, raw.saved), (1760, 1760));
     Ok(())
 }
+
+/// The rover meets two landers in turn. Each contact carries almost two packs, and it makes one and a half.
+#[test]
+fn a_backlog_loses_no_part_of_a_pack_to_the_end_of_a_contact() -> Outcome {
+    let mut world = Script::new().rovers(1, "1 GB").landers(2).start();
+    let all @ [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(near, far, FAST);
+    let mut refused = 0;
+    for round in 0..60 {
+        for k in 0..3 {
+            let name = format!("raw/{round}/{k}");
+            refused += usize::from(world.put_now(rover, &name, 32 * MB).is_err());
+        }
+        for lander in [near, far] {
+            world.run_for(HOUR)?;
+            world.connect(rover, lander, FAST / 10);
+            world.run_for(120 * SECOND)?;
+            world.cut(rover, lander);
+        }
+    }
+    assert_eq!(refused, 0);
+    world.connect_all(&all, FAST);
+    world.run_for(HOUR)?;
+    let raw = audited(world).raw;
+    assert_eq!((raw.items, raw.saved), (180, 180));
+    Ok(())
+}

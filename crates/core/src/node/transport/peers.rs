@@ -89,7 +89,7 @@ impl TransportMut<'_> {
             );
             self.cx.sync.close(peer);
 
-            gone.courier.window.packs().for_each(|pack| self.reconsider(pack));
+            gone.courier.window.packs().for_each(|pack| self.note_cut(peer, pack));
             if self.transport.contacts.well_connected {
                 // Packs that were to go straight to it need another way.
                 self.transport.peers.values_mut().for_each(|peer| peer.courier.forget(self.cx.now));

@@ -66,6 +66,12 @@ impl TransportMut<'_> {
         self.transport.shipping.changed.push(pack);
     }
 
+    /// The contact ended while the pack was on its way.
+    pub fn note_cut(&mut self, to: NodeId, pack: PackId) {
+        self.transport.shipping.sweeps.note_cut(to, pack);
+        self.reconsider(pack);
+    }
+
     /// No peer can have a pack that has only just been closed.
     pub fn note_new_pack(&mut self, pack: PackId) {
         self.transport.peers.values_mut().for_each(|peer| peer.courier.lacks(pack));
@@ -199,6 +205,7 @@ impl TransportMut<'_> {
             sound: self.cx.suspects.is_sound(cell),
             repair: self.goes_before_results(to, stored, cell),
             leaving: leaving_until.is_some(),
+            begun_by: self.transport.shipping.sweeps.begun_by(pack),
             lately_cached: peer.courier.lately_cached(pack),
             direct: direct_until.is_some(),
             bystander: self.is_bystander(to, &stored.manifest),
@@ -274,6 +281,7 @@ impl TransportMut<'_> {
                     .wanted_packs()
                     .chain(self.work.earmarks().get(&to).into_iter().flat_map(Earmarks::packs)),
             );
+            packs.extend(self.transport.shipping.sweeps.begun(to));
             // Copies drain upwards, so a peer of a lower role takes the backlog only if no other can.
             let is_lower = |node| self.cx.fleet.role(node) < self.cx.spec().role;
             let mut met = self.transport.contacts.meetings.keys();
@@ -422,6 +430,7 @@ impl TransportMut<'_> {
             self.reconsider(pack);
         }
         let Outcome::Stored { cell, .. } = outcome else { return false };
+        self.transport.shipping.sweeps.note_stored(from, pack);
         self.transport.shipping.waybills.add_holder(pack, from);
         self.cx.ledger.add_to_pack(pack, cell);
         true

@@ -2,7 +2,8 @@
 //!
 //! A rover can hold thousands of saved packs that only wait to drain, and a contact carries dozens.
 //! So a contact begins with the *pressing* packs, and takes the rest, the *backlog*, a lot at a time
-//! and only as its link runs out of others.
+//! and only as its link runs out of others. It also looks at those that an earlier contact with the
+//! same neighbour left unfinished.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -17,6 +18,8 @@ pub struct Sweeps {
     pressing: FxHashSet<PackId>,
     /// The last pack of the backlog that was considered for each neighbour, in any contact.
     cursors: BTreeMap<NodeId, PackId>,
+    /// The packs that were on their way when a contact ended, each with the latest such neighbour.
+    cut: BTreeMap<PackId, NodeId>,
 }
 
 impl Sweeps {
@@ -28,8 +31,29 @@ impl Sweeps {
         self.pressing.contains(&pack)
     }
 
-    pub fn relax(&mut self, is_pressing: impl Fn(PackId) -> bool) {
-        self.pressing.retain(|&pack| is_pressing(pack));
+    /// Forgets the packs that need not travel any more.
+    pub fn relax(&mut self, is_outbound: impl Fn(PackId) -> bool) {
+        self.pressing.retain(|&pack| is_outbound(pack));
+        self.cut.retain(|&pack, _| is_outbound(pack));
+    }
+
+    pub fn note_cut(&mut self, peer: NodeId, pack: PackId) {
+        self.cut.insert(pack, peer);
+    }
+
+    pub fn note_stored(&mut self, peer: NodeId, pack: PackId) {
+        if self.begun_by(pack) == Some(peer) {
+            self.cut.remove(&pack);
+        }
+    }
+
+    pub fn begun_by(&self, pack: PackId) -> Option<NodeId> {
+        self.cut.get(&pack).copied()
+    }
+
+    /// The packs of which this neighbour may have a part.
+    pub fn begun(&self, peer: NodeId) -> impl Iterator<Item = PackId> {
+        self.cut.iter().filter(move |&(_, &to)| to == peer).map(|(&pack, _)| pack)
     }
 
     /// In no particular order.
