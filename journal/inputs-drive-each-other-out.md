@@ -20,4 +20,4 @@ node that may run it holds. Other tasks [use the room to spare](displaced-input-
 **Cost.** None in the reference scenario with seed 41, whose summary is the same. A displaced input comes one request later than the task's other inputs.
 
 **What is left.** A restart forgets what was displaced, so each input may be fetched once more. `why` counts only the inputs whose size that node knows.
-By reading, a task still drives out its own input if that leaves less than 1% of the disk, and less than its expected output, free.
+A task also [drove out its own input](task-drives-out-its-own-input.md), and a small node [stands idle between tasks](small-node-idles-between-tasks.md).

@@ -3,7 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::node::inspect::Wait;
-use corvid_core::time::HOUR;
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -142,4 +142,101 @@ fn a_task_whose_output_fits_no_disk_is_given_up_within_nine_runs() -> Outcome {
     let runs = audited(world).most_runs;
     assert!((1..=9).contains(&runs), "{runs} runs");
     Ok(())
+}
+
+/// The rover keeps little room for its instrument, so an input can leave it under 1% of its disk.
+#[test]
+fn a_task_does_not_drive_out_its_own_input_to_make_room_for_its_output() -> Outcome {
+    let plan = "[[tasks]]\nname = 't/1'\nkind = 'work'\ninputs = ['a']\nruntime = '1m'\n\
+                output_size = '10 MB'\ndeadline = '1h'\nnodes = ['rover-1']";
+    let spec = "storage = '1300 MB'\nslots = 1\nproduces = '1 MB'";
+    let mut world =
+        Script::new().nodes("rover", 1, spec).landers(2).submit("lander-1", plan).start();
+    let nodes @ [_, near, _] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect_all(&nodes, FAST);
+    world.put_now(near, "a", 1287 * MB)?;
+    world.run_for(12 * HOUR)?;
+    let copies = world.payload_bytes() / (1287 * MB);
+    assert!(copies <= 2, "the input crossed a link {copies} times");
+    assert!(matches!(wait_of(&world, near), Wait::Retry(_)), "{:?}", wait_of(&world, near));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_lost_run_does_not_make_an_estimate_a_shortage() -> Outcome {
+    let (mut world, [host, near]) = small_host(1, "['a/{i}']", "1250 MB");
+    put_all(&mut world, near, &["a"], 1, 100 * MB);
+    assert!(world.wait_for(HOUR, |world| has(world, host, "a/1"))?);
+    world.run_for(20 * SECOND)?;
+    world.inject(host, FaultKind::Crash { lasting: SECOND });
+    world.run_for(30 * SECOND)?;
+    assert!(matches!(wait_of(&world, host), Wait::Run), "{:?}", wait_of(&world, host));
+    assert_eq!(world.node(host).unwrap().inspect(0).knowledge().shortage, None);
+    Ok(())
+}
+
+/// The minutes that twelve tasks of a minute take, each with three inputs of this size, on links
+/// that carry any of those in a second.
+fn minutes_for_inputs_of(size: u64) -> u64 {
+    let (mut world, [host, near]) = small_host(12, "['a/{i}', 'b/{i}', 'c/{i}']", "1 kB");
+    let [far] = world.ids(["lander-2"]);
+    for other in [host, far] {
+        world.cut(near, other);
+        world.connect(near, other, 100 * FAST);
+    }
+    put_all(&mut world, near, &["a", "b", "c"], 12, size);
+    assert!(world.wait_for(12 * HOUR, |world| finished(world, 12) == 12).unwrap());
+    world.now() / MINUTE
+}
+
+#[test]
+fn tasks_whose_inputs_fit_together_wait_for_nothing() {
+    assert!(minutes_for_inputs_of(10 * MB) < 30);
+}
+
+/// Two tasks wait for a frame, and there is room for one of their maps. Both have been driven out, and
+/// the `remote` one is now out of reach. Tells whether the other is fetched again.
+fn fetches_the_map_in_reach(remote: &str, other: &str) -> bool {
+    let plan = "[[tasks]]\nname = 't/{i}'\neach = { i = '1..2' }\nkind = 'work'\n\
+                inputs = ['map/{i}', 'frame']\nruntime = '1m'\noutput_size = '1 kB'\n\
+                deadline = '1h'\nnodes = ['rover-1']";
+    let mut world = Script::new().rovers(1, "1300 MB").landers(4).submit("lander-1", plan).start();
+    let [host, a, b, c, d] = world.ids(["rover-1", "lander-1", "lander-2", "lander-3", "lander-4"]);
+    for (near, far, map) in [(a, b, remote), (c, d, other)] {
+        world.cut(host, a);
+        world.connect(near, far, FAST);
+        world.put_now(near, map, 700 * MB).unwrap();
+        world.run_for(HOUR).unwrap();
+        world.connect(host, near, FAST);
+        assert!(world.wait_for(3 * HOUR, |world| has(world, host, map)).unwrap());
+    }
+    world.put_now(c, "big", 900 * MB).unwrap();
+    world.run_for(HOUR).unwrap();
+    world.command(host, Command::Fetch(vec!["big".into()])).unwrap();
+    assert!(world.wait_for(3 * HOUR, |world| has(world, host, "big")).unwrap());
+    assert!(!has(&world, host, other));
+    world.wait_for(12 * HOUR, |world| has(world, host, other)).unwrap()
+}
+
+#[test]
+fn an_input_that_is_out_of_reach_holds_up_none_of_an_earlier_task() {
+    assert!(fetches_the_map_in_reach("map/2", "map/1"));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "its room is kept for the other")]
+    fn an_input_that_is_out_of_reach_holds_up_none_of_a_later_task() {
+        assert!(fetches_the_map_in_reach("map/1", "map/2"), "its room is kept for the other");
+    }
+
+    #[test]
+    #[should_panic(expected = "the node stood idle")]
+    fn tasks_whose_inputs_take_turns_on_the_disk_run_without_long_gaps() {
+        let minutes = minutes_for_inputs_of(350 * MB);
+        assert!(minutes < 60, "the node stood idle for most of {minutes} minutes");
+    }
 }

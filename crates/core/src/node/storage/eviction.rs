@@ -84,7 +84,7 @@ impl StorageMut<'_> {
     }
 
     /// Deletes what the tenant may displace until `bytes` are free, or gives the most that could be.
-    pub(super) fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
+    pub fn evict_for(&mut self, bytes: u64, tenant: Tenant) -> Result<(), u64> {
         let margin = if tenant == Tenant::Asked { self.storage.fetch_margin(self.cx) } else { 0 };
         let bytes = bytes.saturating_add(margin);
         if bytes > self.storage.room_for(self.cx, tenant) {

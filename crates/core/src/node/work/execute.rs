@@ -41,6 +41,8 @@ const STALL_BEATS: u64 = 90;
 #[derive(Debug, Default)]
 pub struct Slots {
     jobs: BTreeMap<JobId, Running>,
+    /// The inputs of the job that is being started, sorted.
+    opening: Vec<PackId>,
     occupancy: Occupancy,
     waiting: Waiting,
     measurements: Measurements,
@@ -98,7 +100,8 @@ impl Slots {
     }
 
     pub fn reads(&self, pack: PackId) -> bool {
-        self.jobs.values().any(|job| job.packs.binary_search(&pack).is_ok())
+        let mut read = self.jobs.values().map(|job| &job.packs).chain([&self.opening]);
+        read.any(|packs| packs.binary_search(&pack).is_ok())
     }
 
     pub(super) fn stop(&mut self, task: TaskId, effects: &mut Vec<Effect>) {
@@ -155,15 +158,30 @@ impl WorkMut<'_> {
         self.work.slots.setbacks = self.work.slots.setbacks.saturating_add(1);
     }
 
+    /// The size of those of a job's inputs that may be deleted at other times.
+    fn spare_bytes_of(&self, packs: &[PackId]) -> u64 {
+        let inputs = packs.iter().filter_map(|&pack| self.storage.shelf().get(pack));
+        inputs.filter(|it| it.spare).map(|it| it.usage.bytes).sum()
+    }
+
+    /// Makes room for the output of a job that is about to read these packs. If only they are in the
+    /// way, it starts with what room there is, and the size of its output decides.
+    fn make_room_beside(&mut self, packs: &[PackId], bytes: u64) -> Option<()> {
+        let room = self.storage.room_for(self.cx, Tenant::Output);
+        let beside = room.saturating_sub(self.spare_bytes_of(packs));
+        let bytes = if bytes <= room { bytes.min(beside) } else { bytes };
+        self.work.slots.opening.extend(packs);
+        let outcome = self.storage_mut().make_room_to_announce(bytes, Tenant::Output);
+        self.work.slots.opening.clear();
+        outcome.ok()
+    }
+
     /// Gives `None` if no job can start now.
     fn start_job(&mut self, task: TaskId, urgency: Urgency) -> Option<()> {
         let plan = self.plans[&task.plan].plan.clone();
         let block = plan.block(task.index);
         let share = self.cx.spec().storage_bytes / OUTPUT_SHARE;
         let expected = self.cx.ledger.expected(block);
-        self.storage_mut()
-            .make_room_to_announce(expected.output_bytes.min(share), Tenant::Output)
-            .ok()?;
         let was_cut_short =
             |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM) && !run.is_deleted();
         let may_lack_room = expected.output_bytes > share
@@ -190,6 +208,7 @@ impl WorkMut<'_> {
         let mut packs: Vec<PackId> = inputs.iter().map(|(_, extent)| extent.pack).collect();
         packs.sort_unstable();
         packs.dedup();
+        self.make_room_beside(&packs, expected.output_bytes.min(share))?;
         packs.iter().for_each(|&pack| self.storage.note_read(self.cx, pack));
 
         let cell = self.cx.ledger.task(task)?;
@@ -228,7 +247,8 @@ impl WorkMut<'_> {
         self.work.slots.jobs.insert(id, running);
         if may_lack_room {
             // This time the estimate is believed as far as it can be, now that the inputs are in use.
-            _ = self.storage_mut().make_room(expected.output_bytes, Tenant::Output);
+            // It is still no proof of a shortage.
+            _ = self.storage_mut().evict_for(expected.output_bytes, Tenant::Output);
         }
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
         self.work.slots.occupancy.occupy(
@@ -290,8 +310,7 @@ impl WorkMut<'_> {
         if let Some(job) = self.work.slots.jobs.get(&id).filter(|job| !job.stopping) {
             let (task, run, alone) = (job.lineage.task, job.lineage.run, job.alone);
             // The output needs room beside the inputs, though they may be deleted at other times.
-            let inputs = job.packs.iter().filter_map(|&pack| self.storage.shelf().get(pack));
-            let beside: u64 = inputs.filter(|it| it.spare).map(|it| it.usage.bytes).sum();
+            let beside = self.spare_bytes_of(&job.packs);
             let most = self.storage.most_for_an_output(self.cx);
             let expected = self.cx.ledger.expected(self.plans[&task.plan].plan.block(task.index));
             let estimate = expected.output_bytes.saturating_add(beside);
