@@ -12,5 +12,6 @@
 
 **Cost.** A second copy of the inputs' templates, in a repeat that was the latest during a release.
 
-**What is left.** The packs in memory are still judged in one step, and each item is put to every standing plan.
-With 200 standing plans, the same release still silenced a lander for 9.8 s, against 3.4 s with plain plans, in a dev build on a loaded machine.
+**Hundreds of plans.** Each item is still put to every standing plan. With 200 of them, the same release silenced a lander for 9.8 s, against 3.4 s with plain plans, in a dev build on a loaded machine.
+So the packs in memory are now judged in turns of 250,000 such questions, five seconds apart. That release then takes about three minutes, and one beside no standing plan still takes one step.
+`a_release_beside_many_standing_plans_is_judged_in_turns`, in the same file, failed without this. The case was not run again on real nodes.

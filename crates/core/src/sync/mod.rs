@@ -87,6 +87,8 @@ pub struct Sync {
     interest: Option<Interest>,
     sessions: BTreeMap<NodeId, Session>,
     cursors: BTreeMap<NodeId, Cursor>,
+    /// For each peer whose state has yet to arrive in full, the version from which this node lists.
+    listed_from: BTreeMap<NodeId, u64>,
     caught_up: bool,
     unsent: Vec<Change>,
     /// A session ended with parts on their way, which other peers may have too.
@@ -108,6 +110,7 @@ impl Sync {
             interest: scoped.then(|| Interest::new(me.node)),
             sessions: BTreeMap::new(),
             cursors: BTreeMap::new(),
+            listed_from: BTreeMap::new(),
             caught_up: false,
             unsent: Vec::new(),
             pulls_lost: false,
@@ -203,12 +206,22 @@ impl Sync {
         &mut self,
         ledger: &mut Ledger,
         peer: NodeId,
-        message: SyncMessage,
+        mut message: SyncMessage,
         send: &mut impl FnMut(NodeId, SyncMessage),
     ) -> bool {
         let Some(session) = self.sessions.get_mut(&peer) else { return false };
         if let SyncMessage::Open { scope: Some(scope), .. } | SyncMessage::Widen(scope) = &message {
             self.interest.iter_mut().for_each(|interest| interest.serve(scope));
+        }
+        // A cut can leave only the peer level. It sends all that is not listed, so the list must go
+        // on showing what has come from it, or every contact would carry the same first bytes.
+        if let SyncMessage::Open { level_with, .. } = &mut message
+            && self.me.node < peer
+        {
+            let since = level_with.filter(|&(start, _)| start == self.me).map_or(0, |it| it.1);
+            let from = self.listed_from.entry(peer).or_insert(since);
+            *from = since.min(*from);
+            *level_with = Some((self.me, *from));
         }
         let level = matches!(message, SyncMessage::Facts { level: Some(_), .. });
         if !self.unsent.is_empty() {
@@ -232,6 +245,7 @@ impl Sync {
             if session.pulls.is_done() && session.widenings == 0 {
                 let cursor = Cursor { level_with, growth: session.growth };
                 self.cursors.insert(peer, cursor);
+                self.listed_from.remove(&peer);
             }
         }
     }

@@ -292,6 +292,51 @@ fn brief_contacts_finish_pins_that_have_unpins_among_them() {
     assert!(contacts_until_heard(Order::Cancel).iter().all(Option::is_some));
 }
 
+/// The lander's few facts cross in every contact, and the rover's take several.
+#[test]
+fn brief_contacts_finish_an_exchange_that_leaves_only_one_side_level() {
+    let releases = |bench: &Bench, node: usize| {
+        let shards = bench.hosts[node].node.ledger().shards();
+        shards.filter(|(key, _)| matches!(key, ShardKey::Release(_))).count()
+    };
+    for restarts in [false, true] {
+        let mut bench = Bench::new();
+        bench.messages_of_a_meeting(0, 5);
+        bench.cut(0, 5);
+        bench.command(5, Command::Release { prefixes: vec![], names: names(0..100_000) }).unwrap();
+        if restarts {
+            bench.restart(5, bench.hosts[5].disk.clone());
+        }
+        meet_briefly(&mut bench, 400_000);
+        assert!(releases(&bench, 0) < releases(&bench, 5));
+        (0..8).for_each(|_| meet_briefly(&mut bench, 400_000));
+        assert_eq!(releases(&bench, 0), releases(&bench, 5), "{restarts}");
+    }
+}
+
+#[test]
+fn the_last_copy_of_released_data_waits_for_a_plan_that_is_on_its_way() {
+    let mut bench = Bench::new();
+    bench.link(0, 1);
+    bench.put(0, "raw/x", "frame");
+    let has = |bench: &Bench, node: usize| bench.hosts[node].node.locate("raw/x").is_some();
+    assert!(bench.run_until(|bench| has(bench, 1)));
+    bench.cut(0, 1);
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    assert!(bench.run_until(|bench| !has(bench, 0)));
+
+    let mut reader = block("out/{name}", 1, &["raw/x", "never"], false);
+    reader.each.push(("name".into(), Values::List(names(0..8_000))));
+    bench.submit(0, &plan(0..4, vec![reader]));
+    bench.link(0, 1);
+    for _ in 0..10 {
+        while bench.deliver(0, 1) {}
+        bench.wait(MINUTE);
+        while bench.deliver(1, 0) {}
+    }
+    assert!(bench.run_until(|bench| has(bench, 0) && has(bench, 1)), "the input is gone");
+}
+
 #[test]
 fn a_cancel_waits_for_no_seal() {
     let mut bench = Bench::new();

@@ -2,7 +2,7 @@
 
 use corvid_core::io::Command;
 use corvid_core::plan::{BlockDef, Draft, Plan, Repeat, Values};
-use corvid_core::time::SOL;
+use corvid_core::time::{SECOND, SOL};
 
 use crate::bench::Bench;
 use crate::block;
@@ -43,6 +43,33 @@ fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
         })
     });
     assert!(repeating < 5 * plain, "{repeating} ns against {plain}");
+}
+
+#[test]
+fn a_release_beside_many_standing_plans_is_judged_in_turns() {
+    const FRAMES: usize = 8_000;
+    let frame = |k: usize| format!("raw/sol-3/{k}");
+    let mut bench = Bench::new();
+    bench.link(0, 1);
+    (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
+    for name in (0..100).map(|k| format!("plan-{k}")) {
+        let reader = block(&format!("{name}/{{sol}}"), 1, &["raw/sol-{sol}/0"], false);
+        let def = standing(&bench, &name, [reader].into_iter()).def().clone();
+        bench.submit(0, &def);
+    }
+    for _ in 0..2 {
+        bench.wait(SOL / 48);
+        bench.drain();
+    }
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    let mut left = FRAMES;
+    for _ in 0..30 {
+        bench.wait(SECOND);
+        let now = (0..FRAMES).filter(|&k| bench.hosts[0].node.locate(&frame(k)).is_some()).count();
+        assert!(left - now < FRAMES / 2, "{} frames were judged in one step", left - now);
+        left = now;
+    }
+    assert_eq!(left, 0);
 }
 
 #[test]

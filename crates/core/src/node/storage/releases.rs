@@ -34,6 +34,8 @@ const GATHERING: Millis = 5 * SECOND;
 const TURN_ITEMS: usize = 500;
 /// A turn also reads this many names from the index.
 const TURN_NAMES: usize = 5_000;
+/// Each item is put to every standing plan. A turn at the packs in memory asks about this many such questions.
+const TURN_QUESTIONS: usize = 250_000;
 
 #[derive(Debug, Default)]
 pub struct Releases {
@@ -44,7 +46,10 @@ pub struct Releases {
     stale: bool,
     /// Packs in memory of which every item is released.
     pending: BTreeSet<PackId>,
-    /// Those of them that are here only for clients to read what was announced.
+    /// The one at which the next turn begins, and how many are left of the round that is under way.
+    next_pending: PackId,
+    round_left: usize,
+    /// Those of them that are here only for clients to read what was announced, or until a plan has come.
     lingering: BTreeSet<PackId>,
     /// The prefixes under which to look for stowed packs, each with the name to go on from.
     unsearched: BTreeMap<String, Box<str>>,
@@ -175,9 +180,15 @@ impl StorageMut<'_> {
             self.search_stowed();
             self.let_go_of_stowed();
         }
-        let Releases { has_news, unsearched, unjudged, due, .. } = &mut self.storage.releases;
-        if std::mem::take(has_news) || !unsearched.is_empty() || !unjudged.is_empty() {
+        let Releases { has_news, round_left, unsearched, unjudged, due, .. } =
+            &mut self.storage.releases;
+        let has_news = std::mem::take(has_news);
+        if has_news || *round_left > 0 || !unsearched.is_empty() || !unjudged.is_empty() {
             due.get_or_insert(self.cx.now + GATHERING);
+        }
+        if has_news {
+            // The next turn begins a whole round.
+            *round_left = 0;
         }
         if let Some(due) = *due {
             self.cx.wake_at(due);
@@ -185,20 +196,41 @@ impl StorageMut<'_> {
         self.storage.releases.last_poll = self.cx.now;
     }
 
-    /// Marks the packs in memory that may go, and deletes those that are marked.
+    /// Takes a turn at the packs in memory: marks those that may go, and deletes those that are marked.
     pub fn let_go(&mut self) {
         if std::mem::take(&mut self.storage.releases.stale) {
             let closed = self.storage.shelf.packs().filter(|stored| !stored.open);
             closed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
         }
-        self.storage.releases.lingering.clear();
         self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
-        if !self.storage.releases.pending.is_empty() {
+        let packs = self.next_turn();
+        let Releases { pending, lingering, .. } = &mut self.storage.releases;
+        lingering.retain(|pack| pending.contains(pack) && !packs.contains(pack));
+        if !packs.is_empty() {
             let pinned = self.pins_if_informed();
-            for pack in self.storage.releases.pending.clone() {
-                self.let_go_of(pack, pinned.as_ref());
-            }
+            packs.into_iter().for_each(|pack| self.let_go_of(pack, pinned.as_ref()));
         }
+    }
+
+    /// The pending packs whose turn it is. They go round, so that those which stay hold up no others.
+    fn next_turn(&mut self) -> BTreeSet<PackId> {
+        let Releases { pending, next_pending, round_left, .. } = &mut self.storage.releases;
+        if !(1..=pending.len()).contains(round_left) {
+            *round_left = pending.len();
+        }
+        let standing = self.plans.standing().chains().count();
+        let (mut packs, mut questions) = (BTreeSet::new(), 0);
+        for &pack in pending.range(*next_pending..).chain(pending.range(..*next_pending)) {
+            if questions >= TURN_QUESTIONS {
+                *next_pending = pack;
+                break;
+            }
+            let stored = self.storage.shelf.in_memory(pack);
+            questions += standing * stored.map_or(0, |it| it.manifest.items.len());
+            packs.insert(pack);
+        }
+        *round_left = round_left.saturating_sub(packs.len());
+        packs
     }
 
     /// Takes a turn at finding the stowed packs under released prefixes.
@@ -275,20 +307,23 @@ impl StorageMut<'_> {
                 self.cx.signal(Signal::Rescued(manifest.clone(), 0..manifest.items.len()));
             }
         } else if self.may_delete_released(&manifest, &cell) {
-            match is_fresh {
+            // The node that marked it may not have heard of a plan that this one cannot read yet.
+            match is_fresh || self.awaits_a_definition() {
                 true => _ = self.storage.releases.lingering.insert(pack),
                 false => self.unshelve(pack),
             }
         }
     }
 
-    /// Ends the time to read released results, for the sake of raw data.
+    /// Deletes the released packs that linger, for the sake of raw data.
     pub(super) fn delete_lingering_while(&mut self, pressed: impl Fn(&Self) -> bool) {
         while pressed(self)
             && let Some(pack) = self.storage.releases.lingering.pop_first()
         {
-            self.storage.shelf.get_mut(pack).into_iter().for_each(|it| it.announced = None);
             self.let_go_of(pack, None);
+            if self.storage.releases.lingering.remove(&pack) {
+                self.unshelve(pack);
+            }
         }
     }
 
@@ -317,14 +352,17 @@ impl StorageMut<'_> {
         }
     }
 
+    /// A definition that was lost with its homes will never come.
+    fn awaits_a_definition(&self) -> bool {
+        self.plans.undefined().any(|plan| {
+            self.plans.homes_of(self.cx, plan).iter().any(|&it| !self.cx.suspects.is_gone(it))
+        })
+    }
+
     /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
     /// yet, or an old disk, could hide a need for a pack.
     fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
-        // A definition that was lost with its homes will never come.
-        let may_come = |plan| {
-            self.plans.homes_of(self.cx, plan).iter().any(|&it| !self.cx.suspects.is_gone(it))
-        };
-        if !self.cx.caught_up() || self.plans.undefined().any(may_come) {
+        if !self.cx.caught_up() || self.awaits_a_definition() {
             return None;
         }
         let nodes =
