@@ -276,3 +276,27 @@ fn a_backlog_loses_no_part_of_a_pack_to_the_end_of_a_contact() -> Outcome {
     assert_eq!((raw.items, raw.saved), (180, 180));
     Ok(())
 }
+
+/// Each saved pack has a lander and a rover as its keepers, and must reach the other lander to go.
+#[test]
+fn landers_that_filled_up_apart_let_go_of_released_data() -> Outcome {
+    let script = Script::new().rovers(2, "2 GB").nodes("lander", 2, "storage = '1 GB'\nslots = 0");
+    // Only its own rover can release what has yet to be saved.
+    let release = |node| format!("[[release]]\nat = '22h'\nnode = '{node}'\nprefix = 'raw/'\n");
+    let mut world = script.with(&["rover-1", "rover-2"].map(release).concat()).start();
+    let all @ [one, other, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    world.connect(one, near, FAST);
+    world.connect(other, far, FAST);
+    let names = Vec::from_iter((0..120).map(|k| format!("raw/{k}")));
+    for (name, rover) in names.iter().zip([one, other].into_iter().cycle()) {
+        world.put_now(rover, name, 20 * MB)?;
+        world.run_for(10 * MINUTE)?;
+    }
+    world.cut_all(&all);
+    world.connect_all(&all, FAST);
+    world.run_for(12 * HOUR)?;
+    let left = names.iter().filter(|name| all.iter().any(|&node| has(&world, node, name)));
+    assert_eq!(left.count(), 0);
+    audited(world);
+    Ok(())
+}

@@ -95,6 +95,9 @@ impl StorageMut<'_> {
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
         let tenant = match self.tenant(&manifest, custody) {
+            Tenant::Guest if self.storage.is_passing(self.cx, &manifest, self.cx.me) => {
+                Tenant::GuestResult
+            }
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };

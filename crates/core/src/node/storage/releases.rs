@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Storage;
 use super::eviction::TIME_TO_READ;
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PackId, PlanId};
+use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::io::Refusal;
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
@@ -118,6 +119,19 @@ impl Releases {
     pub fn doom(&mut self, pack: PackId) {
         self.pending.insert(pack);
         self.has_news = true;
+    }
+}
+
+impl Storage {
+    /// Whether the pack goes to that node only to be let go of. Raw data must reach two landers for
+    /// that, so full ones would each wait for the other's room if it needed that of a guest.
+    pub fn is_passing(&self, cx: &Context, manifest: &Manifest, to: NodeId) -> bool {
+        let is_above = |node| cx.fleet.role(node) > Role::Rover;
+        // A first copy on a lander would stay, and use that room up.
+        let has_landed = |cell: &PackCell| cell.keepers().any(|it| it != to && is_above(it));
+        is_above(to)
+            && cx.ledger.pack(manifest.id).is_some_and(|cell| has_landed(cell))
+            && self.releases.covers_all(manifest)
     }
 }
 
