@@ -42,7 +42,7 @@ fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
             assert!(bench.run_until(|it| (0..FRAMES).all(|k| is_gone(it, k))));
         })
     });
-    assert!(repeating < 5 * plain, "{repeating} ns against {plain}");
+    assert!(repeating < 5 * plain, "{repeating} bytes against {plain}");
 }
 
 #[test]
