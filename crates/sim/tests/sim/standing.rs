@@ -260,6 +260,34 @@ fn a_retry_is_not_confirmed_for_a_repeat_whose_period_is_over() {
 }
 
 #[test]
+fn nor_is_it_on_a_node_that_knows_no_later_repeat() {
+    for (node, last_cancelled) in [("rover-1", 5), ("lander-1", u32::MAX)] {
+        let mut world = survey("", "20h", "");
+        let [home, node] = world.ids(["lander-1", node]);
+        world.run_until(HOUR).unwrap();
+        let (plan, tasks) = (world.plan_id(0).unwrap(), Vec::from([const { 0..FRAMES as u32 }]));
+        let order = |numbers, order| Command::OrderRepeats {
+            plan,
+            numbers,
+            tasks: tasks.clone(),
+            orders: vec![order],
+        };
+        world.command(home, order(3..=last_cancelled, Order::Cancel)).unwrap();
+        world.run_for(HOUR).unwrap();
+        set_cut(&mut world, &[node], node != home);
+        world.run_until(5 * SOL + 10 * HOUR).unwrap();
+        assert!(world.command(node, order(3..=3, Order::Retry)).is_err(), "it is confirmed");
+        let reply = world.command(node, order(2..=u32::MAX, Order::Retry)).unwrap();
+        assert_eq!(reply, corvid_core::io::Reply::LeftOut(Vec::from([3..=4])));
+        set_cut(&mut world, &[node], false);
+        world.run_for(HOUR).unwrap();
+        let made = plans(&world, home);
+        let unmade = (2..=6).filter(|number| !made.contains(&format!("plan-0-{number}")));
+        assert_eq!(Vec::from_iter(unmade), [3, 4]);
+    }
+}
+
+#[test]
 fn a_standing_plan_goes_on_after_any_number_of_repeats_that_another_plan_stood_in_for() -> Outcome {
     let block = |name: &str| {
         format!(

@@ -91,14 +91,24 @@ impl Chain {
     }
 
     /// Those of these repeats that were not made, and that a retry now comes too late for.
-    fn missed(&self, numbers: &RangeInclusive<u32>, now: Millis) -> Vec<RangeInclusive<u32>> {
-        let last = self.first_open(now).checked_sub(1).map(|last| last.min(*numbers.end()));
-        let Some(past) = last.map(|last| *numbers.start()..=last).filter(|it| !it.is_empty())
-        else {
-            return Vec::new();
-        };
-        let made = self.plans(past.clone()).map(|(number, _)| number..=number);
-        RangeInclusiveSet::from_iter(made).gaps(&past).collect()
+    fn missed(&self, cx: &Context, numbers: &RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
+        let mut missed = self.lapsed(cx);
+        if let Some(last) = self.first_open(cx.mission_time()).checked_sub(1) {
+            missed.insert(0..=last);
+        }
+        self.plans(numbers.clone()).for_each(|(number, _)| missed.remove(number..=number));
+        Vec::from_iter(missed.intersection(&Numbers::from_iter([numbers.clone()])))
+    }
+
+    /// The repeats after the latest that are called off, and whose period is over. A home makes up for
+    /// all others there, so a retry must leave these as they are.
+    fn lapsed(&self, cx: &Context) -> Numbers {
+        let (plan, repeat) = &self.latest;
+        let tasks = cx.ledger.header(*plan).map_or(0, |header| header.tasks);
+        let mut numbers = cx.ledger.standing_orders(repeat.standing).called_off(tasks);
+        numbers.remove(0..=repeat.number);
+        numbers.remove(self.number_at(cx.mission_time())..=u32::MAX);
+        numbers
     }
 
     /// The number of the next repeat to make, from this one on.
@@ -325,19 +335,26 @@ impl PlansMut<'_> {
         tasks: &[Range<u32>],
         orders: &[Order],
     ) -> Result<Reply, Refusal> {
-        let ranges = tasks.len() * orders.len();
-        let check = |order| self.check_for_repeats(plan, &numbers, tasks, order, ranges);
-        let checked = orders.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        let check = |parts: usize| {
+            let ranges = parts * tasks.len() * orders.len();
+            let check = |order| self.check_for_repeats(plan, &numbers, tasks, order, ranges);
+            orders.iter().map(check).collect::<Result<Vec<_>, _>>()
+        };
+        let checked = check(1)?;
         let retried = checked.iter().find(|(_, setting)| *setting == Setting::Cancelled(false));
         let chain = retried.and_then(|&(standing, _)| self.plans.standing.chain(standing));
-        let missed = chain.map_or(Vec::new(), |it| it.missed(&numbers, self.cx.mission_time()));
+        let missed = chain.map_or(Vec::new(), |it| it.missed(self.cx, &numbers));
         if missed.contains(&numbers) {
             let cause =
                 "no such repeat was made, and its period is over; submit its tasks as a plan";
             return Err(Refusal::Invalid(cause.into()));
         }
-        for (order, (standing, setting)) in orders.iter().zip(checked) {
-            self.give_to_repeats(standing, numbers.clone(), tasks, order, setting);
+        let lapsed = chain.map_or_else(Numbers::new, |it| it.lapsed(self.cx));
+        let parts = Vec::from_iter(lapsed.gaps(&numbers));
+        for (order, (standing, setting)) in orders.iter().zip(check(parts.len())?) {
+            for part in &parts {
+                self.give_to_repeats(standing, part.clone(), tasks, order, setting);
+            }
         }
         Ok(if missed.is_empty() { Reply::Done } else { Reply::LeftOut(missed) })
     }
