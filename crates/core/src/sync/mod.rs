@@ -3,7 +3,8 @@
 //! Each side considers only the shards that changed since the other was last level with it, and
 //! sends only the slices of them that did.
 //!
-//! 1. The lower node lists its shards, each with a digest and a measure of progress.
+//! 1. The lower node lists its shards, each with a digest and a measure of progress. After an
+//!    unfinished exchange, the list [goes further back](known).
 //! 2. For a shard that changed on both sides, one sends its changes, and the other answers with
 //!    just what those lack. On a first meeting, the one with more progress sends.
 //! 3. Shards that changed on one side only follow, and then [terms, answers and releases](withheld).
@@ -14,6 +15,7 @@
 //! is in its [scope].
 
 mod interest;
+mod known;
 mod listing;
 mod node_set;
 mod packed;
@@ -36,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::interest::Interest;
+use self::known::Had;
 use self::listing::{Choice, Listing};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
@@ -87,8 +90,6 @@ pub struct Sync {
     interest: Option<Interest>,
     sessions: BTreeMap<NodeId, Session>,
     cursors: BTreeMap<NodeId, Cursor>,
-    /// For each peer whose state has yet to arrive in full, the version from which this node lists.
-    listed_from: BTreeMap<NodeId, u64>,
     caught_up: bool,
     unsent: Vec<Change>,
     /// A session ended with parts on their way, which other peers may have too.
@@ -101,6 +102,10 @@ struct Cursor {
     level_with: (StartId, u64),
     /// How far this node's scope had grown by then.
     growth: usize,
+    /// What the peer had when that session began.
+    peer_had: Had,
+    /// A later session has begun, and has not moved this on.
+    is_behind: bool,
 }
 
 impl Sync {
@@ -110,7 +115,6 @@ impl Sync {
             interest: scoped.then(|| Interest::new(me.node)),
             sessions: BTreeMap::new(),
             cursors: BTreeMap::new(),
-            listed_from: BTreeMap::new(),
             caught_up: false,
             unsent: Vec::new(),
             pulls_lost: false,
@@ -206,22 +210,20 @@ impl Sync {
         &mut self,
         ledger: &mut Ledger,
         peer: NodeId,
-        mut message: SyncMessage,
+        message: SyncMessage,
         send: &mut impl FnMut(NodeId, SyncMessage),
     ) -> bool {
         let Some(session) = self.sessions.get_mut(&peer) else { return false };
         if let SyncMessage::Open { scope: Some(scope), .. } | SyncMessage::Widen(scope) = &message {
             self.interest.iter_mut().for_each(|interest| interest.serve(scope));
         }
-        // A cut can leave only the peer level. It sends all that is not listed, so the list must go
-        // on showing what has come from it, or every contact would carry the same first bytes.
-        if let SyncMessage::Open { level_with, .. } = &mut message
-            && self.me.node < peer
-        {
-            let since = level_with.filter(|&(start, _)| start == self.me).map_or(0, |it| it.1);
-            let from = self.listed_from.entry(peer).or_insert(since);
-            *from = since.min(*from);
-            *level_with = Some((self.me, *from));
+        if let SyncMessage::Open { start, .. } = &message {
+            session.relist_from = match self.cursors.get_mut(&peer) {
+                Some(cursor) if cursor.level_with.0 == *start => {
+                    std::mem::replace(&mut cursor.is_behind, true).then(|| cursor.peer_had.clone())
+                }
+                _ => Some(Had::default()),
+            };
         }
         let level = matches!(message, SyncMessage::Facts { level: Some(_), .. });
         if !self.unsent.is_empty() {
@@ -243,9 +245,9 @@ impl Sync {
                 send(peer, SyncMessage::Pull(key));
             }
             if session.pulls.is_done() && session.widenings == 0 {
-                let cursor = Cursor { level_with, growth: session.growth };
+                let (growth, peer_had) = (session.growth, session.known.had.clone());
+                let cursor = Cursor { level_with, growth, peer_had, is_behind: false };
                 self.cursors.insert(peer, cursor);
-                self.listed_from.remove(&peer);
             }
         }
     }

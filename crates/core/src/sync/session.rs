@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::iter::repeat;
+use std::sync::Arc;
 
+use super::known::{Had, Known, covers};
 use super::listing::{Choice, Listing, summarise};
 use super::parts::{self, Pulls};
 use super::retries::retries_in;
@@ -21,7 +23,9 @@ pub struct Session {
     stage: Stage,
     /// The peer's. `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
-    known: Known,
+    pub known: Known,
+    /// After an unfinished exchange, the earlier point from which to list.
+    pub relist_from: Option<Had>,
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
@@ -37,27 +41,6 @@ pub struct Session {
     pub growth: usize,
     /// How many of those tellings are unanswered.
     pub widenings: u32,
-}
-
-/// What the peer had of this node's ledger when the session began.
-#[derive(Debug, Default)]
-struct Known {
-    version: u64,
-    /// It had only the shards that this names.
-    scope: Option<Box<Scope>>,
-}
-
-impl Known {
-    /// The version up to which the peer had all of this shard.
-    fn version_of(&self, key: ShardKey) -> u64 {
-        if self.scope.as_ref().is_none_or(|scope| scope.names(key)) { self.version } else { 0 }
-    }
-
-    /// The parts of these shards that the peer may lack.
-    fn news(&self, ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
-        let news = |&key: &ShardKey| Some((key, ledger.shard_since(key, self.version_of(key))?));
-        keys.iter().filter_map(news).collect()
-    }
 }
 
 #[derive(Debug)]
@@ -81,6 +64,7 @@ impl Session {
             stage,
             scope: None,
             known: Known::default(),
+            relist_from: None,
             heard: Vec::new(),
             retried: 0,
             listed: 0,
@@ -149,16 +133,20 @@ impl Session {
                 let since = level_with.filter(|(start, _)| *start == me);
                 let since = since.map_or(0, |(_, version)| version);
                 let before = scope.as_ref().zip(gained).map(|(scope, gain)| scope.before(&gain));
-                let mine = match scope.as_ref().zip(before.as_ref()) {
-                    Some((scope, before)) => changed_or_gained(ledger, since, scope, before),
-                    None => ledger.changed_among(since, |key, shard| covers(&scope, key, shard)),
-                };
-                let named = before.map(Box::new).or_else(|| scope.clone());
-                self.known = Known { version: since, scope: named };
+                let mut had = Had { version: since, scope: before.map(Arc::new) };
+                let mine = had.changed(ledger, &scope);
+                had.scope = had.scope.or_else(|| scope.clone().map(Arc::from));
+                self.known = Known::new(had);
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
                 self.withheld = Withheld::among(ledger, mine.iter().map(|&(key, _)| key));
                 self.stage = if me.node < self.peer {
-                    let summary = summarise(ledger, &mine, |key| self.known.version_of(key) == 0);
+                    let listed = match &self.relist_from {
+                        Some(earlier) if since > 0 => {
+                            self.known.relist(ledger, mine, earlier.changed(ledger, &self.scope))
+                        }
+                        _ => mine,
+                    };
+                    let summary = summarise(ledger, &listed, |key| self.known.version_of(key) == 0);
                     send(SyncMessage::Summary(summary.clone()));
                     Stage::AwaitingChoices(summary)
                 } else {
@@ -273,26 +261,6 @@ impl Session {
 
 fn holds_data_back(key: ShardKey) -> bool {
     matches!(key, ShardKey::Header(_)) || is_pins(key)
-}
-
-fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
-    scope.as_ref().is_none_or(|scope| scope.covers(key, shard))
-}
-
-/// The shards of which a peer may lack something: those that changed since it was level, and those
-/// that its scope did not name then.
-fn changed_or_gained(
-    ledger: &Ledger,
-    since: u64,
-    scope: &Scope,
-    before: &Scope,
-) -> Vec<(ShardKey, u64)> {
-    let mut shards = ledger.changed_among(since, |key, _| before.names(key));
-    shards.extend(
-        ledger.changed_among(0, |key, shard| !before.names(key) && scope.covers(key, shard)),
-    );
-    shards.sort_unstable();
-    shards
 }
 
 fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {

@@ -130,6 +130,37 @@ impl World {
         listings.len()
     }
 
+    /// Plays a contact of the first two nodes that has time for one large message each way.
+    fn meet_briefly(&mut self) {
+        self.link(0, 1);
+        let mut has_time = [true; 2];
+        for (from, to) in [(0, 1), (1, 0)].repeat(20) {
+            let is_large = |bytes: &Vec<u8>| match Message::decode(bytes) {
+                Ok(Message::Sync(
+                    SyncMessage::Compare(it) | SyncMessage::Facts { parcel: it, .. },
+                )) => it.shards().len() > 10,
+                _ => false,
+            };
+            if !self.lanes[&(from, to)].front().is_some_and(is_large)
+                || std::mem::take(&mut has_time[usize::from(from)])
+            {
+                self.deliver(from, to);
+            }
+        }
+        self.cut(0, 1);
+    }
+
+    fn restart(&mut self, node: u16, life: u16) {
+        (0..NODES).for_each(|peer| self.cut(node, peer));
+        let replica = &mut self.replicas[usize::from(node)];
+        replica.start.nonce[..2].copy_from_slice(&life.to_le_bytes());
+        replica.sync = Sync::new(replica.start, replica.sync.interest.is_some());
+        // A node that starts reads its whole ledger as news.
+        for (key, _) in replica.ledger.changed_since(0) {
+            replica.sync.note(Change { key, range: 0..1, source: None });
+        }
+    }
+
     fn digests(&self, node: u16) -> Vec<(ShardKey, u64)> {
         self.replicas[usize::from(node)].ledger.changed_since(0)
     }
@@ -228,16 +259,7 @@ proptest! {
                 Step::Deliver(count) => (0..count).for_each(|_| _ = world.deliver(node, other)),
                 Step::Push => world.push(node),
                 Step::Fold => world.change(node, |ledger| _ = ledger.fold(ledger.version())),
-                Step::Restart => {
-                    (0..NODES).for_each(|peer| world.cut(node, peer));
-                    let replica = &mut world.replicas[usize::from(node)];
-                    replica.start.nonce[..2].copy_from_slice(&(life as u16 + 1).to_le_bytes());
-                    replica.sync = Sync::new(replica.start, scoped[usize::from(node)]);
-                    // A node that starts reads its whole ledger as news.
-                    for (key, _) in replica.ledger.changed_since(0) {
-                        replica.sync.note(Change { key, range: 0..1, source: None });
-                    }
-                }
+                Step::Restart => world.restart(node, life as u16 + 1),
             }
         }
         // Every scope comes to cover every fact, wherever in the exchange this falls.
@@ -287,6 +309,73 @@ fn a_cut_contact_keeps_what_arrived() {
     }
     assert_eq!(kept + resent, 200);
     assert_eq!(world.digests(0), whole.digests(0));
+}
+
+/// The news takes three large messages. One more contact may go on what the hearer has.
+fn assert_brief_contacts_carry_news(mut world: World, teller: u16) {
+    world.scatter(teller, 400..600);
+    (0..4).for_each(|_| world.meet_briefly());
+    assert!(world.digests(0) == world.digests(1), "the news of node {teller} is stuck");
+    (0..2).for_each(|_| _ = world.meet_and_count_listings());
+    assert_eq!(world.meet_and_count_listings(), 0);
+}
+
+#[test]
+fn brief_contacts_carry_news_whichever_node_has_it_and_whichever_restarted() {
+    for teller in [0, 1] {
+        for restarted in [None, Some(0), Some(1)] {
+            let mut world = World::new();
+            world.scatter(0, 0..200);
+            (0..2).for_each(|_| _ = world.meet_and_count_listings());
+            restarted.into_iter().for_each(|node| world.restart(node, 1));
+            assert_brief_contacts_carry_news(world, teller);
+        }
+    }
+}
+
+#[test]
+fn brief_contacts_do_not_go_on_returning_what_a_long_one_brought() {
+    for (giver, teller) in [(0, 1), (1, 0)] {
+        let mut world = World::new();
+        world.meet_and_count_listings();
+        world.scatter(giver, 0..200);
+        world.meet_and_count_listings();
+        assert_brief_contacts_carry_news(world, teller);
+    }
+}
+
+#[test]
+fn brief_contacts_do_not_go_on_returning_what_a_scope_gained() {
+    for (giver, teller) in [(0, 1), (1, 0)] {
+        let mut world = World::with_scopes([teller == 0, teller == 1, false]);
+        world.scatter(giver, 0..200);
+        world.meet_and_count_listings();
+        world.act(teller, |replica, _| replica.sync.take_plan(PLAN));
+        world.meet_and_count_listings();
+        assert_brief_contacts_carry_news(world, teller);
+    }
+}
+
+#[test]
+fn a_change_crosses_among_folded_shards_that_are_listed_again() {
+    let pack = |series| PackId { start: start(0, 0), seq: series * SERIES_PACKS };
+    let first = PackCell::default().take(NodeId(0));
+    let second = first.take(NodeId(1));
+    let mut world = World::new();
+    world.change(0, |ledger| {
+        for series in 0..5 {
+            ledger.add_to_pack(pack(series), first.clone());
+            ledger.add_to_pack(pack(series), second.clone());
+        }
+        ledger.fold(ledger.version());
+    });
+    world.meet_and_count_listings();
+    world.change(1, |ledger| ledger.add_to_pack(pack(3), second.take(NodeId(2))));
+    world.link(0, 1);
+    world.deliver(1, 0);
+    world.cut(0, 1);
+    assert_eq!(world.meet_and_count_listings(), 1);
+    assert_eq!(world.digests(0), world.digests(1));
 }
 
 #[test]

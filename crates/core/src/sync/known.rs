@@ -1,0 +1,83 @@
+//! What a peer had of this node's ledger, and so what to list and send to it.
+//!
+//! The higher node sends, unseen, whatever it has changed since the lower was last level with it
+//! and the lower does not list. The lower lists what it has changed since the higher was level. A
+//! cut can leave only the higher level, and the list then leaves out what that node has already
+//! sent. So after an unfinished exchange, the list goes back to what the higher had when the last
+//! finished one began. It then shows all that the higher would send in vain.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::scope::Scope;
+use crate::ledger::{Ledger, Shard, ShardKey};
+
+/// What a peer had when some session began. By default, nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Had {
+    pub version: u64,
+    /// It had only the shards that this names.
+    pub scope: Option<Arc<Scope>>,
+}
+
+impl Had {
+    /// The shards that changed since, and those that its scope did not name then. They are sorted,
+    /// each with its digest.
+    pub fn changed(&self, ledger: &Ledger, scope: &Option<Box<Scope>>) -> Vec<(ShardKey, u64)> {
+        let Some((scope, before)) = scope.as_ref().zip(self.scope.as_ref()) else {
+            return ledger.changed_among(self.version, |key, shard| covers(scope, key, shard));
+        };
+        let mut shards = ledger.changed_among(self.version, |key, _| before.names(key));
+        shards.extend(
+            ledger.changed_among(0, |key, shard| !before.names(key) && scope.covers(key, shard)),
+        );
+        shards.sort_unstable();
+        shards
+    }
+}
+
+/// What the peer need not be sent in this session.
+#[derive(Debug, Default)]
+pub struct Known {
+    pub had: Had,
+    /// Folded shards that are listed again. A peer that differs in one may hold back its own
+    /// changes until it is sent it, so they count as unknown.
+    folded: BTreeSet<ShardKey>,
+}
+
+impl Known {
+    pub fn new(had: Had) -> Self {
+        Self { had, folded: BTreeSet::new() }
+    }
+
+    /// Adds the `earlier` changes to a list. Those that are not folded cost only their lines.
+    pub fn relist(
+        &mut self,
+        ledger: &Ledger,
+        mut listed: Vec<(ShardKey, u64)>,
+        mut earlier: Vec<(ShardKey, u64)>,
+    ) -> Vec<(ShardKey, u64)> {
+        earlier.retain(|shard| listed.binary_search(shard).is_err());
+        self.folded
+            .extend(earlier.iter().map(|&(key, _)| key).filter(|&key| ledger.is_folded(key)));
+        listed.append(&mut earlier);
+        listed.sort_unstable();
+        listed
+    }
+
+    /// The version up to which the peer had all of this shard.
+    pub fn version_of(&self, key: ShardKey) -> u64 {
+        let is_named = self.had.scope.as_ref().is_none_or(|scope| scope.names(key));
+        if is_named && !self.folded.contains(&key) { self.had.version } else { 0 }
+    }
+
+    /// The parts of these shards that the peer may lack.
+    pub fn news(&self, ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
+        let news = |&key: &ShardKey| Some((key, ledger.shard_since(key, self.version_of(key))?));
+        keys.iter().filter_map(news).collect()
+    }
+}
+
+pub fn covers(scope: &Option<Box<Scope>>, key: ShardKey, shard: &Shard) -> bool {
+    scope.as_ref().is_none_or(|scope| scope.covers(key, shard))
+}
