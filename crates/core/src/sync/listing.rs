@@ -5,8 +5,8 @@ use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
-use super::progress;
 use super::withheld::{comes_last, is_pins};
+use super::{MESSAGE_KEYS, SyncMessage, progress};
 use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,6 +51,14 @@ pub fn summarise(
     };
     let most = usize::from(u8::MAX) + 1;
     changed.chunk_by(together).flat_map(|shards| shards.chunks(most)).map(listing).collect()
+}
+
+/// Sends a summary of any length, in messages that a peer can take.
+pub fn send_summary(summary: &[Listing], send: &mut impl FnMut(SyncMessage)) {
+    let mut parts = summary.chunks(MESSAGE_KEYS).map(<[_]>::to_vec);
+    let last = parts.next_back().unwrap_or_default();
+    parts.for_each(|part| send(SyncMessage::SummaryPart(part)));
+    send(SyncMessage::Summary(last));
 }
 
 impl Listing {

@@ -50,6 +50,9 @@ use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
 
+/// A list of shards is cut into messages of this many, or about 160 kB.
+const MESSAGE_KEYS: usize = 8_000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {
     /// The sender holds everything that this start of the receiver had at this version, as far as
@@ -81,6 +84,8 @@ pub enum SyncMessage {
     Widen(Box<Scope>),
     /// What that added has been sent.
     Widened,
+    /// Listings that precede those of the [`Self::Summary`].
+    SummaryPart(Vec<Listing>),
 }
 
 #[derive(Debug)]

@@ -6,12 +6,12 @@ use std::iter::repeat;
 use std::sync::Arc;
 
 use super::known::{Had, Known, covers};
-use super::listing::{Choice, Listing, summarise};
+use super::listing::{Choice, Listing, send_summary, summarise};
 use super::parts::{self, Pulls};
 use super::retries::retries_in;
 use super::scope::Scope;
 use super::withheld::{Withheld, comes_last, is_pins};
-use super::{Parcel, SyncMessage};
+use super::{MESSAGE_KEYS, Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
 
@@ -46,8 +46,8 @@ pub struct Session {
 #[derive(Debug)]
 enum Stage {
     AwaitingOpen,
-    /// With this side's changed shards and their digests.
-    AwaitingSummary(Vec<(ShardKey, u64)>),
+    /// With this side's changed shards and their digests, and the peer's listings so far.
+    AwaitingSummary(Vec<(ShardKey, u64)>, Vec<Listing>),
     AwaitingChoices(Vec<Listing>),
     /// With the shards to send once the peer's comparisons are answered.
     Answering(Vec<ShardKey>),
@@ -111,7 +111,7 @@ impl Session {
         if !self.is_pushing() {
             self.withheld.take_from(&mut news);
         }
-        if matches!(self.stage, Stage::AwaitingSummary(_) | Stage::AwaitingChoices(_)) {
+        if matches!(self.stage, Stage::AwaitingSummary(..) | Stage::AwaitingChoices(_)) {
             self.withheld.defer(&mut news);
         }
         if !news.is_empty() {
@@ -147,13 +147,17 @@ impl Session {
                         _ => mine,
                     };
                     let summary = summarise(ledger, &listed, |key| self.known.version_of(key) == 0);
-                    send(SyncMessage::Summary(summary.clone()));
+                    send_summary(&summary, send);
                     Stage::AwaitingChoices(summary)
                 } else {
-                    Stage::AwaitingSummary(mine)
+                    Stage::AwaitingSummary(mine, Vec::new())
                 };
             }
-            (SyncMessage::Summary(theirs), Stage::AwaitingSummary(mine)) => {
+            (SyncMessage::SummaryPart(part), Stage::AwaitingSummary(_, theirs)) => {
+                theirs.extend(part)
+            }
+            (SyncMessage::Summary(last), Stage::AwaitingSummary(mine, theirs)) => {
+                theirs.extend(last);
                 let mut duties: BTreeMap<_, _> =
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
                 let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
@@ -274,9 +278,7 @@ pub fn send_facts(
     send: &mut impl FnMut(SyncMessage),
 ) {
     let stock = parts::withhold_bulky(&mut shards);
-    if !stock.is_empty() {
-        send(SyncMessage::Stock(stock));
-    }
+    stock.chunks(MESSAGE_KEYS).for_each(|keys| send(SyncMessage::Stock(keys.into())));
     // A contact that is cut between parcels must not leave tokens without their definition, nor
     // what lets data go without what holds it back, nor findings without their tasks.
     shards.sort_by_key(|&(key, _)| match key {

@@ -10,7 +10,7 @@ use crate::ids::{PackId, PlanId, RunId};
 use crate::ledger::cards::Part;
 use crate::ledger::copies::PackCell;
 use crate::ledger::definitions::Definition;
-use crate::ledger::runs::Shared;
+use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::shard::{BATCH_TASKS, SERIES_PACKS};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::wire::Message;
@@ -580,5 +580,47 @@ fn detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level()
         }
         meet(&mut world, rover, knower);
         assert_eq!(*cell(&world, 0), *cell(&world, 1), "rover {rover}, changed: {is_changed}");
+    }
+}
+
+/// These nodes have just started, and know so many plans. Gives the bytes that the first two exchange until they agree.
+fn bytes_until_agreed(nodes: Range<u16>, plans: u32) -> usize {
+    let mut world = World::new();
+    for node in nodes {
+        world.change(node, |ledger| {
+            for number in 0..plans {
+                let plan = PlanId(digest_of(&number).to_le_bytes());
+                ledger.add(part_key(plan, 0), Shard::Part(Shared::new(Part(plan.0.into()))));
+            }
+        });
+        world.push(node);
+    }
+    world.scatter(0, 0..1);
+    world.link(0, 1);
+    world.settle();
+    assert!(world.digests(0) == world.digests(1));
+    world.sent_bytes
+}
+
+#[test]
+fn nodes_agree_after_a_restart_however_many_plans_they_know() {
+    assert!(bytes_until_agreed(0..2, 300_000) < 300_000 * 20, "shards were sent that both have");
+}
+
+#[test]
+fn a_new_node_gets_all_plans_however_many_there_are() {
+    assert!(bytes_until_agreed(0..1, 300_000) > 300_000 * 8);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the summary outlasts the contact")]
+    fn nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know() {
+        let contact = 90 * 250_000 / 8;
+        assert!(super::bytes_until_agreed(0..2, 10_000) < contact);
+        assert!(
+            super::bytes_until_agreed(0..2, 300_000) < contact,
+            "the summary outlasts the contact"
+        );
     }
 }

@@ -158,13 +158,13 @@ impl Message {
     /// Whether it may leave ahead of messages that wait for the disk. These only settle who sends
     /// what, and that ends with the session.
     pub fn may_overtake(&self) -> bool {
-        use SyncMessage::{Choices, Open, Summary};
+        use SyncMessage::{Choices, Open, Summary, SummaryPart};
         matches!(
             self,
             Self::Hello { .. }
                 | Self::Offer(_)
                 | Self::Lacks(_)
-                | Self::Sync(Open { .. } | Summary(_) | Choices(_))
+                | Self::Sync(Open { .. } | Summary(_) | SummaryPart(_) | Choices(_))
         )
     }
 
@@ -172,7 +172,9 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Hello { .. } | Self::Clocks(_) | Self::Outvoted { .. } => "clocks",
-            Self::Sync(SyncMessage::Summary(_) | SyncMessage::Choices(_)) => "summary",
+            Self::Sync(
+                SyncMessage::Summary(_) | SyncMessage::SummaryPart(_) | SyncMessage::Choices(_),
+            ) => "summary",
             Self::Sync(SyncMessage::Part(_)) => "plans",
             Self::Sync(SyncMessage::Compare(_)) => "compare",
             Self::Sync(_) => "facts",
