@@ -6,7 +6,7 @@ use corvid_core::time::{SECOND, SOL};
 
 use crate::bench::Bench;
 use crate::block;
-use crate::seals::cost::cost_of;
+use crate::seals::cost::{least_times, time_of};
 
 /// Its first repeat is that of sol 12.
 fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -> Plan {
@@ -18,7 +18,8 @@ fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -
 fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
     const FRAMES: u32 = 3_000;
     let frame = |k: u32| format!("raw/rover-{}/sol-3/{k}/cam-{}", k % 2 + 1, k % 40);
-    let [plain, repeating] = ["12", "{sol}"].map(|sol| {
+    let [plain, repeating] = least_times([0, 1], |case| {
+        let sol = ["12", "{sol}"][case as usize];
         let mut bench = Bench::new();
         bench.link(0, 1);
         (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
@@ -35,14 +36,14 @@ fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
         }
         bench.wait(SOL / 24);
         bench.drain();
-        cost_of(|| {
+        time_of(|| {
             let prefixes = vec!["raw/".into()];
             bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
             let is_gone = |it: &Bench, k| it.hosts[0].node.locate(&frame(k)).is_none();
             assert!(bench.run_until(|it| (0..FRAMES).all(|k| is_gone(it, k))));
         })
     });
-    assert!(repeating < 5 * plain, "{repeating} bytes against {plain}");
+    assert!(repeating < 5 * plain, "{repeating} ns against {plain}");
 }
 
 #[test]

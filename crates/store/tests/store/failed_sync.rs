@@ -34,7 +34,9 @@ fn with_a_failed_commit_in_the_cache() -> Device {
         let mut disk = Disk::open(&device.data());
         disk.commit(names(0..100));
         fail_commit(&device, disk, |_| names(100..400));
-        std::fs::read(device.data().join("records.db-wal")).is_ok().then_some(device)
+        let log = device.data().join("records.db-wal");
+        assert!(log.exists());
+        std::fs::read(log).is_ok().then_some(device)
     };
     (0..5).find_map(attempt).expect("the log never stays readable")
 }

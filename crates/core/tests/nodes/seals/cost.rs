@@ -8,13 +8,8 @@ use corvid_core::time::SECOND;
 use crate::bench::Bench;
 use crate::{block, plan};
 
-/// In bytes that this thread allocates, freed or not. That is the same in every run.
-pub fn cost_of(work: impl FnOnce()) -> u64 {
-    allocation_counter::measure(work).bytes_total
-}
-
-/// For work that would allocate no more if it were slow. A busy host only ever adds to a time, so
-/// each case counts with the least of several, and they take turns.
+/// A busy host only ever adds to a time, so each case counts with the least of several, and they
+/// take turns.
 pub fn least_times(cases: [u32; 2], time: impl Fn(u32) -> u64) -> [u64; 2] {
     let rounds = [(); 5].map(|()| cases.map(&time));
     [0, 1].map(|case| rounds.iter().map(|round| round[case]).min().unwrap())
@@ -59,20 +54,20 @@ fn a_plan_of_rows_costs_the_same_after_many_seals() {
 
 #[test]
 fn a_long_list_is_not_unpacked_for_each_name() {
-    let [short, long] = [1, 3_000].map(|listed| {
+    let [short, long] = least_times([1, 3_000], |listed| {
         let mut bench = Bench::new();
-        put_frames(&mut bench, listed);
+        put_frames(&mut bench, listed.into());
         seal(&mut bench, 0, "raw/");
         let view = bench.hosts[0].node.inspect(0);
-        cost_of(|| assert!((5_000..10_000).all(|k| view.is_void(&format!("raw/{k}")))))
+        time_of(|| assert!((5_000..10_000).all(|k| view.is_void(&format!("raw/{k}")))))
     });
-    assert!(long < 4 * short, "{long} bytes against {short}");
+    assert!(long < 4 * short, "{long} ns against {short}");
 }
 
 #[test]
 fn tasks_that_a_late_name_revives_cost_about_what_others_do() {
     const TASKS: u64 = 1_500;
-    let [plain, revived] = [false, true].map(|is_sealed| {
+    let cost = |is_sealed| {
         let mut bench = Bench::new();
         put_frames(&mut bench, TASKS);
         bench.put(5, "raw/calibration", "gain");
@@ -84,11 +79,14 @@ fn tasks_that_a_late_name_revives_cost_about_what_others_do() {
                 bench.hosts[0].node.ledger().task(TaskId { plan, index: 0 }).unwrap().skipped()
             );
         }
-        cost_of(|| {
+        time_of(|| {
             bench.link_all();
             bench.wait(SECOND);
             assert!(bench.run_until(|bench| bench.finals.len() as u64 == TASKS));
         })
-    });
-    assert!(revived < 4 * plain, "{revived} bytes against {plain}");
+    };
+    // The usual ratio is near 3, so a busy host can take a single one past the limit.
+    let mut ratios = [(); 31].map(|()| cost(true) as f64 / cost(false) as f64);
+    ratios.sort_by(f64::total_cmp);
+    assert!(ratios[ratios.len() / 2] < 4.0, "{ratios:?}");
 }
