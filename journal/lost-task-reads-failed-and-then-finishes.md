@@ -46,4 +46,4 @@ hand it back and forth. Three runs do not wait: one after an excused loss, one t
 A task that kills its nodes, and a sound one under whose every run a node happens to go down, give every node the same events. So a rule that fails the first after some number of runs fails the second too.
 A rule that never fails it lets one task take nodes down for ever, and `wait` never ends. It now takes a crash under every run of the second round, each on a node that had been up for an hour, or
 a storm of over a day. `a_sound_task_finishes_though_its_nodes_went_down_under_both_rounds` is such a history, and is expected to fail.
-So is seed 1090000207, the one of 600 that failed after the fix. Only two of its nodes run tasks, so a round has two attempts, and one node went down under both, two hours apart.
+Seed 1090000207, the one of 600 that failed after the fix, is such a case, and no test runs it. Only two of its nodes run tasks, so a round has two attempts, and one node went down under both, two hours apart.
