@@ -11,4 +11,6 @@ every disk and every message is the same in both histories. So any rule is wrong
 
 **What bounds it.** A node corrects its clock by its neighbours' before it dates an order. An order that is given after the wrong one has arrived outranks it.
 
+Between a pin and an unpin this [can lose data](wrong-clock-loses-pin.md), so an unpin errs towards keeping.
+
 **Test.** `known_issues::a_later_order_outranks_one_that_was_given_under_a_fast_clock` in crates/core/tests/nodes/orders.rs is expected to fail.

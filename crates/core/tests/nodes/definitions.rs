@@ -11,7 +11,7 @@ use corvid_core::plan::{BlockDef, Draft, PlanDef};
 use corvid_core::record::Record;
 use corvid_core::time::MINUTE;
 
-use crate::bench::{Bench, NODES};
+use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
 
 /// Enough rows to be kept as a table, and enough noise for several parts.
@@ -44,12 +44,15 @@ fn submit_of_old(bench: &mut Bench, node: usize, parts: &[&[u8]]) -> PlanId {
     id
 }
 
-#[test]
-fn a_plan_that_was_lost_with_its_home_holds_no_release_back() {
+fn copies(bench: &Bench) -> usize {
+    (0..2).filter_map(|it| bench.hosts[it].node.locate("old")).count()
+}
+
+/// The landers keep released data, and have only the header of a plan that node 5 took.
+fn with_a_release_held_back() -> Bench {
     let mut bench = Bench::new();
     bench.put(0, "old", "old");
     bench.link(0, 1);
-    let copies = |bench: &Bench| (0..2).filter_map(|it| bench.hosts[it].node.locate("old")).count();
     assert!(bench.run_until(|bench| copies(bench) == 2));
     let id = bench.submit(5, &rows());
     bench.link(5, 0);
@@ -63,7 +66,35 @@ fn a_plan_that_was_lost_with_its_home_holds_no_release_back() {
     let until = bench.now + 60 * MINUTE;
     bench.run_until(|bench| bench.now > until);
     assert_eq!(copies(&bench), 2);
+    bench
+}
+
+#[test]
+fn a_plan_that_was_lost_with_its_home_holds_no_release_back() {
+    let mut bench = with_a_release_held_back();
     bench.command(0, Command::Retire(NodeId(5))).unwrap();
+    assert!(bench.run_until(|bench| copies(bench) == 0));
+}
+
+#[test]
+fn a_release_waits_for_a_plan_that_a_wiped_home_has_passed_on() {
+    let mut bench = with_a_release_held_back();
+    bench.link(4, 5);
+    bench.drain();
+    bench.restart(5, Disk::new());
+    bench.link(0, 5);
+    assert!(!bench.run_until(|bench| copies(bench) < 2));
+    bench.link(0, 4);
+    assert!(bench.run_until(|bench| copies(bench) == 0));
+}
+
+#[test]
+fn a_plan_that_was_wiped_holds_no_release_back_once_it_is_submitted_again() {
+    let mut bench = with_a_release_held_back();
+    bench.restart(5, Disk::new());
+    bench.link_all();
+    bench.drain();
+    bench.submit(0, &rows());
     assert!(bench.run_until(|bench| copies(bench) == 0));
 }
 
@@ -145,5 +176,19 @@ fn a_plan_whose_results_no_node_could_hold_is_refused() {
         let wide = block("wide", tasks, &[&format!("raw/{{1..{inputs}}}")], false);
         let reply = bench.command(0, corvid_core::io::Command::Submit(plan(0..4, vec![wide])));
         assert_eq!(reply.is_ok(), fits, "{reply:?}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the release waits for good")]
+    fn a_plan_that_was_wiped_with_its_homes_disk_holds_no_release_back() {
+        let mut bench = with_a_release_held_back();
+        bench.restart(5, Disk::new());
+        bench.link_all();
+        let is_deleted = (0..3).any(|_| bench.run_until(|bench| copies(bench) == 0));
+        assert!(is_deleted, "the release waits for good");
     }
 }

@@ -1,10 +1,10 @@
-//! What a planner's calls come to when they are cut short, or repeated.
+//! What a planner's calls come to when they are cut short, repeated, or dated by a wrong clock.
 
-use corvid_core::ids::TaskId;
+use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order, Reply};
 use corvid_core::plan::{BlockDef, Values};
 use corvid_core::record::RecordKey;
-use corvid_core::time::HOUR;
+use corvid_core::time::{HOUR, Millis};
 
 use crate::bench::Bench;
 use crate::{block, plan};
@@ -51,8 +51,100 @@ fn a_plan_is_known_whatever_the_order_of_its_variables() {
     assert_eq!(submit([("i", 2), ("k", 3)]), None);
 }
 
+/// The landers keep a dataset that has been pinned on one. No rover has a link.
+fn with_pinned_data() -> Bench {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(0, "raw/1", "one");
+    pin(&mut bench, 0, true);
+    bench.run_until(|_| false);
+    (2..6).for_each(|rover| (0..rover).for_each(|peer| bench.cut(peer, rover)));
+    bench
+}
+
+fn pin(bench: &mut Bench, at: usize, keep: bool) {
+    bench.wait(HOUR);
+    bench.command(at, Command::Pin { node: NodeId(1), names: vec!["raw/1".into()], keep }).unwrap();
+    bench.drain();
+}
+
+fn set_wall(bench: &mut Bench, node: usize, wall: Millis) {
+    bench.restart_with_wall(node, bench.hosts[node].disk.clone(), wall);
+}
+
+/// Lets all meet, and then releases the dataset.
+fn outlives_a_release(mut bench: Bench) -> bool {
+    bench.link_all();
+    bench.wait(HOUR);
+    bench.drain();
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+    !bench.run_until(|bench| bench.hosts.iter().all(|host| host.node.locate("raw/1").is_none()))
+}
+
+#[test]
+fn an_unpin_under_a_fast_clock_ends_the_pin_before_it_and_not_the_one_after() {
+    for (has_company, is_pinned_again) in
+        [(false, true), (true, true), (false, false), (true, false)]
+    {
+        let mut bench = with_pinned_data();
+        let wall = bench.now + 24 * HOUR;
+        // The second start finds the wrong time on its disk too.
+        for _ in 0..2 {
+            set_wall(&mut bench, 5, wall);
+            bench.wait(5 * HOUR);
+        }
+        if has_company {
+            bench.link(4, 5);
+            bench.drain();
+        }
+        pin(&mut bench, 5, false);
+        if is_pinned_again {
+            pin(&mut bench, 0, true);
+        }
+        assert_eq!(outlives_a_release(bench), is_pinned_again, "{has_company}");
+    }
+}
+
+#[test]
+fn an_unpin_ends_an_earlier_pin_across_a_cut_once_its_node_has_met_another() {
+    for has_company in [false, true] {
+        let mut bench = with_pinned_data();
+        bench.restart(5, bench.hosts[5].disk.clone());
+        if has_company {
+            bench.link(4, 5);
+            bench.drain();
+        }
+        pin(&mut bench, 0, true);
+        pin(&mut bench, 5, false);
+        assert_eq!(outlives_a_release(bench), !has_company);
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the pinned data is deleted")]
+    fn a_pin_under_a_slow_clock_outranks_an_earlier_unpin() {
+        let mut bench = with_pinned_data();
+        let wall = bench.now - 3 * HOUR;
+        pin(&mut bench, 0, false);
+        set_wall(&mut bench, 5, wall);
+        pin(&mut bench, 5, true);
+        assert!(outlives_a_release(bench), "the pinned data is deleted");
+    }
+
+    #[test]
+    #[should_panic(expected = "the pinned data is deleted")]
+    fn a_later_pin_outranks_the_unpin_of_a_pin_under_a_fast_clock() {
+        let mut bench = with_pinned_data();
+        let wall = bench.now + 3 * HOUR;
+        set_wall(&mut bench, 5, wall);
+        pin(&mut bench, 5, true);
+        pin(&mut bench, 5, false);
+        pin(&mut bench, 0, true);
+        assert!(outlives_a_release(bench), "the pinned data is deleted");
+    }
 
     #[test]
     #[should_panic(expected = "the earlier order holds")]

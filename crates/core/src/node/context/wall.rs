@@ -64,9 +64,20 @@ impl WallClock {
         let by_disk = self.on_disk.map_or(Millis::MAX, |written| written + SHORT_STOP + now);
         let by_others = match self.skews.is_empty() && now < ALONE {
             true => 0,
-            false => self.wall_time(now).saturating_add_signed(self.followed.least_correction),
+            false => self.by_slower_clocks(now),
         };
         self.mission_time(now).min(by_disk.max(by_others))
+    }
+
+    /// Mission time as far as the neighbours bear it out. A start that has met none knows only that
+    /// the mission is as old as itself, since an earlier start may have left a wrong time on the disk.
+    pub fn least_time(&self, now: Millis) -> Millis {
+        let by_others = if self.skews.is_empty() { now } else { self.by_slower_clocks(now) };
+        self.mission_time(now).min(by_others)
+    }
+
+    fn by_slower_clocks(&self, now: Millis) -> Millis {
+        self.wall_time(now).saturating_add_signed(self.followed.least_correction)
     }
 
     /// Follows the majority of its neighbours if this node started with a wrong wall clock.

@@ -20,7 +20,9 @@ impl NamesMut<'_> {
         let mut names: Vec<_> = names.iter().map(|name| NameKey::of(name)).collect();
         names.sort_unstable();
         names.dedup();
-        let (ledger, now) = (&self.cx.ledger, self.cx.mission_time());
+        // An unpin that is dated too late would end pins that are yet to be given.
+        let now = if keep { self.cx.mission_time() } else { self.cx.wall.least_time(self.cx.now) };
+        let ledger = &self.cx.ledger;
         let unpinned = names.iter().filter(|&&name| !ledger.is_pinned(node, name)).count();
         if keep && unpinned > 0 && ledger.pins(node).count() + unpinned > PINS {
             return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
