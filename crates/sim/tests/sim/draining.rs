@@ -278,25 +278,84 @@ fn a_backlog_loses_no_part_of_a_pack_to_the_end_of_a_contact() -> Outcome {
 }
 
 /// Each saved pack has a lander and a rover as its keepers, and must reach the other lander to go.
-#[test]
-fn landers_that_filled_up_apart_let_go_of_released_data() -> Outcome {
+/// The oldest names are `pinned`. Gives how many of the others are left after the release.
+fn left_on_landers_that_filled_up_apart(
+    pinned: usize,
+    with_own_data: bool,
+) -> Result<usize, Box<dyn Error>> {
     let script = Script::new().rovers(2, "2 GB").nodes("lander", 2, "storage = '1 GB'\nslots = 0");
-    // Only its own rover can release what has yet to be saved.
+    // Only its own node can release what has yet to be saved.
     let release = |node| format!("[[release]]\nat = '22h'\nnode = '{node}'\nprefix = 'raw/'\n");
-    let mut world = script.with(&["rover-1", "rover-2"].map(release).concat()).start();
-    let all @ [one, other, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    let nodes = ["rover-1", "rover-2", "lander-1", "lander-2"];
+    let mut world = script.with(&nodes.map(release).concat()).start();
+    let all @ [one, other, near, far] = world.ids(nodes);
     world.connect(one, near, FAST);
     world.connect(other, far, FAST);
     let names = Vec::from_iter((0..120).map(|k| format!("raw/{k}")));
-    for (name, rover) in names.iter().zip([one, other].into_iter().cycle()) {
+    for (k, (name, (rover, node))) in
+        names.iter().zip([(one, near), (other, far)].into_iter().cycle()).enumerate()
+    {
+        if k < pinned {
+            world.command(rover, Command::Pin { node, names: vec![name.clone()], keep: true })?;
+        }
         world.put_now(rover, name, 20 * MB)?;
         world.run_for(10 * MINUTE)?;
     }
+    for lander in [near, far].into_iter().filter(|_| with_own_data) {
+        fill(&mut world, lander, &format!("raw/own-{}", lander.0));
+    }
+    world.run_for(10 * MINUTE)?;
     world.cut_all(&all);
     world.connect_all(&all, FAST);
     world.run_for(12 * HOUR)?;
-    let left = names.iter().filter(|name| all.iter().any(|&node| has(&world, node, name)));
-    assert_eq!(left.count(), 0);
+    let is_left = |name: &&String| all.iter().any(|&node| has(&world, node, name));
+    let left = names[pinned..].iter().filter(is_left).count();
     audited(world);
+    Ok(left)
+}
+
+/// Gives how many items of 5 MB the node takes.
+fn fill(world: &mut Simulation, node: NodeId, prefix: &str) -> usize {
+    (0..).take_while(|k| world.put_now(node, &format!("{prefix}/{k}"), 5 * MB).is_ok()).count()
+}
+
+#[test]
+fn landers_that_filled_up_apart_let_go_of_released_data() -> Outcome {
+    assert_eq!(left_on_landers_that_filled_up_apart(0, false)?, 0);
+    Ok(())
+}
+
+#[test]
+fn pinned_data_does_not_stand_in_its_way() -> Outcome {
+    assert_eq!(left_on_landers_that_filled_up_apart(20, false)?, 0);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the landers wait for each other")]
+fn nor_does_data_that_was_put_on_the_landers() {
+    let left = left_on_landers_that_filled_up_apart(0, true).unwrap();
+    assert_eq!(left, 0, "the landers wait for each other");
+}
+
+#[test]
+fn released_data_that_is_still_held_takes_none_of_a_full_landers_room_for_raw_data() -> Outcome {
+    let taken = |is_released| -> Result<usize, Box<dyn Error>> {
+        let small = "storage = '1 GB'\nslots = 0\nproduces = '100 MB'";
+        let script = Script::new().rovers(1, "4 GB").landers(1).nodes("archive", 1, small);
+        let release = "[[release]]\nat = '16h'\nnode = 'rover-1'\nprefix = 'raw/'\n";
+        let mut world = script.with(if is_released { release } else { "" }).start();
+        let all @ [rover, node, archive] = world.ids(["rover-1", "lander-1", "archive-1"]);
+        world.connect_all(&all, FAST);
+        let names = Vec::from_iter((0..80).map(|k| format!("raw/{k}")));
+        world.command(rover, Command::Pin { node, names: names.clone(), keep: true })?;
+        for name in &names {
+            world.put_now(rover, name, 20 * MB)?;
+            world.run_for(10 * MINUTE)?;
+        }
+        world.run_for(10 * HOUR)?;
+        Ok(fill(&mut world, archive, "own"))
+    };
+    assert_eq!(taken(true)?, taken(false)?);
     Ok(())
 }

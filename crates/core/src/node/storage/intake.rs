@@ -95,9 +95,7 @@ impl StorageMut<'_> {
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
         let tenant = match self.tenant(&manifest, custody) {
-            Tenant::Guest if self.storage.is_passing(self.cx, &manifest, self.cx.me) => {
-                Tenant::GuestResult
-            }
+            Tenant::Guest if self.would_let_go_of(&manifest) => Tenant::GuestResult,
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };

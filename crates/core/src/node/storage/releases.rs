@@ -52,6 +52,8 @@ pub struct Releases {
     round_left: usize,
     /// Those of them that are here only for clients to read what was announced, or until a plan has come.
     lingering: BTreeSet<PackId>,
+    /// The kept packs that, at their last turn, waited only to reach a second lander.
+    passing: BTreeSet<PackId>,
     /// The prefixes under which to look for stowed packs, each with the name to go on from.
     unsearched: BTreeMap<String, Box<str>>,
     /// Stowed packs that wait for their turn, and those that could not go when it came.
@@ -125,17 +127,27 @@ impl Releases {
 impl Storage {
     /// Whether the pack goes to that node only to be let go of. Raw data must reach two landers for
     /// that, so full ones would each wait for the other's room if it needed that of a guest.
-    pub fn is_passing(&self, cx: &Context, manifest: &Manifest, to: NodeId) -> bool {
-        let is_above = |node| cx.fleet.role(node) > Role::Rover;
-        // A first copy on a lander would stay, and use that room up.
-        let has_landed = |cell: &PackCell| cell.keepers().any(|it| it != to && is_above(it));
-        is_above(to)
-            && cx.ledger.pack(manifest.id).is_some_and(|cell| has_landed(cell))
-            && self.releases.covers_all(manifest)
+    pub fn is_passing(&self, cx: &Context, pack: PackId, cell: &PackCell, to: NodeId) -> bool {
+        self.releases.passing.contains(&pack) && is_second_lander(cx, cell, to)
     }
 }
 
+/// A first copy on a lander would stay, however released it is.
+fn is_second_lander(cx: &Context, cell: &PackCell, node: NodeId) -> bool {
+    let is_above = |node| cx.fleet.role(node) > Role::Rover;
+    is_above(node) && cell.keepers().any(|it| it != node && is_above(it))
+}
+
 impl StorageMut<'_> {
+    /// Whether this node could let go of a pack as soon as it kept it.
+    pub(super) fn would_let_go_of(&self, pack: &Manifest) -> bool {
+        self.cx.ledger.pack(pack.id).is_some_and(|cell| {
+            is_second_lander(self.cx, cell, self.cx.me)
+                && self.storage.releases.covers_all(pack)
+                && self.pins_if_informed().is_some_and(|it| self.is_unwanted(pack, cell, &it))
+        })
+    }
+
     /// Cuts a planner's release into shards, which are to be published in turn.
     pub fn draft_release(
         &mut self,
@@ -217,6 +229,7 @@ impl StorageMut<'_> {
             closed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
         }
         self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
+        self.storage.releases.passing.retain(|&pack| self.storage.shelf.has(pack));
         let packs = self.next_turn();
         let Releases { pending, lingering, .. } = &mut self.storage.releases;
         lingering.retain(|pack| pending.contains(pack) && !packs.contains(pack));
@@ -302,11 +315,18 @@ impl StorageMut<'_> {
             && !manifest.items.iter().all(is_done);
         // This node's token will say for good that it had the pack, so its disk must have had it.
         let was_stored = stored.usage.arrived < self.storage.releases.last_poll;
+        self.storage.releases.passing.remove(&pack);
         if !cell.released && cell.kept_by(self.cx.me) && was_stored {
             self.take_plans_of(&manifest);
-            if pinned.is_some_and(|pinned| self.may_release(&manifest, &cell, pinned)) {
-                cell = cell.release();
-                self.cx.ledger.add_to_pack(pack, cell.clone());
+            let is_unwanted = || pinned.is_some_and(|it| self.is_unwanted(&manifest, &cell, it));
+            let has_landed = cell.keepers().any(|it| self.cx.fleet.role(it) > Role::Rover);
+            if self.has_drained(&manifest, &cell) {
+                if is_unwanted() {
+                    cell = cell.release();
+                    self.cx.ledger.add_to_pack(pack, cell.clone());
+                }
+            } else if has_landed && is_unwanted() {
+                self.storage.releases.passing.insert(pack);
             }
         }
         if !cell.released || self.work.slots().reads(pack) {
@@ -386,8 +406,13 @@ impl StorageMut<'_> {
 
     /// Raw data must first have drained off the rovers. The two tokens then stay with the pack
     /// for good, as the acknowledgments on which any rover deletes its copy.
-    fn may_release(&self, pack: &Manifest, cell: &PackCell, pinned: &BTreeSet<NameKey>) -> bool {
+    fn has_drained(&self, pack: &Manifest, cell: &PackCell) -> bool {
         let on_rover = cell.keepers().any(|keeper| self.cx.fleet.role(keeper) == Role::Rover);
+        cell.saved() && !(on_rover && has_raw(pack))
+    }
+
+    /// Whether no delivery, verdict, pin or task holds the pack back.
+    fn is_unwanted(&self, pack: &Manifest, cell: &PackCell, pinned: &BTreeSet<NameKey>) -> bool {
         let awaited = |&node: &_| cell.awaited_by(node) && !self.cx.is_retired(node);
         let unwanted = |item: &Item| {
             let judged = item.lineage().is_none_or(|made| {
@@ -400,9 +425,7 @@ impl StorageMut<'_> {
                 && !pinned.contains(&NameKey::of(&item.name))
                 && !self.is_open_input(&item.name, |_| true)
         };
-        cell.saved()
-            && !(on_rover && has_raw(pack))
-            && !self.storage.addressees(self.cx, pack).iter().any(awaited)
+        !self.storage.addressees(self.cx, pack).iter().any(awaited)
             && pack.items.iter().all(unwanted)
     }
 
