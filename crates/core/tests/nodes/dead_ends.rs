@@ -493,4 +493,31 @@ mod known_issues {
         assert!(bench.run_until(can_read));
         assert!(is_read_in_the_cut, "it waits for the accepted bytes");
     }
+
+    #[test]
+    #[should_panic(expected = "it was reported as failed, and then finished")]
+    fn a_task_has_not_failed_while_a_run_that_was_given_up_on_is_on_its_way() {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.slow_jobs = true;
+        let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &[], true) };
+        let task = TaskId { plan: bench.submit(0, &plan(0..3, vec![mesh])), index: 0 };
+        assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+        (0..5).for_each(|node| bench.cut(node, 5));
+        assert!(bench.finish(5, false));
+        for run in 0..5 {
+            assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+            assert!((0..5).any(|node| bench.finish(node, run > 0)));
+            bench.drain();
+        }
+        bench.run_until(|_| false);
+        bench.messages_of_a_meeting(5, 0);
+        let node = &bench.hosts[0].node;
+        assert_eq!(node.ledger().task(task).unwrap().runs.len(), 6);
+        let wait = node.inspect(bench.now).wait(task);
+        bench.link_all();
+        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+        let failed = Wait::Replacement(DeadEnd::Disagreement);
+        assert_ne!(wait, failed, "it was reported as failed, and then finished");
+    }
 }
