@@ -6,7 +6,7 @@
 
 **Cause.** A command that changes with the version is taken to be the new program, and the rover saw both changes as one. A file that was added to the command also gave an old program a new stamp.
 
-**Fix.** `init` sees every step. It signs, for each kind without a hash, the earlier versions whose programs a later one has superseded. A program also stays old if its command only gains or loses files.
+**Fix.** `init` sees every step. It signs, for each kind without a hash, the earlier versions whose programs a later one has superseded. A program also stays old while its command keeps any of its files.
 
 **The option that lost.** Taking unchanged files for old whatever the command. A new version of an inline script would then need a `touch` of `/bin/sh` on every node.
 

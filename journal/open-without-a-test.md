@@ -9,3 +9,7 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | Retries [are sent again in each short contact](one-sided-level-jams-link-for-good.md) until their receiver is level | Read |
 | A node that has not heard of a repeat's cancel [confirms a retry that comes too late](late-retry-of-repeat-misjudged.md) | Read |
 | A node [does not start with no free inodes](no-inodes-stops-node.md) the third time, or the first time after 0.3.0 | Read |
+| A program that 0.3.0 held back stays held after an upgrade and a rollback | Seen once |
+| `put NAME /dev/fd/0` with closed standard input stores empty data | Seen once |
+| `fsck` exits 2 on a full disk if the log is there without its index | Seen once |
+| A node with a damaged database does not start on a disk with no free inodes | Seen once |

@@ -57,19 +57,23 @@ pub struct Terms {
 pub struct Notes {
     /// Stands in for [`Terms::founders`] in an unsigned file.
     pub founders: Option<usize>,
-    /// Each kind's programs on this node, the latest last. A program or its kind may go away, and
-    /// come back under another version.
+    /// By kind. That of a removed kind stays, since it may come back under another version.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub seen: BTreeMap<String, Vec<Seen>>,
+    pub programs: BTreeMap<String, Seen>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A kind's program, as the node last saw it. A stamp is the sum of its files' times.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
-    pub stamp: i64,
-    /// The one that it was installed for, if that is known.
-    pub version: Option<String>,
-    /// A digest. `None` once the program was found to be old, since no command then renews it.
-    pub command: Option<String>,
+    pub version: String,
+    /// A digest.
+    pub command: String,
+    /// When each file was last written, by its word in the command.
+    pub times: BTreeMap<String, i64>,
+    /// The stamps that are not of this version's program.
+    pub old: BTreeSet<i64>,
+    /// For each version, the stamp with which the node last started on it.
+    pub started: BTreeMap<String, i64>,
 }
 
 /// Any fleet file reads as one, but only one that [verifies](Self::verifies) may travel.
@@ -77,7 +81,7 @@ pub struct Seen {
 pub struct Charter {
     pub fleet: Fleet,
     pub terms: Terms,
-    /// One node's own note, which is not signed and does not travel: the kinds whose program it
+    /// A note that 0.3.0 left, which is not signed and does not travel: the kinds whose program it
     /// took for an old one when this charter came, each with that program's stamp.
     pub outdated: BTreeMap<String, i64>,
     pub notes: Notes,
@@ -132,7 +136,7 @@ impl Charter {
 
     /// As a node keeps it.
     pub fn local_text(&self) -> String {
-        self.text() + &mark(OUTDATED, &self.outdated) + &mark(NOTED, &self.notes)
+        self.text() + &mark(NOTED, &self.notes)
     }
 
     /// Of two charters, the greater holds. Nodes are only ever added, so this is the order in which
@@ -214,7 +218,7 @@ pub(crate) mod tests {
         let plain = fleet_text(&["a"], "[kind.k]\ncommand=['sort']");
         let terms = Terms { founders: Some(1), ..Terms::default() };
         let signed = Charter::sign(&plain, &terms, &authority).unwrap();
-        let noted = Charter { outdated: [("k".into(), -7)].into(), ..parse(&signed) }.local_text();
+        let noted = format!("{signed}{OUTDATED}k = -7\n{NOTED}founders = 1\n");
         assert_eq!((parse(&noted).outdated["k"], parse(&noted).text()), (-7, signed.clone()));
         assert_eq!(Charter::sign(&noted, &terms, &authority).unwrap(), signed);
         for good in [

@@ -3,12 +3,11 @@
 //! A charter can arrive before a program does. The old program must not then run under the new
 //! version's name, or one plan would mix the results of two.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -25,8 +24,6 @@ use crate::charter::{Charter, Seen};
 const VIEWS: [&str; 5] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"];
 /// An operator's swap spoils one run of a task. After this many in a row, the task is the cause.
 const MOST_SPOILT_RUNS: u32 = 3;
-/// How many of a kind's programs are remembered.
-const MOST_SEEN: usize = 16;
 
 /// As a charter gives it.
 fn hash(kind: &Kind) -> Option<String> {
@@ -34,30 +31,56 @@ fn hash(kind: &Kind) -> Option<String> {
     Some(blake3::Hasher::new().update_reader(file).ok()?.finalize().to_string())
 }
 
-/// The program, and each absolute path in its command. `None` if there is no such program.
-fn paths(kind: &Kind) -> Option<Vec<PathBuf>> {
-    let program = path(kind).filter(|path| path.is_file())?;
-    let words = kind.command.iter().flatten().skip(1).filter(|word| word.starts_with('/'));
-    Some(words.map(PathBuf::from).chain([program]).collect())
+/// The program, and each absolute path in the command, each with its word.
+fn paths(kind: &Kind) -> impl Iterator<Item = (&String, Option<PathBuf>)> {
+    let mut words = kind.command.iter().flatten();
+    let program = words.next().map(|word| (word, path(kind)));
+    let named = words.filter(|word| word.starts_with('/'));
+    program.into_iter().chain(named.map(|word| (word, Some(word.into()))))
 }
 
-/// Those of its [`paths`] that an installation may change.
-fn files(kind: &Kind) -> Option<Vec<PathBuf>> {
-    let mut paths = paths(kind)?;
-    paths.retain(|path| path.is_file() && !VIEWS.iter().any(|view| path.starts_with(view)));
-    Some(paths)
+fn time(path: &Path) -> Option<i64> {
+    let file = path.metadata().ok()?;
+    Some(file.mtime().wrapping_mul(1_000_000_000) ^ file.mtime_nsec())
 }
 
-fn sum_of_times(paths: &[PathBuf]) -> i64 {
-    let files = paths.iter().filter_map(|path| path.metadata().ok());
-    let times = files.map(|file| file.mtime().wrapping_mul(1_000_000_000) ^ file.mtime_nsec());
+/// `None` unless it is a file that an installation may change.
+fn time_of_file(path: Option<PathBuf>) -> Option<i64> {
+    time(&path.filter(|path| path.is_file() && !VIEWS.iter().any(|view| path.starts_with(view)))?)
+}
+
+fn sum(times: impl Iterator<Item = i64>) -> i64 {
     times.fold(0, i64::wrapping_add)
 }
 
 /// Changes whenever the program does, or a file that its command names, such as a script. `None`
 /// if there is no such program.
 pub fn stamp(kind: &Kind) -> Option<i64> {
-    files(kind).as_deref().map(sum_of_times)
+    path(kind).filter(|path| path.is_file())?;
+    Some(sum(paths(kind).filter_map(|(_, path)| time_of_file(path))))
+}
+
+impl Seen {
+    fn stamp(&self) -> i64 {
+        sum(self.times.values().copied())
+    }
+
+    fn is_old(&self) -> bool {
+        self.old.contains(&self.stamp())
+    }
+}
+
+/// The charter's note of a kind, brought up to date. A file that is away is taken to be as it was.
+fn look(charter: &Charter, name: &str) -> Option<Seen> {
+    let kind = charter.fleet.kinds.get(name)?;
+    let command = blake3::hash(kind.command.as_ref()?.join("\0").as_bytes()).to_string();
+    let was = charter.notes.programs.get(name).cloned().unwrap_or_default();
+    // A hash is of the program alone.
+    let count = if charter.terms.programs.contains_key(name) { 1 } else { usize::MAX };
+    let times = paths(kind).take(count).filter_map(|(word, path)| {
+        Some((word.clone(), time_of_file(path).or(was.times.get(word).copied())?))
+    });
+    Some(Seen { version: kind.version.clone(), command, times: times.collect(), ..was })
 }
 
 /// Why this node cannot run the kind, if it cannot. Where the charter has a hash, only bytes count.
@@ -75,113 +98,102 @@ pub fn lack(charter: &Charter, name: &str) -> Option<&'static str> {
 
 /// Whether the kind's program is one that an earlier charter left behind.
 pub fn is_outdated(charter: &Charter, name: &str) -> bool {
-    let now = LazyCell::new(|| stamp(charter.fleet.kinds.get(name)?));
-    old_stamps(charter, name).any(|stamp| *now == Some(stamp))
+    charter.notes.programs.get(name).is_some_and(|seen| !seen.old.is_empty())
+        && look(charter, name).is_some_and(|now| now.is_old())
 }
 
-fn old_stamps(charter: &Charter, name: &str) -> impl Iterator<Item = i64> {
-    let kind = charter.fleet.kinds.get(name).filter(|_| !charter.terms.programs.contains_key(name));
-    let is_superseded = |was: &Seen| {
-        charter.terms.superseded.get(name).and_then(|all| all.get(was.version.as_ref()?))
-            == Some(&true)
-    };
-    // Otherwise a command that changed with the version is itself the new program.
-    let is_old = move |was: &&Seen| {
-        kind.is_some_and(|kind| {
-            let has_command = |command: &String| *command == command_digest(kind);
-            was.version.as_ref() != Some(&kind.version)
-                && (is_superseded(was) || was.command.as_ref().is_none_or(has_command))
-        })
-    };
-    let seen = charter.notes.seen.get(name).into_iter().flatten();
-    seen.filter(is_old).map(|was| was.stamp).chain(charter.outdated.get(name).copied())
-}
-
-fn command_digest(kind: &Kind) -> String {
-    blake3::hash(kind.command.as_deref().unwrap_or_default().join("\0").as_bytes()).to_string()
-}
-
-/// The charter's [notes of programs](crate::charter::Notes::seen), with those that are installed now.
-pub fn seen_by_now(charter: &Charter) -> BTreeMap<String, Vec<Seen>> {
-    let mut seen = charter.notes.seen.clone();
-    for (name, kind) in &charter.fleet.kinds {
-        let Some(stamp) = stamp(kind) else { continue };
-        let all = seen.entry(name.clone()).or_default();
-        let was = all.iter().position(|was| was.stamp == stamp).map(|at| all.remove(at));
-        let other = was.and_then(|was| was.version).filter(|version| *version != kind.version);
-        let is_old = is_outdated(charter, name) || other.is_some() && lack(charter, name).is_some();
-        all.push(match is_old {
-            true => Seen { stamp, version: other, command: None },
-            false => Seen {
-                stamp,
-                version: Some(kind.version.clone()),
-                command: Some(command_digest(kind)),
-            },
-        });
-        all.drain(..all.len().saturating_sub(MOST_SEEN));
+/// Brings the note of each kind up to date, and lets `amend` change it.
+fn renew_notes(charter: &mut Charter, amend: impl Fn(&Charter, &str, &mut Seen)) {
+    for name in charter.fleet.kinds.keys() {
+        if let Some(mut now) = look(charter, name) {
+            amend(charter, name, &mut now);
+            charter.notes.programs.insert(name.clone(), now);
+        }
     }
-    seen
+}
+
+/// Notes the programs with which a node starts on this charter.
+pub fn note_start(charter: &mut Charter) {
+    renew_notes(charter, |charter, name, now| {
+        if !charter.terms.programs.contains_key(name) && lack(charter, name).is_none() {
+            now.started.insert(now.version.clone(), now.stamp());
+        }
+    });
 }
 
 /// Gives `new` the notes of a node that comes to it from `old`.
 pub fn carry_over(old: &Charter, new: &mut Charter) {
-    new.notes.seen = seen_by_now(old);
-    new.outdated.clear();
-    let outdated = new.fleet.kinds.iter().filter_map(|(name, kind)| {
-        let (was, stamp) = (old.fleet.kinds.get(name), stamp(kind)?);
-        let is_old = match new.terms.programs.get(name) {
-            Some(signed) => {
-                let is_same = old.terms.programs.get(name) == Some(signed)
-                    && was.is_some_and(|was| was.version == kind.version)
-                    && !is_outdated(old, name);
-                !is_same && hash(kind).as_ref() != Some(signed)
-            }
-            // An old program has another stamp if its command names a file more, or one less.
-            None => {
-                let (before, now) = (files(was?)?, files(kind)?);
-                let is_within = |one: &[_], other: &[_]| one.iter().all(|it| other.contains(it));
-                (is_within(&before, &now) || is_within(&now, &before))
-                    && before != now
-                    && old_stamps(new, name).any(|stamp| stamp == sum_of_times(&before))
-            }
-        };
-        is_old.then(|| (name.clone(), stamp))
+    new.notes.programs = old.notes.programs.clone();
+    let present = old.fleet.kinds.keys().filter_map(|name| Some((name.clone(), look(old, name)?)));
+    new.notes.programs.extend(present);
+    renew_notes(new, |new, name, now| {
+        let is_old = is_left_behind(old, new, name, now);
+        if new.notes.programs.get(name).is_some_and(|was| was.version != now.version) {
+            now.old.clear();
+        }
+        if is_old {
+            let at_last_start = old.notes.programs.get(name).map(Seen::stamp);
+            now.old.extend(at_last_start.into_iter().chain([now.stamp()]));
+            // After a rollback, the version's own program is right whenever it was put back.
+            now.old.retain(|stamp| now.started.get(&now.version) != Some(stamp));
+        }
     });
-    new.outdated = outdated.collect();
+}
+
+/// Whether the step from `old` to `new` calls for another program than the one that is there `now`.
+fn is_left_behind(old: &Charter, new: &Charter, name: &str, now: &Seen) -> bool {
+    let was = new.notes.programs.get(name);
+    if let Some(signed) = new.terms.programs.get(name) {
+        let is_same = old.terms.programs.get(name) == Some(signed)
+            && was.is_some_and(|was| was.version == now.version && !was.is_old());
+        return !is_same && hash(&new.fleet.kinds[name]).as_ref() != Some(signed);
+    }
+    let Some(was) = was else { return false };
+    let is_superseded = |charter: &Charter, version| {
+        charter.terms.superseded.get(name).and_then(|all| all.get(version)) == Some(&true)
+    };
+    // Otherwise a command that changed with the version is itself the new program.
+    let is_raised = was.version != now.version
+        && (was.command == now.command || is_superseded(new, &was.version));
+    let keeps_a_file = now.times.values().any(|time| was.times.values().any(|it| it == time));
+    keeps_a_file && (is_raised || was.is_old())
+        || was.version != now.version && is_superseded(old, &now.version)
 }
 
 /// For notes that 0.3.0 left in the fleet file. Its stamps took in folders too.
 pub fn adopt_notes(charter: &mut Charter) {
-    for (name, noted) in &charter.outdated {
-        let kind = charter.fleet.kinds.get(name);
-        let unchanged =
-            kind.filter(|kind| paths(kind).as_deref().map(sum_of_times) == Some(*noted));
-        let stamp = unchanged.and_then(stamp).unwrap_or(*noted);
-        charter.notes.seen.insert(name.clone(), vec![Seen { stamp, version: None, command: None }]);
-    }
+    renew_notes(charter, |charter, name, now| {
+        let Some(&noted) = charter.outdated.get(name) else { return };
+        let times: Option<Vec<_>> =
+            paths(&charter.fleet.kinds[name]).map(|(_, path)| time(&path?)).collect();
+        now.old.insert(noted);
+        // With a file away, there is no telling whether the others have changed.
+        if times.is_none_or(|times| sum(times.into_iter()) == noted) {
+            now.old.insert(now.stamp());
+        }
+    });
 }
 
 /// As [`carry_over`], for a file that an operator put in place unsigned. That vouches for the
 /// installed programs, except those that the node knows to be of another version.
 pub fn carry_over_by_hand(old: &Charter, new: &mut Charter) {
     carry_over(old, new);
-    for (name, kind) in &new.fleet.kinds {
-        let is_signed = |signed| hash(kind).as_ref() == Some(signed);
+    renew_notes(new, |new, name, now| {
+        let is_signed = |signed| hash(&new.fleet.kinds[name]).as_ref() == Some(signed);
         if !is_outdated(old, name) && !old.terms.programs.get(name).is_some_and(is_signed) {
-            new.outdated.remove(name);
-            if let Some(all) = new.notes.seen.get_mut(name) {
-                all.retain(|was| was.command.is_none() || Some(was.stamp) != stamp(kind));
-            }
+            now.old.remove(&now.stamp());
         }
-    }
+    });
 }
 
 /// For a node that has run on an earlier charter and cannot read it, so that any version may be new.
 pub fn doubt_unsigned(new: &mut Charter) {
-    let kinds = new.fleet.kinds.iter();
-    let doubted = kinds
-        .filter(|(name, kind)| !kind.version.is_empty() && !new.terms.programs.contains_key(*name));
-    new.outdated.extend(doubted.filter_map(|(name, kind)| Some((name.clone(), stamp(kind)?))));
+    renew_notes(new, |new, name, now| {
+        if !now.version.is_empty() && !new.terms.programs.contains_key(name) {
+            now.old.insert(now.stamp());
+        }
+    });
+    adopt_notes(new);
 }
 
 /// Tells apart any two states of a program's file, even if one was given the other's times.
@@ -292,6 +304,28 @@ mod tests {
 
     use super::*;
     use crate::charter::tests::fleet_text;
+
+    #[test]
+    fn a_signed_program_is_due_for_replacement_whatever_else_its_command_names() {
+        let dir = tempfile::tempdir().unwrap();
+        let [program, table] = ["p", "table"].map(|name| dir.path().join(name));
+        [&program, &table].iter().for_each(|path| fs::write(path, "one").unwrap());
+        let signed = |text: &str| {
+            let kind = format!("[kind.k]\nversion='{text}'\ncommand=['./p', {table:?}]");
+            let source = Source::new(dir.path().join("fleet.toml"), &fleet_text(&["a"], &kind));
+            let mut charter = Charter::parse(&source).unwrap();
+            charter.terms.programs.insert("k".into(), blake3::hash(text.as_bytes()).to_string());
+            charter
+        };
+        let (mut raised, mut upgraded) = (signed("two"), signed("two"));
+        carry_over(&signed("one"), &mut raised);
+        upgraded.outdated.insert("k".into(), stamp(&upgraded.fleet.kinds["k"]).unwrap());
+        adopt_notes(&mut upgraded);
+        for (path, is_due) in [(&table, true), (&program, false)] {
+            File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert_eq!([&raised, &upgraded].map(|it| is_outdated(it, "k")), [is_due; 2]);
+        }
+    }
 
     #[test]
     fn a_program_does_not_run_as_another_version() {

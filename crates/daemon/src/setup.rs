@@ -99,7 +99,7 @@ impl Setup {
     }
 
     fn on(mut charter: Charter, settings: Settings) -> Result<Self, Error> {
-        charter.notes.seen = programs::seen_by_now(&charter);
+        programs::note_start(&mut charter);
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
             if let Some(cause) = programs::lack(&charter, name) {

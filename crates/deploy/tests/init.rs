@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use corvid_daemon::{Settings, Setup};
 use corvid_deploy::{Error, Request, Summary, init, node_dir};
@@ -292,7 +292,10 @@ impl Unhashed {
     }
 
     fn sign_with(&self, version: u32, more: &[PathBuf]) {
-        let command = [&["sh", "script"].map(|name| self.path(name)), more].concat();
+        self.sign_command(version, &[&["sh", "script"].map(|name| self.path(name)), more].concat());
+    }
+
+    fn sign_command(&self, version: u32, command: &[PathBuf]) {
         let text = format!(
             "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
             kind.k={{version='{version}',command={command:?}}}"
@@ -311,8 +314,86 @@ impl Unhashed {
     }
 
     fn install(&self, name: &str) {
-        let time = UNIX_EPOCH + Duration::from_secs(1);
+        self.set_time(name, UNIX_EPOCH + Duration::from_secs(1));
+    }
+
+    fn time(&self, name: &str) -> SystemTime {
+        self.path(name).metadata().unwrap().modified().unwrap()
+    }
+
+    fn set_time(&self, name: &str, time: SystemTime) {
         fs::File::open(self.path(name)).unwrap().set_modified(time).unwrap();
+    }
+}
+
+#[test]
+fn a_program_that_came_with_a_later_version_does_not_run_after_a_rollback() {
+    let node = Unhashed::at_version_1();
+    let first = node.time("script");
+    node.sign(2);
+    node.install("script");
+    assert!(!node.runs_after_a_start() && !node.runs_after_a_start());
+    let second = node.time("script");
+    node.set_time("script", first);
+    assert!(!node.runs_after_a_start());
+    node.set_time("script", second);
+    node.sign(1);
+    assert!(!node.runs_after_a_start());
+    node.set_time("script", first);
+    assert!(node.runs_after_a_start());
+}
+
+#[test]
+fn a_rollback_runs_the_program_that_is_put_back_and_no_other() {
+    for (last_version, is_put_back_first) in [(1, false), (1, true), (2, true), (4, false)] {
+        let (node, flag) = (Unhashed::at_version_1(), ["-x".into()]);
+        let first = node.time("script");
+        node.sign_with(2, &flag);
+        assert!(node.runs_after_a_start());
+        node.sign_with(3, &flag);
+        assert!(!node.runs_after_a_start());
+        node.install("script");
+        assert!(node.runs_after_a_start());
+        node.sign_with(last_version, if last_version == 1 { &[] } else { &flag });
+        assert!(is_put_back_first || !node.runs_after_a_start(), "{last_version}");
+        node.set_time("script", first);
+        assert!(node.runs_after_a_start(), "{last_version}, {is_put_back_first}");
+    }
+}
+
+#[test]
+fn a_new_version_may_go_back_to_an_earlier_command() {
+    for second in [&["sh", "other"][..], &["sh", "script", "other"]] {
+        let node = Unhashed::at_version_1();
+        node.0.file("other", "");
+        node.install("other");
+        node.sign_command(2, &second.iter().map(|name| node.path(name)).collect::<Vec<_>>());
+        assert!(node.runs_after_a_start());
+        node.sign(3);
+        assert!(node.runs_after_a_start(), "{second:?}");
+    }
+}
+
+#[test]
+fn an_old_program_stays_old_while_another_file_of_its_command_is_away_or_exchanged() {
+    for is_away in [true, false] {
+        let node = Unhashed::at_version_1();
+        let [table, other] = ["table", "other"].map(|name| [node.0.file(name, "")]);
+        node.set_time("other", UNIX_EPOCH);
+        node.sign_with(1, &table);
+        assert!(node.runs_after_a_start());
+        // From here on, the node never sees the program without the table.
+        node.install("sh");
+        node.sign_with(2, &table);
+        assert!(!node.runs_after_a_start());
+        if is_away {
+            fs::remove_file(&table[0]).unwrap();
+        } else {
+            node.sign_with(2, &other);
+        }
+        assert!(!node.runs_after_a_start() && !node.runs_after_a_start(), "{is_away}");
+        node.install("script");
+        assert!(node.runs_after_a_start());
     }
 }
 
@@ -364,7 +445,7 @@ fn a_command_that_changes_with_each_version_is_itself_the_new_program() {
 
 #[test]
 fn a_program_that_the_last_release_took_for_old_stays_old_until_it_is_installed() {
-    for was_installed in [false, true] {
+    for (was_installed, is_away) in [(false, false), (true, false), (false, true)] {
         let node = Unhashed::at_version_1();
         fs::create_dir(node.path("models")).unwrap();
         node.sign_with(2, &[node.path("models")]);
@@ -377,6 +458,9 @@ fn a_program_that_the_last_release_took_for_old_stays_old_until_it_is_installed(
         fs::write(path, format!("{text}#outdated k = {stamp}\n")).unwrap();
         if was_installed {
             node.install("script");
+        }
+        if is_away {
+            fs::remove_dir(node.path("models")).unwrap();
         }
         assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [was_installed; 2]);
     }
