@@ -16,3 +16,6 @@ rover would then stop all deletion, against promise 4, and landers would fill up
 **A skipped task is a second way to it.** It holds none of its inputs back. If a late name revives it after the others were released, it waits for them. To keep them, a keeper would have to
 rule out a late name, which no node can, so the inputs of skipped tasks could never be freed. A model read this in the code, and
 `known_issues::a_skipped_task_that_is_revived_runs_though_its_other_input_was_released` in crates/core/tests/nodes/seals.rs is expected to fail.
+
+**A swarm seed that meets it.** Seed 1091001364 fails at 19d43c4 and at 8ed294c, with "raw/1/4/1/1 is on no node". The frame was released, and five nodes deleted it. A plan that reads it was submitted five minutes later.
+The sixth copy was made into a new pack for that plan, but had rotted before the release. The check counts the frame as lost, since that pack is younger than the release. It was left as it is.

@@ -7,7 +7,7 @@ pack's mark at once, and deleted the last copy six seconds later, while it was s
 
 **Cause.** A plan that a node could not read yet kept it from marking a pack as released, but not from deleting one that another node had marked.
 
-**Fix.** Such a pack lingers until the definition has come, or the plan's homes are gone. New raw data may still take its room, as it may that of any released pack.
+**Fix.** Such a pack stays until the definition has come, or the plan's homes are gone. At first [a put could still take its room](put-deletes-last-copy-while-plan-arrives.md).
 
 **Test.** `the_last_copy_of_released_data_waits_for_a_plan_that_is_on_its_way` in crates/core/tests/nodes/pins.rs failed without the fix.
 

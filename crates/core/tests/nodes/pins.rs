@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, NameKey, NodeId, TaskId};
-use corvid_core::io::{Command, Order, Sealing};
+use corvid_core::io::{Command, Event, Order, Sealing};
 use corvid_core::ledger::pins::{OldPins, Pin, Series};
 use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
@@ -316,6 +316,15 @@ fn brief_contacts_finish_an_exchange_that_leaves_only_one_side_level() {
 
 #[test]
 fn the_last_copy_of_released_data_waits_for_a_plan_that_is_on_its_way() {
+    meet_a_plan_with_the_last_copy(false);
+}
+
+#[test]
+fn a_put_does_not_take_the_room_of_that_copy() {
+    meet_a_plan_with_the_last_copy(true);
+}
+
+fn meet_a_plan_with_the_last_copy(is_full: bool) {
     let mut bench = Bench::new();
     bench.link(0, 1);
     bench.put(0, "raw/x", "frame");
@@ -332,6 +341,11 @@ fn the_last_copy_of_released_data_waits_for_a_plan_that_is_on_its_way() {
     for _ in 0..10 {
         while bench.deliver(0, 1) {}
         bench.wait(MINUTE);
+        if is_full {
+            bench.handle(1, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+            _ = bench.try_put(1, "raw/new", "frame");
+            bench.handle(1, Event::Disk { metadata_bytes: 0, free_bytes: 1 << 30 });
+        }
         while bench.deliver(1, 0) {}
     }
     assert!(bench.run_until(|bench| has(bench, 0) && has(bench, 1)), "the input is gone");

@@ -50,7 +50,7 @@ pub struct Releases {
     /// The one at which the next turn begins, and how many are left of the round that is under way.
     next_pending: PackId,
     round_left: usize,
-    /// Those of them that are here only for clients to read what was announced, or until a plan has come.
+    /// Those of them that are here only for clients to read what was announced.
     lingering: BTreeSet<PackId>,
     /// The kept packs that, at their last turn, waited only to reach a second lander.
     passing: BTreeSet<PackId>,
@@ -340,9 +340,8 @@ impl StorageMut<'_> {
                 self.reissue(Manifest::clone(&manifest));
                 self.cx.signal(Signal::Rescued(manifest.clone(), 0..manifest.items.len()));
             }
-        } else if self.may_delete_released(&manifest, &cell) {
-            // The node that marked it may not have heard of a plan that this one cannot read yet.
-            match is_fresh || self.awaits_a_definition() {
+        } else if self.may_delete_released(&manifest, &cell) && !self.awaits_a_definition() {
+            match is_fresh {
                 true => _ = self.storage.releases.lingering.insert(pack),
                 false => self.unshelve(pack),
             }
@@ -386,7 +385,8 @@ impl StorageMut<'_> {
         }
     }
 
-    /// A definition that was lost with its homes will never come.
+    /// Such a plan may need a pack, though another node has marked it. A definition that was lost
+    /// with its homes will never come.
     fn awaits_a_definition(&self) -> bool {
         self.plans.undefined().any(|plan| {
             self.plans.homes_of(self.cx, plan).iter().any(|&it| !self.cx.suspects.is_gone(it))
