@@ -9,8 +9,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::MESSAGE_KEYS;
 use super::scope::Scope;
+use super::withheld::is_pins;
 use crate::ledger::{Ledger, Shard, ShardKey};
+
+/// A list must cross whole, so it grows by no more than this. Pins and releases, which can be large,
+/// are listed first.
+const MOST_RELISTED: usize = 2 * MESSAGE_KEYS;
 
 /// What a peer had when some session began. By default, nothing.
 #[derive(Clone, Debug, Default)]
@@ -58,6 +64,8 @@ impl Known {
         mut earlier: Vec<(ShardKey, u64)>,
     ) -> Vec<(ShardKey, u64)> {
         earlier.retain(|shard| listed.binary_search(shard).is_err());
+        earlier.sort_by_key(|&(key, _)| !(is_pins(key) || matches!(key, ShardKey::Release(_))));
+        earlier.truncate(MOST_RELISTED);
         self.folded
             .extend(earlier.iter().map(|&(key, _)| key).filter(|&key| ledger.is_folded(key)));
         listed.append(&mut earlier);

@@ -583,8 +583,7 @@ fn detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level()
     }
 }
 
-/// These nodes have just started, and know so many plans. Gives the bytes that the first two exchange until they agree.
-fn bytes_until_agreed(nodes: Range<u16>, plans: u32) -> usize {
+fn knowing_plans(nodes: Range<u16>, plans: u32) -> World {
     let mut world = World::new();
     for node in nodes {
         world.change(node, |ledger| {
@@ -595,6 +594,12 @@ fn bytes_until_agreed(nodes: Range<u16>, plans: u32) -> usize {
         });
         world.push(node);
     }
+    world
+}
+
+/// These nodes have just started, and know so many plans. Gives the bytes that the first two exchange until they agree.
+fn bytes_until_agreed(nodes: Range<u16>, plans: u32) -> usize {
+    let mut world = knowing_plans(nodes, plans);
     world.scatter(0, 0..1);
     world.link(0, 1);
     world.settle();
@@ -605,6 +610,23 @@ fn bytes_until_agreed(nodes: Range<u16>, plans: u32) -> usize {
 #[test]
 fn nodes_agree_after_a_restart_however_many_plans_they_know() {
     assert!(bytes_until_agreed(0..2, 300_000) < 300_000 * 20, "shards were sent that both have");
+}
+
+#[test]
+fn a_cut_contact_does_not_make_the_next_list_outlast_a_contact() {
+    let mut world = knowing_plans(0..2, 300_000);
+    world.link(0, 1);
+    world.settle();
+    world.cut(0, 1);
+    world.scatter(1, 0..1);
+    world.link(0, 1);
+    world.deliver(1, 0);
+    world.cut(0, 1);
+    world.sent_bytes = 0;
+    world.link(0, 1);
+    world.settle();
+    assert!(world.digests(0) == world.digests(1));
+    assert!(world.sent_bytes < 20 * 250_000 / 8, "{} bytes", world.sent_bytes);
 }
 
 #[test]
