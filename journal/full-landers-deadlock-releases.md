@@ -15,5 +15,6 @@
 **Cost.** A pack takes part of the reserve while it passes. The first form of the fix [let held packs in too](held-release-fills-landers-reserve.md).
 
 **What is left.** Landers whose own puts have used up their reserves still wait for each other. Another tester showed that on real nodes, and `nor_does_data_that_was_put_on_the_landers` is expected to fail.
+A third showed that copies which the landers fetch for their pins do the same.
 The way out is for a lander to drop its copy of a released pack without a second lander's token. But those two tokens are the acknowledgments on which rovers delete, so that touches promise 2, and it was not tried.
 By reading, a pack that is larger than the room, under 4% of the disk, does not pass either. Nor does any if both landers keep many results for others.

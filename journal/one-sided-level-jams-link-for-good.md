@@ -17,7 +17,7 @@ the exception: they share a line, and a peer that differs in it waits to be sent
 **Tests.** These failed with no fix: the three `brief_contacts_*` in crates/core/src/sync/tests.rs, which try both orders of the nodes, and
 `brief_contacts_finish_an_exchange_that_leaves_only_one_side_level` in crates/core/tests/nodes/pins.rs. Both forms of the tester's script pass, in one contact and in three.
 
-**Cost.** After a cut exchange the list is longer, up to that of a first meeting, and a contact must be long enough to carry it. Simulated with
+**Cost.** After a cut exchange the list is longer, by [at most 16,000 shards](cut-contact-relists-all-for-good.md). Simulated with
 `corvid gen --sols 1 --rovers 20 --groups 40 --regime thin`, one run each:
 
 | Contacts | Metadata before | After | Lists before | After |

@@ -13,3 +13,8 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | `put NAME /dev/fd/0` with closed standard input stores empty data | Seen once |
 | `fsck` exits 2 on a full disk if the log is there without its index | Seen once |
 | A node with a damaged database does not start on a disk with no free inodes | Seen once |
+| After a rollback, the later version's unsigned program runs as the earlier version if the two commands differ and nobody puts the earlier program back | Seen twice |
+| A node that missed some versions [holds back a sound program](cut-off-node-holds-sound-program.md) until a `touch` | Seen on real nodes |
+| An upgrade [holds back a sound program](cut-off-node-holds-sound-program.md) whose command has a word that starts with `/` and is no file | Seen on real nodes |
+| A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
+| Java [has no `/tmp`](runtimes-need-closed-paths.md) on a node whose data lies under `/tmp` | Seen |

@@ -72,7 +72,7 @@ pub struct Seen {
     pub times: BTreeMap<String, i64>,
     /// The stamps that are not of this version's program.
     pub old: BTreeSet<i64>,
-    /// For each version, the stamp with which the node last started on it.
+    /// For each version, the stamp with which the node first started on it.
     pub started: BTreeMap<String, i64>,
 }
 

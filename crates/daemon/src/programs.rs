@@ -116,7 +116,9 @@ fn renew_notes(charter: &mut Charter, amend: impl Fn(&Charter, &str, &mut Seen))
 pub fn note_start(charter: &mut Charter) {
     renew_notes(charter, |charter, name, now| {
         if !charter.terms.programs.contains_key(name) && lack(charter, name).is_none() {
-            now.started.insert(now.version.clone(), now.stamp());
+            // A later file may be the next version's, installed ahead of its charter.
+            let stamp = now.stamp();
+            now.started.entry(now.version.clone()).or_insert(stamp);
         }
     });
 }
@@ -135,7 +137,9 @@ pub fn carry_over(old: &Charter, new: &mut Charter) {
             let at_last_start = old.notes.programs.get(name).map(Seen::stamp);
             now.old.extend(at_last_start.into_iter().chain([now.stamp()]));
             // After a rollback, the version's own program is right whenever it was put back.
-            now.old.retain(|stamp| now.started.get(&now.version) != Some(stamp));
+            let is_unsigned = !new.terms.programs.contains_key(name);
+            let own = now.started.get(&now.version).filter(|_| is_unsigned);
+            now.old.retain(|stamp| own != Some(stamp));
         }
     });
 }
@@ -325,6 +329,38 @@ mod tests {
             File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
             assert_eq!([&raised, &upgraded].map(|it| is_outdated(it, "k")), [is_due; 2]);
         }
+    }
+
+    /// The charter that a node has once it has started on this version, with this hash if any.
+    fn start_on(dir: &Path, old: Option<&Charter>, version: u32, signed: Option<&str>) -> Charter {
+        let kind = format!("[kind.k]\nversion='{version}'\ncommand=['./p']");
+        let source = Source::new(dir.join("fleet.toml"), &fleet_text(&["a"], &kind));
+        let mut new = Charter::parse(&source).unwrap();
+        let hash = signed.map(|text| ("k".into(), blake3::hash(text.as_bytes()).to_string()));
+        new.terms.programs.extend(hash);
+        old.inspect(|old| carry_over(old, &mut new));
+        note_start(&mut new);
+        new
+    }
+
+    #[test]
+    fn a_restart_does_not_make_the_next_versions_program_that_of_a_rollback() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, program) = (dir.path(), dir.path().join("p"));
+        fs::write(&program, "one").unwrap();
+        let mut first = start_on(dir, None, 1, None);
+        File::open(&program).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        note_start(&mut first);
+        let back = start_on(dir, Some(&start_on(dir, Some(&first), 2, None)), 1, None);
+        assert!(is_outdated(&back, "k"));
+    }
+
+    #[test]
+    fn a_signed_program_is_due_for_replacement_after_a_start_on_an_unsigned_file() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("p"), "one").unwrap();
+        let unsigned = start_on(dir.path(), None, 1, None);
+        assert!(is_outdated(&start_on(dir.path(), Some(&unsigned), 1, Some("two")), "k"));
     }
 
     #[test]
