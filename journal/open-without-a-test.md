@@ -1,6 +1,6 @@
 # Open faults that have no test
 
-Testers that are models saw or read these. None was fixed, and no test shows them.
+Testers and developers that are models saw or read these. None was fixed, and no test shows them.
 
 | Fault | How it is known |
 | --- | --- |
@@ -18,3 +18,5 @@ Testers that are models saw or read these. None was fixed, and no test shows the
 | An upgrade [holds back a sound program](cut-off-node-holds-sound-program.md) whose command has a word that starts with `/` and is no file | Seen on real nodes |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | Java [has no `/tmp`](runtimes-need-closed-paths.md) on a node whose data lies under `/tmp` | Seen |
+| A name that two plans make answers `not_here` for a moment after its `final` event | Seen in several recorded runs |
+| A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |

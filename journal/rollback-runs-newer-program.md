@@ -12,4 +12,4 @@ until it changes. So it is if the command goes back too, provided that a version
 
 **Test.** `a_program_that_came_with_a_later_version_does_not_run_after_a_rollback` in crates/deploy/tests/init.rs failed before. The tester's script passes.
 
-**Cost.** A program that is put back before the fleet file comes needs a `touch`, if any of its command's files has another time than at the node's last start on that version.
+**Cost.** A program that is put back before the fleet file comes needs a `touch`, if any of its command's files has another time than at the node's first start on that version.
