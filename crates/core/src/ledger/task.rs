@@ -1,11 +1,14 @@
 //! Everything that the fleet knows about one task: its run token, its runs and its votes.
 
+mod marks;
+
 use std::thread::LocalKey;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use thin_vec::ThinVec;
 
+pub use self::marks::{Cause, Failure, Marks, MarksByte};
 use super::late::Timing;
 use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
@@ -90,53 +93,31 @@ pub struct Run {
 }
 
 impl Run {
+    /// `None` if it gave a result.
+    pub fn failure(&self) -> Option<Failure> {
+        self.marks.failure()
+    }
+
+    pub fn cause(&self) -> Option<Cause> {
+        self.failure().map(|failure| failure.cause)
+    }
+
+    /// Whether it gave a result that is not refused.
+    pub fn stands(&self) -> bool {
+        self.failure().is_none() && !self.marks.has(Marks::REFUSED)
+    }
+
+    /// The fact that gives its task this attempt back, if it failed.
+    pub fn retried(&self) -> Option<Self> {
+        Some(Self { marks: Failure { retried: true, ..self.failure()? }.into(), ..*self })
+    }
+
     pub(super) fn is_passed_over(&self) -> bool {
-        self.marks.has(Marks::EXCUSED) && !self.marks.has(Marks::GROUNDED)
+        self.marks.has(Marks::PASSED_OVER) && !self.marks.has(Marks::GROUNDED)
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.marks.has(Marks::DELETED) && !self.marks.has(Marks::FAILED)
-    }
-}
-
-/// Facts about a run that, once true, stay true.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Marks(pub u8);
-
-impl Marks {
-    pub const NONE: Self = Self(0);
-    pub const FAILED: Self = Self(1);
-    /// Two nodes took copy tokens for its output.
-    pub const SAVED: Self = Self(2);
-    /// Its inputs are all raw or accepted. On a failed run: they were when it began.
-    pub const GROUNDED: Self = Self(4);
-    /// It can never be accepted: it, or one of its inputs, differs from an accepted result. On a
-    /// failed run: a planner asked for a retry, so it no longer counts.
-    pub const REFUSED: Self = Self(8);
-    /// On a failed run: the evidence shows that the task was not at fault, so it does not count.
-    /// On another: it may never be grounded, so until it is, the task runs again. Its votes stand.
-    pub const EXCUSED: Self = Self(16);
-    /// On a failed run: its node went down, or could not carry it out.
-    pub const LOST: Self = Self(32);
-    /// On a failed run: its node had no room for the output.
-    pub const NO_ROOM: Self = Self(64);
-    /// With that: it would not fit if the node were empty. Such a run has no use for [`Self::GROUNDED`].
-    pub const TOO_LARGE: Self = Self::GROUNDED;
-    /// On a run that did not fail: a release took its bytes before it was judged.
-    pub const DELETED: Self = Self::NO_ROOM;
-    /// It was gathered without an input that exists.
-    pub const SHORT: Self = Self(128);
-
-    pub fn has(self, marks: Self) -> bool {
-        self.0 & marks.0 != 0
-    }
-}
-
-impl std::ops::BitOr for Marks {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        self.marks.has(Marks::DELETED)
     }
 }
 
@@ -200,7 +181,7 @@ impl Lattice for TaskCell {
         self.sites.join(&other.sites);
         let join_runs = |a: &mut Run, b: &Run| {
             a.epoch = a.epoch.max(b.epoch);
-            a.marks.0 |= b.marks.0;
+            a.marks = a.marks | b.marks;
         };
         join_sorted(&mut self.runs, &other.runs, |run| run.id, join_runs);
         join_sorted(&mut self.same, &other.same, |pair| *pair, |_, _| ());
@@ -237,10 +218,9 @@ impl TaskCell {
         self.sites = Sites::default();
         self.leases = SmallVec::new();
         self.votes = ThinVec::new();
-        let lasting = Marks::REFUSED | Marks::SHORT;
-        self.runs.retain(|run| run.marks.has(lasting));
+        self.runs.retain(|run| run.marks.lasting() != Marks::NONE);
         for run in &mut self.runs {
-            *run = Run { id: run.id, epoch: 0, marks: Marks(run.marks.0 & lasting.0) };
+            *run = Run { id: run.id, epoch: 0, marks: run.marks.lasting() };
         }
     }
 
@@ -349,16 +329,14 @@ impl TaskCell {
     }
 
     pub fn failures(&self) -> impl Iterator<Item = &Run> {
-        self.runs.iter().filter(|run| {
-            run.marks.has(Marks::FAILED) && !run.marks.has(Marks::REFUSED | Marks::EXCUSED)
-        })
+        self.runs.iter().filter(|run| run.failure().is_some_and(Failure::counts))
     }
 
     /// The results that can still be accepted. A claim gives up on those that were never saved.
     pub fn possible_results(&self) -> impl Iterator<Item = &Run> {
         self.runs.iter().filter(|run| {
             let is_in_vain = run.is_passed_over() && run.is_deleted();
-            !run.marks.has(Marks::FAILED | Marks::REFUSED)
+            run.stands()
                 && !is_in_vain
                 && (run.marks.has(Marks::SAVED) || run.epoch >= self.epoch())
         })

@@ -155,7 +155,7 @@ mod tests {
         };
         let firm = Marks::SAVED | Marks::GROUNDED;
         assert_eq!(vote_after(TaskCell::run(first, 0, Marks::SAVED)), Some(first));
-        assert_eq!(vote_after(TaskCell::run(first, 0, Marks::EXCUSED)), None);
+        assert_eq!(vote_after(TaskCell::run(first, 0, Marks::PASSED_OVER)), None);
         assert_eq!(vote_after(TaskCell::run(other, 0, firm)), None);
         assert_eq!(vote_after(TaskCell::run(same, 0, firm)), None);
         let comparison = TaskCell { same: [(first, same)].into(), ..TaskCell::default() };

@@ -30,7 +30,7 @@ fn of_task(cell: &TaskCell) -> u32 {
         return if cell.closing.abridged { ABRIDGED } else { ACCEPTED };
     }
     let moves = cell.token.map_or(0, |token| 1 + 4 * token.epoch.min(4) + token.hop.min(3));
-    let runs: u32 = cell.runs.iter().map(|run| 1 + run.marks.0.count_ones()).sum();
+    let runs: u32 = cell.runs.iter().map(|run| 1 + run.marks.count()).sum();
     (moves + runs + cell.votes.len() as u32).min(ACCEPTED - 1)
 }
 

@@ -12,7 +12,7 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::definitions::Definition;
 use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::shard::{BATCH_TASKS, SERIES_PACKS};
-use crate::ledger::task::{Marks, TaskCell};
+use crate::ledger::task::{Marks, MarksByte, TaskCell};
 use crate::wire::Message;
 
 const NODES: u16 = 3;
@@ -232,7 +232,7 @@ proptest! {
             let is_linked = world.lanes.contains_key(&(node, other));
             match step {
                 Step::Run { first, count, attempt, marks } => {
-                    let fact = TaskCell::run(run(node, attempt), 0, Marks(marks));
+                    let fact = TaskCell::run(run(node, attempt), 0, MarksByte(marks).into());
                     reference.add_to_tasks(PLAN, first..first + count, fact.clone());
                     world.change(node, |l| l.add_to_tasks(PLAN, first..first + count, fact));
                 }

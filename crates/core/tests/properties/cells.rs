@@ -13,7 +13,9 @@ use corvid_core::ledger::pins::{Pin, PinPage};
 use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
-use corvid_core::ledger::task::{Closing, Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal};
+use corvid_core::ledger::task::{
+    Cause, Closing, Failure, Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal,
+};
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use corvid_core::ledger::twins::Twins;
 use proptest::collection::vec;
@@ -107,13 +109,24 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),
         1 => Just(TaskCell { sites: Sites::STRANDED, ..none() }),
-        4 => (run(), 0..2u32, 0..16u8).prop_map(|(id, epoch, m)| TaskCell::run(id, epoch, Marks(m))),
+        4 => (marked_run(), 0..2u32).prop_map(|((id, marks), epoch)| TaskCell::run(id, epoch, marks)),
         1 => run().prop_map(|id| TaskCell::run(id, 0, Marks::SHORT)),
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: [(a, b)].into(), mismatches, ..none() }),
         4 => vote().prop_map(move |vote| TaskCell { votes: [vote].into(), ..none() }),
         2 => orders().prop_map(move |orders| TaskCell { orders: Some(orders.into()), ..none() }),
     ]
+}
+
+/// A run either fails or gives a result, so the two kinds have different ids.
+fn marked_run() -> impl Strategy<Value = (RunId, Marks)> {
+    let marks = vec![Marks::SAVED, Marks::GROUNDED, Marks::REFUSED, Marks::UNSURE];
+    let result = (run(), proptest::sample::subsequence(marks, 0..=4))
+        .prop_map(|(id, some)| (id, some.into_iter().fold(Marks::NONE, |all, mark| all | mark)));
+    let failure = (run(), any::<[bool; 2]>()).prop_map(|(id, [excused, retried])| {
+        (RunId { attempt: 9, ..id }, Failure { cause: Cause::Program, excused, retried }.into())
+    });
+    prop_oneof![result, failure]
 }
 
 fn header() -> impl Strategy<Value = Header> {

@@ -11,7 +11,6 @@ use corvid_api::{
 };
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::runs::ranges_of;
-use corvid_core::ledger::task::Marks;
 use corvid_core::node::inspect::{
     Inspector, PlanState, Progress, Stage, Taint, TaskFilter, flagged_names,
 };
@@ -196,8 +195,8 @@ pub async fn failures(
             node: view::node_name(node, run.id.start.node),
             run: run.id.to_string(),
             log,
-            reason: view::cause_of_failure(run.marks).map(Into::into),
-            excused: run.marks.has(Marks::EXCUSED),
+            reason: run.cause().and_then(view::cause_of_failure).map(Into::into),
+            excused: run.failure().is_some_and(|failure| failure.excused),
         });
         Ok(failures.collect())
     })

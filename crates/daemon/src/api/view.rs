@@ -8,7 +8,7 @@ use corvid_core::ids::PlanId;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::copies::CopyToken;
 use corvid_core::ledger::decrees::Seal;
-use corvid_core::ledger::task::{Marks, Token, Withdrawal};
+use corvid_core::ledger::task::{Cause, Token, Withdrawal};
 use corvid_core::node::inspect::{
     Dataset, Firmness, Inspector, NamedRepeats, PlanState, Stage, TaskReport,
 };
@@ -105,13 +105,11 @@ pub fn cause_of_flag(name: &str) -> &'static str {
 }
 
 /// Why a run gave no result, unless its program failed.
-pub fn cause_of_failure(marks: Marks) -> Option<&'static str> {
-    if marks.has(Marks::NO_ROOM) {
-        Some("the node had no room for its output")
-    } else if marks.has(Marks::LOST) {
-        Some("the node went down while it ran, or could not carry it out")
-    } else {
-        None
+pub fn cause_of_failure(cause: Cause) -> Option<&'static str> {
+    match cause {
+        Cause::NoRoom | Cause::TooLarge => Some("the node had no room for its output"),
+        Cause::Lost => Some("the node went down while it ran, or could not carry it out"),
+        Cause::Program | Cause::ProgramOrInput => None,
     }
 }
 

@@ -4,7 +4,7 @@ use axum::extract::State;
 use corvid_api::words::{count, list, span};
 use corvid_api::{Code, NameQuery, View, Why};
 use corvid_core::ids::NodeId;
-use corvid_core::ledger::task::Marks;
+use corvid_core::ledger::task::Cause;
 use corvid_core::node::inspect::{
     Dataset, DeadEnd, Hold, Inspector, Lack, Stage, TaskReport, Trail, Unreadable, Wait,
 };
@@ -109,9 +109,9 @@ fn about_task(
             let nodes = list(nodes.into_iter().map(|id| view::node_name(node, id)));
             let last = node.failures(task.id, &task.name).pop();
             let cause = last.and_then(|(run, _)| {
-                let is_hopeless = run.marks.has(Marks::NO_ROOM) && run.marks.has(Marks::TOO_LARGE);
+                let is_hopeless = run.cause()? == Cause::TooLarge;
                 let never = if is_hopeless { ", which can never fit there beside its inputs" } else { "" };
-                Some(format!(" ({}{never})", view::cause_of_failure(run.marks)?))
+                Some(format!(" ({}{never})", view::cause_of_failure(run.cause()?)?))
             });
             let cause = cause.unwrap_or_default();
             format!("failed on {nodes}{cause}, and runs again only if it is retried, or one of them proves to be at fault")
@@ -191,7 +191,7 @@ fn about_task(
         Wait::Run => format!("is running{held}"),
         Wait::OtherNode => {
             let mut causes = node.failures(task.id, &task.name).into_iter().rev();
-            let cause = causes.find_map(|(run, _)| view::cause_of_failure(run.marks));
+            let cause = causes.find_map(|(run, _)| view::cause_of_failure(run.cause()?));
             let cause = cause.map_or(String::new(), |cause| format!(", since in one run {cause}"));
             format!("waits for another node that can run it{cause}{held}")
         }

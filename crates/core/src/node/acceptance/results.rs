@@ -328,7 +328,7 @@ impl AcceptanceMut<'_> {
             self.cx.sync.take_plan(twin.plan);
             match self.lookup().accepted_print(key, twin) {
                 Some(it) if Some(it.bytes) == read => {
-                    self.mark(made.task, made.run, Marks::EXCUSED)
+                    self.mark(made.task, made.run, Marks::PASSED_OVER)
                 }
                 Some(_) => {}
                 None => {

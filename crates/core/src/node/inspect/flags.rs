@@ -71,7 +71,7 @@ impl Inspector<'_> {
         }
         for task in self.node.plans.producers(name) {
             let Some(cell) = self.cell(task) else { continue };
-            let finished = cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED));
+            let finished = cell.runs.iter().filter(|run| run.failure().is_none());
             for run in cell.accepted.iter().copied().chain(finished.map(|run| run.id)) {
                 let firmness = match (cell.accepts(run), cell.marked(run, Marks::SAVED)) {
                     (true, _) => Firmness::Accepted,

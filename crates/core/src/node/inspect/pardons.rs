@@ -65,7 +65,7 @@ impl Inspector<'_> {
                     }
                     stage => stage,
                 };
-                cell.runs.iter().any(|run| !run.marks.has(Marks::FAILED)) && stage.is_on_its_way()
+                cell.runs.iter().any(|run| run.failure().is_none()) && stage.is_on_its_way()
             })
         };
         !makers.iter().any(|&maker| self.node.cx.is_closed(maker)) && makers.iter().any(is_pending)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, TaskId};
 use crate::ledger::runs::Lattice;
-use crate::ledger::task::{Marks, Phase, Run, TaskCell};
+use crate::ledger::task::{Cause, Marks, Phase, Run, TaskCell};
 use crate::ledger::terms::Base;
 use crate::node::context::Context;
 use crate::node::transport::kind_digest;
@@ -39,7 +39,7 @@ impl Stage {
 
 /// The runs that gave a result which is not refused or deleted, those that a claim gave up on included.
 pub(super) fn standing_runs(cell: &TaskCell) -> impl Iterator<Item = &Run> {
-    cell.runs.iter().filter(|run| !run.marks.has(Marks::FAILED | Marks::REFUSED | Marks::DELETED))
+    cell.runs.iter().filter(|run| run.stands() && !run.is_deleted())
 }
 
 /// The cell as it will be once the fleet has added this fact.
@@ -137,9 +137,7 @@ impl Chances {
     /// Whether it has no attempt left until a node that lacked room for its output has that.
     pub fn awaits_room(&self, cell: &TaskCell) -> bool {
         let may_come = |run: &&Run| {
-            run.marks.has(Marks::NO_ROOM)
-                && !run.marks.has(Marks::TOO_LARGE)
-                && !self.retired.contains(&run.id.start.node)
+            run.cause() == Some(Cause::NoRoom) && !self.retired.contains(&run.id.start.node)
         };
         let (all, cramped) = (cell.failures().count(), cell.failures().filter(may_come).count());
         all >= self.attempts && all - cramped < self.attempts

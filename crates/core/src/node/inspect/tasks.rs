@@ -7,7 +7,7 @@ use super::Case;
 use super::plan_state::held;
 use super::{Inspector, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
-use crate::ledger::task::{Marks, Run, TaskCell, Token};
+use crate::ledger::task::{Run, TaskCell, Token};
 use crate::ledger::terms::Base;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::plans::due;
@@ -135,7 +135,7 @@ impl<'a> Inspector<'a> {
     pub fn failures(&self, task: TaskId, name: &str) -> Vec<(Run, String)> {
         let runs = self.cell(task).into_iter().flat_map(|cell| &cell.runs);
         let logs = runs.map(|run| (run, log_name(name, run.id)));
-        logs.filter(|(run, log)| run.marks.has(Marks::FAILED) || !self.datasets(log).is_empty())
+        logs.filter(|(run, log)| run.failure().is_some() || !self.datasets(log).is_empty())
             .map(|(run, log)| (*run, log))
             .collect()
     }

@@ -195,7 +195,7 @@ impl NamesMut<'_> {
                 posts.extend(lacks_of(made).into_iter().map(|post| (task, post)));
                 // Only its manifest told what it was built on.
                 if self.cx.ledger.task(task).is_some_and(|it| !it.marked(run, Marks::GROUNDED)) {
-                    self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::EXCUSED));
+                    self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::PASSED_OVER));
                     let mut doubtful = self.lookup().doubtful_reads(made);
                     let mut reads = Vec::from_iter(doubtful.by_ref().take(MOST_READS));
                     if doubtful.next().is_some() {

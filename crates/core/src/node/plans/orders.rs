@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::ids::PlanId;
 use crate::io::{Order, Refusal, Write};
 use crate::ledger::cards::dated_revision;
-use crate::ledger::task::{Marks, Orders, Run, TaskCell, Withdrawal};
+use crate::ledger::task::{Orders, Run, TaskCell, Withdrawal};
 use crate::node::access::PlansMut;
 use crate::plan::MAX_PRIORITY;
 use crate::record::{Record, RecordKey};
@@ -88,7 +88,7 @@ pub fn fact_of(order: &Order, cell: &TaskCell, at: Millis) -> Option<TaskCell> {
         Order::Cancel => orders.cancelled = next(known.cancelled, at, true),
         Order::Retry => {
             orders.cancelled = next(known.cancelled, at, false);
-            fact.runs = cell.failures().map(|run| Run { marks: Marks::REFUSED, ..*run }).collect();
+            fact.runs = cell.failures().filter_map(Run::retried).collect();
         }
         Order::Priority(priority) => orders.priority = next(known.priority, at, *priority),
         Order::Deadline(deadline) => orders.deadline = next(known.deadline, at, *deadline),

@@ -16,7 +16,7 @@ use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
 use crate::io::{Effect, Job, Staged, Write};
 use crate::ledger::estimates::Factor;
 use crate::ledger::runs::digest_of;
-use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::signals::Signal;
 use crate::node::storage::Tenant;
@@ -183,7 +183,7 @@ impl WorkMut<'_> {
         let share = self.cx.spec().storage_bytes / OUTPUT_SHARE;
         let expected = self.cx.ledger.expected(block);
         let was_cut_short =
-            |run: &Run| run.marks.has(Marks::LOST | Marks::NO_ROOM) && !run.is_deleted();
+            |run: &Run| run.cause().is_some_and(|it| it == Cause::Lost || it.is_lack_of_room());
         let may_lack_room = expected.output_bytes > share
             && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short);
 
@@ -318,7 +318,7 @@ impl WorkMut<'_> {
             // room that can come, where it would otherwise fail.
             // Losses on several nodes are put down to an output that is expected to outgrow the disk.
             let is_lost_elsewhere =
-                |run: &Run| run.marks.has(Marks::LOST) && run.id.start.node != self.cx.me;
+                |run: &Run| run.cause() == Some(Cause::Lost) && run.id.start.node != self.cx.me;
             let outgrows = expected.output_bytes > most
                 && self
                     .cx
@@ -331,9 +331,9 @@ impl WorkMut<'_> {
             let measured = bytes.map(|bytes| bytes.saturating_add(beside));
             match measured.or(may_lack_room.then_some(estimate)) {
                 Some(needed) if needed > most => {
-                    self.run_failed(task, run, Marks::NO_ROOM | Marks::TOO_LARGE, needed)
+                    self.run_failed(task, run, Failure::of(Cause::TooLarge), needed)
                 }
-                Some(needed) => self.run_failed(task, run, Marks::NO_ROOM, needed),
+                Some(needed) => self.run_failed(task, run, Failure::of(Cause::NoRoom), needed),
                 None => self.run_lost(task, run, alone),
             }
         }
@@ -356,11 +356,13 @@ impl WorkMut<'_> {
         };
         self.work.slots.setbacks = 0;
         let (task, run) = (lineage.task, lineage.run);
-        let marks = if lineage.provisional.is_empty() { Marks::GROUNDED } else { Marks::NONE };
+        let is_grounded = lineage.provisional.is_empty();
         let (name, origin) = if failed {
-            self.run_failed(task, run, marks, 0);
+            let cause = if is_grounded { Cause::Program } else { Cause::ProgramOrInput };
+            self.run_failed(task, run, Failure::of(cause), 0);
             (log_name(&name, run), Origin::Log { task, run })
         } else {
+            let marks = if is_grounded { Marks::GROUNDED } else { Marks::NONE };
             self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));

@@ -16,7 +16,7 @@ use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::cards::{Appetite, Trouble, Troubles, next_revision};
 use crate::ledger::runs::Shared;
-use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::WorkMut;
 use crate::node::storage::Tenant;
@@ -136,27 +136,31 @@ enum Welcome {
     Good,
 }
 
+fn lacked_room(run: &Run) -> bool {
+    run.cause().is_some_and(Cause::is_lack_of_room)
+}
+
 /// The failures of a task's program on inputs that were not yet accepted.
 fn unfounded_failures(cell: &TaskCell) -> impl Iterator<Item = &Run> {
-    let is_own = |run: &&Run| !run.marks.has(Marks::GROUNDED | Marks::LOST | Marks::NO_ROOM);
+    let is_own = |run: &&Run| run.cause() == Some(Cause::ProgramOrInput);
     cell.failures().filter(is_own).take_while(|_| cell.runs.len() <= MOST_PARDONS)
 }
 
 /// The fact that gives a task those attempts back.
 pub fn pardon(cell: &TaskCell) -> Option<TaskCell> {
-    let runs = unfounded_failures(cell).map(|run| Run { marks: Marks::REFUSED, ..*run });
+    let runs = unfounded_failures(cell).filter_map(Run::retried);
     Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
 }
 
 impl WorkMut<'_> {
     /// Writes down a run that ended without a result. `needed` is the room that it lacked, if any.
-    pub(super) fn run_failed(&mut self, task: TaskId, run: RunId, marks: Marks, needed: u64) {
+    pub(super) fn run_failed(&mut self, task: TaskId, run: RunId, failure: Failure, needed: u64) {
         let epoch = self.cx.ledger.task(task).map_or(0, |cell| cell.epoch());
-        self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks | Marks::FAILED));
-        if marks.has(Marks::NO_ROOM) {
+        self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, failure.into()));
+        if failure.cause.is_lack_of_room() {
             self.work.failures.cramped.insert(task, needed);
         }
-        let Some(known) = self.plans.get(&task.plan).filter(|_| !marks.has(Marks::EXCUSED)) else {
+        let Some(known) = self.plans.get(&task.plan).filter(|_| !failure.excused) else {
             return;
         };
         let block = known.plan.block(task.index);
@@ -242,7 +246,10 @@ impl WorkMut<'_> {
 
     fn excuse(&mut self, runs: Excused) {
         for (task, run) in runs {
-            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::FAILED | Marks::EXCUSED));
+            let mut known = self.cx.ledger.task(task).into_iter().flat_map(|cell| &cell.runs);
+            let Some(cause) = known.find(|it| it.id == run).and_then(Run::cause) else { continue };
+            let excused = Failure { excused: true, ..Failure::of(cause) };
+            self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, excused.into()));
         }
     }
 
@@ -277,7 +284,7 @@ impl WorkMut<'_> {
         let (room, ledger) = (self.storage.room_for(self.cx, Tenant::Output), &self.cx.ledger);
         self.work.failures.cramped.retain(|&task, _| ledger.task(task).is_some_and(|c| !c.closed));
         let fitting = self.work.failures.cramped.extract_if(.., |_, needed| *needed <= room);
-        let is_ours = |run: &&Run| run.id.start.node == self.cx.me && run.marks.has(Marks::NO_ROOM);
+        let is_ours = |run: &&Run| run.id.start.node == self.cx.me && lacked_room(run);
         let runs = fitting.flat_map(|(task, _)| {
             let failures = ledger.task(task).into_iter().flat_map(|cell| cell.failures());
             failures.filter(is_ours).map(move |run| (task, run.id))
@@ -291,7 +298,7 @@ impl WorkMut<'_> {
         for (plan, known) in self.plans.open() {
             for (tasks, cell) in self.cx.ledger.tasks(plan, 0..known.plan.task_count()) {
                 let is_ours = |run: &Run| run.id.start.node == self.cx.me;
-                if cell.failures().any(|run| is_ours(run) && run.marks.has(Marks::NO_ROOM)) {
+                if cell.failures().any(|run| is_ours(run) && lacked_room(run)) {
                     let needs =
                         |index| (TaskId { plan, index }, known.plan.block(index).output_bytes);
                     self.work.failures.cramped.extend(tasks.map(needs));
@@ -377,7 +384,7 @@ impl WorkMut<'_> {
     /// Nothing, until a run has shown that the output can be too large.
     fn room_needed(&self, task: TaskId, block: &Block, cell: &TaskCell) -> u64 {
         let seen = self.work.failures.cramped.get(&task).copied();
-        let was_cramped = cell.failures().any(|run| run.marks.has(Marks::NO_ROOM));
+        let was_cramped = cell.failures().any(lacked_room);
         seen.unwrap_or(if was_cramped { block.output_bytes } else { 0 })
     }
 

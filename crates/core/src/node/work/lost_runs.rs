@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use crate::ids::{NodeId, RunId, StartId, TaskId};
 use crate::io::Write;
-use crate::ledger::task::{Marks, Run, TaskCell};
+use crate::ledger::task::{Cause, Failure, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::record::{Record, RecordKey};
 use crate::time::{HOUR, Millis};
@@ -69,8 +69,13 @@ impl Roster {
     }
 }
 
+fn lost_runs(cell: &TaskCell) -> impl Iterator<Item = (&Run, Failure)> {
+    let failures = cell.runs.iter().filter_map(|run| Some((run, run.failure()?)));
+    failures.filter(|(_, failure)| failure.cause == Cause::Lost)
+}
+
 fn losses(cell: &TaskCell) -> impl Iterator<Item = NodeId> {
-    cell.runs.iter().filter(|run| run.marks.has(Marks::LOST)).map(|run| run.id.start.node)
+    lost_runs(cell).map(|(run, _)| run.id.start.node)
 }
 
 pub fn must_run_alone(cell: &TaskCell) -> bool {
@@ -80,13 +85,10 @@ pub fn must_run_alone(cell: &TaskCell) -> bool {
 /// The fact that gives a task its attempts back, until it has had a whole round of them back. So a
 /// stray loss long ago does not use up the retrial.
 pub fn retrial(cell: &TaskCell, attempts: usize) -> Option<TaskCell> {
-    let is_lost = |run: &&Run| run.marks.has(Marks::LOST);
-    if cell.runs.iter().filter(is_lost).filter(|run| run.marks.has(Marks::REFUSED)).count()
-        >= attempts
-    {
+    if lost_runs(cell).filter(|(_, loss)| loss.retried).count() >= attempts {
         return None;
     }
-    let runs = cell.failures().filter(is_lost).map(|run| Run { marks: Marks::REFUSED, ..*run });
+    let runs = lost_runs(cell).filter(|(_, loss)| loss.counts()).filter_map(|it| it.0.retried());
     Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
 }
 
@@ -127,14 +129,11 @@ impl WorkMut<'_> {
         if !self.work.roster.follows_crash || self.cx.now >= STEADY {
             return false;
         }
-        let lost = |marks| {
-            let is_so = move |run: &&Run| run.marks.has(Marks::LOST) && run.marks.has(marks);
-            cell.runs.iter().filter(is_so).map(|run| run.id.start)
-        };
-        let ages = lost(Marks::REFUSED).map(|start| self.cx.clocks.bound(start, self.cx.now));
+        let retried = lost_runs(cell).filter(|(_, loss)| loss.retried);
+        let ages = retried.map(|(run, _)| self.cx.clocks.bound(run.id.start, self.cx.now));
         ages.max().is_some_and(|age| (1..LONGEST_WAIT).contains(&age))
             && cell.orders.as_ref().is_none_or(|orders| orders.cancelled.is_none())
-            && lost(Marks::EXCUSED).all(|start| start != self.cx.start)
+            && !lost_runs(cell).any(|(run, loss)| loss.excused && run.id.start == self.cx.start)
     }
 
     pub(super) fn take_up_put_off_tasks(&mut self) {
@@ -149,12 +148,7 @@ impl WorkMut<'_> {
         let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.closed) else { return };
         // Any node can go down once, whatever it runs.
         let counts = alone && must_run_alone(cell) && losses(cell).any(|node| node == self.cx.me);
-        self.run_failed(
-            task,
-            run,
-            if counts { Marks::LOST } else { Marks::LOST | Marks::EXCUSED },
-            0,
-        );
+        self.run_failed(task, run, Failure { excused: !counts, ..Failure::of(Cause::Lost) }, 0);
     }
 
     /// Writes down the runs that the last start took with it.
@@ -189,7 +183,7 @@ mod tests {
         let mut cell = TaskCell::default();
         let lose_and_retry = |attempt| {
             let run = RunId { start: Default::default(), attempt };
-            cell.join(&TaskCell::run(run, 0, Marks::FAILED | Marks::LOST));
+            cell.join(&TaskCell::run(run, 0, Failure::of(Cause::Lost).into()));
             retrial(&cell, 3).inspect(|fact| cell.join(fact));
             cell.failures().count()
         };
