@@ -11,6 +11,7 @@
 //! make a step durable must drop the node and start a new one from its disk.
 
 pub mod gate;
+mod limits;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::limits::Limits;
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
@@ -42,6 +44,7 @@ pub struct Boot {
     /// Each stored byte of a dataset stands for this many.
     pub data_scale: u64,
     pub vault: Arc<dyn Vault>,
+    pub limits: Limits,
 }
 
 /// The driver's handle on bytes that it holds for the node but that are in no pack yet. The node

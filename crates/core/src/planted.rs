@@ -1,6 +1,8 @@
-//! Bugs that tests plant, to show that the audit would catch each one.
+//! Bugs that tests plant, to show that the audit would catch each one, and marks on rare branches,
+//! to show that the swarm reaches them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 /// Whether this build can have a bug planted. Only tests ask for the feature, but cargo then gives
@@ -23,16 +25,45 @@ pub enum Bug {
     ReleaseUnheard,
     /// A task that a seal has had skipped is never revived.
     StaySkipped,
+    /// A keeper lets released data go without waiting for word of the holds on it.
+    DeleteUnswept,
+    /// A pin holds no release back.
+    IgnorePins,
+    /// A task that has yet to run holds no release of its inputs back.
+    IgnoreInputs,
+    /// A node keeps neither the names nor the fingerprints of what it deletes.
+    ForgetNames,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
 
 thread_local! {
     static ON_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
+    static COVERED: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
+}
+
+/// Marks a rare branch. A test finds each mark in the source, and fails if the swarm never reaches it.
+#[macro_export]
+macro_rules! cover {
+    ($mark:literal) => {
+        if $crate::planted::POSSIBLE {
+            $crate::planted::reach($mark);
+        }
+    };
+}
+
+#[doc(hidden)]
+pub fn reach(mark: &'static str) {
+    COVERED.with_borrow_mut(|marks| marks.insert(mark));
+}
+
+/// The [`cover!`] marks that nodes have reached on this thread.
+pub fn covered() -> BTreeSet<&'static str> {
+    COVERED.with_borrow(Clone::clone)
 }
 
 impl Bug {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 11] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
@@ -40,6 +71,10 @@ impl Bug {
         Self::SkipBatch,
         Self::ReleaseUnheard,
         Self::StaySkipped,
+        Self::DeleteUnswept,
+        Self::IgnorePins,
+        Self::IgnoreInputs,
+        Self::ForgetNames,
     ];
 
     /// Gives the bug to every node that runs on this thread.

@@ -217,6 +217,7 @@ fn start_node(
         wall: clock::wall(&setup.settings, setup.clock_fault).saturating_sub(handle.now()),
         data_scale: setup.settings.data_scale(),
         vault: Arc::new(handle.store().clone()),
+        limits: Default::default(),
     };
     let missing = handle.damage().iter().filter_map(|damage| match damage {
         Damage::Missing(pack) => Some(*pack),

@@ -44,6 +44,7 @@ fn heap_bytes(world: &Simulation, id: NodeId) -> usize {
         wall: world.now(),
         data_scale: 1,
         vault: Arc::new(NoVault),
+        limits: Default::default(),
     };
     let policy = corvid_policy::by_name(corvid_policy::DEFAULT).expect("it is the default");
     let mut started = None;

@@ -124,6 +124,7 @@ impl Bench {
             wall,
             data_scale: 1,
             vault: Arc::new(corvid_core::vault::NoVault),
+            limits: Default::default(),
         };
         let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
         Node::start(boot, policy, disk.values().cloned().collect())

@@ -330,6 +330,7 @@ fn all_basins_make_one_plan_of_one_file_and_each_is_advised_its_own_witnesses() 
             wall: u64::from(node) * HOUR,
             data_scale: 1,
             vault: Arc::new(corvid_core::vault::NoVault),
+            limits: Default::default(),
         };
         let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
         let file = PlanDef { witnesses: Vec::new(), ..plan(0..0, vec![map("")]) };

@@ -226,6 +226,7 @@ fn when_idle(
         wall: at,
         data_scale: 1,
         vault: Arc::new(NoVault),
+        limits: Default::default(),
     };
     let node = Node::start(boot, corvid_policy::by_name(corvid_policy::DEFAULT)?, Vec::new());
     Some(PlanPreview::of(&node.inspect(0), plan.clone())?.answer().0)

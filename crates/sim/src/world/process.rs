@@ -87,6 +87,7 @@ impl World {
             wall: host.wall.read(now).saturating_add_signed(host.wall_jump),
             data_scale: 1,
             vault: vault.clone(),
+            limits: self.setting.options.limits,
         };
         let policy =
             corvid_policy::by_name(&self.setting.options.policy).expect("checked at the start");

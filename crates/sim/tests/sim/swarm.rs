@@ -1,16 +1,46 @@
 use std::ops::RangeInclusive;
 
 use corvid_sim::swarm::{Case, FIRST_TWISTED_SEED, replay_command};
-use rayon::prelude::*;
 
-#[test]
-fn random_fleets_keep_the_promises_and_finish_their_work() {
-    check(1..=200);
+/// Each test takes ten seeds, so that a test runner can spread them over its cores.
+macro_rules! tens {
+    ($first:expr; $($name:ident $ten:literal)*) => {$(
+        #[test]
+        fn $name() {
+            check($first + 10 * $ten..=$first + 10 * $ten + 9);
+        }
+    )*};
 }
 
-#[test]
-fn so_do_fleets_with_more_ways_for_work_to_get_stuck() {
-    check(FIRST_TWISTED_SEED..=FIRST_TWISTED_SEED + 49);
+tens! { 1;
+    seeds_001 0
+    seeds_011 1
+    seeds_021 2
+    seeds_031 3
+    seeds_041 4
+    seeds_051 5
+    seeds_061 6
+    seeds_071 7
+    seeds_081 8
+    seeds_091 9
+    seeds_101 10
+    seeds_111 11
+    seeds_121 12
+    seeds_131 13
+    seeds_141 14
+    seeds_151 15
+    seeds_161 16
+    seeds_171 17
+    seeds_181 18
+    seeds_191 19
+}
+
+tens! { FIRST_TWISTED_SEED;
+    twisted_000 0
+    twisted_010 1
+    twisted_020 2
+    twisted_030 3
+    twisted_040 4
 }
 
 /// The power is cut between a repeat's takeover and the notice that says which repeat it is.
@@ -28,6 +58,6 @@ fn check(seeds: RangeInclusive<u64>) {
         };
         Some(format!("{failure}\n  replay: {}", replay_command(seed, None)))
     };
-    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
+    let failures: Vec<_> = seeds.filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

@@ -18,7 +18,7 @@ use super::signals::Signal;
 use crate::absence::Absences;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
 use crate::ids::{NodeId, StartId};
-use crate::io::{Boot, Effect, Notice, Step, Write};
+use crate::io::{Boot, Effect, Limits, Notice, Step, Write};
 use crate::ledger::Ledger;
 use crate::ledger::clocks::Clocks;
 use crate::policy::{Habits, Policy};
@@ -32,6 +32,7 @@ pub struct Context {
     pub me: NodeId,
     pub start: StartId,
     pub data_scale: u64,
+    pub limits: Limits,
     pub policy: RefCell<Box<dyn Policy>>,
     pub habits: Habits,
     /// The local clock.
@@ -53,6 +54,7 @@ impl Context {
             me: boot.start.node,
             start: boot.start,
             data_scale: boot.data_scale,
+            limits: boot.limits,
             habits: policy.habits(),
             policy: RefCell::new(policy),
             now: 0,

@@ -26,8 +26,6 @@ const BRANCHES: usize = 4;
 const AMPLE_STEMS: usize = 1_000;
 /// Among so few nodes, any two pairs of keepers have one in common.
 const FEW_KEEPERS: usize = 3;
-/// The stowed names are checked so many at a time.
-const TURN_NAMES: usize = 5_000;
 const TURN_GAP: Millis = SECOND;
 
 /// Who has each stem.
@@ -102,7 +100,7 @@ impl NamesMut<'_> {
             packs.extend(rolls.remains.with(is_neglected));
         }
         let mut entries = self.storage.shelf().stowed.vault.under("", &first);
-        for (name, pack) in entries.by_ref().take(TURN_NAMES) {
+        for (name, pack) in entries.by_ref().take(self.cx.limits.turn_names) {
             if ledger.pack(pack).is_none_or(|it| it.arrivals.is_empty())
                 && is_neglected(&name, pack)
             {

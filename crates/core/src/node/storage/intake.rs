@@ -77,7 +77,7 @@ impl StorageMut<'_> {
     pub(super) fn take_up(&mut self, source: Source, manifest: SharedManifest) {
         let (Source { peer, custody, repair, rank }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
-        if self.storage.shelf.stowed.has(pack) && self.storage.repairs.is_crowded() {
+        if self.storage.shelf.stowed.has(pack) && self.storage.repairs.is_crowded(&self.cx.limits) {
             // Peers that repair the same loss in another order must not wake more than its share.
             return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
         } else if self.storage.shelf.has(pack) {

@@ -7,15 +7,14 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
-use super::stowing::{TURN_GAP, TURN_ITEMS};
+use super::stowing::TURN_GAP;
 use crate::fleet::Role;
 use crate::ids::PackId;
+use crate::io::Limits;
 use crate::node::access::StorageMut;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
 
-/// No more packs are woken while those awake hold this many items: about 13 MB.
-const AWAKE_ITEMS: usize = 20_000;
 /// How often it looks for packs that can make way.
 const FULL_GAP: Millis = 10 * SECOND;
 /// Time enough to offer a pack to the peers in reach, and to hear of their tokens.
@@ -43,12 +42,12 @@ impl Repairs {
     }
 
     /// Whether packs are waiting for others to leave memory.
-    pub fn is_crowded(&self) -> bool {
-        !self.waiting.is_empty() && self.room() == 0
+    pub fn is_crowded(&self, limits: &Limits) -> bool {
+        !self.waiting.is_empty() && self.room(limits) == 0
     }
 
-    fn room(&self) -> usize {
-        AWAKE_ITEMS.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
+    fn room(&self, limits: &Limits) -> usize {
+        limits.awake_items.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
     }
 }
 
@@ -59,10 +58,10 @@ impl StorageMut<'_> {
         {
             return;
         }
-        if self.storage.repairs.room() == 0 {
+        if self.storage.repairs.room(&self.cx.limits) == 0 {
             self.make_way();
         }
-        let mut room = self.storage.repairs.room().min(TURN_ITEMS);
+        let mut room = self.storage.repairs.room(&self.cx.limits).min(self.cx.limits.turn_items);
         self.storage.repairs.next_turn = self.cx.now + if room == 0 { FULL_GAP } else { TURN_GAP };
         while room > 0
             && let Some(pack) = self.storage.repairs.waiting.take_from(self.storage.repairs.next)

@@ -20,15 +20,9 @@ use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::{PackSet, STOWED_AFTER};
 
 const SEARCH_GAP: Millis = 20 * MINUTE;
-/// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
-const CROWD_ITEMS: usize = 50_000;
 /// In haste, this is both the time between searches and how long a pack must have lain unused.
 const HASTE: Millis = 30 * SECOND;
-/// The work is cut into turns of this many items, so that no step or commit is long.
-pub const TURN_ITEMS: usize = 2_000;
 pub const TURN_GAP: Millis = 2 * SECOND;
-/// So many packs of the backlog are woken at a time.
-const BACKLOG_PACKS: usize = 256;
 /// Stowed packs cannot be evicted on the spot, so cached ones make way once less than one part in
 /// this many of the disk is on offer. A spare pack is stowed only if half of that is left, and
 /// needed ones are woken, to be evictable, below a quarter.
@@ -75,7 +69,7 @@ impl StorageMut<'_> {
     }
 
     fn is_crowded(&self) -> bool {
-        self.storage.shelf.item_count > CROWD_ITEMS
+        self.storage.shelf.item_count > self.cx.limits.crowd_items
     }
 
     pub(super) fn room_margin(&self) -> u64 {
@@ -200,7 +194,7 @@ impl StorageMut<'_> {
                 self.cx.ledger.pack(pack).is_some_and(|cell| self.drains_to(cell, peer))
             };
             let mut packs = self.storage.stowing.backlog.from(first).filter(lacked);
-            let lot: Vec<_> = packs.by_ref().take(BACKLOG_PACKS).collect();
+            let lot: Vec<_> = packs.by_ref().take(self.cx.limits.backlog_packs).collect();
             let next = packs.next();
             drop(packs);
             self.storage.stowing.next_for.insert(peer, next);
@@ -228,7 +222,7 @@ impl StorageMut<'_> {
             return;
         }
         let mut items = 0;
-        while items < TURN_ITEMS {
+        while items < self.cx.limits.turn_items {
             let stirred = self.storage.shelf.stirred.iter().next();
             let Some(pack) = stirred.or_else(|| self.storage.stowing.idle.pop()) else { break };
             if stirred.is_some() {

@@ -28,7 +28,7 @@ impl WorkMut<'_> {
 
     /// Reviews some of the tasks that had to wait, and asks for another step if any are left.
     pub(super) fn work_off_arrears(&mut self) {
-        while let Some((plan, tasks)) = self.work.agenda.arrears.next() {
+        while let Some((plan, tasks)) = self.work.agenda.arrears.next(&self.cx.limits) {
             self.review_duties(plan, tasks);
         }
         if self.work.agenda.arrears.end_step() {
@@ -63,7 +63,7 @@ impl WorkMut<'_> {
                     updates.extend(ended(tasks));
                     continue;
                 }
-                if arrears.defer(plan, tasks.clone()) {
+                if arrears.defer(plan, tasks.clone(), &self.cx.limits) {
                     continue;
                 }
                 let demand = block.demand(&self.cx.fleet);

@@ -79,6 +79,7 @@ fn start_stowed(bench: &Bench) -> (Node, Vec<SharedManifest>) {
         wall: bench.now,
         data_scale: 1,
         vault: Arc::new(Stowed(packs.clone())),
+        limits: Default::default(),
     };
     let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
     (Node::start(boot, policy, records), packs)

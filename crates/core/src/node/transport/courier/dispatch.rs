@@ -294,7 +294,7 @@ impl TransportMut<'_> {
                 0
             });
         }
-        let count = peer.courier.take_backlog(sweeps);
+        let count = peer.courier.take_backlog(sweeps, self.cx.limits.backlog_packs);
         packs.extend(self.transport.shipping.sweeps.backlog(
             to,
             &self.storage.custody().outbound,

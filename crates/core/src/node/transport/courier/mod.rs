@@ -24,8 +24,6 @@ use crate::wire::{Holding, Outcome};
 
 /// The most packs in one offer, which then takes a second or two at 250 kbit/s.
 const OFFER_PACKS: usize = 2048;
-/// How many packs of a backlog are considered at a time.
-const BACKLOG_PACKS: usize = 256;
 /// A queue shorter than this is about to run out.
 const SHORT_QUEUE: usize = 64;
 /// How long it is remembered that the peer took a pack as cache.
@@ -182,9 +180,8 @@ impl Courier {
     }
 
     /// How many packs of the backlog to consider now. A sweep always begins with some.
-    pub fn take_backlog(&mut self, sweeps: bool) -> usize {
-        let packs =
-            if sweeps || self.wants_backlog() { self.backlog.min(BACKLOG_PACKS) } else { 0 };
+    pub fn take_backlog(&mut self, sweeps: bool, most: usize) -> usize {
+        let packs = if sweeps || self.wants_backlog() { self.backlog.min(most) } else { 0 };
         self.backlog -= packs;
         packs
     }

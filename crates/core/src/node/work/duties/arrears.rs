@@ -8,9 +8,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use crate::ids::{PlanId, TaskId};
+use crate::io::Limits;
 
-/// About so many tasks are reviewed in one step, which takes a tenth of a second at most.
-const TASKS_A_STEP: u32 = 50_000;
 /// Fewer than this never wait, so that a job or a small plan is not held up behind a huge one.
 const FEW_TASKS: usize = 64;
 
@@ -26,8 +25,8 @@ impl Arrears {
     }
 
     /// Whether these tasks must wait for a later step. They are then kept for it.
-    pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>) -> bool {
-        let must_wait = self.reviewed >= TASKS_A_STEP && tasks.len() >= FEW_TASKS;
+    pub fn defer(&mut self, plan: PlanId, tasks: Range<u32>, limits: &Limits) -> bool {
+        let must_wait = self.reviewed >= limits.step_tasks && tasks.len() >= FEW_TASKS;
         match must_wait {
             true => self.waiting.insert(TaskId::range(plan, tasks)),
             false => self.reviewed = self.reviewed.saturating_add(tasks.len() as u32),
@@ -36,8 +35,8 @@ impl Arrears {
     }
 
     /// The next tasks to review, while this step has room for more.
-    pub fn next(&mut self) -> Option<(PlanId, Range<u32>)> {
-        let room = TASKS_A_STEP.checked_sub(self.reviewed).filter(|&room| room > 0)?;
+    pub fn next(&mut self, limits: &Limits) -> Option<(PlanId, Range<u32>)> {
+        let room = limits.step_tasks.checked_sub(self.reviewed).filter(|&room| room > 0)?;
         let Range { start, end } = self.waiting.first()?.clone();
         let tasks = start.index..end.index.min(start.index + room);
         self.waiting.remove(TaskId::range(start.plan, tasks.clone()));

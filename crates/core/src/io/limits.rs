@@ -1,0 +1,34 @@
+//! The sizes at which a node cuts its work and its messages into parts.
+
+/// No promise rests on these. A real node always has [`Limits::default`], and the swarm shrinks
+/// them, so that a small fleet reaches the code that is there for a large one.
+///
+/// Each is at least 1, and all nodes of a fleet have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
+    pub crowd_items: usize,
+    /// No more packs are woken for repair while those awake hold this many items: about 13 MB.
+    pub awake_items: usize,
+    /// Stowing and waking are cut into turns of this many items, so that no step or commit is long.
+    pub turn_items: usize,
+    /// A turn reads this many names from the index of stowed packs.
+    pub turn_names: usize,
+    /// So many packs of a backlog are woken, or considered for a peer, at a time.
+    pub backlog_packs: usize,
+    /// About so many held tasks are reviewed in one step, which takes a tenth of a second at most.
+    pub step_tasks: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            crowd_items: 50_000,
+            awake_items: 20_000,
+            turn_items: 2_000,
+            turn_names: 5_000,
+            backlog_packs: 256,
+            step_tasks: 50_000,
+        }
+    }
+}
