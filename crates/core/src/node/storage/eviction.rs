@@ -1,16 +1,15 @@
 //! Which copies are deleted to make room, and in what order.
 
+use super::holds::Hold;
 use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, PackId};
+use crate::ids::PackId;
 use crate::io::{Effect, Notice};
 use crate::ledger::copies::{Arrived, PackCell};
-use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::StorageMut;
-use crate::node::inspect::{Case, Chances};
 use crate::node::signals::Signal;
-use crate::pack::{Item, Lineage, Manifest, SharedManifest};
+use crate::pack::{Manifest, SharedManifest};
 use crate::policy::Usage;
 use crate::time::{MINUTE, Millis, SECOND};
 
@@ -143,8 +142,10 @@ impl StorageMut<'_> {
 
     /// The most that fetches can take without driving out a copy that this node has a use for.
     pub fn room_to_spare(&self) -> u64 {
-        let is_idle =
-            |it: &&Stored| !self.needs(it) && self.wanted_names(&it.manifest).count() == 0;
+        let is_idle = |it: &&Stored| {
+            !self.is_held(&it.manifest, &Hold::OF_A_COPY)
+                && self.wanted_names(&it.manifest).count() == 0
+        };
         let idle: u64 = self.spares(Reach::Cached).filter(is_idle).map(|it| it.usage.bytes).sum();
         let in_use = self.storage.custody.spare_bytes.saturating_sub(idle);
         self.storage.room_for_fetches(self.cx).saturating_sub(in_use)
@@ -183,7 +184,10 @@ impl StorageMut<'_> {
         let over = |this: &Self| this.taken_bytes() > this.storage.capacity(this.cx);
         // A copy that is being read, or may be about to be, can go soon. Pins wait for that.
         let only_pins = |this: &Self| {
-            this.storage.shelf.packs().all(|stored| !stored.spare || this.is_pinned(stored))
+            this.storage
+                .shelf
+                .packs()
+                .all(|stored| !stored.spare || this.holds(Hold::PinHere, &stored.manifest))
         };
         for reach in [Reach::Cached, Reach::Needed, Reach::Pinned] {
             if over(self) && (reach < Reach::Pinned || only_pins(self)) {
@@ -206,7 +210,7 @@ impl StorageMut<'_> {
                 && self.is_secure(stored)
                 && arrived.max(last_read) + age < self.cx.now
                 && !self.work.slots().reads(stored.manifest.id)
-                && !self.needs(stored)
+                && !self.is_held(&stored.manifest, &Hold::OF_A_COPY)
         });
         let unused: Vec<_> = unused.map(|stored| stored.manifest.id).collect();
         unused.into_iter().for_each(|pack| self.evict(pack));
@@ -266,52 +270,10 @@ impl StorageMut<'_> {
 
     fn is_within(&self, reach: Reach, stored: &Stored) -> bool {
         match reach {
-            Reach::Cached => !self.needs(stored),
-            Reach::Needed => !self.is_pinned(stored),
+            Reach::Cached => !self.is_held(&stored.manifest, &Hold::OF_A_COPY),
+            Reach::Needed => !self.holds(Hold::PinHere, &stored.manifest),
             _ => true,
         }
-    }
-
-    pub(super) fn is_pinned(&self, stored: &Stored) -> bool {
-        stored
-            .manifest
-            .items
-            .iter()
-            .any(|item| self.names.requests().is_pinned(NameKey::of(&item.name)))
-    }
-
-    /// Whether this node has a use for a pack that it is allowed to delete.
-    pub(super) fn needs(&self, stored: &Stored) -> bool {
-        let manifest = &stored.manifest;
-        let own = manifest.id.start.node == self.cx.me;
-        let awaited = |&node: &_| {
-            node == self.cx.me
-                || own && self.cx.ledger.pack(manifest.id).is_some_and(|c| c.awaited_by(node))
-        };
-        self.storage.addressees(self.cx, manifest).iter().any(awaited)
-            || own && self.has_yet_to_announce(manifest)
-            || self.is_pinned(stored)
-            || manifest.items.iter().any(|item| self.work.is_input_of_duty(self.plans, &item.name))
-    }
-
-    /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
-    /// a result is final only once it is both accepted and here, so such a pack must come back.
-    fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
-        manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
-            let is_open = |cell: &TaskCell| {
-                let case = Case { block: None, base: None };
-                let is_hopeless = || Chances::of(self.cx, [].into()).dead_end(case, cell).is_some();
-                !(cell.closed
-                    || cell.marked(run, Marks::REFUSED)
-                    || cell.flagged() && is_hopeless())
-            };
-            // Nothing is announced before its plan is known.
-            if !self.plans.contains_key(&task.plan) {
-                return self.is_bound_here(manifest);
-            }
-            self.cx.ledger.task(task).is_none_or(|cell| is_open(cell))
-                && self.acceptance.is_awaited_here(self.cx, self.plans, task, manifest)
-        })
     }
 
     /// Takes back what the step in the making says of the pack's results. Tells whether it said anything.
@@ -328,7 +290,7 @@ impl StorageMut<'_> {
         was_untold
     }
 
-    /// The only place where a sound copy is deleted.
+    /// Deletes a copy on the word of two keepers.
     pub(super) fn evict(&mut self, pack: PackId) {
         let Some(cell) = self.cx.ledger.pack(pack).cloned() else { return };
         let Some(stored) = self.storage.shelf.get(pack) else { return };
@@ -337,7 +299,7 @@ impl StorageMut<'_> {
             false => self.cx.suspects.acknowledgments(&cell, self.cx.me),
         };
         // The keepers of a released pack have none to give back, so a pin may hold the last copy.
-        let is_last = cell.released && self.is_pinned(stored);
+        let is_last = cell.released && self.holds(Hold::PinHere, &stored.manifest);
         let Some(keepers) = keepers.filter(|_| !is_last) else { return };
         let manifest = stored.manifest.clone();
         let has_arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
@@ -395,7 +357,12 @@ impl StorageMut<'_> {
                 break;
             }
             self.review_pack(pack, false);
-            if self.storage.shelf.get(pack).is_some_and(|stored| !self.needs(stored)) {
+            if self
+                .storage
+                .shelf
+                .get(pack)
+                .is_some_and(|stored| !self.is_held(&stored.manifest, &Hold::OF_A_COPY))
+            {
                 self.evict(pack);
             }
         }

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::eviction::TIME_TO_READ;
+use super::holds::Hold;
 use super::intake::Source;
 use super::room::Tenant;
 use crate::ids::{NameKey, PackId};
@@ -180,7 +181,8 @@ impl StorageMut<'_> {
         if !is_read && !self.cx.is_due(stored.usage.arrived + life) {
             return;
         }
-        let (manifest, may_go) = (stored.manifest.clone(), stored.spare && !self.is_pinned(stored));
+        let (manifest, may_go) =
+            (stored.manifest.clone(), stored.spare && !self.holds(Hold::PinHere, &stored.manifest));
         self.storage.loans.loan = None;
         self.storage.loans.look_now(self.cx.now);
         if may_go {

@@ -3,6 +3,7 @@
 mod addressees;
 mod custody;
 mod eviction;
+mod holds;
 mod intake;
 mod invariants;
 mod loans;

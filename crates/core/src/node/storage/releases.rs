@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Storage;
 use super::eviction::TIME_TO_READ;
+use super::holds::Hold;
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::fleet::Role;
-use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::Refusal;
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
@@ -144,7 +145,7 @@ impl StorageMut<'_> {
         self.cx.ledger.pack(pack.id).is_some_and(|cell| {
             is_second_lander(self.cx, cell, self.cx.me)
                 && self.storage.releases.covers_all(pack)
-                && self.pins_if_informed().is_some_and(|it| self.is_unwanted(pack, cell, &it))
+                && self.is_unwanted(pack)
         })
     }
 
@@ -233,9 +234,8 @@ impl StorageMut<'_> {
         let packs = self.next_turn();
         let Releases { pending, lingering, .. } = &mut self.storage.releases;
         lingering.retain(|pack| pending.contains(pack) && !packs.contains(pack));
-        if !packs.is_empty() {
-            let pinned = self.pins_if_informed();
-            packs.into_iter().for_each(|pack| self.let_go_of(pack, pinned.as_ref()));
+        for pack in packs {
+            self.let_go_of(pack);
         }
     }
 
@@ -283,7 +283,6 @@ impl StorageMut<'_> {
         if self.storage.releases.unjudged.is_empty() {
             return;
         }
-        let pinned = self.pins_if_informed();
         let mut items = 0;
         while items < TURN_ITEMS
             && let Some(pack) = self.storage.releases.unjudged.take_from(PackId::default())
@@ -294,7 +293,7 @@ impl StorageMut<'_> {
             let Some(Stored { manifest, .. }) = self.storage.shelf.get(pack) else { continue };
             items += manifest.items.len();
             if cell.released || self.storage.releases.covers_all(manifest) {
-                self.let_go_of(pack, pinned.as_ref());
+                self.let_go_of(pack);
                 self.storage
                     .releases
                     .held_back
@@ -303,8 +302,7 @@ impl StorageMut<'_> {
         }
     }
 
-    /// `pinned` is what [`Self::pins_if_informed`] gave.
-    fn let_go_of(&mut self, pack: PackId, pinned: Option<&BTreeSet<NameKey>>) {
+    fn let_go_of(&mut self, pack: PackId) {
         let (Some(stored), Some(cell)) = (self.storage.shelf.get(pack), self.cx.ledger.pack(pack))
         else {
             return;
@@ -318,7 +316,7 @@ impl StorageMut<'_> {
         self.storage.releases.passing.remove(&pack);
         if !cell.released && cell.kept_by(self.cx.me) && was_stored {
             self.take_plans_of(&manifest);
-            let is_unwanted = || pinned.is_some_and(|it| self.is_unwanted(&manifest, &cell, it));
+            let is_unwanted = || self.is_unwanted(&manifest);
             let has_landed = cell.keepers().any(|it| self.cx.fleet.role(it) > Role::Rover);
             if self.has_drained(&manifest, &cell) {
                 if is_unwanted() {
@@ -353,23 +351,11 @@ impl StorageMut<'_> {
         while pressed(self)
             && let Some(pack) = self.storage.releases.lingering.pop_first()
         {
-            self.let_go_of(pack, None);
+            self.let_go_of(pack);
             if self.storage.releases.lingering.remove(&pack) {
                 self.unshelve(pack);
             }
         }
-    }
-
-    /// Whether a pin or a task needs the item, and its copies here are all in marked packs.
-    fn is_wanted_after_all(&self, item: &Item) -> bool {
-        let (name, shelf) = (NameKey::of(&item.name), &self.storage.shelf);
-        let is_marked = |place| {
-            self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
-        };
-        let mut nodes = self.cx.ledger.pinning_nodes().into_iter();
-        (nodes.any(|node| self.cx.ledger.stays_pinned(node, name) && !self.cx.is_retired(node))
-            || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
-            && shelf.usable(name).all(is_marked)
     }
 
     /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
@@ -393,17 +379,6 @@ impl StorageMut<'_> {
         })
     }
 
-    /// The names that are pinned anywhere. It gives none while a plan that this node cannot read
-    /// yet, or an old disk, could hide a need for a pack.
-    fn pins_if_informed(&self) -> Option<BTreeSet<NameKey>> {
-        if !self.cx.caught_up() || self.awaits_a_definition() {
-            return None;
-        }
-        let nodes =
-            self.cx.ledger.pinning_nodes().into_iter().filter(|&it| !self.cx.is_retired(it));
-        Some(nodes.flat_map(|node| self.cx.ledger.pins(node)).collect())
-    }
-
     /// Raw data must first have drained off the rovers. The two tokens then stay with the pack
     /// for good, as the acknowledgments on which any rover deletes its copy.
     fn has_drained(&self, pack: &Manifest, cell: &PackCell) -> bool {
@@ -411,37 +386,17 @@ impl StorageMut<'_> {
         cell.saved() && !(on_rover && has_raw(pack))
     }
 
-    /// Whether no delivery, verdict, pin or task holds the pack back.
-    fn is_unwanted(&self, pack: &Manifest, cell: &PackCell, pinned: &BTreeSet<NameKey>) -> bool {
-        let awaited = |&node: &_| cell.awaited_by(node) && !self.cx.is_retired(node);
-        let unwanted = |item: &Item| {
-            let judged = item.lineage().is_none_or(|made| {
-                self.cx
-                    .ledger
-                    .task(made.task)
-                    .is_some_and(|cell| cell.is_over() || cell.cancelled())
-            });
-            judged
-                && !pinned.contains(&NameKey::of(&item.name))
-                && !self.is_open_input(&item.name, |_| true)
-        };
-        !self.storage.addressees(self.cx, pack).iter().any(awaited)
-            && pack.items.iter().all(unwanted)
+    /// A plan that this node cannot read yet, or an old disk, could hide a need for the pack.
+    fn is_unwanted(&self, pack: &Manifest) -> bool {
+        self.cx.caught_up()
+            && !self.awaits_a_definition()
+            && !self.is_held(pack, &Hold::OF_THE_DATA)
     }
 
     /// Promise 2 holds for released data too.
     fn may_delete_released(&self, pack: &Manifest, cell: &PackCell) -> bool {
         let bound = self.cx.spec().role == Role::Rover && has_raw(pack);
         !bound || cell.acknowledgments(self.cx.me, |_| false).is_some()
-    }
-
-    /// Whether a task that may yet run, of a plan that `counts`, reads this name. A cancelled one
-    /// holds nothing back.
-    fn is_open_input(&self, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
-        self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
-            counts(plan)
-                && !self.cx.ledger.all_tasks(plan, tasks, |cell| cell.is_over() || cell.cancelled())
-        }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
     }
 }
 

@@ -1,0 +1,119 @@
+//! What holds a pack: every reason for which a node may have to keep its copy.
+//!
+//! Eviction and release each choose among the same reasons.
+
+use crate::ids::{NameKey, NodeId, PlanId};
+use crate::ledger::task::{Marks, TaskCell};
+use crate::node::access::StorageMut;
+use crate::node::inspect::{Case, Chances};
+use crate::pack::{Item, Lineage, Manifest};
+use crate::plan::Plan;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// It is to be at this node, or was made here and has yet to reach a node that waits for it.
+    Destination,
+    /// It was made here, and has a result that this node's clients have yet to be told of.
+    Announcement,
+    /// A planner has pinned one of its names on this node.
+    PinHere,
+    /// A task that this node holds reads one of its names.
+    Duty,
+    /// It has yet to reach a node that waits for it.
+    Delivery,
+    /// It has a result that may yet be accepted.
+    Verdict,
+    /// A planner has pinned one of its names on any node.
+    Pin,
+    /// A task that may yet run reads one of its names, on any node.
+    Reader,
+}
+
+impl Hold {
+    /// This node's own uses for a copy that others keep.
+    pub const OF_A_COPY: [Self; 4] =
+        [Self::Destination, Self::Announcement, Self::PinHere, Self::Duty];
+    /// The fleet's uses for the last copies, which no release overrides.
+    pub const OF_THE_DATA: [Self; 4] = [Self::Delivery, Self::Verdict, Self::Pin, Self::Reader];
+}
+
+impl StorageMut<'_> {
+    pub(super) fn is_held(&self, pack: &Manifest, by: &[Hold]) -> bool {
+        by.iter().any(|&hold| self.holds(hold, pack))
+    }
+
+    pub(super) fn holds(&self, hold: Hold, pack: &Manifest) -> bool {
+        let is_own = pack.id.start.node == self.cx.me;
+        let awaits = |node| self.cx.ledger.pack(pack.id).is_some_and(|it| it.awaited_by(node));
+        let any_addressee = |test: &dyn Fn(NodeId) -> bool| {
+            self.storage.addressees(self.cx, pack).into_iter().any(test)
+        };
+        let mut names = pack.items.iter().map(|item| &*item.name);
+        match hold {
+            Hold::Destination => {
+                any_addressee(&|node| node == self.cx.me || is_own && awaits(node))
+            }
+            Hold::Announcement => is_own && self.has_yet_to_announce(pack),
+            Hold::PinHere => names.any(|name| self.names.requests().is_pinned(NameKey::of(name))),
+            Hold::Duty => names.any(|name| self.work.is_input_of_duty(self.plans, name)),
+            Hold::Delivery => any_addressee(&|node| awaits(node) && !self.cx.is_retired(node)),
+            Hold::Verdict => (pack.items.iter().filter_map(Item::task))
+                .any(|task| self.cx.ledger.task(task).is_none_or(|cell| may_run(cell))),
+            Hold::Pin => {
+                let nodes = self.pinning_nodes();
+                names
+                    .map(NameKey::of)
+                    .any(|name| nodes.iter().any(|&node| self.cx.ledger.is_pinned(node, name)))
+            }
+            Hold::Reader => names.any(|name| self.is_open_input(name, |_| true)),
+        }
+    }
+
+    /// Whether a pin or a task needs the item, and its copies here are all in marked packs.
+    pub(super) fn is_wanted_after_all(&self, item: &Item) -> bool {
+        let (name, shelf) = (NameKey::of(&item.name), &self.storage.shelf);
+        let is_marked = |place| {
+            self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
+        };
+        (self.pinning_nodes().into_iter().any(|node| self.cx.ledger.stays_pinned(node, name))
+            || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
+            && shelf.usable(name).all(is_marked)
+    }
+
+    fn pinning_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.cx.ledger.pinning_nodes().into_iter();
+        nodes.filter(|&node| !self.cx.is_retired(node)).collect()
+    }
+
+    /// Whether a task that may yet run, of a plan that `counts`, reads this name.
+    fn is_open_input(&self, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
+        self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
+            counts(plan) && !self.cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
+        }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
+    }
+
+    /// Whether the pack has a result that is awaited here, and may yet be accepted. Clients hear that
+    /// a result is final only once it is both accepted and here, so such a pack must come back.
+    pub(super) fn has_yet_to_announce(&self, manifest: &Manifest) -> bool {
+        manifest.items.iter().filter_map(Item::lineage).any(|&Lineage { task, run, .. }| {
+            let is_open = |cell: &TaskCell| {
+                let case = Case { block: None, base: None };
+                let is_hopeless = || Chances::of(self.cx, [].into()).dead_end(case, cell).is_some();
+                !(cell.closed
+                    || cell.marked(run, Marks::REFUSED)
+                    || cell.flagged() && is_hopeless())
+            };
+            // Nothing is announced before its plan is known.
+            if !self.plans.contains_key(&task.plan) {
+                return self.is_bound_here(manifest);
+            }
+            self.cx.ledger.task(task).is_none_or(|cell| is_open(cell))
+                && self.acceptance.is_awaited_here(self.cx, self.plans, task, manifest)
+        })
+    }
+}
+
+/// A cancelled task holds nothing back. A failed one does, since it may be retried.
+fn may_run(cell: &TaskCell) -> bool {
+    !cell.is_over() && !cell.cancelled()
+}
