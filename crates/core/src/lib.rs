@@ -10,6 +10,7 @@ pub mod fleet;
 pub mod ids;
 pub mod io;
 pub mod ledger;
+pub mod migrate;
 pub mod needs;
 pub mod node;
 pub mod pack;

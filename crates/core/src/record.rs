@@ -11,14 +11,15 @@ use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
+use crate::migrate::frozen;
 use crate::node::{Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
 
 /// The version of the encoding of [`Record`] and [`RecordKey`]. Each only adds variants to the last.
-pub const DISK_VERSION: u32 = 5;
+pub const DISK_VERSION: u32 = 6;
 
-/// Cheap to clone.
+/// Cheap to clone. Only [`crate::migrate`] reads the `Old` variants, and nothing writes them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     /// A pack that is stored whole.
@@ -33,27 +34,24 @@ pub enum Record {
     },
     /// A pack of which a part has been fetched.
     Partial(SharedManifest),
-    Shard(ShardKey, Shard),
+    OldShard(frozen::ShardKey, Box<frozen::Shard>),
     /// Bounds on other clocks. Without them a restart would set every lease back.
     Clocks(Vec<Beacon>),
     /// The names in a pack of this node's own raw data that it has deleted, numbered in order.
     Departed(u32, Vec<Box<str>>),
     /// A lower number of slots, and until when in mission time. Low power often ends in a restart.
     Throttle(u32, Millis),
-    /// Settled shards. A shard that also has a record of its own is as that says.
-    Fold(FoldKey, Shard),
+    OldFold(FoldKey, Box<frozen::Shard>),
     /// In place of [`Self::Departed`] records from this number on: so many names, compressed.
     DepartedBundle(u32, u32, Vec<u8>),
-    /// Disk format 1.2 only: when the node last found that its disk had lost data made here.
-    Loss(Millis),
+    OldLoss(Millis),
     /// An order that is being given in parts, and when it began in mission time.
     Order(PlanId, Vec<Range<u32>>, Order, Millis),
     /// The node's place in the fleet file, which its driver holds against the file at each start.
     Number(NodeId),
     /// How long the other nodes are usually away.
     Patterns(Patterns),
-    /// What one step added to some shards, numbered in order. It is deleted once they are written whole.
-    News(u64, Arc<[(ShardKey, Shard)]>),
+    OldNews(u64, Vec<(frozen::ShardKey, frozen::Shard)>),
     /// The tasks that the node is running. A clean stop deletes it.
     Running(Vec<TaskId>),
     /// The node has lately become a home of this plan, so a start announces its stowed results too.
@@ -68,6 +66,11 @@ pub enum Record {
     Remains(PackId, Remains),
     /// For each neighbour.
     Gaps(Vec<(NodeId, Gaps)>),
+    Shard(ShardKey, Shard),
+    /// Settled shards. A shard that also has a record of its own is as that says.
+    Fold(FoldKey, Shard),
+    /// What one step added to some shards, numbered in order. It is deleted once they are written whole.
+    News(u64, Arc<[(ShardKey, Shard)]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,16 +78,16 @@ pub enum RecordKey {
     Pack(PackId),
     OpenItem(PackId, u32),
     Partial(PackId),
-    Shard(ShardKey),
+    OldShard(frozen::ShardKey),
     Clocks,
     Departed(u32),
     Throttle,
-    Fold(FoldKey),
-    Loss,
+    OldFold(FoldKey),
+    OldLoss,
     Order,
     Number,
     Patterns,
-    News(u64),
+    OldNews(u64),
     Running,
     NewHome(PlanId),
     Waits,
@@ -92,6 +95,9 @@ pub enum RecordKey {
     Fetches(u64),
     Remains(PackId),
     Gaps,
+    Shard(ShardKey),
+    Fold(FoldKey),
+    News(u64),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -132,7 +138,10 @@ impl Record {
             Self::Number(_) => RecordKey::Number,
             Self::Patterns(_) => RecordKey::Patterns,
             Self::Order(..) => RecordKey::Order,
-            Self::Loss(_) => RecordKey::Loss,
+            Self::OldLoss(_) => RecordKey::OldLoss,
+            Self::OldShard(key, _) => RecordKey::OldShard(*key),
+            Self::OldFold(key, _) => RecordKey::OldFold(*key),
+            Self::OldNews(number, _) => RecordKey::OldNews(*number),
             Self::Fold(key, _) => RecordKey::Fold(*key),
             Self::News(number, _) => RecordKey::News(*number),
         }

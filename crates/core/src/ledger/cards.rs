@@ -15,8 +15,6 @@ pub struct Header {
     /// Sorted.
     pub witnesses: Vec<NodeId>,
     pub tasks: u32,
-    /// Written by disk formats up to 1.2, and never read.
-    pub old_parts: u32,
     /// In mission time. Deadlines count from it.
     pub submitted: Millis,
     /// Where its results go: the nodes where it was submitted, and those that took it over.
@@ -29,7 +27,6 @@ impl Lattice for Header {
         if self.homes.is_empty() {
             *self = other.clone();
         } else if !other.homes.is_empty() {
-            self.old_parts = self.old_parts.max(other.old_parts);
             self.submitted = self.submitted.min(other.submitted);
             join_sorted(&mut self.homes, &other.homes, |home| *home, |_, _| ());
         }
@@ -148,7 +145,7 @@ impl Part {
         bytes.len().div_ceil(Self::BYTES) as u32
     }
 
-    pub(super) fn cut(bytes: &[u8]) -> impl Iterator<Item = Shard> {
+    pub(crate) fn cut(bytes: &[u8]) -> impl Iterator<Item = Shard> {
         bytes.chunks(Self::BYTES).map(|part| Shard::Part(Shared::new(Self(part.to_vec()))))
     }
 }

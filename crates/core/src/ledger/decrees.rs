@@ -33,9 +33,6 @@ pub type Horizon = BTreeMap<StartId, u32>;
 pub type ReleaseId = [u8; 8];
 
 /// Datasets that the fleet need no longer keep.
-///
-/// Disk formats up to 1.3 stored this alone, or as a [`Sequel`]. Such a release covers no pack,
-/// because its horizon can span one that was still being filled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
     pub prefixes: Vec<String>,
@@ -83,13 +80,6 @@ impl ExactRelease {
     pub fn most_bytes(&self) -> usize {
         self.release.most_bytes() + size_of_val(&*self.unheard)
     }
-}
-
-/// Disk format 1.3 only: a release whose horizon added to that of an earlier one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Sequel {
-    pub base: ReleaseId,
-    pub release: Release,
 }
 
 /// All the names that there will ever be under a prefix.
@@ -145,7 +135,7 @@ macro_rules! greater_wins {
     )*};
 }
 
-greater_wins!(ExactRelease, Release, Roll, Seal, Sequel);
+greater_wins!(ExactRelease, Roll, Seal);
 
 /// One published forecast. The greatest that a node has whole is the one that it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub fn is_of_unpins(page: u32) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Series {
     Dated,
-    /// Those that came from [`OldPins`], and the unpins that answer them.
+    /// Those that came from disk format 1.4, and the unpins that answer them.
     Counted,
 }
 
@@ -71,10 +71,6 @@ impl PinPage {
         self.0.len() * size_of::<(NameKey, Pin)>()
     }
 }
-
-/// All of a node's pins, as disk formats up to 1.4 filed them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OldPins(pub BTreeMap<String, Pin>);
 
 /// What one node's pages of one series say together.
 #[derive(Debug, Default)]

@@ -41,6 +41,7 @@ use self::plans::Plans;
 pub use self::storage::Shortage;
 use self::storage::Storage;
 pub use self::submit::Submission;
+pub(crate) use self::submit::plan_id;
 use self::transport::Transport;
 use self::work::Work;
 pub use self::work::logged_task;

@@ -3,26 +3,23 @@
 use super::Node;
 use super::storage::Leftover;
 use crate::absence::Absences;
-use crate::io::Write;
-use crate::ledger::{Shard, ShardKey};
+use crate::migrate::{Migrated, migrate};
 use crate::record::Record;
 
 impl Node {
-    pub(super) fn recover(&mut self, mut records: Vec<Record>) {
-        // An order is finished once the ledger is whole.
-        records.sort_by_cached_key(|record| (matches!(record, Record::Order(..)), record.key()));
-        let (mut packs, mut open_items, mut old_parts) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut old_pins, mut taken_over, mut had_loss) = (Vec::new(), Vec::new(), false);
-        let mut waits = Vec::new();
+    pub(super) fn recover(&mut self, records: Vec<Record>) {
+        let Migrated { mut records, writes, has_lost_names, pins } =
+            migrate(records, &self.cx.fleet);
+        writes.into_iter().for_each(|write| self.cx.write(write));
+        records.sort_by_cached_key(|record| (turn_of(record), record.key()));
+        let (mut packs, mut open_items) = (Vec::new(), Vec::new());
+        let (mut taken_over, mut waits) = (Vec::new(), Vec::new());
         for record in records {
             match record {
-                Record::Shard(ShardKey::OldPart(..), _) => old_parts.push(record),
-                Record::Shard(ShardKey::OldPins(node), Shard::OldPins(pins)) => {
-                    old_pins.push((node, pins))
-                }
-                Record::Shard(ShardKey::OldPanel(_), _) => {
-                    self.cx.write(Write::Delete(record.key()))
-                }
+                Record::OldShard(..)
+                | Record::OldFold(..)
+                | Record::OldNews(..)
+                | Record::OldLoss(_) => unreachable!("the migration replaces old records"),
                 Record::Shard(key, shard) => self.cx.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
@@ -43,7 +40,6 @@ impl Node {
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)
                 }
-                Record::Loss(_) => had_loss = true,
                 Record::Order(plan, tasks, order, at) => {
                     self.plans_mut().finish_order(plan, &tasks, &order, at)
                 }
@@ -55,14 +51,13 @@ impl Node {
             }
         }
         self.cx.recall_time();
-        self.refile_parts(old_parts);
-        old_pins.into_iter().for_each(|(node, pins)| self.refile_pins(node, &pins));
+        pins.into_iter().for_each(|(node, pins)| self.refile_pins(node, &pins));
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();
         }
         self.storage_mut().close_leftovers(open_items);
-        if had_loss {
+        if has_lost_names {
             self.ask_for_own_names();
         }
         self.settle();
@@ -77,5 +72,14 @@ impl Node {
         self.review_absences();
         self.storage_mut().resume_waits(waits);
         self.settle();
+    }
+}
+
+/// Other records are read against a whole ledger, and an order is finished last.
+fn turn_of(record: &Record) -> u8 {
+    match record {
+        Record::Partial(_) | Record::Shard(..) | Record::Fold(..) | Record::News(..) => 0,
+        Record::Order(..) => 2,
+        _ => 1,
     }
 }

@@ -162,11 +162,7 @@ impl Node {
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
-            ShardKey::PinPage(..)
-            | ShardKey::Profile(_)
-            | ShardKey::Troubles(_)
-            | ShardKey::OldPart(..) => {}
-            ShardKey::OldPanel(_) | ShardKey::OldPins(_) => {}
+            ShardKey::PinPage(..) | ShardKey::Profile(_) | ShardKey::Troubles(_) => {}
         }
     }
 

@@ -93,7 +93,6 @@ impl Node {
             name: plan.def().name.clone(),
             witnesses,
             tasks,
-            old_parts: 0,
             submitted: repeat.as_ref().map_or(now, |repeat| repeat.begins(now)),
             homes: smallvec![self.cx.me],
         };
@@ -162,7 +161,7 @@ impl Node {
     }
 }
 
-pub(super) fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {
+pub(crate) fn plan_id(content: Hash, witnesses: &[NodeId]) -> PlanId {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&content.0);
     witnesses.iter().for_each(|witness| _ = hasher.update(&witness.0.to_le_bytes()));

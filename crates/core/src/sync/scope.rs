@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::node_set::NodeSet;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
-use crate::ledger::rolls::Audience;
+use crate::ledger::shard::Reach;
 use crate::ledger::{Shard, ShardKey};
 
 /// A fleet of up to this many nodes counts as one basin.
@@ -71,19 +71,14 @@ impl Scope {
         !carries_plan && !parties.any(|party| self.near.contains(party))
     }
 
-    /// Whether it covers the shard whatever that holds. Kinds not named here reach every node, as
-    /// any order must, since any node may give it.
+    /// Whether it covers the shard whatever that holds.
     pub fn names(&self, key: ShardKey) -> bool {
-        match key {
-            ShardKey::Tasks(batch) => self.plans.contains(&batch.plan),
-            ShardKey::Packs(series) => self.around.contains(series.start.node),
-            // Carriers need these to find any dataset, and a way to any node.
-            ShardKey::Wants(node) | ShardKey::Profile(node) | ShardKey::Troubles(node) => {
-                self.crossing.is_some() || self.around.contains(node)
-            }
-            ShardKey::Stems(_) | ShardKey::Roll(_, Audience::Keepers) => self.crossing.is_some(),
-            ShardKey::Terms(_) | ShardKey::Answer(..) => self.crossing.is_some(),
-            _ => true,
+        match key.reach() {
+            Reach::All => true,
+            Reach::Followers(plan) => self.plans.contains(&plan),
+            Reach::Around(node) => self.around.contains(node),
+            Reach::Carriers => self.crossing.is_some(),
+            Reach::CarriersAndAround(node) => self.crossing.is_some() || self.around.contains(node),
         }
     }
 

@@ -10,7 +10,7 @@ use super::listing::{Choice, Listing, send_summary, summarise};
 use super::parts::{self, Pulls};
 use super::retries::retries_in;
 use super::scope::Scope;
-use super::withheld::{Withheld, comes_last, is_pins};
+use super::withheld::{Withheld, is_pins};
 use super::{MESSAGE_KEYS, Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::ledger::{Ledger, Shard, ShardKey};
@@ -281,12 +281,7 @@ pub fn send_facts(
     stock.chunks(MESSAGE_KEYS).for_each(|keys| send(SyncMessage::Stock(keys.into())));
     // A contact that is cut between parcels must not leave tokens without their definition, nor
     // what lets data go without what holds it back, nor findings without their tasks.
-    shards.sort_by_key(|&(key, _)| match key {
-        ShardKey::Header(_) | ShardKey::Part(..) => 0,
-        _ if is_pins(key) => 1,
-        _ if comes_last(key) => 3,
-        _ => 2,
-    });
+    shards.sort_by_key(|(key, _)| key.rank());
     let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
     let mut parcels: Vec<_> = Parcel::cut(shards).collect();
     if parcels.len() > 1 {

@@ -8,18 +8,15 @@
 
 use std::collections::BTreeMap;
 
-use crate::ledger::pins::is_of_unpins;
+use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 pub fn comes_last(key: ShardKey) -> bool {
-    match key {
-        ShardKey::PinPage(_, page) => is_of_unpins(page),
-        _ => matches!(key, ShardKey::Terms(_) | ShardKey::Answer(..) | ShardKey::Release(_)),
-    }
+    key.rank() == Rank::Last
 }
 
 pub fn is_pins(key: ShardKey) -> bool {
-    matches!(key, ShardKey::PinPage(_, page) if !is_of_unpins(page))
+    key.rank() == Rank::Hold
 }
 
 /// The ledger's own versions would not do: they can be ahead of what has been pushed.

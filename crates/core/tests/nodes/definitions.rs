@@ -6,7 +6,8 @@ use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::Command;
 use corvid_core::ledger::cards::Part;
 use corvid_core::ledger::runs::Shared;
-use corvid_core::ledger::{Header, Shard, ShardKey};
+use corvid_core::ledger::{Header, Shard};
+use corvid_core::migrate::frozen;
 use corvid_core::plan::{BlockDef, Draft, PlanDef};
 use corvid_core::record::Record;
 use corvid_core::time::MINUTE;
@@ -32,13 +33,17 @@ fn encodings(bench: &Bench) -> [Vec<u8>; 2] {
 fn submit_of_old(bench: &mut Bench, node: usize, parts: &[&[u8]]) -> PlanId {
     let id = bench.submit(node, &rows());
     let mut disk = bench.hosts[node].disk.clone();
-    disk.retain(|_, record| !matches!(record, Record::Shard(_, Shard::Part(_))));
-    let header = Header::clone(bench.hosts[node].node.ledger().header(id).unwrap());
-    let header = Shard::Header(Shared::new(Header { old_parts: parts.len() as u32, ..header }));
+    disk.retain(|_, record| !matches!(record, Record::Shard(_, Shard::Part(_) | Shard::Header(_))));
+    let Header { name, witnesses, tasks, submitted, homes } =
+        Header::clone(bench.hosts[node].node.ledger().header(id).unwrap());
+    let (count, homes) = (parts.len() as u32, homes.to_vec());
+    let header = frozen::Header { name, witnesses, tasks, parts: count, submitted, homes };
     let parts = parts.iter().zip(0..).map(|(part, number)| {
-        Record::Shard(ShardKey::OldPart(id, number), Shard::Part(Shared::new(Part(part.to_vec()))))
+        let part = frozen::Shard::Part(Shared::new(Part(part.to_vec())));
+        (frozen::ShardKey::LoosePart(id, number), part)
     });
-    let records = parts.chain([Record::Shard(ShardKey::Header(id), header)]);
+    let shards = parts.chain([(frozen::ShardKey::Header(id), frozen::Shard::Header(header))]);
+    let records = shards.map(|(key, shard)| Record::OldShard(key, shard.into()));
     disk.extend(records.map(|record| (record.key(), record)));
     bench.restart(node, disk);
     id

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, NameKey, NodeId, TaskId};
 use corvid_core::io::{Command, Event, Order, Sealing};
-use corvid_core::ledger::pins::{OldPins, Pin, Series};
-use corvid_core::ledger::{Shard, ShardKey};
+use corvid_core::ledger::ShardKey;
+use corvid_core::ledger::pins::{Pin, Series};
+use corvid_core::migrate::frozen;
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
 use corvid_core::record::Record;
 use corvid_core::time::{MINUTE, SOL};
@@ -130,8 +131,8 @@ fn a_pin_crosses_busy_nodes_ahead_of_a_later_release() {
 
 /// Starts the node on a disk of format 1.4, where the first name has had this many orders to pin it.
 fn upgrade(bench: &mut Bench, node: usize, revision: u32) {
-    let pins = OldPins(names(0..1).into_iter().zip([Pin { revision, keep: true }]).collect());
-    let record = Record::Shard(ShardKey::OldPins(ON), Shard::OldPins(pins.into()));
+    let pins = names(0..1).into_iter().zip([Pin { revision, keep: true }]).collect();
+    let record = Record::OldShard(frozen::ShardKey::Pins(ON), frozen::Shard::Pins(pins).into());
     bench.restart(node, [(record.key(), record)].into());
 }
 

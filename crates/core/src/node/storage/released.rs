@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::ids::{NameKey, NodeId, PackId};
-use crate::ledger::decrees::{ExactRelease, Horizon, Release, ReleaseId};
+use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard};
 use crate::node::work::logged_task;
@@ -72,19 +72,11 @@ pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
 impl Released {
     /// Gives the releases that this shard brings into force.
     pub fn hear(&mut self, id: ReleaseId, shard: &Shard) -> Vec<Entry> {
-        let names_only = |old: &Release| {
-            let release = Release { horizon: Horizon::new(), ..old.clone() };
-            Shared::new(ExactRelease { release, ..ExactRelease::default() })
-        };
-        self.early.push(match shard {
-            Shard::ExactRelease(exact) => {
-                self.bases.extend(exact.base.is_none().then(|| (id, exact.clone())));
-                exact.clone()
-            }
-            Shard::Release(old) => names_only(old),
-            Shard::Sequel(old) => names_only(&old.release),
-            _ => return Vec::new(),
-        });
+        let Shard::ExactRelease(exact) = shard else { return Vec::new() };
+        if exact.base.is_none() {
+            self.bases.insert(id, exact.clone());
+        }
+        self.early.push(exact.clone());
         let bases = &self.bases;
         let whole =
             self.early.extract_if(.., |it| it.base.is_none_or(|id| bases.contains_key(&id)));
@@ -142,7 +134,6 @@ mod tests {
     use super::*;
     use crate::ids::StartId;
     use crate::ledger::copies::PackCell;
-    use crate::ledger::decrees::Sequel;
 
     fn pack(seq: u32) -> PackId {
         PackId { start: StartId { node: NodeId(0), nonce: [1; 6] }, seq }
@@ -169,16 +160,5 @@ mod tests {
             released.hear([0; 8], &released.shard_for(release_of(heard)));
             assert_eq!(covered(&released), heard);
         }
-    }
-
-    #[test]
-    fn a_release_of_an_earlier_disk_format_covers_no_pack() {
-        let release = release_of(&[1]).release;
-        let sequel = Sequel { base: [0; 8], release: release.clone() };
-        let mut released = Released::default();
-        released.hear([0; 8], &Shard::Release(Shared::new(release)));
-        released.hear([1; 8], &Shard::Sequel(Shared::new(sequel)));
-        assert!(released.matches("raw/x"));
-        assert_eq!(covered(&released), []);
     }
 }

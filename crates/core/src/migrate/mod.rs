@@ -1,0 +1,206 @@
+//! Turning what disk formats 1.1 to 1.5 wrote into records of this one.
+//!
+//! A start does so before it reads anything, and its first commit replaces the old records with the
+//! new. So a crash leaves all of the one or all of the other, and no other module knows an old format.
+
+pub mod frozen;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::fleet::Fleet;
+use crate::ids::{NodeId, PlanId};
+use crate::io::Write;
+use crate::ledger::cards::Part;
+use crate::ledger::decrees::{ExactRelease, Horizon, Release};
+use crate::ledger::definitions::Definition;
+use crate::ledger::pins::Pin;
+use crate::ledger::runs::Shared;
+use crate::ledger::{Header, Shard, ShardKey};
+use crate::node::plan_id;
+use crate::plan::Plan;
+use crate::record::Record;
+
+#[derive(Default)]
+pub(crate) struct Migrated {
+    /// What the disk holds once the `writes` are done.
+    pub records: Vec<Record>,
+    pub writes: Vec<Write>,
+    /// The disk has lost data that was made here, and it is not known which.
+    pub has_lost_names: bool,
+    pub pins: Vec<(NodeId, BTreeMap<String, Pin>)>,
+}
+
+/// What can be converted only once all records have been read.
+#[derive(Default)]
+struct Gathered {
+    shards: BTreeMap<ShardKey, Shard>,
+    loose_parts: BTreeMap<PlanId, BTreeMap<u32, Shared<Part>>>,
+    pins: Vec<(NodeId, BTreeMap<String, Pin>)>,
+}
+
+pub(crate) fn migrate(records: Vec<Record>, fleet: &Fleet) -> Migrated {
+    let (mut migrated, mut gathered) = (Migrated::default(), Gathered::default());
+    for record in records {
+        let key = record.key();
+        match record {
+            Record::OldShard(key, shard) => gathered.take(key, *shard),
+            Record::OldFold(key, runs) => migrated.put(Record::Fold(key, runs_of(*runs))),
+            Record::OldNews(number, news) => {
+                let news = news.into_iter().filter_map(|(key, runs)| convert(key, runs));
+                migrated.put(Record::News(number, news.collect()));
+            }
+            Record::OldLoss(_) => migrated.has_lost_names = true,
+            current => {
+                migrated.records.push(current);
+                continue;
+            }
+        }
+        migrated.writes.push(Write::Delete(key));
+    }
+    gathered.refile_parts(fleet);
+    for (key, shard) in gathered.shards {
+        migrated.put(Record::Shard(key, shard));
+    }
+    migrated.pins = gathered.pins;
+    migrated
+}
+
+impl Migrated {
+    fn put(&mut self, record: Record) {
+        self.writes.push(Write::Put(record.clone()));
+        self.records.push(record);
+    }
+}
+
+impl Gathered {
+    fn take(&mut self, key: frozen::ShardKey, shard: frozen::Shard) {
+        match (key, shard) {
+            (frozen::ShardKey::LoosePart(plan, number), frozen::Shard::Part(part)) => {
+                self.loose_parts.entry(plan).or_default().insert(number, part);
+            }
+            (frozen::ShardKey::Pins(node), frozen::Shard::Pins(pins)) => {
+                self.pins.push((node, pins))
+            }
+            (key, shard) => self.shards.extend(convert(key, shard)),
+        }
+    }
+
+    /// Files the parts of plans under their digests.
+    ///
+    /// Nothing tells which encoding a loose part is of. So parts that do not make up their plan are
+    /// dropped, and come again from a node that has it whole.
+    fn refile_parts(&mut self, fleet: &Fleet) {
+        for (id, parts) in std::mem::take(&mut self.loose_parts) {
+            let bytes = Vec::from_iter(parts.values().flat_map(|part| part.0.iter().copied()));
+            let is_it = |plan: Plan| match self.shards.get(&ShardKey::Header(id)) {
+                Some(Shard::Header(header)) => {
+                    plan_id(plan.content_hash(), &header.witnesses) == id
+                }
+                _ => true,
+            };
+            if Plan::from_bytes(&bytes, fleet).is_ok_and(is_it) {
+                let definition = Definition::of(id, &bytes);
+                let keys = (0..).map(|number| ShardKey::Part(definition, number));
+                self.shards.extend(keys.zip(Part::cut(&bytes)));
+            }
+        }
+    }
+}
+
+fn runs_of(old: frozen::Shard) -> Shard {
+    value(old).expect("only batches and series were folded")
+}
+
+/// A shard that stands by itself, unless nothing is left of it.
+fn convert(key: frozen::ShardKey, shard: frozen::Shard) -> Option<(ShardKey, Shard)> {
+    use frozen::ShardKey as Old;
+    let shard = value(shard)?;
+    let key = match key {
+        Old::Panel(_) | Old::Pins(_) | Old::LoosePart(..) => return None,
+        Old::Release(_) => ShardKey::Release(shard.digest().to_le_bytes()),
+        Old::Header(plan) => ShardKey::Header(plan),
+        Old::Tasks(batch) => ShardKey::Tasks(batch),
+        Old::Packs(series) => ShardKey::Packs(series),
+        Old::Wants(node) => ShardKey::Wants(node),
+        Old::Profile(node) => ShardKey::Profile(node),
+        Old::Retired => ShardKey::Retired,
+        Old::Seal(prefix) => ShardKey::Seal(prefix),
+        Old::Forecast(edition, number) => ShardKey::Forecast(edition, number),
+        Old::File(file, number) => ShardKey::File(file, number),
+        Old::Part(definition, number) => ShardKey::Part(definition, number),
+        Old::Forgotten(series) => ShardKey::Forgotten(series),
+        Old::Stems(maker) => ShardKey::Stems(maker),
+        Old::Roll(pack, audience) => ShardKey::Roll(pack, audience),
+        Old::Omitted(digest) => ShardKey::Omitted(digest),
+        Old::Takeovers(plan) => ShardKey::Takeovers(plan),
+        Old::Terms(panel) => ShardKey::Terms(panel),
+        Old::Answer(panel, by) => ShardKey::Answer(panel, by),
+        Old::Troubles(node) => ShardKey::Troubles(node),
+        Old::Estimates => ShardKey::Estimates,
+        Old::Late(plan) => ShardKey::Late(plan),
+        Old::StandingOrders(standing) => ShardKey::StandingOrders(standing),
+        Old::Throttles(node) => ShardKey::Throttles(node),
+        Old::PinPage(node, number) => ShardKey::PinPage(node, number),
+        Old::Twins(batch, other) => ShardKey::Twins(batch, other),
+        Old::Posts(batch) => ShardKey::Posts(batch),
+    };
+    Some((key, shard))
+}
+
+fn value(old: frozen::Shard) -> Option<Shard> {
+    use frozen::Shard as Old;
+    Some(match old {
+        Old::Panel(_) | Old::Pins(_) => return None,
+        Old::Header(frozen::Header { name, witnesses, tasks, parts: _, submitted, homes }) => {
+            let homes = homes.into();
+            Shard::Header(Shared::new(Header { name, witnesses, tasks, submitted, homes }))
+        }
+        Old::Tasks(runs) => Shard::Tasks(Arc::new(tasks::runs(runs))),
+        Old::Packs(runs) => Shard::Packs(Arc::new(runs)),
+        // Its horizon can span a pack that was still being filled, so it may cover none.
+        Old::Release(release) | Old::Sequel(_, release) => {
+            let release = Release { horizon: Horizon::new(), ..release };
+            Shard::ExactRelease(Shared::new(ExactRelease { release, ..ExactRelease::default() }))
+        }
+        Old::ExactRelease(release) => Shard::ExactRelease(release),
+        Old::Wants(wants) => Shard::Wants(wants),
+        Old::Profile(profile) => Shard::Profile(profile),
+        Old::Part(part) => Shard::Part(part),
+        Old::Retired(retired) => Shard::Retired(retired),
+        Old::Seal(seal) => Shard::Seal(seal),
+        Old::Forgotten(forgotten) => Shard::Forgotten(forgotten),
+        Old::Stems(stems) => Shard::Stems(stems),
+        Old::Roll(roll) => Shard::Roll(roll),
+        Old::Takeovers(takeovers) => Shard::Takeovers(takeovers),
+        Old::Terms(terms) => Shard::Terms(terms),
+        Old::Answer(answer) => Shard::Answer(answer),
+        Old::Troubles(troubles) => Shard::Troubles(troubles),
+        Old::Estimates(estimates) => Shard::Estimates(estimates),
+        Old::Late(late) => Shard::Late(late),
+        Old::StandingOrders(orders) => Shard::StandingOrders(orders),
+        Old::Throttles(throttles) => Shard::Throttles(throttles),
+        Old::PinPage(page) => Shard::PinPage(page),
+        Old::Twins(twins) => Shard::Twins(twins),
+        Old::Posts(posts) => Shard::Posts(posts),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::StartId;
+
+    #[test]
+    fn a_release_of_format_1_3_covers_no_pack() {
+        let horizon = [(StartId { node: NodeId(0), nonce: [1; 6] }, 5)].into();
+        let release = Release { prefixes: vec!["raw/".into()], names: Vec::new(), horizon };
+        let sequel = frozen::Shard::Sequel([0; 8], release.clone());
+        for old in [frozen::Shard::Release(release), sequel] {
+            let Some(Shard::ExactRelease(new)) = value(old) else { panic!("it was dropped") };
+            assert_eq!(new.release.prefixes, ["raw/"]);
+            assert_eq!((new.base, new.release.horizon.len()), (None, 0));
+        }
+    }
+}
