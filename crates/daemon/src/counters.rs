@@ -41,6 +41,7 @@ counters! {
     counter payload_syncs: "Syncs of datasets' bytes, ahead of the commits that claim them.",
     counter payload_sync_microseconds: "Time spent in those syncs.",
     counter sessions: "Sessions begun.",
+    counter contested_sessions: "Sessions that showed two machines to run as one peer.",
     gauge links: "Peers with a session now.",
     counter message_bytes_sent: "Bytes of the core's messages sent, before encryption.",
     counter message_bytes_received: "Bytes of the core's messages received.",

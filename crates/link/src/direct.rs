@@ -6,8 +6,9 @@ use std::sync::Arc;
 use corvid_core::ids::NodeId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::address::Address;
 use crate::handshake::Secured;
 use crate::links::{Call, Exchange};
 
@@ -53,12 +54,11 @@ pub async fn listen(exchange: Arc<Exchange>, listener: TcpListener) {
 }
 
 pub async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String) {
-    let timing = exchange.timing;
+    let (timing, mut address) = (exchange.timing, Address::new(address));
     loop {
         if !exchange.is_linked(peer) {
             let call = async {
-                // The kernel doubles its wait between tries, and would sleep through a contact.
-                let first = timeout(2 * timing.beat, TcpStream::connect(&address)).await??;
+                let first = address.connect(2 * timing.beat).await?;
                 let second = TcpStream::connect(first.peer_addr()?).await?;
                 exchange.call(peer, (first, second)).await
             };

@@ -18,9 +18,9 @@ use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::frame::{self, invalid};
-use crate::introduction;
 use crate::keys::{self, Credentials};
 use crate::roster::Roster;
+use crate::{introduction, socket};
 
 /// What TLS 1.3 adds to the bytes of a record: a header, a content type and a tag.
 pub const RECORD_OVERHEAD_BYTES: usize = 22;
@@ -33,6 +33,10 @@ pub const SETUP_RECORDS: usize = 2;
 const RECORD_WORTH_BYTES: u64 = 1_000_000;
 /// From the shortest record that holds a handshake's flight to the longest that TLS allows.
 const RECORD_BYTES: RangeInclusive<u64> = 1_000..=16_384;
+
+pub(crate) fn record_bytes(data_scale: u64) -> u64 {
+    (RECORD_WORTH_BYTES / data_scale).clamp(*RECORD_BYTES.start(), *RECORD_BYTES.end())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Channel {
@@ -80,8 +84,7 @@ impl Handshaker {
         let certificate = credentials.certificate();
         check_name(&certificate, &roster.borrow(), me)?;
         let (mut client, mut server) = tls_configs(credentials)?;
-        let record_bytes =
-            (RECORD_WORTH_BYTES / data_scale).clamp(*RECORD_BYTES.start(), *RECORD_BYTES.end());
+        let record_bytes = record_bytes(data_scale);
         client.max_fragment_size = Some(record_bytes as usize);
         server.max_fragment_size = Some(record_bytes as usize);
         Ok(Self {
@@ -102,7 +105,7 @@ impl Handshaker {
         call: u64,
         channel: Channel,
     ) -> io::Result<Secured> {
-        socket.set_nodelay(true)?;
+        socket::prepare(&socket)?;
         let host = host_of(&self.roster.borrow(), peer)?;
         let mut stream = TlsStream::from(self.connector.connect(host, socket).await?);
         let fingerprint = self.admit(&stream, peer)?;
@@ -115,7 +118,7 @@ impl Handshaker {
     }
 
     pub async fn answer(&self, socket: TcpStream) -> io::Result<Secured> {
-        socket.set_nodelay(true)?;
+        socket::prepare(&socket)?;
         let mut stream = TlsStream::from(self.acceptor.accept(socket).await?);
         let theirs: Greeting = match frame::read(&mut stream, self.version).await {
             Ok(greeting) => greeting,

@@ -8,6 +8,7 @@
 //! This crate knows nothing of what messages mean. Its heartbeats run on the caller's tokio
 //! runtime, so that runtime must not be blocked.
 
+mod address;
 mod direct;
 mod files;
 mod frame;
@@ -15,9 +16,11 @@ mod handshake;
 mod introduction;
 mod keys;
 mod links;
+mod payload;
 pub mod radio;
 mod roster;
 mod session;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -26,5 +29,6 @@ pub use files::{write_private, write_program};
 pub use handshake::{Channel, RECORD_OVERHEAD_BYTES, SETUP_RECORDS};
 pub use keys::{Authority, Credentials, KeyError};
 pub use links::{Config, Links, RosterHandle, StartError};
+pub use payload::Payload;
 pub use roster::{Revoked, Roster};
-pub use session::{Inbox, MAX_FRAME_BYTES, Outbox, Payload, Session};
+pub use session::{Inbox, MAX_FRAME_BYTES, Outbox, Session};

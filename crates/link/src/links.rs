@@ -1,6 +1,6 @@
 //! Keeps at most one session with each peer, however the calls come about.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -22,7 +22,9 @@ use crate::timing::Timing;
 use crate::{direct, radio};
 
 /// A refused peer keeps calling, and must not fill the log.
-const WARNING_GAP: Duration = Duration::from_secs(60);
+pub(crate) const WARNING_GAP: Duration = Duration::from_secs(60);
+/// How many of a peer's earlier starts are remembered.
+const PAST_LIVES: usize = 8;
 
 #[derive(Clone)]
 pub struct Config {
@@ -81,7 +83,7 @@ impl Links {
         let (announce, sessions) = mpsc::unbounded_channel();
         let exchange = Arc::new(Exchange {
             me,
-            timing: Timing::new(time_scale),
+            timing: Timing::new(time_scale, data_scale),
             handshaker: Handshaker::new(me, WIRE_VERSION, data_scale, &credentials, roster.clone())
                 .map_err(StartError::Keys)?,
             roster,
@@ -154,6 +156,8 @@ pub(crate) struct Exchange {
 struct Current {
     caller: NodeId,
     life: u64,
+    /// A start that was followed by another never calls again, unless it is on another machine.
+    past_lives: VecDeque<u64>,
     outbox: Outbox,
 }
 
@@ -220,13 +224,19 @@ impl Exchange {
             Ok(opened) => opened,
             Err(cause) => return tracing::warn!("no session with {name}: {cause}"),
         };
-        if !self.install(Current { caller, life, outbox: session.outbox.clone() }, session) {
+        if !self.install(caller, life, session) {
             return;
         }
         tracing::debug!("link to {name} is up");
         let mut roster = self.roster.clone();
         tokio::select! {
-            reason = run => tracing::debug!("link to {name} is down: {reason}"),
+            reason = run => {
+                if reason.kind() == io::ErrorKind::InvalidData && self.may_warn(Some(peer)) {
+                    tracing::warn!("ended the session with {name}: {reason}");
+                } else {
+                    tracing::debug!("link to {name} is down: {reason}");
+                }
+            }
             Ok(_) = roster.wait_for(|roster| roster.revoked.bars(&name, &messages.fingerprint)) => {
                 tracing::warn!("ended the session with {name}: its key is revoked");
             }
@@ -240,15 +250,27 @@ impl Exchange {
 
     /// A new call replaces the old one, which its caller has given up. The exception is when both
     /// dialled at once: then both ends keep the lower-numbered node's call.
-    fn install(&self, new: Current, session: Session) -> bool {
+    fn install(&self, caller: NodeId, life: u64, mut session: Session) -> bool {
         let mut current = self.current.lock().expect("no holder panics");
-        if let Some(old) = current.get(&session.peer) {
-            if !old.outbox.is_closed() && old.life == new.life && old.caller < new.caller {
+        let mut past_lives = VecDeque::new();
+        if let Some(old) = current.get_mut(&session.peer) {
+            if !old.outbox.is_closed() && old.life == life && old.caller < caller {
                 return false;
             }
             old.outbox.close();
+            past_lives = std::mem::take(&mut old.past_lives);
+            if old.life != life {
+                session.is_contested = past_lives.contains(&life);
+                past_lives.truncate(PAST_LIVES - 1);
+                past_lives.push_front(old.life);
+            }
         }
-        current.insert(session.peer, new);
+        if session.is_contested && self.may_warn(Some(session.peer)) {
+            let name = self.name(session.peer);
+            tracing::error!("two machines run as {name}; stop one, and add it as a new node");
+        }
+        let outbox = session.outbox.clone();
+        current.insert(session.peer, Current { caller, life, past_lives, outbox });
         self.announce.send(session).is_ok()
     }
 

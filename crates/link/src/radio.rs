@@ -13,22 +13,19 @@ use std::time::Duration;
 use corvid_core::ids::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::frame;
+use crate::address::Address;
 use crate::handshake::Channel;
-use crate::links::{Call, Exchange};
+use crate::links::{Call, Exchange, WARNING_GAP};
 use crate::timing::Timing;
+use crate::{frame, socket};
 
 /// The version of the records below. Nodes of any wire version can share a radio.
 const RADIO_VERSION: u32 = 1;
-/// Finds a radio that lost power, and with it the connection.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
 
 /// The first record on every connection to a radio.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,19 +61,23 @@ pub async fn request(
     radio: impl tokio::net::ToSocketAddrs,
     request: Request,
 ) -> io::Result<TcpStream> {
-    let mut socket = TcpStream::connect(radio).await?;
-    socket.set_nodelay(true)?;
+    ask(TcpStream::connect(radio).await?, request).await
+}
+
+async fn ask(mut socket: TcpStream, request: Request) -> io::Result<TcpStream> {
+    socket::prepare(&socket)?;
     write(&mut socket, &request).await?;
     Ok(socket)
 }
 
-pub(crate) async fn attach(exchange: Arc<Exchange>, address: String) {
-    let mut calls = JoinSet::new();
-    let mut warned = false;
+pub(crate) async fn attach(exchange: Arc<Exchange>, text: String) {
+    let (mut address, mut calls) = (Address::new(text.clone()), JoinSet::new());
+    let mut warned: Option<Instant> = None;
     loop {
-        let Err(cause) = take_offers(&exchange, &address, &mut calls).await;
-        if !std::mem::replace(&mut warned, true) {
-            tracing::warn!("cannot reach the radio at {address}, and will keep trying: {cause}");
+        let Err(cause) = take_offers(&exchange, &mut address, &mut calls).await;
+        if warned.is_none_or(|last| last.elapsed() >= WARNING_GAP) {
+            tracing::warn!("cannot reach the radio at {text}, and will keep trying: {cause}");
+            warned = Some(Instant::now());
         }
         sleep(exchange.timing.beat / 2).await;
     }
@@ -84,11 +85,11 @@ pub(crate) async fn attach(exchange: Arc<Exchange>, address: String) {
 
 async fn take_offers(
     exchange: &Arc<Exchange>,
-    address: &str,
+    address: &mut Address,
     calls: &mut JoinSet<()>,
 ) -> io::Result<std::convert::Infallible> {
-    let mut socket = request(address, Request::Attach(exchange.me)).await?;
-    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let socket = address.connect(exchange.timing.handshake_limit()).await?;
+    let mut socket = ask(socket, Request::Attach(exchange.me)).await?;
     let radio = socket.peer_addr()?;
     loop {
         let offer = read(&mut socket).await?;

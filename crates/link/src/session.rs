@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::frame::invalid;
-use crate::timing::Timing;
+use crate::payload::{Payload, Wait};
+use crate::timing::{LEAST_BYTES_A_BEAT, Timing};
 
 /// The longest message: the core's longest, and room for the driver's own header.
 pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 1024;
@@ -38,6 +39,8 @@ pub struct Session {
     pub outbox: Outbox,
     pub inbox: Inbox,
     pub payload: Payload,
+    /// Whether it shows that two machines run as the peer.
+    pub is_contested: bool,
 }
 
 /// Sends messages, which arrive whole, once and in order until the session ends.
@@ -78,14 +81,11 @@ impl Inbox {
     }
 }
 
-/// The channel for dataset bytes. Writes need a flush. It fails once the session has ended.
-pub type Payload = TlsStream<TcpStream>;
-
 #[derive(Default)]
 struct State {
     queued_bytes: AtomicUsize,
-    /// Something arrived since the last beat.
-    heard: AtomicBool,
+    /// How much has arrived since the last beat.
+    heard_bytes: AtomicUsize,
     /// The inbox is full, so silence is this node's own doing.
     deaf: AtomicBool,
     ended: AtomicBool,
@@ -124,12 +124,14 @@ pub(crate) fn open(
         Teardown { state: state.clone(), payload: SockRef::from(payload.get_ref().0).try_clone()? };
     let (queue, queued) = mpsc::unbounded_channel();
     let (deliver, delivered) = mpsc::channel(INBOX_MESSAGES);
+    let wait = Arc::new(Wait::default());
     let session = Session {
         peer,
         round_trip: timing.round_trip,
         outbox: Outbox { queue, state },
         inbox: Inbox(delivered),
-        payload,
+        payload: Payload { stream: payload, wait: wait.clone() },
+        is_contested: false,
     };
     let run = async move {
         let state = &teardown.state;
@@ -138,7 +140,7 @@ pub(crate) fn open(
         let reason = tokio::select! {
             Err(cause) = receive(reader, &deliver, state) => cause,
             Err(cause) = transmit(writer, queued, timing.heartbeat, state) => cause,
-            () = silence(timing, state) => io::Error::new(io::ErrorKind::TimedOut, "silent"),
+            cause = silence(timing, state, &wait) => cause,
             () = state.ending.notified() => closed(),
             () = deliver.closed() => closed(),
         };
@@ -155,7 +157,7 @@ async fn receive(
 ) -> io::Result<()> {
     loop {
         let number = read_number(&mut reader).await?;
-        state.heard.store(true, Relaxed);
+        state.heard_bytes.fetch_add(1, Relaxed);
         if number == HEARTBEAT {
             continue;
         }
@@ -166,10 +168,11 @@ async fn receive(
         let mut message = Vec::with_capacity(length);
         while message.len() < length {
             let wanted = (length - message.len()) as u64;
-            if (&mut reader).take(wanted).read_buf(&mut message).await? == 0 {
+            let read = (&mut reader).take(wanted).read_buf(&mut message).await?;
+            if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            state.heard.store(true, Relaxed);
+            state.heard_bytes.fetch_add(read, Relaxed);
         }
         state.deaf.store(true, Relaxed);
         deliver.send(message).await.map_err(io::Error::other)?;
@@ -217,11 +220,18 @@ async fn transmit(
 }
 
 /// Counts beats rather than time, so a stall of this process is not held against the peer.
-async fn silence(timing: Timing, state: &State) {
+async fn silence(timing: Timing, state: &State, payload: &Wait) -> io::Error {
     let mut quiet_beats = 0;
     while quiet_beats < timing.patience_beats() {
         sleep(timing.beat).await;
-        let alive = state.heard.swap(false, Relaxed) || state.deaf.load(Relaxed);
-        quiet_beats = if alive { 0 } else { quiet_beats + 1 };
+        let (heard_bytes, is_deaf) = (state.heard_bytes.swap(0, Relaxed), state.deaf.load(Relaxed));
+        quiet_beats = if heard_bytes > 0 || is_deaf { 0 } else { quiet_beats + 1 };
+        // Messages go first, and may leave payload no room.
+        if heard_bytes < LEAST_BYTES_A_BEAT
+            && u64::from(payload.count_beat()) > timing.payload_patience_beats()
+        {
+            return invalid("its messages arrive, but not the data that they announce".into());
+        }
     }
+    io::Error::new(io::ErrorKind::TimedOut, "silent")
 }

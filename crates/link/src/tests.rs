@@ -202,3 +202,47 @@ async fn an_authority_from_disk_issues_keys_that_earlier_nodes_accept() {
     let a = handshaker(A, 1, &authority.issue(NAMES[0]).unwrap(), roster(""));
     assert!(shake(&handshaker(B, 1, &later, roster("")), &a).await.iter().all(Result::is_ok));
 }
+
+#[tokio::test]
+async fn a_session_whose_payload_stops_in_the_network_gives_way_to_a_new_one() {
+    let authority = Authority::generate().unwrap();
+    let quick = |me, peers| Config { time_scale: 20.0, ..config(&authority, me, peers) };
+    let mut a = Links::start(quick(A, &[])).await.unwrap();
+    let peers = [(A, a.address().unwrap())];
+    let mut b = Links::start(quick(B, &peers)).await.unwrap();
+    // To the reader, bytes that were dropped are like bytes that were never written.
+    let (mut at_a, _at_b) = meet(&mut a, &mut b).await;
+    assert!(soon(at_a.payload.read_u8()).await.is_err());
+    let (mut at_a, mut at_b) = meet(&mut a, &mut b).await;
+    at_b.payload.write_u8(7).await.and(at_b.payload.flush().await).unwrap();
+    assert_eq!(soon(at_a.payload.read_u8()).await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn both_channels_are_kept_alive() {
+    let authority = Authority::generate().unwrap();
+    let [a, b] = [A, B].map(|it| authority.issue(NAMES[it.index()]).unwrap());
+    let [a, b] = [handshaker(A, 1, &a, roster("")), handshaker(B, 1, &b, roster(""))];
+    for end in shake(&b, &a).await {
+        assert!(socket2::SockRef::from(end.unwrap().stream.get_ref().0).keepalive().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn two_machines_with_one_name_are_told_from_restarts() {
+    let authority = Authority::generate().unwrap();
+    let mut a = Links::start(config(&authority, A, &[])).await.unwrap();
+    let b = config(&authority, B, &[(A, a.address().unwrap())]);
+    for _restart in 0..3 {
+        let mut b = Links::start(b.clone()).await.unwrap();
+        assert!(!meet(&mut a, &mut b).await.0.is_contested);
+    }
+    let _both = [Links::start(b.clone()).await.unwrap(), Links::start(b).await.unwrap()];
+    soon(async {
+        let mut held = Vec::new();
+        while !held.last().is_some_and(|it: &Session| it.is_contested) {
+            held.push(a.next().await);
+        }
+    })
+    .await;
+}

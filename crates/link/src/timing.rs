@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::handshake::record_bytes;
+
 const MISSION_BEAT: Duration = Duration::from_secs(3);
 /// A session with nothing to say speaks this often. Once a beat would make heartbeats a tenth of
 /// all metadata, and this still leaves a stalled peer three quarters of the patience.
@@ -9,6 +11,11 @@ const MISSION_HEARTBEAT: Duration = Duration::from_secs(6);
 /// However fast the mission's clock runs, the host schedules processes no faster.
 const SHORTEST_BEAT: Duration = Duration::from_millis(60);
 const MISSED_BEATS: u32 = 8;
+/// What the slowest link carries in a beat.
+pub const LEAST_BYTES_A_BEAT: usize = 2_048;
+/// Payload may wait this many times as long as on the slowest link, since it gives way to the
+/// messages and payload of a radio's other sessions.
+const PAYLOAD_SLACK: u64 = 3;
 /// A handshake costs processor time on both sides, which a busy host hands out slowly.
 const SHORTEST_HANDSHAKE: Duration = Duration::from_secs(5);
 
@@ -20,15 +27,19 @@ pub struct Timing {
     /// The longest that it says nothing.
     pub heartbeat: Duration,
     pub round_trip: Duration,
+    /// How many beats a record of payload takes on the slowest link.
+    pub record_beats: u64,
 }
 
 impl Timing {
-    pub fn new(time_scale: f64) -> Self {
+    pub fn new(time_scale: f64, data_scale: u64) -> Self {
         let real = |span: Duration| span.div_f64(time_scale).max(SHORTEST_BEAT);
         Self {
             beat: real(MISSION_BEAT),
             heartbeat: real(MISSION_HEARTBEAT),
             round_trip: Duration::ZERO,
+            record_beats: record_bytes(data_scale).saturating_mul(data_scale)
+                / LEAST_BYTES_A_BEAT as u64,
         }
     }
 
@@ -36,6 +47,11 @@ impl Timing {
     /// packet, each take a round trip.
     pub fn patience_beats(self) -> u32 {
         MISSED_BEATS.saturating_add((2 * self.round_trip).div_duration_f64(self.beat) as u32)
+    }
+
+    /// How many beats may pass without a byte of payload that is on its way.
+    pub fn payload_patience_beats(self) -> u64 {
+        PAYLOAD_SLACK * self.record_beats.max(self.patience_beats().into())
     }
 
     /// TLS and the greetings take two round trips.
