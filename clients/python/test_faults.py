@@ -55,6 +55,45 @@ class FaultTest(unittest.TestCase):
         for _ in range(2):
             self.assertEqual(self.node.put("again/file", file)["size"], len(FRAME) - 7)
 
+    def test_a_file_that_changes_while_it_is_sent_binds_no_name(self):
+        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "frame")
+
+        def send(connection, data, real=http.client.HTTPConnection.send):
+            if len(data) > 100_000:
+                with path.open("r+b") as writer:
+                    change(writer)
+                os.utime(path, (0, 0))
+            real(connection, data)
+
+        for change in (
+            lambda file: file.truncate(1_000_000),
+            lambda file: file.truncate(4_000_000),
+            lambda file: os.pwrite(file.fileno(), b"as through a mapping", 2_000_000),
+        ):
+            path.write_bytes(FRAME)
+            os.utime(path, (0, 0))
+            with (
+                mock.patch.object(http.client.HTTPConnection, "send", send),
+                self.assertRaisesRegex(ValueError, "changed"),
+            ):
+                self.node.put("changing", path)
+        self.assertEqual(self.node.put("changing", FRAME)["size"], len(FRAME))
+
+    def test_a_folder_that_changes_while_it_is_packed_binds_no_name(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (folder / "left").write_bytes(b"left")
+
+        class Archive(io.BytesIO):
+            def write(self, data):
+                (folder / "right").write_bytes(b"right")
+                return super().write(data)
+
+        with (
+            mock.patch.object(tempfile, "TemporaryFile", Archive),
+            self.assertRaisesRegex(ValueError, "changed"),
+        ):
+            self.node.put("changing-folder", folder)
+
     def test_a_stream_is_put_again_only_if_none_of_it_was_read(self):
         spent, whole = Stream(FRAME), Stream(FRAME)
         self.fail_midway(spent)

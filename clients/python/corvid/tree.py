@@ -1,8 +1,9 @@
 """A folder as the one archive that `corvid put` makes of it, so both give one hash."""
 
+import hashlib
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -13,6 +14,25 @@ OCTAL_LIMIT = 8**11
 
 
 def pack(folder: Path, archive: BinaryIO) -> None:
+    """Writes the folder as it was at one moment. Raises `ValueError` if it changes."""
+    first, second = hashlib.sha256(), hashlib.sha256()
+
+    def write(chunk: bytes) -> None:
+        second.update(chunk)
+        archive.write(chunk)
+
+    stamps = _stamps(folder)
+    _pack(folder, first.update)
+    _pack(folder, write)
+    if first.digest() != second.digest() or _stamps(folder) != stamps:
+        raise ValueError(f"{folder} changed while it was read")
+
+
+def _stamps(folder: Path) -> list[tuple[int, int]]:
+    return [(it.st_size, it.st_mtime_ns) for it in map(Path.lstat, _walk(folder))]
+
+
+def _pack(folder: Path, write: Callable[[bytes], object]) -> None:
     """Raises `ValueError` for a link or a special file.
 
     `tarfile` writes checksums and the names of folders in another way, so it cannot serve.
@@ -23,20 +43,20 @@ def pack(folder: Path, archive: BinaryIO) -> None:
         if not is_folder and not stat.S_ISREG(status.st_mode):
             raise ValueError(f"{path} is a link or a special file")
         if len(name) > NAME_BYTES:
-            archive.write(_header(b"././@LongLink", b"L", 0o644, len(name) + 1))
-            archive.write(name + bytes(BLOCK - len(name) % BLOCK))
+            write(_header(b"././@LongLink", b"L", 0o644, len(name) + 1))
+            write(name + bytes(BLOCK - len(name) % BLOCK))
             name = _short(name)
         if is_folder:
-            archive.write(_header(name, b"5", 0o755, 0))
+            write(_header(name, b"5", 0o755, 0))
             continue
-        archive.write(_header(name, b"0", 0o644, status.st_size))
+        write(_header(name, b"0", 0o644, status.st_size))
         with path.open("rb") as file:
             while chunk := file.read(1 << 18):
-                archive.write(chunk)
+                write(chunk)
             if file.tell() != status.st_size:
                 raise ValueError(f"{path} changed while it was read")
-        archive.write(bytes(-status.st_size % BLOCK))
-    archive.write(bytes(2 * BLOCK))
+        write(bytes(-status.st_size % BLOCK))
+    write(bytes(2 * BLOCK))
 
 
 def _short(name: bytes) -> bytes:

@@ -1,7 +1,10 @@
 """A request's body, sent so that a repeat of the call sends the same bytes or raises."""
 
 import contextlib
+import hashlib
 import io
+import os
+import stat
 from collections.abc import Iterator
 from http.client import HTTPResponse, IncompleteRead
 from typing import BinaryIO, Self
@@ -30,6 +33,27 @@ class Upload:
         self._start = self._file.tell() if self._file.seekable() else None
 
     def chunks(self) -> Iterator[bytes]:
+        """A file's bytes as they were at one moment. Raises before their end if it changes.
+
+        Times miss a write that is under way or goes through a mapping, so a file is
+        read twice. That misses a writer which adds a little and pauses, so times count too.
+        """
+        stamp = _stamp(self._file)
+        if self._start is None or stamp is None:
+            yield from self._read()
+            return
+        first, second = hashlib.sha256(), hashlib.sha256()
+        for chunk in self._read():
+            first.update(chunk)
+        self._file.seek(self._start)
+        self.sent = 0
+        for chunk in self._read():
+            second.update(chunk)
+            yield chunk
+        if first.digest() != second.digest() or _stamp(self._file) != stamp:
+            raise ValueError("the file changed while it was read")
+
+    def _read(self) -> Iterator[bytes]:
         while True:
             self.is_reading = True
             chunk = self._file.read(CHUNK_BYTES)
@@ -55,3 +79,15 @@ class Upload:
                 return
         if failure and (self.sent or self.is_reading):
             self._file.close()
+
+
+def _stamp(file: BinaryIO) -> tuple[int, int] | None:
+    """The size of a file on a disk, and when it was last written."""
+    try:
+        descriptor = file.fileno()
+    except (AttributeError, OSError):
+        return None
+    file.flush()
+    status = os.fstat(descriptor)
+    is_file = stat.S_ISREG(status.st_mode)
+    return (status.st_size, status.st_mtime_ns) if is_file else None

@@ -7,8 +7,12 @@ use anyhow::anyhow;
 use corvid_core::planted::{self, Bug};
 use corvid_daemon::{Settings, Setup};
 use tracing::Level;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::exit::{Exit, OrBadInput, Outcome};
+
+/// How many may wait for a slow reader.
+const LOG_LINES: usize = 4_096;
 
 /// Run one node of a fleet, until SIGTERM or Ctrl-C
 ///
@@ -25,10 +29,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Outcome {
-    // A log that cannot be written, as on a full disk, must not stop the node.
+    // A log that cannot be written, as on a full disk or into a pipe that nobody reads, must not
+    // stop the node. It loses lines instead.
+    let (log, _flush) =
+        NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES).finish(std::io::stderr());
     let logs = tracing_subscriber::fmt()
         .with_max_level(args.log)
-        .with_writer(std::io::stderr)
+        .with_writer(log)
         .log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         logs.init();

@@ -1,4 +1,3 @@
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -104,8 +103,10 @@ async fn put_each(
     for (position, (name, path, size)) in files.iter().enumerate() {
         let new = NewDataset { name: name.clone(), ..template.clone() };
         if *size <= SMALL_FILE_BYTES {
-            let bytes =
-                fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let mut bytes = Vec::new();
+            Source::File(path.clone())
+                .write_steady(&mut bytes)
+                .map_err(|it| Exit::Failed.because(it))?;
             batch_bytes += bytes.len() + serde_json::to_vec(&new)?.len();
             batch.push((new, bytes));
         } else {

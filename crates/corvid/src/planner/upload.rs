@@ -1,17 +1,20 @@
 //! Streaming a file, a folder or standard input to a node.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use corvid_api::{Body, Bytes, Client, NewDataset, Stored};
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, stat};
+use rustix::stdio::dup2_stdin;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
+use walkdir::WalkDir;
 
 use super::output;
 use crate::exit::OrBadInput;
@@ -60,6 +63,14 @@ fn is_stdin_closed() -> bool {
     }
 }
 
+/// Whether the path leads to standard input, by any spelling. That must be closed. The null device in
+/// its place would pass for `/dev/null`, so it is replaced by a file that no other path leads to.
+fn leads_to_closed_stdin(path: &Path) -> io::Result<bool> {
+    dup2_stdin(io::pipe()?.1)?;
+    let stdin = fstat(io::stdin())?;
+    Ok(stat(path).is_ok_and(|file| (file.st_dev, file.st_ino) == (stdin.st_dev, stdin.st_ino)))
+}
+
 pub enum Source {
     Stdin,
     File(PathBuf),
@@ -81,13 +92,13 @@ impl Source {
     }
 
     fn check_is_open(&self) -> anyhow::Result<()> {
-        let is_stdin = match self {
-            Self::Stdin => true,
-            Self::File(path) => path == "/dev/stdin",
+        let is_closed = match self {
+            Self::Stdin => is_stdin_closed(),
+            Self::File(path) => is_stdin_closed() && leads_to_closed_stdin(path)?,
             Self::Folder(_) => false,
         };
         ensure!(
-            !(is_stdin && is_stdin_closed()),
+            !is_closed,
             "standard input is closed; to store empty data, give /dev/null as the path"
         );
         Ok(())
@@ -99,6 +110,52 @@ impl Source {
             Self::File(path) => path.metadata().is_ok_and(|file| !file.is_file()),
             Self::Folder(_) => false,
         }
+    }
+
+    /// Writes the bytes as they were at one moment, or fails. Gives their hash.
+    ///
+    /// Times miss a write that is under way or goes through a mapping, so the source is read twice.
+    /// That misses a writer which adds a little and pauses, so times count too.
+    pub fn write_steady(&self, sink: &mut impl Write) -> anyhow::Result<blake3::Hash> {
+        if self.is_read_once() {
+            return self.write_hashed(sink);
+        }
+        let before = (self.stamp(), self.write_hashed(&mut io::sink())?);
+        let hash = self.write_hashed(sink)?;
+        let name = match self {
+            Self::Stdin => Path::new("standard input"),
+            Self::File(path) | Self::Folder(path) => path,
+        };
+        ensure!(
+            before == (self.stamp(), hash),
+            "{} changed while it was read; put it once it is whole",
+            name.display()
+        );
+        Ok(hash)
+    }
+
+    /// The size of each file, and when it was last written.
+    fn stamp(&self) -> Vec<(u64, Option<SystemTime>)> {
+        let stamp = |file: Metadata| (file.len(), file.modified().ok());
+        match self {
+            Self::Stdin => Vec::from_iter(
+                Redirected::stdin().and_then(|stdin| stdin.file.metadata().ok()).map(stamp),
+            ),
+            Self::File(path) => Vec::from_iter(path.metadata().map(stamp)),
+            Self::Folder(path) => WalkDir::new(path)
+                .sort_by_file_name()
+                .into_iter()
+                .filter_map(|entry| entry.ok()?.path().symlink_metadata().ok().map(stamp))
+                .collect(),
+        }
+    }
+
+    fn write_hashed(&self, sink: &mut impl Write) -> anyhow::Result<blake3::Hash> {
+        let mut hashing = Hashing { sink, hasher: blake3::Hasher::new() };
+        let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, &mut hashing);
+        self.write_to(&mut buffered)?;
+        buffered.into_inner().map_err(|error| error.into_error())?;
+        Ok(hashing.hasher.finalize())
     }
 
     /// Writes the bytes of the dataset that this source stands for.
@@ -121,15 +178,29 @@ impl Source {
     }
 }
 
-/// Hashes what is written, and passes it to the request.
+struct Hashing<W> {
+    sink: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.update(bytes);
+        self.sink.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
+    }
+}
+
+/// Passes what is written to the request.
 struct Pipe {
     chunks: mpsc::Sender<io::Result<Bytes>>,
-    hasher: blake3::Hasher,
 }
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.hasher.update(bytes);
         let sent = self.chunks.blocking_send(Ok(Bytes::copy_from_slice(bytes)));
         sent.map(|()| bytes.len()).map_err(|_| io::Error::other("the node stopped reading"))
     }
@@ -151,14 +222,12 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
     let (chunks, body) = mpsc::channel(4);
     let (report, mut read) = tokio::sync::oneshot::channel();
     tokio::task::spawn_blocking(move || {
-        let mut pipe = Pipe { chunks, hasher: blake3::Hasher::new() };
-        let mut sink = BufWriter::with_capacity(CHUNK_BYTES, bar.wrap_write(&mut pipe));
-        let outcome = source.write_to(&mut sink).and_then(|()| Ok(sink.flush()?));
-        drop(sink);
+        let mut pipe = Pipe { chunks };
+        let outcome = source.write_steady(&mut bar.wrap_write(&mut pipe));
         // If the request ended first, its own error is the one that says why.
         let failed = outcome.is_err();
         if !pipe.chunks.is_closed() {
-            _ = report.send(outcome.map(|()| pipe.hasher.finalize()));
+            _ = report.send(outcome);
         }
         if failed {
             // Ending the body quietly would bind the name, for good, to part of the bytes.
@@ -171,4 +240,51 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
     let intact = hash.is_some_and(|hash| hash.to_hex().as_str() == stored.hash);
     ensure!(intact, "{} was stored with other bytes than were sent", stored.name);
     Ok(stored)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Changes the source once the first of its bytes have left.
+    struct Meddler<F>(Option<F>);
+
+    impl<F: FnOnce()> Write for Meddler<F> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.take().into_iter().for_each(|change| change());
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_file_or_folder_that_changes_while_it_is_read_fails() {
+        const SIZE: u64 = 4 * CHUNK_BYTES as u64;
+        let changes: [fn(&File); 4] = [
+            |file| file.set_len(SIZE / 2).unwrap(),
+            |file| file.set_len(SIZE * 2).unwrap(),
+            |file| file.write_all_at(b"behind", 0).unwrap(),
+            |file| {
+                file.write_all_at(b"ahead, as through a mapping", SIZE / 2).unwrap();
+                file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            },
+        ];
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("frame");
+        for source in [Source::File(path.clone()), Source::Folder(dir.path().into())] {
+            for (number, change) in changes.into_iter().enumerate() {
+                fs::write(&path, vec![1; SIZE as usize]).unwrap();
+                let file = File::options().write(true).open(&path).unwrap();
+                file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+                assert!(source.write_steady(&mut io::sink()).is_ok());
+                let outcome = source.write_steady(&mut Meddler(Some(|| change(&file))));
+                assert!(outcome.is_err(), "change {number}");
+            }
+        }
+    }
 }

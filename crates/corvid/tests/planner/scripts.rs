@@ -213,11 +213,29 @@ fn standard_input_that_cannot_be_read_is_not_stored_as_empty_data() {
         shell.output().unwrap().status.code()
     };
     // `nohup` leaves the second, and the third is the wrong end of a pipe.
-    for rest in ["- <&-", "- 0> /dev/null", "- <&1", "/dev/stdin <&-"] {
+    let by_path = ["/dev/stdin <&-", "/dev/fd/0 <&-", "/proc/self/fd/0 <&-", "/dev/./stdin <&-"];
+    for rest in ["- <&-", "- 0> /dev/null", "- <&1"].into_iter().chain(by_path) {
         assert_eq!(put(rest), Some(2), "{rest}");
     }
     assert!(basin.run("r1", "ls --json").names().is_empty());
     assert_eq!(put("- < /dev/null"), Some(0));
+    assert_eq!(put("/dev/null <&-"), Some(0));
+}
+
+#[test]
+fn a_node_whose_log_nobody_reads_still_saves_and_answers() {
+    let basin = Basin::of(2);
+    let node = basin.fleet.node("r1");
+    node.kill();
+    let (_unread, mut log) = std::io::pipe().unwrap();
+    let flags = rustix::fs::fcntl_getfl(&log).unwrap();
+    rustix::fs::fcntl_setfl(&log, flags | rustix::fs::OFlags::NONBLOCK).unwrap();
+    while log.write(b"x").is_ok() {}
+    rustix::fs::fcntl_setfl(&log, flags).unwrap();
+    let mut child = basin.command("node").arg(node.dir()).stderr(log).spawn().unwrap();
+    basin.write("frame", "a frame");
+    basin.until("r1", "put raw frame --wait --timeout 5s", |ran| ran.code == 0);
+    child.kill().and_then(|()| child.wait()).unwrap();
 }
 
 #[test]
