@@ -50,6 +50,8 @@ pub struct Kind {
     pub readable: Vec<PathBuf>,
     /// Added to the program's environment, or put in place of the usual values.
     pub environment: BTreeMap<String, String>,
+    /// The program fails if a write of its fails, so one run will do wherever it had to write.
+    pub checks_writes: bool,
     /// This node lacks the program. It takes plans that use the kind, and leaves their tasks to
     /// others.
     pub absent: bool,

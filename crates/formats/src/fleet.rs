@@ -65,6 +65,7 @@ struct KindTable {
     readable: Vec<String>,
     #[serde(default)]
     environment: BTreeMap<String, Word>,
+    checks_writes: Option<bool>,
 }
 
 #[derive(Default, Deserialize)]
@@ -211,8 +212,14 @@ impl KindTable {
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
         let (command, needs) = (self.command, needs.read(plain, fleet)?);
-        Ok(Kind { version, command, limits, needs, readable, environment, absent: false })
+        let checks_writes = self.checks_writes.unwrap_or(is_built_in(command.as_deref()));
+        let absent = false;
+        Ok(Kind { version, command, limits, needs, readable, environment, checks_writes, absent })
     }
+}
+
+fn is_built_in(command: Option<&[String]>) -> bool {
+    command.is_none_or(|words| words.iter().take(2).eq(["corvid", "kind"]))
 }
 
 fn readable_path(path: &str, source: &Source) -> Result<PathBuf, Flaw> {
@@ -270,4 +277,20 @@ fn check_label(name: &str) -> Result<(), String> {
              and start with a letter or digit"
         )
     })
+}
+
+#[test]
+fn only_built_in_programs_are_taken_to_check_their_writes() {
+    for (keys, checks_writes) in [
+        ("command = ['corvid', 'kind', 'stereo']", true),
+        ("command = ['corvid', 'kind', 'stereo']\nchecks_writes = false", false),
+        ("command = ['mesh', 'kind']", false),
+        ("command = ['mesh']\nchecks_writes = true", true),
+        ("synthetic = true", true),
+    ] {
+        let node = "[[node]]\nname = 'a'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1";
+        let text = format!("name = 'f'\nmax_drift_ppm = 1\n{node}\n[kind.k]\n{keys}");
+        let fleet = parse_fleet(&Source::new("fleet.toml", &text)).unwrap();
+        assert_eq!(fleet.kinds["k"].checks_writes, checks_writes, "{keys}");
+    }
 }
