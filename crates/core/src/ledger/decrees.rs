@@ -174,6 +174,11 @@ impl Ledger {
         retired.into_iter().flatten().map(|(&node, &at)| (node, at))
     }
 
+    pub fn is_destroyed(&self, node: NodeId) -> bool {
+        let destroyed = self.unfolded(ShardKey::Destroyed);
+        matches!(destroyed, Some(Shard::Destroyed(nodes)) if nodes.0.contains_key(&node))
+    }
+
     pub fn retired_at(&self, node: NodeId) -> Option<Millis> {
         self.retired().find_map(|(retired, at)| (retired == node).then_some(at))
     }

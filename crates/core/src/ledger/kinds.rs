@@ -11,6 +11,7 @@ use super::copies::PackCell;
 use super::decrees::{Edition, ExactRelease, FileId, ReleaseId, Retired, Seal};
 use super::definitions::Definition;
 use super::estimates::Estimates;
+use super::handover::Handover;
 use super::late::Late;
 use super::pins::{PinPage, is_of_unpins};
 use super::posts::{Post, Posts};
@@ -210,6 +211,13 @@ shard_kinds! {
     ];
     Posts(posts: Shared<Posts>), SMALL_BYTES + posts.0.len() * size_of::<(u32, Post)>(), [
         Posts(batch: BatchId) => Reach::All, Rank::Ordinary,
+    ];
+    Destroyed(destroyed: Shared<Retired>), SMALL_BYTES, [
+        /// The retired nodes whose disks an operator has declared to be gone.
+        Destroyed => Reach::All, Rank::Ordinary,
+    ];
+    Handover(handover: Shared<Handover>), SMALL_BYTES + handover.most_bytes(), [
+        Handover => Reach::All, Rank::Ordinary,
     ];
 }
 

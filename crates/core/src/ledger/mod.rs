@@ -14,6 +14,7 @@ mod entry;
 pub mod estimates;
 pub mod findings;
 pub mod fold;
+pub mod handover;
 mod history;
 mod kinds;
 pub mod late;

@@ -150,6 +150,7 @@ impl Node {
             ShardKey::Twins(batch, other) => self.acceptance_mut().twins_changed(batch, other),
             ShardKey::Posts(batch) => self.acceptance_mut().review_posts(batch.plan, batch.tasks()),
             ShardKey::Retired => self.retired_changed(),
+            ShardKey::Destroyed | ShardKey::Handover => self.acceptance_mut().review_all_panels(),
             ShardKey::Release(id) => self.storage_mut().release_heard(id),
             ShardKey::Seal(prefix) => {
                 self.names_mut().seal_heard(prefix);
