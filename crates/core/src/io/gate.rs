@@ -188,7 +188,9 @@ impl<T> Gate<T> {
             | Message::Status { .. }
             | Message::Handed(_)
             | Message::Receipt { outcome: Outcome::NoRoom | Outcome::NotNow, .. }
-            | Message::Sync(SyncMessage::Compared | SyncMessage::Pull(_)) => 0,
+            | Message::Sync(
+                SyncMessage::Compared | SyncMessage::Pull(_) | SyncMessage::Sweeps(_),
+            ) => 0,
             Message::Sync(SyncMessage::Compare(parcel) | SyncMessage::Facts { parcel, .. }) => {
                 parcel.shards().iter().map(|&(key, _)| self.step_of_shard(key)).max().unwrap_or(0)
             }

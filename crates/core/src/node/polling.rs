@@ -40,6 +40,7 @@ impl Node {
         while self.acceptance_mut().post_questions_and_answers() {
             self.settle();
         }
+        self.cx.sync.sign_sweeps(&self.cx.fleet, &self.cx.ledger);
         let newly_wanted = self.names_mut().take_newly_wanted();
         self.transport_mut().dispatch(newly_wanted);
         self.transport_mut().push_in_time();

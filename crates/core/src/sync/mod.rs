@@ -26,6 +26,7 @@ mod region;
 mod retries;
 mod scope;
 mod session;
+pub mod sweeps;
 #[cfg(test)]
 mod tests;
 mod withheld;
@@ -46,6 +47,7 @@ use self::region::Region;
 pub use self::scope::is_scoped;
 use self::scope::{Gain, Scope};
 use self::session::{Session, send_facts};
+use self::sweeps::{Sweep, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
@@ -86,6 +88,8 @@ pub enum SyncMessage {
     Widened,
     /// Listings that precede those of the [`Self::Summary`].
     SummaryPart(Vec<Listing>),
+    /// To be signed once the receiver has all that came before, and has pulled what that named.
+    Sweeps(Vec<Sweep>),
 }
 
 #[derive(Debug)]
@@ -99,6 +103,9 @@ pub struct Sync {
     unsent: Vec<Change>,
     /// A session ended with parts on their way, which other peers may have too.
     pulls_lost: bool,
+    pub sweeps: Sweeps,
+    /// A peer may lack some of those.
+    has_untold_sweeps: bool,
 }
 
 /// The start and version of a peer with which this start was last level.
@@ -123,6 +130,8 @@ impl Sync {
             caught_up: false,
             unsent: Vec::new(),
             pulls_lost: false,
+            sweeps: Sweeps::new(me),
+            has_untold_sweeps: false,
         }
     }
 
@@ -234,7 +243,10 @@ impl Sync {
         if !self.unsent.is_empty() {
             session.remember(&message);
         }
+        let was_pushing = session.is_pushing();
         session.receive(self.me, ledger, message, &mut |message| send(peer, message));
+        self.has_untold_sweeps |=
+            session.is_pushing() && !was_pushing && !self.sweeps.known().is_empty();
         self.caught_up |= level;
         self.pull(ledger, send);
         level
@@ -278,7 +290,19 @@ impl Sync {
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty() || self.pulls_lost
+        !self.unsent.is_empty() || self.pulls_lost || self.has_untold_sweeps
+    }
+
+    /// Signs the sweeps of the peers of which this node has everything, and moves its own on. It must
+    /// have acted on all that it has heard.
+    pub fn sign_sweeps(&mut self, fleet: &Fleet, ledger: &Ledger) {
+        for session in self.sessions.values_mut() {
+            if !session.unsigned.is_empty() && session.level.is_some() && session.pulls.is_done() {
+                self.has_untold_sweeps |= self.sweeps.sign(std::mem::take(&mut session.unsigned));
+            }
+        }
+        let is_retired = |node| ledger.retired_at(node).is_some();
+        self.has_untold_sweeps |= self.sweeps.advance(fleet.nodes.len(), is_retired);
     }
 
     /// Tells peers if this node's scope has grown. Every change of the ledger must have been
@@ -320,8 +344,12 @@ impl Sync {
         }
         for ((&peer, session), news) in self.sessions.iter_mut().zip(news) {
             session.push(news, ledger.version(), &mut |message| send(peer, message));
+            if self.has_untold_sweeps {
+                session.tell_sweeps(self.sweeps.known(), &mut |message| send(peer, message));
+            }
         }
         self.unsent.clear();
+        self.has_untold_sweeps = false;
         if std::mem::take(&mut self.pulls_lost) {
             self.pull(ledger, send);
         }

@@ -10,6 +10,7 @@ use super::listing::{Choice, Listing, send_summary, summarise};
 use super::parts::{self, Pulls};
 use super::retries::retries_in;
 use super::scope::Scope;
+use super::sweeps::SweepSet;
 use super::withheld::{Withheld, is_pins};
 use super::{MESSAGE_KEYS, Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
@@ -41,6 +42,10 @@ pub struct Session {
     pub growth: usize,
     /// How many of those tellings are unanswered.
     pub widenings: u32,
+    /// The sweeps that either side has told the other.
+    swept: SweepSet,
+    /// Those of the peer's that this node has yet to sign.
+    pub unsigned: SweepSet,
 }
 
 #[derive(Debug)]
@@ -73,6 +78,8 @@ impl Session {
             pulls,
             growth,
             widenings: 0,
+            swept: SweepSet::default(),
+            unsigned: SweepSet::default(),
         }
     }
 
@@ -116,6 +123,17 @@ impl Session {
         }
         if !news.is_empty() {
             send_facts(news, self.is_pushing().then_some(version), send);
+        }
+    }
+
+    /// Call only straight after a push, since the peer takes them to follow all that this node has.
+    pub fn tell_sweeps(&mut self, known: &SweepSet, send: &mut impl FnMut(SyncMessage)) {
+        let news = known.news_for(&self.swept);
+        if self.is_pushing() && !news.is_empty() {
+            for sweep in &news {
+                self.swept.join(sweep);
+            }
+            send(SyncMessage::Sweeps(news));
         }
     }
 
@@ -211,6 +229,12 @@ impl Session {
                 send_facts(shards_of(ledger, &keys), None, send);
                 send(SyncMessage::Widened);
                 self.scope = Some(wider);
+            }
+            (SyncMessage::Sweeps(sweeps), _) => {
+                for sweep in &sweeps {
+                    self.swept.join(sweep);
+                    self.unsigned.join(sweep);
+                }
             }
             (SyncMessage::Widened, _) => self.widenings = self.widenings.saturating_sub(1),
             _ => {}

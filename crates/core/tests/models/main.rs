@@ -7,6 +7,7 @@
 mod copies;
 mod explore;
 mod leases;
+mod sweeps;
 mod terms;
 
 use corvid_core::ids::{NodeId, StartId};

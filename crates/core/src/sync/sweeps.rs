@@ -1,0 +1,179 @@
+//! Finding out that this node has heard all that the others knew at some moment.
+//!
+//! A *sweep* goes round the fleet, and every node signs it. A node takes a sweep only once it has
+//! everything that the peer had when it sent it, and signs once it has acted on that. So a signature
+//! never gets ahead of a fact that its node knew, by whatever ways the two travel, and the facts
+//! themselves need no order.
+//!
+//! A fact can still fall behind, if its node hands it to one that has already signed, and then
+//! loses its disk. A [`Ticket`] therefore takes two sweeps, one after the other.
+//!
+//! Sweeps are kept in memory only, so no old disk can bring back a signature without its facts.
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, StartId};
+use crate::planted::Bug;
+
+const SWEEPS_A_TICKET: u32 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// It replaces those of the same node that have a lower number, or the same and a lower start.
+    number: u32,
+    by: StartId,
+    signed: Signers,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stretches", into = "Stretches")]
+struct Signers(RangeInclusiveSet<u16>);
+
+/// Signers as they are sent: how far each stretch begins after the last ended, and how far it goes
+/// on. A sweep that waits for a few nodes takes a few bytes, in a fleet of any size.
+#[derive(Serialize, Deserialize)]
+struct Stretches(Vec<(u16, u16)>);
+
+impl From<Signers> for Stretches {
+    fn from(signers: Signers) -> Self {
+        let (mut stretches, mut last) = (Vec::new(), 0);
+        for nodes in signers.0 {
+            stretches.push((nodes.start() - last, nodes.end() - nodes.start()));
+            last = *nodes.end();
+        }
+        Self(stretches)
+    }
+}
+
+impl From<Stretches> for Signers {
+    fn from(stretches: Stretches) -> Self {
+        let (mut signers, mut last) = (Self::default(), 0_u16);
+        for (gap, more) in stretches.0 {
+            let first = last.saturating_add(gap);
+            last = first.saturating_add(more);
+            signers.0.insert(first..=last);
+        }
+        signers
+    }
+}
+
+impl Sweep {
+    /// Whether joining `other` in would change nothing.
+    fn includes(&self, other: &Self) -> bool {
+        let (mine, theirs) = ((self.number, self.by), (other.number, other.by));
+        let has = |nodes| self.signed.0.gaps(nodes).next().is_none();
+        mine > theirs || mine == theirs && other.signed.0.iter().all(has)
+    }
+
+    fn unsigned(&self, nodes: usize) -> impl Iterator<Item = NodeId> {
+        let others = self.signed.0.gaps(&(0..=u16::MAX)).flatten().map(NodeId);
+        others.take_while(move |node| node.index() < nodes)
+    }
+}
+
+/// The latest sweep of each node that has begun one.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SweepSet(BTreeMap<NodeId, Sweep>);
+
+impl SweepSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Tells whether it changed.
+    pub fn join(&mut self, sweep: &Sweep) -> bool {
+        match self.0.get_mut(&sweep.by.node) {
+            Some(known) if known.includes(sweep) => return false,
+            Some(known) if (known.number, known.by) == (sweep.number, sweep.by) => {
+                known.signed.0.extend(sweep.signed.0.iter().cloned());
+            }
+            _ => _ = self.0.insert(sweep.by.node, sweep.clone()),
+        }
+        true
+    }
+
+    /// Those that would change `other`.
+    pub fn news_for(&self, other: &Self) -> Vec<Sweep> {
+        let is_known = |it: &Sweep| other.0.get(&it.by.node).is_some_and(|had| had.includes(it));
+        self.0.values().filter(|sweep| !is_known(sweep)).cloned().collect()
+    }
+}
+
+/// Stands for a moment in one start. Once it has passed, this node has every fact in its scope that
+/// any node which is not retired knew then, or came to know before it had all that this node knew then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Ticket(u32);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Sweeps {
+    me: StartId,
+    known: SweepSet,
+    /// How many of its own this start has seen end, and how many its tickets call for.
+    ended: u32,
+    wanted: u32,
+    is_under_way: bool,
+}
+
+impl Sweeps {
+    pub fn new(me: StartId) -> Self {
+        Self { me, known: SweepSet::default(), ended: 0, wanted: 0, is_under_way: false }
+    }
+
+    /// A ticket for this moment. Every contact in the fleet carries some bytes for each node that has asked.
+    pub fn ask(&mut self) -> Ticket {
+        self.wanted = self.ended + u32::from(self.is_under_way) + SWEEPS_A_TICKET;
+        Ticket(self.wanted)
+    }
+
+    pub fn has_passed(&self, ticket: Ticket) -> bool {
+        ticket.0 <= self.ended || Bug::DeleteUnswept.is_planted()
+    }
+
+    /// They are for a peer that has everything in its scope that this node has now.
+    pub fn known(&self) -> &SweepSet {
+        &self.known
+    }
+
+    /// Signs what a peer knew, and tells whether that was news. This node must have all that the peer
+    /// had then, and have acted on it. How it came by either does not matter.
+    pub fn sign(&mut self, heard: SweepSet) -> bool {
+        let mut is_news = false;
+        for mut sweep in heard.0.into_values() {
+            sweep.signed.0.insert(self.me.node.0..=self.me.node.0);
+            is_news |= self.known.join(&sweep);
+        }
+        is_news
+    }
+
+    /// Ends this node's sweep if all of so many `nodes` have signed or are retired, and begins the
+    /// next that a ticket calls for. Tells whether it began one.
+    pub fn advance(&mut self, nodes: usize, is_retired: impl Fn(NodeId) -> bool) -> bool {
+        let mut has_begun = false;
+        while self.ended < self.wanted {
+            let latest = self.known.0.get(&self.me.node);
+            match latest.filter(|sweep| self.is_under_way && sweep.by == self.me) {
+                Some(own) if own.unsigned(nodes).all(&is_retired) => {
+                    (self.ended, self.is_under_way) = (self.ended + 1, false);
+                }
+                Some(_) => break,
+                // The first, the next, or one in place of a sweep that an earlier start's has replaced.
+                None => {
+                    let number = latest.map_or(0, |sweep| sweep.number.saturating_add(1));
+                    let signed = Signers([self.me.node.0..=self.me.node.0].into());
+                    self.known.0.insert(self.me.node, Sweep { number, by: self.me, signed });
+                    (self.is_under_way, has_begun) = (true, true);
+                }
+            }
+        }
+        has_begun
+    }
+
+    /// Which of so many `nodes` have yet to sign this node's sweep, if one is under way.
+    pub fn unsigned(&self, nodes: usize) -> Vec<NodeId> {
+        let own = self.known.0.get(&self.me.node).filter(|_| self.is_under_way);
+        own.map_or_else(Vec::new, |sweep| sweep.unsigned(nodes).collect())
+    }
+}
