@@ -107,8 +107,23 @@ impl TaskId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId {
     pub start: StartId,
-    /// How many runs of the task this start had finished before.
+    /// How many runs of the task this start had finished before. The top bit marks it as unsure.
     pub attempt: u16,
+}
+
+impl RunId {
+    const UNSURE: u16 = 1 << 15;
+
+    /// Whether its host could not rule out that a write failed unseen. The id says so, because a
+    /// result can outlive or overtake every other word of its run.
+    pub fn is_unsure(self) -> bool {
+        self.attempt & Self::UNSURE != 0
+    }
+
+    /// The id of the result, when a job with this id has ended well.
+    pub fn of_result(self, unsure: bool) -> Self {
+        Self { attempt: self.attempt | if unsure { Self::UNSURE } else { 0 }, ..self }
+    }
 }
 
 /// One execution of a task, unique within a start.
@@ -192,7 +207,8 @@ impl fmt::Display for StartId {
 
 impl fmt::Display for RunId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.start, self.attempt)
+        let mark = if self.is_unsure() { "u" } else { "" };
+        write!(f, "{}-{}{mark}", self.start, self.attempt & !Self::UNSURE)
     }
 }
 

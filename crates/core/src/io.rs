@@ -76,6 +76,8 @@ pub enum Event {
         job: JobId,
         output: Staged,
         blob: Blob,
+        /// A write of the program may have failed unseen, so an equal run must confirm the output.
+        unsure: bool,
     },
     /// The program failed. The staged text gives its exit status and the end of its log.
     Failed {

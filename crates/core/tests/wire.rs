@@ -94,7 +94,15 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
                 Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest))),
                 Effect::Run(Job { id, name, run, .. }) => {
                     assert!(run.attempt < 20, "{name} is run again and again");
-                    Some((at, Event::Finished { job: id, output: Staged(0), blob: blob(&name) }))
+                    Some((
+                        at,
+                        Event::Finished {
+                            job: id,
+                            output: Staged(0),
+                            blob: blob(&name),
+                            unsure: false,
+                        },
+                    ))
                 }
                 _ => None,
             });

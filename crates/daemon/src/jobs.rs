@@ -188,7 +188,8 @@ async fn run(
                 staged => staged,
             }?;
             handle.output_synced(job, &bytes).await?;
-            Ok(Event::Finished { job: job.id, blob: bytes.blob, output: store.hold(bytes) })
+            let blob = bytes.blob;
+            Ok(Event::Finished { job: job.id, blob, output: store.hold(bytes), unsure: false })
         }
         Outcome::Failed(log) => {
             tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");

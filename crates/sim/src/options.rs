@@ -24,6 +24,8 @@ pub struct Options {
     pub aim_crashes: bool,
     /// For some kinds, the share of runs that fail.
     pub failing: BTreeMap<String, f64>,
+    /// For some nodes, by name, whose runs are all unsure: the share of outputs that are cut.
+    pub unsure: BTreeMap<String, f64>,
     /// Prints every event and effect of these nodes on standard error.
     pub trace: Vec<String>,
     /// Plays nodes that are out of touch with each other side by side, on rayon's threads. It
@@ -45,6 +47,7 @@ impl Default for Options {
             thorough: false,
             aim_crashes: false,
             failing: BTreeMap::new(),
+            unsure: BTreeMap::new(),
             trace: Vec::new(),
             parallel: false,
             hash_steps: false,

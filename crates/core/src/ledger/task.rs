@@ -1,5 +1,6 @@
 //! Everything that the fleet knows about one task: its run token, its runs and its votes.
 
+mod confirming;
 mod marks;
 
 use std::thread::LocalKey;
@@ -18,9 +19,6 @@ pub use super::withdrawal::Withdrawal;
 use crate::ids::{NodeId, RunId, StartId};
 use crate::io::Lease;
 use crate::time::Millis;
-
-/// A task whose runs keep differing is given up on after this many.
-const MOST_RESULTS: usize = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TaskCell {
@@ -284,11 +282,6 @@ impl TaskCell {
             || self.closed && self.equals_of(run).iter().any(|run| self.accepted.contains(run))
     }
 
-    /// Whether two nodes produced this result.
-    pub fn confirmed(&self, run: RunId) -> bool {
-        self.equals_of(run).iter().any(|other| other.start.node != run.start.node)
-    }
-
     pub fn flagged(&self) -> bool {
         self.mismatches > 1
     }
@@ -358,23 +351,10 @@ impl TaskCell {
             && !kept().any(|&it| self.marked(it, Marks::SAVED))
     }
 
-    /// Whether this result spares the task another run.
-    pub fn suffices(&self, run: &Run, needs_two: bool) -> bool {
-        (!needs_two || self.confirmed(run.id)) && !(run.is_deleted() && self.awaits_saving(run.id))
-    }
-
     /// Whether the holder should run it, given that it may fail `attempts` times.
     pub fn needs_run(&self, verify: bool, attempts: usize) -> bool {
-        if self.is_over() || self.cancelled() || self.failures().count() >= attempts {
-            return false;
-        }
-        if !verify && !self.flagged() {
-            return !self.results().any(|run| self.suffices(run, false));
-        }
-        let mut nodes: SmallVec<[NodeId; 4]> = self.results().map(|r| r.id.start.node).collect();
-        nodes.dedup();
-        let wanted = (usize::from(self.mismatches) + 1).clamp(2, MOST_RESULTS);
-        nodes.len() < wanted && !self.results().any(|run| self.suffices(run, true))
+        !(self.is_over() || self.cancelled() || self.failures().count() >= attempts)
+            && self.lacks_result(verify)
     }
 
     /// Whether a claim would leave something to run.

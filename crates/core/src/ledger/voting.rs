@@ -69,7 +69,7 @@ impl TaskCell {
             (votes().filter(|vote| vote.term == term).count(), votes().count())
         };
         (self.standing_votes().map(|vote| vote.run).chain(self.saved_runs()))
-            .filter(|&run| !(verify || self.flagged()) || self.confirmed(run))
+            .filter(|&run| self.is_trusted(run, verify))
             .filter(|&run| self.respects(run, finding) && !self.awaits_saving(run))
             .max_by_key(|&run| (support(run), run))
     }
@@ -104,12 +104,13 @@ impl TaskCell {
 
     /// Whether votes for differing runs keep every confirmed result from winning, in this open term
     /// and so in all later ones.
-    pub fn is_split(&self, term: &Term, finding: Option<&Finding>) -> bool {
+    pub fn is_split(&self, term: &Term, finding: Option<&Finding>, verify: bool) -> bool {
         let may_win = |run| {
             let equals = self.equals_of(run);
             !self.is_held_by(|other| !equals.contains(other), term, finding)
         };
-        let mut confirmed = self.saved_runs().filter(|&run| self.confirmed(run)).peekable();
+        let mut confirmed =
+            self.saved_runs().filter(|&run| self.is_trusted(run, verify)).peekable();
         // With more classes than outputs, some have yet to be found the same.
         self.classes(self.saved_runs()) <= self.mismatches.into()
             && finding.is_none_or(|finding| !finding.closed)
@@ -129,7 +130,7 @@ impl TaskCell {
             term.has_majority(|seat| backs(seat.node))
         };
         // Votes cast before a dispute was known do not settle it.
-        let is_trusted = |&run: &RunId| !self.flagged() || self.confirmed(run);
+        let is_trusted = |&run: &RunId| self.is_trusted(run, false);
         let mut runs = counted().map(|vote| vote.run).filter(is_carried).filter(is_trusted);
         runs.find(|&run| self.respects(run, finding) && !self.awaits_saving(run))
     }

@@ -43,8 +43,8 @@ use self::storage::Storage;
 pub use self::submit::Submission;
 pub(crate) use self::submit::plan_id;
 use self::transport::Transport;
-use self::work::Work;
 pub use self::work::logged_task;
+use self::work::{End, Work};
 use crate::ids::{NodeId, PackId, PlanId, StartId};
 use crate::io::{Boot, Event};
 use crate::ledger::Ledger;
@@ -96,10 +96,12 @@ impl Node {
             Event::Fetched(_, manifest) => self.storage_mut().fetched(manifest),
             Event::FetchFailed(peer, pack) => self.storage_mut().fetch_failed(peer, pack),
             Event::Exited(job) => self.work_mut().job_exited(job),
-            Event::Finished { job, output, blob } => {
-                self.work_mut().job_ended(job, output, blob, false)
+            Event::Finished { job, output, blob, unsure } => {
+                self.work_mut().job_ended(job, output, blob, End::Finished { unsure })
             }
-            Event::Failed { job, log, blob } => self.work_mut().job_ended(job, log, blob, true),
+            Event::Failed { job, log, blob } => {
+                self.work_mut().job_ended(job, log, blob, End::Failed)
+            }
             Event::Aborted(job) => self.work_mut().job_aborted(job),
             Event::Lost(job) => self.work_mut().job_lost(job, None),
             Event::NoRoom(job, bytes) => {

@@ -52,6 +52,8 @@ pub struct Bench {
     pub finals: BTreeSet<TaskId>,
     /// `drain` leaves jobs running.
     pub slow_jobs: bool,
+    /// The nodes whose runs are unsure.
+    pub unsure: BTreeSet<usize>,
     starts: u8,
 }
 
@@ -84,9 +86,19 @@ impl Bench {
             founders,
             kinds: [(KIND.into(), Kind::default())].into(),
         });
-        let (hosts, lanes, runs, accepted, finals, slow_jobs) = Default::default();
-        let mut bench =
-            Self { fleet, now: 0, hosts, lanes, runs, accepted, finals, slow_jobs, starts: 0 };
+        let (hosts, lanes, runs, accepted, finals, slow_jobs, unsure) = Default::default();
+        let mut bench = Self {
+            fleet,
+            now: 0,
+            hosts,
+            lanes,
+            runs,
+            accepted,
+            finals,
+            slow_jobs,
+            unsure,
+            starts: 0,
+        };
         bench.hosts = (0..NODES).map(|index| bench.boot(index, Disk::new(), 0)).collect();
         (0..NODES).for_each(|index| bench.poll(index));
         bench
@@ -238,11 +250,13 @@ impl Bench {
         let inputs: Vec<_> = job.inputs.iter().map(|(n, at)| (n.clone(), at.blob.hash)).collect();
         let recipe = (&job.name, &job.args, &inputs, wrong.then_some(self.runs.len()));
         let hash = Hash::of(&postcard::to_stdvec(&recipe).unwrap());
-        let earlier = self.runs.insert((job.task, job.run), Outcome { hash, inputs, wrong });
+        let unsure = self.unsure.contains(&index);
+        let run = job.run.of_result(unsure);
+        let earlier = self.runs.insert((job.task, run), Outcome { hash, inputs, wrong });
         assert!(job.run.attempt < 20, "{} is run again and again", job.name);
         assert_eq!(earlier, None, "two runs of {} share an id", job.name);
         let blob = Blob { hash, size: 1000, tree: false };
-        self.handle(index, Event::Finished { job: job.id, output: Staged(0), blob });
+        self.handle(index, Event::Finished { job: job.id, output: Staged(0), blob, unsure });
         true
     }
 

@@ -258,7 +258,10 @@ fn cramped(nodes: Option<Vec<NodeId>>, size: u64, space: Space) -> (Bench, TaskI
         for node in 0..NODES {
             let Some(job) = bench.hosts[node].jobs.pop() else { continue };
             let blob = Blob { hash: Hash::of(b"t"), size, tree: false };
-            bench.handle(node, Event::Finished { job: job.id, output: Staged(0), blob });
+            bench.handle(
+                node,
+                Event::Finished { job: job.id, output: Staged(0), blob, unsure: false },
+            );
         }
     }
     let task = TaskId { plan: id, index: 0 };

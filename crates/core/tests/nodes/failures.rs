@@ -53,8 +53,10 @@ fn play(bench: &mut Bench, rounds: u32, end: impl Fn(usize, &Job) -> End) -> u32
                     bench.handle(node, Event::Failed { job: id, log: bytes, blob: blob(100) })
                 }
                 End::Lost => bench.handle(node, Event::Lost(id)),
-                End::TooLarge => bench
-                    .handle(node, Event::Finished { job: id, output: bytes, blob: blob(1 << 40) }),
+                End::TooLarge => bench.handle(
+                    node,
+                    Event::Finished { job: id, output: bytes, blob: blob(1 << 40), unsure: false },
+                ),
                 End::Kills => {
                     let mut disk = bench.hosts[node].disk.clone();
                     if !job.after_sync {
@@ -478,22 +480,11 @@ fn the_first_lost_runs_are_excused_whatever_the_estimate_of_the_output() {
 }
 
 #[test]
-fn an_estimate_can_make_a_task_that_is_often_lost_wait_but_not_fail() {
-    let cases = [(20_000_000_000, Wait::Retrial), (3_000_000_000, Wait::OutputRoom)];
-    for (estimate, wait) in cases {
-        let (bench, task) = lost_with_estimate(estimate, 1_000_000_000, 5);
-        assert_eq!(bench.hosts[2].node.inspect(0).wait(task), wait);
-    }
-}
-
-#[test]
-#[should_panic(expected = "it waits for room that it does not need")]
-fn a_task_that_is_often_lost_finishes_though_its_estimate_is_generous() {
-    let [exact, generous] = [1_000, 3_000_000_000].map(|estimate| {
+fn a_task_that_is_often_lost_finishes_whatever_its_estimate() {
+    for estimate in [1_000, 3_000_000_000, 20_000_000_000] {
         let (mut bench, task) = lost_with_estimate(estimate, 1_000_000_000, 5);
+        assert_eq!(bench.hosts[2].node.inspect(0).wait(task), Wait::Retrial);
         play_for_hours(&mut bench, 24, |_, _| End::Well);
-        (count(&bench, task.plan, Stage::Accepted), bench.hosts[2].node.inspect(0).wait(task))
-    });
-    assert_eq!(exact.0, 1);
-    assert_ne!(generous, (0, Wait::OutputRoom), "it waits for room that it does not need");
+        assert_eq!(count(&bench, task.plan, Stage::Accepted), 1, "{estimate}");
+    }
 }

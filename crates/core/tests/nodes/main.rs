@@ -21,6 +21,7 @@ mod puts;
 mod room;
 mod seals;
 mod standing;
+mod unsure;
 mod urgency;
 mod withdrawals;
 
@@ -114,6 +115,9 @@ fn is_disputed(bench: &Bench, plan: &Plan, task: TaskId) -> bool {
 fn check_accepted(bench: &Bench, plan: &Plan, id: PlanId) {
     for (task, outcome) in bench.accepted.iter().filter(|(task, _)| task.plan == id) {
         assert!(!(outcome.wrong && plan.block(task.index).verify), "{task:?} is not verified");
+        let mut equal = bench.runs.iter().filter(|(it, run)| it.0 == *task && *run == outcome);
+        let is_confirmed = equal.clone().count() > 1 || equal.any(|(it, _)| !it.1.is_unsure());
+        assert!(is_confirmed, "{task:?} rests on one unsure run");
         for (name, hash) in &outcome.inputs {
             let source = TaskId { plan: id, index: plan.producer(name).unwrap() };
             let accepted = bench.accepted.get(&source).map(|outcome| outcome.hash);
@@ -131,8 +135,9 @@ fn all_agree(bench: &Bench) -> bool {
 }
 
 /// Counts the tasks, their runs, the flagged tasks, and those that are left unaccepted.
-fn play(seed: u64, twins: bool) -> [usize; 4] {
+fn play(seed: u64, twins: bool, unsure: &[usize]) -> [usize; 4] {
     let mut bench = Bench::new();
+    bench.unsure.extend(unsure);
     let (id, plan) = (bench.submit(0, &chains()), Plan::new(chains(), &bench.fleet).unwrap());
     let mut ids = vec![id];
     if twins {
@@ -169,13 +174,14 @@ fn play(seed: u64, twins: bool) -> [usize; 4] {
     [tasks().count(), bench.runs.len(), flagged, open.len()]
 }
 
-fn play_many(twins: bool) {
+fn play_many(twins: bool, unsure: &'static [usize]) {
     let count = if std::env::var_os("CORVID_DEEP").is_some() { 10_000 } else { 64 };
     let (mut totals, mut failed) = ([0; 4], Vec::new());
     for seeds in Vec::from_iter(0..count).chunks(16) {
         // A panic names its thread, and so its seed.
-        let spawn =
-            |&seed| Builder::new().name(format!("seed {seed}")).spawn(move || play(seed, twins));
+        let spawn = |&seed| {
+            Builder::new().name(format!("seed {seed}")).spawn(move || play(seed, twins, unsure))
+        };
         for (seed, game) in seeds.iter().zip(Vec::from_iter(seeds.iter().map(spawn))) {
             match game.unwrap().join() {
                 Ok(counts) => totals = std::array::from_fn(|k| totals[k] + counts[k]),
@@ -191,12 +197,17 @@ fn play_many(twins: bool) {
 
 #[test]
 fn hostile_schedules_accept_one_result_and_finish_what_is_undisputed() {
-    play_many(false);
+    play_many(false, &[]);
+}
+
+#[test]
+fn so_do_nodes_whose_runs_are_unsure() {
+    play_many(false, &[0, 2, 3, 4, 5]);
 }
 
 #[test]
 fn so_do_two_plans_with_the_same_names_and_each_builds_on_its_own_results() {
-    play_many(true);
+    play_many(true, &[]);
 }
 
 #[test]

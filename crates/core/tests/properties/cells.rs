@@ -120,7 +120,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
 
 /// A run either fails or gives a result, so the two kinds have different ids.
 fn marked_run() -> impl Strategy<Value = (RunId, Marks)> {
-    let marks = vec![Marks::SAVED, Marks::GROUNDED, Marks::REFUSED, Marks::UNSURE];
+    let marks = vec![Marks::SAVED, Marks::GROUNDED, Marks::REFUSED, Marks::PASSED_OVER];
     let result = (run(), proptest::sample::subsequence(marks, 0..=4))
         .prop_map(|(id, some)| (id, some.into_iter().fold(Marks::NONE, |all, mark| all | mark)));
     let failure = (run(), any::<[bool; 2]>()).prop_map(|(id, [excused, retried])| {

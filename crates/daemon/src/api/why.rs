@@ -155,7 +155,7 @@ fn about_task(
         Wait::Producer(input, Stage::Cancelled) => {
             format!("is stuck, because its input {input} is cancelled")
         }
-        Wait::Producer(..) | Wait::Verdict(_) | Wait::FinalInputs | Wait::SecondRun | Wait::SecondCopy(_)
+        Wait::Producer(..) | Wait::Verdict(_) | Wait::FinalInputs | Wait::SecondRun | Wait::Confirmation(_) | Wait::SecondCopy(_)
             if let Some((name, stage)) = behind => {
             let fate = if *stage == Stage::Failed { "failed" } else { "is cancelled" };
             format!("is stuck behind {name}, which {fate}")
@@ -205,6 +205,10 @@ fn about_task(
             format!("is flagged, because its runs differ, and waits for two nodes to agree{held}")
         }
         Wait::SecondRun => format!("is saved, and waits for another node to verify it{held}"),
+        Wait::Confirmation(maker) => format!(
+            "is saved, and waits for an equal second run, since {} cannot rule out that a write failed unseen{held}",
+            who(node, maker)
+        ),
         Wait::FinalInputs => {
             "is saved, and waits for the results it was built on to be accepted".to_owned()
         }

@@ -109,16 +109,23 @@ impl World {
             let blob = blob(Hash(self.hosts[id].rng.random()), LOG_BYTES);
             (Event::Failed { job, log: self.stage(id), blob }, None)
         } else if output_bytes > self.free_bytes(id) {
-            (Event::Lost(job), None)
+            (Event::NoRoom(job, output_bytes), None)
         } else {
             let (until, share) = self.hosts[id].wrong_results;
-            let hash = if time < until && self.hosts[id].rng.random_bool(share) {
+            let node = &self.setting.scenario.fleet.node(id).name;
+            let cuts = self.setting.options.unsure.get(node).copied();
+            let hash = if time < until && self.hosts[id].rng.random_bool(share)
+                || cuts.is_some_and(|share| self.hosts[id].rng.random_bool(share))
+            {
                 Hash(self.hosts[id].rng.random())
             } else {
                 answer(name, inputs.iter().map(|(_, extent)| extent.blob.hash))
             };
             let blob = blob(hash, output_bytes);
-            (Event::Finished { job, output: self.stage(id), blob }, Some(hash))
+            (
+                Event::Finished { job, output: self.stage(id), blob, unsure: cuts.is_some() },
+                Some(hash),
+            )
         };
         self.record_run(id, running, output);
         if !self.setting.options.thorough || matches!(event, Event::Aborted(_)) {

@@ -16,22 +16,20 @@ impl Marks {
     pub const GROUNDED: Self = Self(1 << 1);
     /// It can never be accepted: it, or one of its inputs, differs from an accepted result.
     pub const REFUSED: Self = Self(1 << 2);
-    /// Its host could not rule out that a write failed unseen, so an equal run must confirm it.
-    pub const UNSURE: Self = Self(1 << 3);
     /// It may never be grounded, so until it is, the task runs again. Its votes stand.
-    pub const PASSED_OVER: Self = Self(1 << 4);
+    pub const PASSED_OVER: Self = Self(1 << 3);
     /// A release took its bytes before it was judged.
-    pub const DELETED: Self = Self(1 << 5);
+    pub const DELETED: Self = Self(1 << 4);
     /// It was gathered without an input that exists.
-    pub const SHORT: Self = Self(1 << 6);
+    pub const SHORT: Self = Self(1 << 5);
 
-    const FAILED: Self = Self(1 << 7);
-    const ON_FINAL_INPUTS: Self = Self(1 << 8);
-    const LOST: Self = Self(1 << 9);
-    const NO_ROOM: Self = Self(1 << 10);
-    const TOO_LARGE: Self = Self(1 << 11);
-    const EXCUSED: Self = Self(1 << 12);
-    const RETRIED: Self = Self(1 << 13);
+    const FAILED: Self = Self(1 << 6);
+    const ON_FINAL_INPUTS: Self = Self(1 << 7);
+    const LOST: Self = Self(1 << 8);
+    const NO_ROOM: Self = Self(1 << 9);
+    const TOO_LARGE: Self = Self(1 << 10);
+    const EXCUSED: Self = Self(1 << 11);
+    const RETRIED: Self = Self(1 << 12);
 
     /// Whether it has any of these.
     pub fn has(self, marks: Self) -> bool {
@@ -138,7 +136,6 @@ impl MarksByte {
         (4, Marks::GROUNDED),
         (8, Marks::REFUSED),
         (16, Marks::PASSED_OVER),
-        (32, Marks::UNSURE),
         (64, Marks::DELETED),
         (128, Marks::SHORT),
     ];
@@ -187,8 +184,8 @@ mod tests {
         assert_eq!(read(64 | 8 | 4 | 1), too_large.into());
         assert_eq!(read(4 | 1), Failure::of(Cause::Program).into());
         assert_eq!(read(16), Marks::PASSED_OVER);
-        // A run that failed is neither saved nor short.
-        for byte in (0..=u8::MAX).filter(|byte| byte & 1 == 0 || byte & (2 | 128) == 0) {
+        let unused = |byte| if byte & 1 == 0 { 32 } else { 2 | 128 };
+        for byte in (0..=u8::MAX).filter(|&byte| byte & unused(byte) == 0) {
             assert_eq!(MarksByte::from(read(byte)).0, byte);
         }
     }

@@ -147,8 +147,10 @@ impl Chances {
         let retried = after(cell, retrial(cell, self.attempts));
         let cell = retried.as_ref().unwrap_or(cell);
         let Case { block, base } = case;
-        let is_split =
-            |(base, task): (&Base, _)| cell.is_split(&base.term, base.findings.of_task(task));
+        let verify = block.is_some_and(|block| block.verify);
+        let is_split = |(base, task): (&Base, _)| {
+            cell.is_split(&base.term, base.findings.of_task(task), verify)
+        };
         if cell.is_over() {
             return None;
         } else if cell.flagged() && base.is_some_and(is_split) {
@@ -159,11 +161,10 @@ impl Chances {
             let runs = cell.possible_results();
             runs.filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
         };
-        let needs_two = cell.flagged() || block.is_some_and(|block| block.verify);
         // With more classes than outputs, some have yet to be found the same.
         let may_do = cell.classes(results().map(|run| run.id))
             > usize::from(cell.mismatches.max(1))
-            || results().any(|run| cell.suffices(run, needs_two));
+            || results().any(|run| cell.suffices(run, verify));
         if may_do {
             return None;
         } else if cell.cancelled() {
@@ -186,13 +187,12 @@ impl Chances {
         runners.peek()?;
         let has_host = has_stranger
             || runners.filter(is_left).any(|node| {
-                demand.is_none_or(|demand| demand.fits(node))
-                    && !cell.results().any(|run| run.id.start.node == node)
+                demand.is_none_or(|demand| demand.fits(node)) && !cell.has_had_say(node, verify)
             });
         if cell.flagged() {
             // A claim gives up on a run that is not saved, and its node may then run the task again.
             let is_settled = results().all(|run| run.marks.has(Marks::SAVED));
-            (is_settled && (!has_host || !cell.needs_run(true, self.attempts)))
+            (is_settled && (!has_host || !cell.needs_run(verify, self.attempts)))
                 .then_some(DeadEnd::Disagreement)
         } else {
             (!has_host).then_some(DeadEnd::Hosts)

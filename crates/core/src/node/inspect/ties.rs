@@ -28,7 +28,8 @@ impl Inspector<'_> {
             return ties;
         }
         let (shelf, name) = (self.node.storage.shelf(), NameKey::of(&known.plan.name(task.index)));
-        let enough = if verify || cell.flagged() { 2 } else { 1 };
+        let is_unsure = cell.results().all(|run| run.id.is_unsure());
+        let enough = if verify || cell.flagged() || is_unsure { 2 } else { 1 };
         // A run that was not built on the input is of no use while those that were have the votes.
         let free_runs = |tied: &[RunId]| {
             let is_tied = |run: &RunId| tied.contains(run);

@@ -55,6 +55,8 @@ pub enum Wait {
     SecondCopy(NodeId),
     /// A run on another node that gives the same bytes.
     SecondRun,
+    /// A run on any node that gives the same bytes, since this node's was unsure.
+    Confirmation(NodeId),
     /// The acceptance of the results that it was built on.
     FinalInputs,
     /// Answers from enough of these nodes for a new term to open.
@@ -206,8 +208,12 @@ impl Inspector<'_> {
 
 impl Inspector<'_> {
     fn wait_to_accept(&self, task: TaskId, cell: &TaskCell, verify: bool) -> Wait {
-        if (verify || cell.flagged()) && !cell.results().any(|run| cell.confirmed(run.id)) {
-            return Wait::SecondRun;
+        if !cell.results().any(|run| cell.is_trusted(run.id, verify)) {
+            match cell.results().next() {
+                _ if verify || cell.flagged() => return Wait::SecondRun,
+                Some(run) => return Wait::Confirmation(run.id.start.node),
+                None => {}
+            }
         }
         if !cell.results().any(|run| run.marks.has(Marks::GROUNDED)) {
             return Wait::FinalInputs;

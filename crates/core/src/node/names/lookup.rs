@@ -174,7 +174,7 @@ impl<'a> Lookup<'a> {
             return SmallVec::new();
         };
         let runs: SmallVec<_> = cell.unconfirmed_runs().collect();
-        let needs_two = cell.flagged() || known.plan.block(task.index).verify;
+        let needs_two = cell.lacks_confirmation(known.plan.block(task.index).verify);
         if needs_two && runs.len() > usize::from(cell.mismatches).max(1) {
             runs
         } else {

@@ -86,6 +86,13 @@ impl WorkMut<'_> {
                     let task = TaskId { plan, index };
                     let state = match known.inputs(index, block) {
                         _ if self.work.slots.runs(task) => Some(State::Running),
+                        Inputs::All
+                            if held
+                                && self.work.offers.has(task)
+                                && cell.may_repeat_on(self.cx.me, block.verify) =>
+                        {
+                            Some(State::Misfit)
+                        }
                         Inputs::All if fits && self.must_put_off(cell) => Some(State::PutOff),
                         Inputs::All if fits => Some(State::Ready),
                         _ if !held => None,

@@ -56,6 +56,13 @@ pub struct Slots {
     last_was_brief: bool,
 }
 
+/// How a job's program ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Finished { unsure: bool },
+    Failed,
+}
+
 #[derive(Debug)]
 struct Running {
     name: String,
@@ -182,10 +189,9 @@ impl WorkMut<'_> {
         let block = plan.block(task.index);
         let share = self.cx.spec().storage_bytes / OUTPUT_SHARE;
         let expected = self.cx.ledger.expected(block);
-        let was_cut_short =
-            |run: &Run| run.cause().is_some_and(|it| it == Cause::Lost || it.is_lack_of_room());
+        let lacked_room = |run: &Run| run.cause().is_some_and(Cause::is_lack_of_room);
         let may_lack_room = expected.output_bytes > share
-            && self.cx.ledger.task(task)?.runs.iter().any(was_cut_short);
+            && self.cx.ledger.task(task)?.runs.iter().any(lacked_room);
 
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
         let (mut wanted_files, mut files) = (plan.files(task.index), BTreeMap::new());
@@ -312,24 +318,7 @@ impl WorkMut<'_> {
             // The output needs room beside the inputs, though they may be deleted at other times.
             let beside = self.spare_bytes_of(&job.packs);
             let most = self.storage.most_for_an_output(self.cx);
-            let expected = self.cx.ledger.expected(self.plans[&task.plan].plan.block(task.index));
-            let estimate = expected.output_bytes.saturating_add(beside);
-            // An estimate proves nothing. It only lets a task that is lost again and again wait for
-            // room that can come, where it would otherwise fail.
-            // Losses on several nodes are put down to an output that is expected to outgrow the disk.
-            let is_lost_elsewhere =
-                |run: &Run| run.cause() == Some(Cause::Lost) && run.id.start.node != self.cx.me;
-            let outgrows = expected.output_bytes > most
-                && self
-                    .cx
-                    .ledger
-                    .task(task)
-                    .is_some_and(|it| it.runs.iter().any(is_lost_elsewhere));
-            let may_lack_room = alone
-                && (estimate <= most || outgrows)
-                && estimate > self.storage.room_for(self.cx, Tenant::Output);
-            let measured = bytes.map(|bytes| bytes.saturating_add(beside));
-            match measured.or(may_lack_room.then_some(estimate)) {
+            match bytes.map(|bytes| bytes.saturating_add(beside)) {
                 Some(needed) if needed > most => {
                     self.run_failed(task, run, Failure::of(Cause::TooLarge), needed)
                 }
@@ -341,7 +330,8 @@ impl WorkMut<'_> {
     }
 
     /// Stores a run's output, or its log if it failed.
-    pub fn job_ended(&mut self, id: JobId, bytes: Staged, blob: Blob, failed: bool) {
+    pub fn job_ended(&mut self, id: JobId, bytes: Staged, blob: Blob, end: End) {
+        let (failed, unsure) = (end == End::Failed, end == End::Finished { unsure: true });
         let wanted = self.work.slots.jobs.get(&id).is_some_and(|job| !(failed && job.stopping));
         let size = self.cx.full_size(blob.size);
         if !wanted || self.storage_mut().make_room(size, Tenant::Output).is_err() {
@@ -355,7 +345,7 @@ impl WorkMut<'_> {
             return;
         };
         self.work.slots.setbacks = 0;
-        let (task, run) = (lineage.task, lineage.run);
+        let (task, run) = (lineage.task, lineage.run.of_result(unsure));
         let is_grounded = lineage.provisional.is_empty();
         let (name, origin) = if failed {
             let cause = if is_grounded { Cause::Program } else { Cause::ProgramOrInput };
@@ -365,8 +355,11 @@ impl WorkMut<'_> {
             let marks = if is_grounded { Marks::GROUNDED } else { Marks::NONE };
             self.cx.ledger.add_to_task(task, TaskCell::run(run, epoch, marks));
             self.run_finished(task);
+            if unsure {
+                self.offer_repeat(task, ran);
+            }
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
-            (name, Origin::Result(Lineage { runtime, ..lineage }))
+            (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
         self.storage_mut().append(Item { name: name.into(), blob, origin }, label, bytes);
         self.review_duties(task.plan, task.alone());

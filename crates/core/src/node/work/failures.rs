@@ -131,7 +131,8 @@ impl Failures {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Welcome {
     None,
-    /// It has failed several tasks of the kind in a row, or has too little room for the output.
+    /// It has failed several tasks of the kind in a row, has too little room for the output, or made
+    /// the run that is to be confirmed.
     Doubtful,
     Good,
 }
@@ -272,6 +273,7 @@ impl WorkMut<'_> {
     /// Tries kinds and tasks again whose time has come.
     pub fn review_failures(&mut self) {
         self.end_rests();
+        self.end_offers();
         self.retry_lost_tasks();
         self.take_up_put_off_tasks();
     }
@@ -335,10 +337,7 @@ impl WorkMut<'_> {
             Welcome::None => false,
             // Where nothing can run it, the task has to use up its attempts, so that it is seen to fail.
             Welcome::Doubtful if state != State::Ready => {
-                let is_better =
-                    |&peer: &NodeId| self.welcome(task, block, cell, peer) == Welcome::Good;
-                !self.transport.peers().keys().any(is_better)
-                    && !self.has_larger_runner(task, block, cell, to)
+                !self.has_taker(task) && !self.has_larger_runner(task, block, cell, to)
             }
             Welcome::Doubtful => {
                 let is_hungry = |trouble: &Trouble| trouble.appetite == Appetite::Probes;
@@ -352,6 +351,14 @@ impl WorkMut<'_> {
                 is_probe && *probes == 1
             }
         }
+    }
+
+    /// Whether a peer seems fit to take the task now.
+    pub(super) fn has_taker(&self, task: TaskId) -> bool {
+        let Some(cell) = self.cx.ledger.task(task) else { return false };
+        let block = self.plans[&task.plan].plan.block(task.index);
+        let mut peers = self.transport.peers().keys();
+        peers.any(|&peer| self.welcome(task, block, cell, peer) == Welcome::Good)
     }
 
     fn welcome(&self, task: TaskId, block: &Block, cell: &TaskCell, node: NodeId) -> Welcome {
@@ -370,6 +377,7 @@ impl WorkMut<'_> {
             Welcome::None
         } else if trouble.is_some_and(|trouble| trouble.streak >= Trouble::STREAK)
             || self.room_needed(task, block, cell) > load.result_room_bytes
+            || cell.may_repeat_on(node, block.verify)
         {
             Welcome::Doubtful
         } else {

@@ -7,6 +7,7 @@ mod execute;
 mod failures;
 mod invariants;
 mod lost_runs;
+mod repeats;
 mod sharing;
 mod throttles;
 
@@ -15,11 +16,12 @@ use std::collections::BTreeMap;
 use self::agenda::Agenda;
 pub use self::agenda::State;
 use self::execute::Slots;
-pub use self::execute::{LOGS, log_name, logged_task};
+pub use self::execute::{End, LOGS, log_name, logged_task};
 use self::failures::Failures;
 pub use self::failures::pardon;
 use self::lost_runs::Roster;
 pub use self::lost_runs::retrial;
+use self::repeats::Offers;
 pub use self::sharing::Earmarks;
 use self::throttles::Throttling;
 use crate::ids::NodeId;
@@ -31,6 +33,7 @@ pub struct Work {
     throttling: Throttling,
     failures: Failures,
     roster: Roster,
+    offers: Offers,
     earmarks: BTreeMap<NodeId, Earmarks>,
 }
 

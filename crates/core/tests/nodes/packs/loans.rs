@@ -41,7 +41,10 @@ fn outgrown_home() -> (Bench, Vec<String>) {
                 Blob { hash: Hash::of(job.name.as_bytes()), size: RESULT_BYTES, tree: false };
             let outcome = Outcome { hash: blob.hash, inputs: Vec::new(), wrong: false };
             bench.runs.insert((job.task, job.run), outcome);
-            bench.handle(node, Event::Finished { job: job.id, output: Staged(0), blob });
+            bench.handle(
+                node,
+                Event::Finished { job: job.id, output: Staged(0), blob, unsure: false },
+            );
         }
     }
     assert_eq!(bench.accepted.len(), RESULTS);

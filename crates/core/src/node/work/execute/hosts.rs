@@ -24,9 +24,8 @@ impl WorkMut<'_> {
         block: &Block,
         cell: &TaskCell,
     ) -> bool {
-        cell.tried_on(node)
-            && (cell.results().any(|run| run.id.start.node == node)
-                || self.awaits_another_host(block, cell))
+        let has_failed = cell.failures().any(|run| run.id.start.node == node);
+        cell.has_had_say(node, block.verify) || has_failed && self.awaits_another_host(block, cell)
     }
 
     /// Whether a host that has not tried the task is likely to. Only the token of a choosy task is
@@ -34,8 +33,10 @@ impl WorkMut<'_> {
     fn awaits_another_host(&self, block: &Block, cell: &TaskCell) -> bool {
         let demand = block.demand(&self.cx.fleet);
         let is_choosy = demand.is_choosy();
+        let has_failed = |host| cell.failures().any(|run| run.id.start.node == host);
         self.cx.hosts(demand).any(|host| {
-            !cell.tried_on(host)
+            !has_failed(host)
+                && !cell.has_had_say(host, block.verify)
                 && (is_choosy || self.cx.sync.hears_of(host))
                 && !self.cx.suspects.is_gone(host)
                 && !self.trouble(host, block).is_some_and(Trouble::is_lack_of_program)

@@ -1,0 +1,73 @@
+//! Which results may be believed, and how many runs that takes.
+//!
+//! One run is enough, unless the task has `verify`, its runs differ, or the run is
+//! [unsure](RunId::is_unsure). The first two take equal runs on two nodes. An unsure run is better
+//! confirmed by another node too, but its own may be the only one that can run the task.
+
+use smallvec::SmallVec;
+
+use super::{Run, TaskCell};
+use crate::ids::{NodeId, RunId};
+
+/// A task whose runs keep differing is given up on after this many.
+const MOST_RESULTS: usize = 5;
+
+impl TaskCell {
+    /// Whether two nodes produced this result.
+    pub fn confirmed(&self, run: RunId) -> bool {
+        self.equals_of(run).iter().any(|other| other.start.node != run.start.node)
+    }
+
+    /// Whether enough runs gave this result for it to be accepted.
+    pub fn is_trusted(&self, run: RunId, verify: bool) -> bool {
+        let is_repeated = || self.equals_of(run).len() > 1;
+        if verify {
+            self.confirmed(run)
+        } else if self.flagged() {
+            // A node never outvotes another by repeating itself.
+            self.confirmed(run) || self.lone_unsure_maker().is_some() && is_repeated()
+        } else {
+            !run.is_unsure() || is_repeated()
+        }
+    }
+
+    /// Whether it has results, of which none is trusted yet.
+    pub fn lacks_confirmation(&self, verify: bool) -> bool {
+        self.results().next().is_some() && !self.results().any(|it| self.is_trusted(it.id, verify))
+    }
+
+    /// The node that made all the results, if they are all unsure.
+    fn lone_unsure_maker(&self) -> Option<NodeId> {
+        let node = self.results().next()?.id.start.node;
+        self.results().all(|run| run.id.is_unsure() && run.id.start.node == node).then_some(node)
+    }
+
+    /// Whether this result spares the task another run.
+    pub fn suffices(&self, run: &Run, verify: bool) -> bool {
+        self.is_trusted(run.id, verify) && !(run.is_deleted() && self.awaits_saving(run.id))
+    }
+
+    /// Whether it needs another result, and not just a comparison of those that it has.
+    pub fn lacks_result(&self, verify: bool) -> bool {
+        if self.results().any(|run| self.suffices(run, verify)) {
+            return false;
+        } else if !verify && !self.flagged() && !self.lacks_confirmation(verify) {
+            return true;
+        }
+        let mut makers: SmallVec<[NodeId; 4]> = self.results().map(|it| it.id.start.node).collect();
+        if verify || self.lone_unsure_maker().is_none() {
+            makers.dedup();
+        }
+        makers.len() < (usize::from(self.mismatches) + 1).clamp(2, MOST_RESULTS)
+    }
+
+    /// Whether this node has given a result, and one more from it would count.
+    pub fn may_repeat_on(&self, node: NodeId, verify: bool) -> bool {
+        !verify && self.lone_unsure_maker() == Some(node) && self.lacks_result(verify)
+    }
+
+    /// Whether a result of this node's is in the way of another run there.
+    pub fn has_had_say(&self, node: NodeId, verify: bool) -> bool {
+        self.results().any(|run| run.id.start.node == node) && !self.may_repeat_on(node, verify)
+    }
+}

@@ -1,0 +1,131 @@
+//! A run whose host cannot rule out a failed write counts only once an equal run confirms it.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::{Event, Staged};
+use corvid_core::needs::Needs;
+use corvid_core::node::inspect::{Stage, Wait};
+use corvid_core::plan::BlockDef;
+use corvid_core::time::MINUTE;
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+/// A task that starts on node 5 once that has `raw/go`. Every node's runs are unsure.
+fn waiting(hosts: Option<Vec<NodeId>>) -> (Bench, TaskId) {
+    let mut bench = Bench::new();
+    (bench.slow_jobs, bench.unsure) = (true, (0..NODES).collect());
+    bench.link_all();
+    let (keys, near) = (Needs { nodes: hosts, ..Needs::default() }.into_keys(), "node-5".into());
+    let task = BlockDef { keys, near: Some(near), ..block("t", 1, &["raw/go"], false) };
+    let plan = bench.submit(0, &plan(0..3, vec![task]));
+    bench.drain();
+    (bench, TaskId { plan, index: 0 })
+}
+
+/// Ends the next run, and gives its node.
+fn run(bench: &mut Bench, is_cut: bool) -> usize {
+    assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+    (0..NODES).find(|&node| bench.finish(node, is_cut)).unwrap()
+}
+
+fn is_accepted_whole(bench: &mut Bench, task: TaskId) -> bool {
+    bench.run_until(|bench| bench.finals.contains(&task)) && !bench.accepted[&task].wrong
+}
+
+#[test]
+fn it_is_not_accepted_until_a_neighbour_has_made_the_same_bytes() {
+    let (mut bench, task) = waiting(None);
+    bench.put(5, "raw/go", "go");
+    assert_eq!(run(&mut bench, false), 5);
+    for _ in 0..3 {
+        bench.drain();
+        bench.wait(MINUTE);
+    }
+    let view = bench.hosts[0].node.inspect(bench.now);
+    assert_eq!(view.task(task).unwrap().stage, Stage::Saved);
+    assert_eq!(view.wait(task), Wait::Confirmation(NodeId(5)));
+    assert_ne!(run(&mut bench, false), 5);
+    assert!(is_accepted_whole(&mut bench, task));
+    assert_eq!(bench.runs.len(), 2);
+}
+
+#[test]
+fn a_cut_output_loses_whether_or_not_another_node_may_run_the_task() {
+    for hosts in [None, Some(vec![NodeId(5)])] {
+        let (mut bench, task) = waiting(hosts);
+        bench.put(5, "raw/go", "go");
+        for is_cut in [true, false, false] {
+            run(&mut bench, is_cut);
+            bench.drain();
+        }
+        assert!(is_accepted_whole(&mut bench, task));
+        assert!(bench.hosts[0].node.inspect(bench.now).is_flagged(task));
+    }
+}
+
+#[test]
+fn a_rover_that_is_cut_off_makes_both_runs_at_once_and_no_more() {
+    let (mut bench, task) = waiting(None);
+    (0..5).for_each(|node| bench.cut(node, 5));
+    bench.put(5, "raw/go", "go");
+    assert!(bench.finish(5, false) && bench.finish(5, false));
+    assert!(!bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+    bench.link_all();
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn so_does_one_whose_neighbour_never_gets_the_inputs() {
+    let (mut bench, _) = waiting(None);
+    (0..4).for_each(|node| bench.cut(node, 5));
+    bench.put(5, "raw/go", "go");
+    assert!(bench.finish(5, false));
+    assert!(bench.hosts[5].jobs.is_empty(), "the neighbour has no turn");
+    for _ in 0..5 {
+        bench.wait(MINUTE);
+        while bench.deliver(4, 5) | bench.deliver(5, 4) {}
+    }
+    assert_eq!(bench.hosts[5].jobs.len(), 1);
+}
+
+#[test]
+fn and_one_whose_neighbour_is_lost_with_the_token_or_fails() {
+    for fails in [false, true] {
+        let (mut bench, task) = waiting(Some(vec![NodeId(4), NodeId(5)]));
+        bench.put(5, "raw/go", "go");
+        run(&mut bench, false);
+        bench.drain();
+        assert!(bench.run_until(|bench| !bench.hosts[4].jobs.is_empty()));
+        let job = bench.hosts[4].jobs.remove(0);
+        if fails {
+            let blob = job.inputs[0].1.blob;
+            bench.handle(4, Event::Failed { job: job.id, log: Staged(0), blob });
+        } else {
+            (0..NODES).for_each(|node| bench.cut(node, 4));
+        }
+        assert_eq!(run(&mut bench, false), 5);
+        assert!(is_accepted_whole(&mut bench, task));
+    }
+}
+
+#[test]
+fn a_cut_output_loses_though_its_node_is_wiped() {
+    let (mut bench, task) = waiting(None);
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, true);
+    bench.drain();
+    bench.restart(5, Disk::new());
+    bench.link_all();
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+}
+
+#[test]
+fn a_sure_run_needs_no_second() {
+    let (mut bench, task) = waiting(None);
+    bench.unsure.remove(&5);
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, false);
+    assert!(is_accepted_whole(&mut bench, task));
+    assert_eq!(bench.runs.len(), 1);
+}
