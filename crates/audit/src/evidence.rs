@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use corvid_core::fleet::Fleet;
 use corvid_core::ids::{Hash, NodeId, PackId, PlanId, StartId};
 use corvid_core::io::Notice;
 use corvid_core::node::TokenSnapshot;
 use corvid_core::pack::SharedManifest;
-use corvid_core::sync::is_scoped;
 use corvid_core::time::{Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use serde::{Deserialize, Serialize};
@@ -100,12 +98,14 @@ pub struct Contact {
     pub after: [Arc<TokenSnapshot>; 2],
     /// The driver measured a stall of the host that excuses a late agreement.
     pub stalled: bool,
+    /// In this fleet, nodes take only the shards that concern their basins.
+    pub scoped: bool,
 }
 
 impl Contact {
     /// Checks it on the caller's thread, and lets go of the snapshots unless they show a gap.
-    pub fn into_evidence(self, fleet: &Fleet) -> Evidence {
-        match self.gap(fleet) {
+    pub fn into_evidence(self) -> Evidence {
+        match self.gap() {
             Some(_) => Evidence::Contact(Box::new(self)),
             None => Evidence::Agreed,
         }
@@ -116,12 +116,11 @@ impl Contact {
     /// A node answers for every shard that it knows at the end. One that takes only its basin's
     /// shards may first hear of one from a third node in the last second, so it answers for those
     /// that it knew at the start.
-    pub fn gap(&self, fleet: &Fleet) -> Option<(usize, String)> {
+    pub fn gap(&self) -> Option<(usize, String)> {
         (0..2).find_map(|own| {
             let (after, theirs) = (&self.after[own], &self.before[1 - own]);
-            let is_scoped = is_scoped(fleet);
             let lacked = theirs.shards.iter().find(|(key, theirs)| {
-                (!is_scoped || self.before[own].get(*key).is_some())
+                (!self.scoped || self.before[own].get(*key).is_some())
                     && after.get(*key).is_some_and(|mine| is_behind(mine, theirs))
             });
             let gap = lacked
@@ -184,7 +183,8 @@ mod tests {
         );
         let fleet = parse_fleet(&Source::new("fleet.toml", &text)).unwrap();
         let (before, after) = ([knowing(knew), knowing(9)], [knowing(knows), knowing(9)]);
-        Contact { peer: NodeId(1), before, after, stalled: false }.gap(&fleet).is_some()
+        let scoped = corvid_core::sync::is_scoped(&fleet, &Default::default());
+        Contact { peer: NodeId(1), before, after, stalled: false, scoped }.gap().is_some()
     }
 
     #[test]

@@ -23,7 +23,7 @@ pub struct AgreementCheck {
 impl AgreementCheck {
     pub fn contact(&mut self, contact: &Contact, findings: &mut Findings) {
         self.contacts += 1;
-        match contact.gap(&findings.fleet) {
+        match contact.gap() {
             None => {}
             Some(_) if contact.stalled => self.excused += 1,
             Some((own, gap)) => findings.broke(Promise::Agreement, |fleet| {

@@ -6,6 +6,8 @@
 /// Each is at least 1, and all nodes of a fleet have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
+    /// A fleet of up to this many nodes counts as one basin.
+    pub basin_nodes: usize,
     /// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
     pub crowd_items: usize,
     /// No more packs are woken for repair while those awake hold this many items: about 13 MB.
@@ -23,6 +25,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            basin_nodes: 128,
             crowd_items: 50_000,
             awake_items: 20_000,
             turn_items: 2_000,

@@ -11,17 +11,15 @@ use serde::{Deserialize, Serialize};
 use super::node_set::NodeSet;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
+use crate::io::Limits;
 use crate::ledger::shard::Reach;
 use crate::ledger::{Shard, ShardKey};
 
-/// A fleet of up to this many nodes counts as one basin.
-const BASIN_NODES: usize = 128;
-
 /// Whether nodes take only what concerns their basins. That needs landers in every basin.
-pub fn is_scoped(fleet: &Fleet) -> bool {
+pub fn is_scoped(fleet: &Fleet, limits: &Limits) -> bool {
     let carriers = fleet.nodes.iter().filter(|node| node.role != Role::Rover).count();
     let nodes = fleet.nodes.len();
-    nodes > BASIN_NODES && carriers * BASIN_NODES / 2 >= nodes
+    nodes > limits.basin_nodes && carriers * limits.basin_nodes / 2 >= nodes
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

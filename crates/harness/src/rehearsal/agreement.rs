@@ -147,8 +147,9 @@ async fn check(stage: Arc<Stage>, window: Window) -> Result<()> {
     };
     block_in_place(|| {
         let (before, after) = (decode(before)?, decode(after)?);
-        let contact = evidence::Contact { peer, before, after, stalled: false };
-        if contact.gap(&stage.scenario.fleet).is_some() {
+        let scoped = corvid_core::sync::is_scoped(&stage.scenario.fleet, &Default::default());
+        let contact = evidence::Contact { peer, before, after, stalled: false, scoped };
+        if contact.gap().is_some() {
             stage.note(Note::Disagreement(Disagreement { node, during, starved, contact }.into()));
         } else {
             stage.saw(stage.clock.host_ns_at(during.end), node, Evidence::Agreed);

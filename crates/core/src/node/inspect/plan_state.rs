@@ -160,7 +160,8 @@ impl Inspector<'_> {
 
     fn defined(&self, state: PlanState) -> PlanState {
         // A lander has a distant plan's definition, but nothing to say of its tasks.
-        let is_distant = state.batches.is_empty() && is_scoped(&self.node.cx.fleet);
+        let is_distant =
+            state.batches.is_empty() && is_scoped(&self.node.cx.fleet, &self.node.cx.limits);
         let definition = if is_distant { None } else { self.plan(state.id).cloned() };
         PlanState { definition, ..state }
     }

@@ -157,7 +157,8 @@ impl TransportMut<'_> {
     pub fn send_clocks(&mut self, to: NodeId) {
         let Some(peer) = self.transport.peers.get_mut(&to) else { return };
         let step_s = (CLOCK_BEATS * self.cx.pace.tempo() / SECOND) as u32;
-        let scoped = self.cx.fleet.role(to) == Role::Rover && is_scoped(&self.cx.fleet);
+        let scoped =
+            self.cx.fleet.role(to) == Role::Rover && is_scoped(&self.cx.fleet, &self.cx.limits);
         let scope = self.cx.sync.scope_of(to);
         let concerns = |node| {
             !scoped
