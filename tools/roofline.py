@@ -69,6 +69,28 @@ class TaskClass:
     needs: dict[str, float]
 
 
+def directed(rows: list[tuple[float, float, int, int, float, float]]) -> list[Contact]:
+    """Both directions of each of a workload's contacts."""
+    return [
+        contact
+        for start, end, a, b, out, back in rows
+        for contact in (Contact(start, end, a, b, out), Contact(start, end, b, a, back))
+    ]
+
+
+def volumes(
+    contacts: Iterable[Contact], step_s: float
+) -> dict[tuple[int, int, int], float]:
+    """The megabytes that can cross, by sender, receiver and step."""
+    carried: dict[tuple[int, int, int], float] = defaultdict(float)
+    for start, end, sender, receiver, bytes_s in contacts:
+        for step in range(int(start // step_s), int(end // step_s) + 1):
+            lasts = min(end, (step + 1) * step_s) - max(start, step * step_s)
+            if lasts > 0:
+                carried[sender, receiver, step] += lasts * bytes_s / MEGABYTE
+    return carried
+
+
 def earliest(contacts: Iterable[Contact], starts: dict[int, float]) -> dict[int, float]:
     """When each node can first have word from any of the starts."""
     leaving: dict[int, list[Contact]] = defaultdict(list)
@@ -136,14 +158,7 @@ class Roofline:
         workload = json.loads(text)
         self.machines = [Machine(**node) for node in workload["nodes"]]
         self.classes = [TaskClass(**each) for each in workload["classes"]]
-        self.contacts = [
-            contact
-            for start, end, a, b, out, back in workload["contacts"]
-            for contact in (
-                Contact(start, end, a, b, out),
-                Contact(start, end, b, a, back),
-            )
-        ]
+        self.contacts = directed(workload["contacts"])
         self.step_s, self.standing = step_s, standing
         self.program = Program()
         self.links: dict[int, set[tuple[int, int]]] = defaultdict(set)
@@ -178,16 +193,10 @@ class Roofline:
         return until
 
     def limit_links(self) -> None:
-        for start, end, sender, receiver, bytes_s in self.contacts:
-            for step in range(self.step(start), self.step(end) + 1):
-                lasts = min(end, (step + 1) * self.step_s) - max(
-                    start, step * self.step_s
-                )
-                if lasts > 0:
-                    self.links[step].add((sender, receiver))
-                    self.program.limits["link", sender, receiver, step] += (
-                        lasts * bytes_s / MEGABYTE
-                    )
+        carried = volumes(self.contacts, self.step_s)
+        for (sender, receiver, step), megabytes in carried.items():
+            self.links[step].add((sender, receiver))
+            self.program.limits["link", sender, receiver, step] = megabytes
 
     def add_travel(
         self, cargo: Row, size: float, first: dict[int, float], last: dict[int, float]

@@ -1,9 +1,11 @@
-//! A scenario reduced to what a bound with capacities needs. tools/roofline.py reads it as JSON.
+//! A scenario reduced to what a bound with capacities needs. tools/roofline.py and
+//! tools/flow_bound.py read it as JSON.
 //!
 //! Sizes are in bytes, and times in seconds from the start of the run.
 
 use std::collections::BTreeMap;
 
+use corvid_core::fleet::Role;
 use corvid_core::ids::{NameKey, NodeId};
 use corvid_core::time::{Millis, SECOND};
 use corvid_formats::Scenario;
@@ -23,6 +25,16 @@ pub struct Workload {
     /// Start, end, the two nodes, and bytes a second each way, while both nodes are up.
     contacts: Vec<(f64, f64, NodeId, NodeId, f64, f64)>,
     classes: Vec<Class>,
+    /// In the order of `nodes`.
+    disks: Vec<Disk>,
+}
+
+#[derive(Debug, Serialize)]
+struct Disk {
+    is_rover: bool,
+    storage_bytes: u64,
+    /// When so many bytes of raw data appear on it.
+    arrivals: Vec<(f64, u64)>,
 }
 
 #[derive(Debug, Serialize)]
@@ -76,7 +88,23 @@ impl Workload {
             nodes: scenario.fleet.ids().map(machine).collect(),
             contacts: contacts.collect(),
             classes: classes(scenario, ceiling),
+            disks: scenario.fleet.ids().map(|node| disk(scenario, node)).collect(),
         }
+    }
+}
+
+fn disk(scenario: &Scenario, node: NodeId) -> Disk {
+    let outages: Vec<_> = scenario.outages(node).collect();
+    let mut arrivals = BTreeMap::<_, u64>::new();
+    for item in scenario.production.items(node) {
+        if item.at < scenario.duration && !outages.iter().any(|it| it.contains(&item.at)) {
+            *arrivals.entry(item.at / GRAIN * GRAIN).or_default() += item.size;
+        }
+    }
+    Disk {
+        is_rover: scenario.fleet.role(node) == Role::Rover,
+        storage_bytes: scenario.fleet.node(node).storage_bytes,
+        arrivals: arrivals.into_iter().map(|(at, bytes)| (seconds(at), bytes)).collect(),
     }
 }
 
