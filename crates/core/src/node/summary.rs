@@ -7,7 +7,8 @@ use crate::wire::Gauges;
 
 impl Summary<'_> {
     pub fn load(&self) -> Load {
-        let room_bytes = self.storage.room_for(self.cx, Tenant::Guest);
+        let held = self.storage.room_held_for_repairs(self.cx, self.transport);
+        let room_bytes = self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(held);
         Load {
             slots: if self.work.is_stalled(self.cx, self.storage) {
                 0

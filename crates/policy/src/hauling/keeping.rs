@@ -36,6 +36,8 @@ const PAST_PERCENT: u64 = 80;
 /// Why a peer should take a copy token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {
+    /// It was saved, and has lost a copy.
+    Repair,
     SecondCopy,
     FurtherCopy,
     /// It is the first of its role to keep the pack.
@@ -62,6 +64,12 @@ pub fn is_flooded(tuning: &Tuning, cargo: &Cargo<'_>) -> bool {
 
 fn is_stuck(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
     cargo.waited > view.fleet.silence / STUCK_SHARE
+}
+
+/// Silence alone tells of no loss, since a team that is cut off finds every other node silent.
+fn has_lost_a_copy(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
+    let is_overdue = |keeper| view.absences.is_overdue(keeper);
+    cargo.cell.was_saved() && (!cargo.cell.saved() || cargo.cell.keepers().any(is_overdue))
 }
 
 fn is_backlogged(view: &View<'_>) -> bool {
@@ -126,13 +134,14 @@ pub fn duty(
     }
     let (mine, theirs) = (view.role(view.me), view.role(peer));
     let keeper = cargo.cell.kept_by(view.me);
+    let second_copy = if has_lost_a_copy(view, cargo) { Duty::Repair } else { Duty::SecondCopy };
     if !cargo.sound && keeper && (!cargo.leaving || theirs > mine) {
-        return Some(Duty::SecondCopy);
+        return Some(second_copy);
     }
     // A cached copy cannot be deleted while a keeper is silent, so it goes up to take that one's place.
     let is_silent = |keeper| view.silence(keeper) > view.fleet.silence;
     if !cargo.sound && theirs > mine && cargo.cell.keepers().any(is_silent) {
-        return Some(Duty::SecondCopy);
+        return Some(second_copy);
     }
     if wants_further_copy(view, peer, load, cargo) {
         return Some(Duty::FurtherCopy);

@@ -31,6 +31,7 @@ enum Reason {
     Wanted,
     UrgentRaw,
     Earmarked,
+    Repair,
     SecondCopy,
     FurtherCopy,
     Popular,
@@ -49,6 +50,7 @@ pub fn carry(
     cargo: &Cargo<'_>,
 ) -> Option<Carry> {
     let keeping = keeping::duty(tuning, routes, view, peer, load, cargo).map(|duty| match duty {
+        Duty::Repair => Reason::Repair,
         Duty::SecondCopy => Reason::SecondCopy,
         Duty::FurtherCopy => Reason::FurtherCopy,
         Duty::Drain => Reason::Drain,
@@ -85,7 +87,7 @@ pub fn carry(
         (Reason::Earmarked, late_last(urgency.due))
     } else if cargo.popular
         && cargo.bytes < load.room_bytes / POPULAR_ROOM
-        && !matches!(keeping, Some(Reason::SecondCopy))
+        && !matches!(keeping, Some(Reason::Repair | Reason::SecondCopy))
     {
         (Reason::Popular, cargo.bytes)
     } else if let Some(reason) = keeping {

@@ -48,6 +48,7 @@ enum Tier {
     AtStake,
     /// It saves time for tasks that have enough.
     Helpful,
+    Repair,
     SecondCopy,
     /// It serves tasks that cannot be on time, or a planner who asked for it.
     Late,
@@ -262,7 +263,8 @@ impl Question<'_> {
                 return Some(Rank { tier: Tier::AtStake, order });
             }
             duty if keeping::goes_by_room(view, cargo, duty) => Tier::Drain,
-            Duty::SecondCopy => {
+            duty @ (Duty::Repair | Duty::SecondCopy) => {
+                let tier = if duty == Duty::Repair { Tier::Repair } else { Tier::SecondCopy };
                 // A result that is home but has one copy waits for nothing else to be accepted.
                 let timely = cargo.results.iter().filter(|stake| view.now < stake.due);
                 let is_home = awaiting(view, cargo).next().is_none();
@@ -272,12 +274,9 @@ impl Question<'_> {
                 }
                 // One that crosses in a moment costs raw data nothing, and must not wait hours for it.
                 if cargo.label.is_results() && cargo.link.time_for(cargo.bytes) < SECOND {
-                    return Some(Rank {
-                        tier: Tier::SecondCopy,
-                        order: lowness(cargo.label.priority),
-                    });
+                    return Some(Rank { tier, order: lowness(cargo.label.priority) });
                 }
-                Tier::SecondCopy
+                tier
             }
             Duty::FurtherCopy => Tier::FurtherCopy,
             Duty::Drain => Tier::Drain,

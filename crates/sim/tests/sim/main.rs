@@ -23,6 +23,7 @@ mod placing;
 mod planted;
 mod relays;
 mod releasing;
+mod repairing;
 mod salvage;
 mod scheduling;
 mod skipping;

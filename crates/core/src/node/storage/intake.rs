@@ -102,6 +102,7 @@ impl StorageMut<'_> {
         let has_a_turn = tenant.is_own() && self.is_bound_here(&manifest);
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
             true => self.make_room_to_announce(bytes, tenant),
+            false if self.would_crowd_repairs(pack, bytes, tenant) => Err(0),
             false => self.make_room(bytes, tenant),
         };
         if room.is_err() {
@@ -147,6 +148,15 @@ impl StorageMut<'_> {
         manifest.label.due.is_none()
             && is_own_copy
             && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
+    }
+
+    /// Whether a guest that has lost no copy would take the room of those that this node has lost.
+    fn would_crowd_repairs(&self, pack: PackId, bytes: u64, tenant: Tenant) -> bool {
+        let held = self.storage.room_held_for_repairs(self.cx, self.transport);
+        held > 0
+            && matches!(tenant, Tenant::Guest | Tenant::GuestResult | Tenant::Repair)
+            && !self.cx.ledger.pack(pack).is_some_and(|cell| cell.was_saved() && !cell.saved())
+            && bytes.saturating_add(held) > self.storage.room_for(self.cx, tenant)
     }
 
     /// Whether these results were here before, and wait for nothing that this node could do with them.
@@ -203,6 +213,7 @@ impl StorageMut<'_> {
         if !self.tenant(&manifest, custody).is_own() {
             self.note_relayed(&manifest);
         }
+        self.storage.repairs.losses.note_arrival(pack, self.cx.full_size(manifest.size()));
         self.shelve(manifest.clone(), custody);
         from.into_iter().for_each(|peer| self.send_outcome(peer, pack, true));
         next.into_iter().for_each(|source| self.take_up(source, manifest.clone()));

@@ -3,10 +3,13 @@
 //! The loss of an archive concerns every pack that the other has. They take turns in memory, and
 //! one for which no peer has a use goes to the back of the line, so that it cannot starve the rest.
 
+mod losses;
+
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
+use self::losses::Losses;
 use super::stowing::TURN_GAP;
 use crate::fleet::Role;
 use crate::ids::PackId;
@@ -30,6 +33,7 @@ pub struct Repairs {
     /// Each with when it was woken, and its number of items.
     awake: BTreeMap<PackId, (Millis, usize)>,
     next_turn: Millis,
+    pub(super) losses: Losses,
 }
 
 impl Repairs {

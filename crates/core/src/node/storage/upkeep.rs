@@ -27,6 +27,7 @@ impl StorageMut<'_> {
         for (seqs, cell) in
             self.cx.ledger.series(series).iter().flat_map(|runs| runs.within(seqs.clone()))
         {
+            self.storage.repairs.losses.review(self.cx.me, series.start, seqs.clone(), cell);
             let arrived = cell.arrival(self.cx.me) == Some(Arrived::Here);
             if !cell.released && (arrived || cell.kept_by(self.cx.me)) {
                 // The ledger says that these are here. After a wipe or a rollback they may not be.

@@ -1,0 +1,80 @@
+//! The room that a node holds for copies which it has lost, and which no other node has replaced.
+//!
+//! A copy token cannot be given back. So without this a wiped lander would fill with data that was
+//! never saved, and what was saved would stay on one disk for good. It had this room before, so
+//! first saves are no worse off than if it had lost nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::ids::{NodeId, PackId, StartId};
+use crate::ledger::copies::PackCell;
+use crate::node::context::Context;
+use crate::node::storage::Storage;
+use crate::node::transport::Transport;
+use crate::vault::PackSet;
+
+/// The ledger has no sizes, so a pack is taken to be a full one until some have come back.
+const USUAL_PACK_BYTES: u64 = 32_000_000;
+
+#[derive(Debug, Default)]
+pub struct Losses {
+    /// By the one keeper that they have left, with their number.
+    packs: BTreeMap<NodeId, (PackSet, u64)>,
+    /// Those that have come back: their bytes, and their number.
+    restored: (u64, u64),
+}
+
+impl Losses {
+    /// Takes in the tokens of a run of packs.
+    pub fn review(&mut self, me: NodeId, start: StartId, seqs: Range<u32>, cell: &PackCell) {
+        let is_lost = !cell.released && cell.top.iter().any(|it| it.node == me && it.retracted);
+        let keeper = cell.keepers().next().filter(|_| is_lost);
+        if keeper.is_none() && self.packs.is_empty() {
+            return;
+        }
+        for pack in seqs.map(|seq| PackId { start, seq }) {
+            for (packs, count) in self.packs.values_mut() {
+                *count -= u64::from(packs.remove(pack));
+            }
+            if let Some(keeper) = keeper {
+                let (packs, count) = self.packs.entry(keeper).or_default();
+                *count += u64::from(packs.insert(pack));
+            }
+        }
+        self.packs.retain(|_, (_, count)| *count > 0);
+        if self.packs.is_empty() {
+            self.restored = (0, 0);
+        }
+    }
+
+    pub fn note_arrival(&mut self, pack: PackId, bytes: u64) {
+        if self.packs.values().any(|(packs, _)| packs.contains(pack)) {
+            self.restored = (self.restored.0.saturating_add(bytes), self.restored.1 + 1);
+        }
+    }
+}
+
+impl Storage {
+    /// What no guest may have unless it is a repair. Nothing is held for a keeper that is silent.
+    pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
+        let Losses { packs, restored: (bytes, count) } = &self.repairs.losses;
+        let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
+        let awaited = packs.iter().filter(|&(&keeper, _)| !cx.suspects.is_silent(keeper));
+        let held = awaited.map(|(&keeper, (_, count))| {
+            count.saturating_mul(each).min(most_on(cx, transport, keeper))
+        });
+        held.fold(0, u64::saturating_add)
+    }
+}
+
+/// What the node is known to store in all.
+fn most_on(cx: &Context, transport: &Transport, node: NodeId) -> u64 {
+    let met = transport.contacts().meetings.get(&node);
+    let told = met.and_then(|it| it.gauges).map(|(gauges, _)| gauges.used_bytes);
+    // One that has only just come in reach is about to say, and its profile may be hours old.
+    if told.is_none() && transport.peers().contains_key(&node) {
+        return u64::MAX;
+    }
+    told.max(cx.ledger.profile(node).map(|it| it.value.disk.bytes().0)).unwrap_or(u64::MAX)
+}

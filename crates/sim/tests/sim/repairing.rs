@@ -1,0 +1,85 @@
+//! Saved data that has lost a copy goes before data that was never saved.
+
+use std::error::Error;
+
+use corvid_core::ids::NodeId;
+use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+fn count(world: &Simulation, node: NodeId, prefix: &str) -> usize {
+    let node = world.node(node).unwrap();
+    (0..100).filter(|k| node.locate(&format!("{prefix}/{k}")).is_some()).count()
+}
+
+fn put(world: &mut Simulation, node: NodeId, prefix: &str, items: usize) -> Outcome {
+    for k in 0..items {
+        world.put_now(node, &format!("{prefix}/{k}"), 20 * MB)?;
+        world.run_for(10 * MINUTE)?;
+    }
+    Ok(())
+}
+
+/// Two landers of 1 GB keep 600 MB, and the second is wiped. It then meets only a rover that has
+/// heard of that data, and has 800 MB of its own.
+fn wiped_beside_a_backlog() -> Result<(Simulation, [NodeId; 3]), Box<dyn Error>> {
+    let small = "storage = '1 GB'\nslots = 0";
+    let mut world = Script::new().rovers(1, "1 GB").nodes("lander", 2, small).start();
+    let all @ [rover, keeper, wiped] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(keeper, wiped, FAST);
+    put(&mut world, keeper, "old", 30)?;
+    world.run_for(4 * HOUR)?;
+    world.connect(rover, keeper, FAST);
+    world.run_for(10 * MINUTE)?;
+    world.cut_all(&all);
+    put(&mut world, rover, "new", 40)?;
+    world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+    world.connect(rover, wiped, FAST);
+    world.run_for(3 * HOUR)?;
+    Ok((world, all))
+}
+
+#[test]
+fn a_wiped_lander_holds_room_for_what_it_lost_and_gives_the_rest_to_new_data() -> Outcome {
+    let (mut world, [_, keeper, wiped]) = wiped_beside_a_backlog()?;
+    let early = count(&world, wiped, "new");
+    world.inject(wiped, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(HOUR)?;
+    world.connect(keeper, wiped, FAST);
+    world.run_for(3 * HOUR)?;
+    assert_eq!(count(&world, wiped, "old"), 30);
+    assert!(early >= 15, "only {early} new items were saved before the repair");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn it_holds_none_once_the_other_keeper_is_silent() -> Outcome {
+    let (mut world, [_, keeper, wiped]) = wiped_beside_a_backlog()?;
+    assert!(count(&world, wiped, "new") < 20);
+    world.inject(keeper, FaultKind::Pause { lasting: 100 * HOUR });
+    world.run_for(60 * HOUR)?;
+    assert_eq!(count(&world, wiped, "new"), 40);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_short_contact_carries_a_repair_before_a_first_save() -> Outcome {
+    let mut world = Script::new().rovers(2, "2 GB").start();
+    let [maker, other] = world.ids(["rover-1", "rover-2"]);
+    world.connect(maker, other, FAST);
+    put(&mut world, other, "old", 5)?;
+    world.cut(maker, other);
+    put(&mut world, maker, "new", 20)?;
+    world.inject(other, FaultKind::Wipe { lasting: MINUTE });
+    world.run_for(HOUR)?;
+    world.connect(maker, other, FAST / 10);
+    world.run_for(350 * SECOND)?;
+    assert_eq!(count(&world, other, "old"), 5);
+    assert!(count(&world, other, "new") < 5);
+    audited(world);
+    Ok(())
+}
