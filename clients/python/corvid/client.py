@@ -22,6 +22,7 @@ from corvid.model import (
     Ordered,
     OrderPreview,
     Outlook,
+    Pinned,
     PlanStatus,
     Published,
     Released,
@@ -298,6 +299,16 @@ class Client:
         """Declares that this node will put nothing more under the prefix."""
         body = {"prefix": prefix, "empty": empty, "partial": partial}
         return cast(Sealed, self.call("POST", "seals", body=body))
+
+    def pin(self, names: Sequence[str], *, node: str | None = None) -> Pinned:
+        """Asks a node, by default this one, to fetch these datasets and keep a copy."""
+        body = {"names": names, "node": node, "keep": True}
+        return cast(Pinned, self.call("POST", "pins", body=body))
+
+    def unpin(self, names: Sequence[str], *, node: str | None = None) -> Pinned:
+        """Ends the pins that this node has heard of. `unchanged` names had none."""
+        body = {"names": names, "node": node, "keep": False}
+        return cast(Pinned, self.call("POST", "pins", body=body))
 
     def release(
         self, *, names: Sequence[str] = (), prefixes: Sequence[str] = ()

@@ -51,9 +51,16 @@ class Submitted(TypedDict):
     warnings: list[str]
 
 
+class Pinned(TypedDict):
+    changed: int
+    unchanged: int
+    released: int
+
+
 class Ordered(TypedDict):
     plan: str
     tasks: int
+    marked: int
     too_late: int
     left_out: list[str]
 
@@ -93,6 +100,7 @@ class PlanStatus(TypedDict):
     counts: Counts
     flagged: int
     withdrawn: int
+    overridden: int
     late: int
     due_in_s: float | None
     witnesses: list[Peer]
@@ -186,6 +194,8 @@ class Task(TypedDict):
     here: bool
     flagged: bool
     withdrawn: bool
+    cancelled: bool
+    overridden: bool
 
 
 class Withdrawal(TypedDict):

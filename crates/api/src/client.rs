@@ -118,7 +118,7 @@ impl Client {
         self.post(&["data", "fetch"], &Names { names }).await
     }
 
-    pub async fn pin(&self, pin: &Pin) -> Result<Done> {
+    pub async fn pin(&self, pin: &Pin) -> Result<Pinned> {
         self.post(&["pins"], pin).await
     }
 

@@ -128,7 +128,7 @@ pub enum Command {
     /// Closes the open packs now, because a client waits for their contents to be saved.
     Flush,
     Submit(PlanDef),
-    /// Asks that `node` fetch and keep these datasets, or with `keep` off, stop keeping them.
+    /// Asks that `node` fetch and keep these datasets, or with `keep` off, ends the known pins.
     Pin {
         node: NodeId,
         names: Vec<String>,
@@ -220,6 +220,13 @@ pub enum Reply {
     },
     /// The names under the prefix, sorted.
     Sealed(Vec<String>),
+    /// How many names a pin or unpin changed, how many were so already, and how many names of a pin
+    /// a release matches.
+    Pinned {
+        changed: u32,
+        unchanged: u32,
+        released: u32,
+    },
     /// A retry does not make these repeats, since their periods are over. It holds for the rest.
     LeftOut(Vec<RangeInclusive<u32>>),
 }

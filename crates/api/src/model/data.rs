@@ -146,6 +146,18 @@ pub struct Pin {
     /// The node that should keep them. The default is the one that is asked.
     #[serde(default)]
     pub node: Option<String>,
-    /// `false` takes the pin away.
+    /// `false` takes away the pins that the node which is asked has heard of.
     pub keep: bool,
+}
+
+/// A pin or unpin that is now fsynced on the answering node, and spreads from there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Pinned {
+    /// How many names it pinned or unpinned, as far as this node knows.
+    pub changed: u32,
+    /// How many were so already. An unpin does not end a pin of them that has yet to come here.
+    pub unchanged: u32,
+    /// How many names of a pin a release matches, so that their data may be gone.
+    pub released: u32,
 }

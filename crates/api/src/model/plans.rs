@@ -104,8 +104,12 @@ pub struct Redo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ordered {
     pub plan: String,
-    /// How many tasks it applies to. For a retry, those that had failed or were cancelled.
+    /// How many tasks it applies to. For a cancel or a retry, those whose state it changes.
     pub tasks: u32,
+    /// How many more a cancel or retry marked that have a result or are skipped. They stay as they are,
+    /// and the order matters only if they have to run after all.
+    #[serde(default)]
+    pub marked: u32,
     /// How many more it named that were already accepted, which only a withdrawal affects.
     pub too_late: u32,
     /// The repeats that a retry named but does not make, since their periods are over: `daily-4..6`.

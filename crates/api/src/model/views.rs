@@ -214,6 +214,9 @@ pub struct PlanStatus {
     pub flagged: u32,
     /// Tasks that were withdrawn themselves, leaving out what was built on them.
     pub withdrawn: u32,
+    /// Tasks whose cancel has no effect, because a retry was given that its node had not heard of.
+    #[serde(default)]
+    pub overridden: u32,
     /// Tasks that were accepted after their deadline. It does not matter when the answering node heard of it.
     #[serde(default)]
     pub late: u32,
@@ -279,6 +282,12 @@ pub struct Task {
     pub here: bool,
     pub flagged: bool,
     pub withdrawn: bool,
+    /// A cancel is in force, whatever the state. It will not be run again unless it is retried.
+    #[serde(default)]
+    pub cancelled: bool,
+    /// A cancel has no effect, because a retry was given that its node had not heard of.
+    #[serde(default)]
+    pub overridden: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

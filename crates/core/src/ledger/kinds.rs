@@ -13,7 +13,7 @@ use super::definitions::Definition;
 use super::estimates::Estimates;
 use super::handover::Handover;
 use super::late::Late;
-use super::pins::{PinPage, is_of_unpins};
+use super::pins::{PageId, PinPage};
 use super::posts::{Post, Posts};
 use super::rolls::{Audience, Forgotten, Roll, Stems};
 use super::runs::{Runs, Shared};
@@ -202,8 +202,7 @@ shard_kinds! {
     ];
     PinPage(page: Shared<PinPage>), page.most_bytes(), [
         /// By the node that is to keep the datasets.
-        PinPage(node: NodeId, number: u32)
-            => Reach::All, if is_of_unpins(number) { Rank::Last } else { Rank::Hold },
+        PinPage(node: NodeId, id: PageId) => Reach::All, Rank::Hold,
     ];
     Twins(twins: Shared<Twins>), SMALL_BYTES + twins.0.len() * CELL_BYTES, [
         /// With the plan that their results are compared with.

@@ -31,6 +31,7 @@ pub mod task;
 pub mod terms;
 pub mod throttles;
 pub mod twins;
+pub mod undoing;
 pub mod voting;
 mod withdrawal;
 mod writing;
@@ -71,7 +72,7 @@ pub struct Ledger {
     /// The encodings of plans of which any part is here.
     definitions: BTreeSet<definitions::Definition>,
     abridging: abridge::Abridging,
-    pins: FxHashMap<(NodeId, pins::Series), pins::Book>,
+    pins: FxHashMap<NodeId, pins::Index>,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
 }
@@ -124,8 +125,8 @@ impl Ledger {
                 shard
             }
         };
-        if let (ShardKey::PinPage(node, number), Shard::PinPage(page)) = (key, &news) {
-            self.pins.entry((node, pins::Series::of_page(number))).or_default().read(number, page);
+        if let (ShardKey::PinPage(node, id), Shard::PinPage(page)) = (key, &news) {
+            self.pins.entry(node).or_default().read(id, page);
         }
         self.count_change(key);
         news.for_each_range(|range| match self.changes.last_mut() {

@@ -1,175 +1,150 @@
 //! The datasets that each node is asked to keep.
 //!
-//! A node's pins are cut into numbered pages, so that no message and no later order carries them
-//! all. Writers that are apart may file one name on two pages. Its latest order holds, on whichever.
-//!
-//! Unpins must reach a peer after all pins, so each page has a twin for them. An unpin on the page
-//! itself only says that the pin is being lifted, which holds until the twin says so too.
+//! A start files the pins that it takes on numbered pages of its own, so that no message carries them
+//! all. An [unpin](super::undoing) is written on the page of each pin that it ends, so no node can pass
+//! a pin on without an unpin that it knows of. A name is pinned while any pin of it stands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::runs::{Lattice, Shared};
+use super::undoing::Tally;
 use super::{Ledger, Shard, ShardKey};
-use crate::ids::{NameKey, NodeId};
+use crate::ids::{NameKey, NodeId, StartId};
 
 /// The most names that may be pinned on one node.
 pub const PINS: usize = 100_000;
-/// A writer begins a new page after this many names.
-const PAGE_NAMES: usize = 1024;
-/// Set in the number of a page of unpins.
-const UNPINS: u32 = 1 << 30;
+/// A start begins a new page after this many names.
+pub const PAGE_NAMES: usize = 1024;
 
-pub fn is_of_unpins(page: u32) -> bool {
-    page & UNPINS != 0
-}
-
-/// Orders of two series cannot be put in order, so a name is pinned if either series says so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Series {
-    Dated,
-    /// Those that came from disk format 1.4, and the unpins that answer them.
-    Counted,
-}
-
-impl Series {
-    fn first_page(self) -> u32 {
-        match self {
-            Self::Dated => 0,
-            Self::Counted => 1 << 31,
-        }
-    }
-
-    pub(super) fn of_page(number: u32) -> Self {
-        if number < Self::Counted.first_page() { Self::Dated } else { Self::Counted }
-    }
-}
-
-/// The last order for a name. Of two with one revision, the one that keeps the data holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Pin {
-    pub revision: u32,
-    pub keep: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageId {
+    /// The start that took the pins.
+    pub author: StartId,
+    pub number: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PinPage(pub BTreeMap<NameKey, Pin>);
+pub struct PinPage(pub BTreeMap<NameKey, Tally>);
 
 impl Lattice for PinPage {
     fn join(&mut self, other: &Self) {
-        for (&name, &theirs) in &other.0 {
-            let mine = self.0.entry(name).or_default();
-            *mine = theirs.max(*mine);
+        for (&name, theirs) in &other.0 {
+            self.0.entry(name).or_default().join(theirs);
         }
     }
 }
 
 impl PinPage {
     pub fn most_bytes(&self) -> usize {
-        self.0.len() * size_of::<(NameKey, Pin)>()
+        self.0.len() * size_of::<(NameKey, Tally)>()
     }
 }
 
-/// What one node's pages of one series say together.
+/// What one node's pages say together.
 #[derive(Debug, Default)]
-pub(super) struct Book {
-    /// Each name's last order, and the page that has it.
-    names: FxHashMap<NameKey, (Pin, u32)>,
-    /// The highest page, and how many names it has.
-    last_page: (u32, usize),
+pub(super) struct Index {
+    /// The pages that have each name, and whether its pin there stands.
+    names: FxHashMap<NameKey, SmallVec<[(PageId, bool); 1]>>,
+    /// Each author's highest page, and how many names it has.
+    last_pages: FxHashMap<StartId, (u32, usize)>,
 }
 
-impl Book {
-    pub(super) fn read(&mut self, number: u32, page: &PinPage) {
-        self.last_page = self.last_page.max((number & !UNPINS, page.0.len()));
-        for (&name, &pin) in &page.0 {
-            let known = self.names.entry(name).or_insert((pin, number));
-            *known = (pin, number).max(*known);
+impl Index {
+    pub(super) fn read(&mut self, id: PageId, page: &PinPage) {
+        let last = self.last_pages.entry(id.author).or_default();
+        *last = (id.number, page.0.len()).max(*last);
+        for (&name, tally) in &page.0 {
+            let pages = self.names.entry(name).or_default();
+            pages.retain(|(other, _)| *other != id);
+            pages.push((id, tally.stands()));
         }
     }
 }
 
-fn in_force(&(pin, page): &(Pin, u32)) -> Pin {
-    Pin { keep: pin.keep || !is_of_unpins(page), ..pin }
+fn any_stands(pages: &[(PageId, bool)]) -> bool {
+    pages.iter().any(|&(_, stands)| stands)
 }
 
 impl Ledger {
-    pub fn pin(&self, node: NodeId, series: Series, name: NameKey) -> Option<Pin> {
-        self.last_order(node, series, name).map(in_force)
+    fn pages_with(&self, node: NodeId, name: NameKey) -> &[(PageId, bool)] {
+        self.pins.get(&node).and_then(|index| index.names.get(&name)).map_or(&[], |pages| pages)
     }
 
-    fn last_order(&self, node: NodeId, series: Series, name: NameKey) -> Option<&(Pin, u32)> {
-        self.pins.get(&(node, series))?.names.get(&name)
+    fn page(&self, node: NodeId, id: PageId) -> Option<&PinPage> {
+        match self.unfolded(ShardKey::PinPage(node, id))? {
+            Shard::PinPage(page) => Some(page),
+            _ => None,
+        }
     }
 
-    /// Whether the name has a pin that is not being lifted.
-    pub fn stays_pinned(&self, node: NodeId, name: NameKey) -> bool {
-        let stays = |series| self.last_order(node, series, name).is_some_and(|(pin, _)| pin.keep);
-        stays(Series::Dated) || stays(Series::Counted)
-    }
-
-    fn keeps(&self, node: NodeId, series: Series, name: NameKey) -> bool {
-        self.pin(node, series, name).is_some_and(|pin| pin.keep)
+    fn tally(&self, node: NodeId, id: PageId, name: NameKey) -> Tally {
+        self.page(node, id).and_then(|page| page.0.get(&name)).copied().unwrap_or_default()
     }
 
     pub fn is_pinned(&self, node: NodeId, name: NameKey) -> bool {
-        self.keeps(node, Series::Dated, name) || self.keeps(node, Series::Counted, name)
+        any_stands(self.pages_with(node, name))
+    }
+
+    pub fn stays_pinned(&self, node: NodeId, name: NameKey) -> bool {
+        self.is_pinned(node, name)
     }
 
     /// The names that are pinned on the node, in no particular order.
     pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
-        let kept = move |series| {
-            let names = self.pins.get(&(node, series)).into_iter().flat_map(|book| &book.names);
-            names.filter(|(_, order)| in_force(order).keep).map(|(&name, _)| name)
-        };
-        let counted = kept(Series::Counted).filter(move |&it| !self.keeps(node, Series::Dated, it));
-        kept(Series::Dated).chain(counted)
+        let names = self.pins.get(&node).into_iter().flat_map(|index| &index.names);
+        names.filter(|(_, pages)| any_stands(pages)).map(|(&name, _)| name)
     }
 
     /// The nodes that have had pins. This node's fleet file may not have them yet.
     pub fn pinning_nodes(&self) -> BTreeSet<NodeId> {
-        self.pins.keys().map(|&(node, _)| node).collect()
+        self.pins.keys().copied().collect()
     }
 
-    /// The names that have an order on this page.
-    pub fn pin_page(&self, node: NodeId, number: u32) -> impl Iterator<Item = NameKey> {
-        let page = match self.unfolded(ShardKey::PinPage(node, number)) {
-            Some(Shard::PinPage(page)) => Some(page),
-            _ => None,
-        };
-        page.into_iter().flat_map(|page| page.0.keys().copied())
+    /// The names that are, or were, pinned on this page.
+    pub fn pin_page(&self, node: NodeId, id: PageId) -> impl Iterator<Item = NameKey> {
+        self.page(node, id).into_iter().flat_map(|page| page.0.keys().copied())
     }
 
-    /// Files each order on the page that has its name, or else on the last.
-    pub fn add_pins(
-        &mut self,
-        node: NodeId,
-        series: Series,
-        pins: impl IntoIterator<Item = (NameKey, Pin)>,
-    ) {
-        let book = self.pins.entry((node, series)).or_default();
-        let (mut last, mut length) = book.last_page.max((series.first_page(), 0));
-        let mut pages = BTreeMap::<u32, PinPage>::new();
-        for (name, pin) in pins {
-            let known = book.names.get(&name);
-            let number = known.map(|&(_, number)| number & !UNPINS).unwrap_or_else(|| {
+    /// Adds a new pin also of a name that has one, since that may have been lifted elsewhere.
+    pub fn pin(&mut self, node: NodeId, author: StartId, names: &BTreeSet<NameKey>) {
+        let last_page = self.pins.get(&node).and_then(|index| index.last_pages.get(&author));
+        let (mut last, mut length) = last_page.copied().unwrap_or_default();
+        let mut pages = BTreeMap::<PageId, PinPage>::new();
+        for &name in names {
+            let own = self.pages_with(node, name).iter().find(|(id, _)| id.author == author);
+            let id = if let Some(&(id, _)) = own {
+                id
+            } else {
                 if length >= PAGE_NAMES {
                     (last, length) = (last.saturating_add(1), 0);
                 }
                 length += 1;
-                last
-            });
-            if pin.keep || known.is_some_and(|(pin, _)| pin.keep) {
-                pages.entry(number).or_default().0.insert(name, pin);
-            }
-            if !pin.keep {
-                pages.entry(number | UNPINS).or_default().0.insert(name, pin);
+                PageId { author, number: last }
+            };
+            let given = self.tally(node, id, name).given.saturating_add(1);
+            pages.entry(id).or_default().0.insert(name, Tally { given, undone: 0 });
+        }
+        self.add_pages(node, pages);
+    }
+
+    /// Ends the pins of these names that are known here.
+    pub fn unpin(&mut self, node: NodeId, names: &BTreeSet<NameKey>) {
+        let mut pages = BTreeMap::<PageId, PinPage>::new();
+        for &name in names {
+            for &(id, _) in self.pages_with(node, name).iter().filter(|(_, stands)| *stands) {
+                pages.entry(id).or_default().0.insert(name, self.tally(node, id, name).undoing());
             }
         }
-        for (number, page) in pages {
-            self.add(ShardKey::PinPage(node, number), Shard::PinPage(Shared::new(page)));
+        self.add_pages(node, pages);
+    }
+
+    fn add_pages(&mut self, node: NodeId, pages: BTreeMap<PageId, PinPage>) {
+        for (id, page) in pages {
+            self.add(ShardKey::PinPage(node, id), Shard::PinPage(Shared::new(page)));
         }
     }
 }

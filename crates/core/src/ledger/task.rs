@@ -15,6 +15,7 @@ use super::recurring::Recurring;
 use super::runs::{Lattice, join_sorted};
 use super::sites::{Site, Sites};
 use super::terms::TermId;
+use super::undoing::Stops;
 pub use super::withdrawal::Withdrawal;
 use crate::ids::{NodeId, RunId, StartId};
 use crate::io::Lease;
@@ -41,8 +42,7 @@ pub struct TaskCell {
     pub orders: Option<Box<Orders>>,
 }
 
-/// What is noted of a closed task. Up to disk format 1.4 this was `abridged` alone, a `bool`, which
-/// encodes as 0 and 1 do.
+/// What is noted of a closed task.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(into = "u8", try_from = "u8")]
 pub struct Closing {
@@ -130,17 +130,16 @@ pub struct Vote {
 /// What planners said after submitting. In each pair the higher revision wins.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
-    pub cancelled: Option<(u32, bool)>,
+    pub stops: Stops,
     pub priority: Option<(u32, u8)>,
     /// From the plan's submission.
     pub deadline: Option<(u32, Millis)>,
-    #[serde(with = "super::withdrawal")]
     pub withdrawn: Option<Withdrawal>,
     pub skip: Skip,
 }
 
 /// How often a task has been skipped, because an input will never exist, or revived, because it
-/// turned up after all. Up to disk format 1.2 this was a `bool`, which encodes as 0 and 1 do.
+/// turned up after all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Skip(u32);
 
@@ -188,7 +187,7 @@ impl Lattice for TaskCell {
         join_sorted(&mut self.votes, &other.votes, |vote| (vote.voter, vote.run), join_votes);
         if let Some(theirs) = &other.orders {
             let mine = self.orders.get_or_insert_default();
-            mine.cancelled = mine.cancelled.max(theirs.cancelled);
+            mine.stops.join(&theirs.stops);
             mine.priority = mine.priority.max(theirs.priority);
             mine.deadline = mine.deadline.max(theirs.deadline);
             mine.withdrawn = mine.withdrawn.take().max(theirs.withdrawn.clone());
@@ -301,7 +300,17 @@ impl TaskCell {
     }
 
     pub fn cancelled(&self) -> bool {
-        self.orders.as_ref().and_then(|orders| orders.cancelled).is_some_and(|(_, is)| is)
+        self.orders.as_ref().is_some_and(|orders| orders.stops.is_cancelled())
+    }
+
+    /// Whether it has a retry that no cancel has undone.
+    pub fn is_retried(&self) -> bool {
+        self.orders.as_ref().is_some_and(|orders| orders.stops.is_retried())
+    }
+
+    /// Whether it has a cancel that such a retry overrides.
+    pub fn is_overridden(&self) -> bool {
+        self.orders.as_ref().is_some_and(|orders| orders.stops.is_overridden())
     }
 
     pub fn skip(&self) -> Skip {

@@ -16,12 +16,10 @@ use crate::ledger::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, 
 use crate::ledger::definitions::Definition;
 use crate::ledger::estimates::Estimates;
 use crate::ledger::late::Late;
-use crate::ledger::pins::{Pin, PinPage};
 use crate::ledger::posts::Posts;
 use crate::ledger::rolls::{Audience, Forgotten, Roll, Stems};
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::sites::Sites;
-use crate::ledger::standing::StandingOrders;
 use crate::ledger::takeovers::Takeovers;
 use crate::ledger::task::{Token, Vote};
 use crate::ledger::terms::{Answer, PanelId, Terms};
@@ -95,9 +93,9 @@ pub enum Shard {
     Troubles(Shared<Troubles>),
     Estimates(Shared<Estimates>),
     Late(Shared<Late>),
-    StandingOrders(Shared<StandingOrders>),
+    StandingOrders(Vec<StandingOrder>),
     Throttles(Shared<Throttles>),
-    PinPage(Shared<PinPage>),
+    PinPage(BTreeMap<NameKey, Pin>),
     Twins(Shared<Twins>),
     Posts(Shared<Posts>),
 }
@@ -177,4 +175,31 @@ pub enum Withdrawn {
         reason: String,
         successor: Option<String>,
     },
+}
+
+/// Set in the number of a page of unpins.
+pub const UNPIN_PAGES: u32 = 1 << 30;
+/// Set in the number of a page whose revisions count orders, as those of [`Shard::Pins`] do.
+pub const COUNTED_PAGES: u32 = 1 << 31;
+
+/// An order for a name. The greater held. The revision is its date, in seconds of mission time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pin {
+    pub revision: u32,
+    pub keep: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingOrder {
+    pub revision: u32,
+    pub repeats: (u32, u32),
+    pub tasks: Vec<(u32, u32)>,
+    pub setting: Setting,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Setting {
+    Cancelled(bool),
+    Priority(u8),
+    Deadline(Millis),
 }

@@ -4,18 +4,18 @@
 //! new. So a crash leaves all of the one or all of the other, and no other module knows an old format.
 
 pub mod frozen;
+mod pins;
 mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::fleet::Fleet;
-use crate::ids::{NodeId, PlanId};
+use crate::ids::{NameKey, NodeId, PlanId, StartId};
 use crate::io::Write;
 use crate::ledger::cards::Part;
 use crate::ledger::decrees::{ExactRelease, Horizon, Release};
 use crate::ledger::definitions::Definition;
-use crate::ledger::pins::Pin;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::plan_id;
@@ -29,7 +29,6 @@ pub(crate) struct Migrated {
     pub writes: Vec<Write>,
     /// The disk has lost data that was made here, and it is not known which.
     pub has_lost_names: bool,
-    pub pins: Vec<(NodeId, BTreeMap<String, Pin>)>,
 }
 
 /// What can be converted only once all records have been read.
@@ -37,10 +36,10 @@ pub(crate) struct Migrated {
 struct Gathered {
     shards: BTreeMap<ShardKey, Shard>,
     loose_parts: BTreeMap<PlanId, BTreeMap<u32, Shared<Part>>>,
-    pins: Vec<(NodeId, BTreeMap<String, Pin>)>,
+    pins: BTreeMap<NodeId, pins::LastOrders>,
 }
 
-pub(crate) fn migrate(records: Vec<Record>, fleet: &Fleet) -> Migrated {
+pub(crate) fn migrate(records: Vec<Record>, me: StartId, fleet: &Fleet) -> Migrated {
     let (mut migrated, mut gathered) = (Migrated::default(), Gathered::default());
     for record in records {
         let key = record.key();
@@ -60,10 +59,10 @@ pub(crate) fn migrate(records: Vec<Record>, fleet: &Fleet) -> Migrated {
         migrated.writes.push(Write::Delete(key));
     }
     gathered.refile_parts(fleet);
-    for (key, shard) in gathered.shards {
+    let pins = gathered.pins.into_iter().flat_map(|(node, orders)| orders.pages(node, me));
+    for (key, shard) in gathered.shards.into_iter().chain(pins) {
         migrated.put(Record::Shard(key, shard));
     }
-    migrated.pins = gathered.pins;
     migrated
 }
 
@@ -81,7 +80,11 @@ impl Gathered {
                 self.loose_parts.entry(plan).or_default().insert(number, part);
             }
             (frozen::ShardKey::Pins(node), frozen::Shard::Pins(pins)) => {
-                self.pins.push((node, pins))
+                let orders = pins.into_iter().map(|(name, pin)| (NameKey::of(&name), pin));
+                self.pins.entry(node).or_default().read(frozen::COUNTED_PAGES, orders);
+            }
+            (frozen::ShardKey::PinPage(node, page), frozen::Shard::PinPage(orders)) => {
+                self.pins.entry(node).or_default().read(page, orders);
             }
             (key, shard) => self.shards.extend(convert(key, shard)),
         }
@@ -118,7 +121,7 @@ fn convert(key: frozen::ShardKey, shard: frozen::Shard) -> Option<(ShardKey, Sha
     use frozen::ShardKey as Old;
     let shard = value(shard)?;
     let key = match key {
-        Old::Panel(_) | Old::Pins(_) | Old::LoosePart(..) => return None,
+        Old::Panel(_) | Old::Pins(_) | Old::PinPage(..) | Old::LoosePart(..) => return None,
         Old::Release(_) => ShardKey::Release(shard.digest().to_le_bytes()),
         Old::Header(plan) => ShardKey::Header(plan),
         Old::Tasks(batch) => ShardKey::Tasks(batch),
@@ -142,7 +145,6 @@ fn convert(key: frozen::ShardKey, shard: frozen::Shard) -> Option<(ShardKey, Sha
         Old::Late(plan) => ShardKey::Late(plan),
         Old::StandingOrders(standing) => ShardKey::StandingOrders(standing),
         Old::Throttles(node) => ShardKey::Throttles(node),
-        Old::PinPage(node, number) => ShardKey::PinPage(node, number),
         Old::Twins(batch, other) => ShardKey::Twins(batch, other),
         Old::Posts(batch) => ShardKey::Posts(batch),
     };
@@ -152,7 +154,7 @@ fn convert(key: frozen::ShardKey, shard: frozen::Shard) -> Option<(ShardKey, Sha
 fn value(old: frozen::Shard) -> Option<Shard> {
     use frozen::Shard as Old;
     Some(match old {
-        Old::Panel(_) | Old::Pins(_) => return None,
+        Old::Panel(_) | Old::Pins(_) | Old::PinPage(_) => return None,
         Old::Header(frozen::Header { name, witnesses, tasks, parts: _, submitted, homes }) => {
             let homes = homes.into();
             Shard::Header(Shared::new(Header { name, witnesses, tasks, submitted, homes }))
@@ -179,9 +181,8 @@ fn value(old: frozen::Shard) -> Option<Shard> {
         Old::Troubles(troubles) => Shard::Troubles(troubles),
         Old::Estimates(estimates) => Shard::Estimates(estimates),
         Old::Late(late) => Shard::Late(late),
-        Old::StandingOrders(orders) => Shard::StandingOrders(orders),
+        Old::StandingOrders(orders) => Shard::StandingOrders(Shared::new(tasks::standing(orders))),
         Old::Throttles(throttles) => Shard::Throttles(throttles),
-        Old::PinPage(page) => Shard::PinPage(page),
         Old::Twins(twins) => Shard::Twins(twins),
         Old::Posts(posts) => Shard::Posts(posts),
     })
@@ -190,7 +191,6 @@ fn value(old: frozen::Shard) -> Option<Shard> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::StartId;
 
     #[test]
     fn a_release_of_format_1_3_covers_no_pack() {

@@ -1,9 +1,12 @@
-//! Tasks' cells.
+//! Tasks' cells, and the orders for them.
 
 use super::frozen;
+use crate::ids::{NodeId, StartId};
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
+use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::task::{Closing, MarksByte, Orders, Run, Skip, TaskCell, Withdrawal};
+use crate::ledger::undoing::OrderId;
 
 pub fn runs(old: frozen::Tasks) -> Runs<TaskCell> {
     let cells = Vec::from_iter(old.cells.into_iter().map(|old| Shared::new(cell(old))));
@@ -52,10 +55,33 @@ fn orders(old: frozen::Orders) -> Orders {
         }
     };
     Orders {
-        cancelled: old.cancelled,
+        stops: old.cancelled.map(|(at, is)| stop(at, is).stops()).unwrap_or_default(),
         priority: old.priority,
         deadline: old.deadline,
         withdrawn,
         skip: (0..old.skip).fold(Skip::NEVER, |skip, _| skip.reversed()),
+    }
+}
+
+pub fn standing(old: Vec<frozen::StandingOrder>) -> StandingOrders {
+    let order = |frozen::StandingOrder { revision, repeats, tasks, setting }| {
+        let setting = match setting {
+            frozen::Setting::Cancelled(cancels) => stop(revision, cancels),
+            frozen::Setting::Priority(priority) => Setting::Priority(priority),
+            frozen::Setting::Deadline(deadline) => Setting::Deadline(deadline),
+        };
+        StandingOrder { revision, repeats, tasks, setting }
+    };
+    StandingOrders(old.into_iter().map(order).collect())
+}
+
+/// Old cancels and retries keep the order that their revisions gave them, as if one start had given
+/// them all. Of two with one revision, the cancel held.
+fn stop(revision: u32, cancels: bool) -> Setting {
+    let start = StartId { node: NodeId(0), nonce: [0; 6] };
+    let id = OrderId { start, number: revision.saturating_add(1) };
+    match cancels {
+        true => Setting::Cancel { id, retries: vec![id] },
+        false => Setting::Retry { id, cancels: vec![OrderId { start, number: revision }] },
     }
 }

@@ -27,7 +27,9 @@ impl Node {
             }
             Command::Flush => self.storage_mut().close_packs(),
             Command::Submit(def) => reply = self.submit(def)?,
-            Command::Pin { node, names, keep } => self.names_mut().pin(node, names, keep)?,
+            Command::Pin { node, names, keep } => {
+                reply = self.names_mut().pin(node, names, keep)?
+            }
             Command::Fetch(names) => {
                 names
                     .iter()

@@ -8,8 +8,8 @@ use crate::record::Record;
 
 impl Node {
     pub(super) fn recover(&mut self, records: Vec<Record>) {
-        let Migrated { mut records, writes, has_lost_names, pins } =
-            migrate(records, &self.cx.fleet);
+        let Migrated { mut records, writes, has_lost_names } =
+            migrate(records, self.cx.start, &self.cx.fleet);
         writes.into_iter().for_each(|write| self.cx.write(write));
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
@@ -51,7 +51,6 @@ impl Node {
             }
         }
         self.cx.recall_time();
-        pins.into_iter().for_each(|(node, pins)| self.refile_pins(node, &pins));
         for manifest in packs {
             self.storage_mut().shelve(manifest, false);
             self.deliver();

@@ -1,10 +1,6 @@
-//! Replacing what earlier disk formats wrote, in a start's first commit.
-
-use std::collections::BTreeMap;
+//! What the migration leaves to a node that has read its disk.
 
 use super::Node;
-use crate::ids::{NameKey, NodeId};
-use crate::ledger::pins::{Pin, Series};
 use crate::ledger::{Shard, ShardKey};
 
 impl Node {
@@ -17,15 +13,5 @@ impl Node {
                 self.cx.ledger.forget(series, &packs, |_, pack| !self.storage.shelf().has(pack));
             }
         }
-    }
-
-    /// Cuts a node's pins into pages. An unpin that was a name's first order outranks no pin.
-    pub(super) fn refile_pins(&mut self, node: NodeId, pins: &BTreeMap<String, Pin>) {
-        let telling = pins.iter().filter(|&(_, &pin)| pin != Pin { revision: 1, keep: false });
-        self.cx.ledger.add_pins(
-            node,
-            Series::Counted,
-            telling.map(|(name, &pin)| (NameKey::of(name), pin)),
-        );
     }
 }

@@ -81,7 +81,8 @@ impl Scope {
     }
 
     /// Tokens that the node or a neighbour holds are sent unasked. So are those with a withdrawal
-    /// or a flag, since any node may come by what was built on them. It then takes their whole plan.
+    /// or a flag, since any node may come by what was built on them, and those with a retry,
+    /// which must reach every keeper of their inputs. The node then takes their whole plan.
     pub fn covers(&self, key: ShardKey, shard: &Shard) -> bool {
         let is_near = |holder| self.near.contains(holder);
         let is_around = |&node: &NodeId| self.around.contains(node);
@@ -91,6 +92,7 @@ impl Scope {
                     cell.holder().is_some_and(is_near)
                         || cell.flagged()
                         || cell.withdrawn().is_some()
+                        || cell.is_retried() && !cell.closed
                 }),
                 Shard::Terms(terms) => {
                     terms.witnesses.iter().chain(&terms.parties()).any(is_around)

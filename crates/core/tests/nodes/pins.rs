@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, NameKey, NodeId, TaskId};
-use corvid_core::io::{Command, Event, Order, Sealing};
-use corvid_core::ledger::ShardKey;
-use corvid_core::ledger::pins::{Pin, Series};
-use corvid_core::migrate::frozen;
+use corvid_core::io::{Command, Event, Order, Reply, Sealing};
+use corvid_core::ledger::{Ledger, Shard, ShardKey};
+use corvid_core::migrate::frozen::{self, Pin};
 use corvid_core::plan::{BlockDef, PlanKey, Repeat, Values};
 use corvid_core::record::Record;
 use corvid_core::time::{MINUTE, SOL};
@@ -50,10 +49,25 @@ fn a_pin_on_a_restored_disk_outranks_the_orders_that_the_disk_forgot() {
 }
 
 #[test]
-fn an_unpin_outranks_an_earlier_pin_that_its_node_had_not_heard_of() {
+fn an_unpin_says_that_it_found_no_pin_and_ends_it_once_its_node_has_heard_of_it() {
     let mut bench = Bench::new();
-    assert!(order(&mut bench, 0, 0..3_000, true) && order(&mut bench, 1, 0..1, false));
+    assert!(order(&mut bench, 0, 0..3_000, true));
+    let unpin = || Command::Pin { node: ON, names: names(0..1), keep: false };
+    let reply = |changed, unchanged| Ok(Reply::Pinned { changed, unchanged, released: 0 });
+    assert_eq!(bench.command(1, unpin()), reply(0, 1));
+    assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
+    assert_eq!(bench.command(1, unpin()), reply(1, 0));
     assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+}
+
+#[test]
+fn pinning_and_unpinning_the_same_names_adds_no_page() {
+    let mut bench = Bench::new();
+    for keep in [true, true, false, true, false, true] {
+        assert!(order(&mut bench, 0, 0..3_000, keep));
+    }
+    let shards = bench.hosts[0].node.ledger().shards();
+    assert_eq!(shards.filter(|(key, _)| matches!(key, ShardKey::PinPage(..))).count(), 3);
 }
 
 #[test]
@@ -136,17 +150,51 @@ fn upgrade(bench: &mut Bench, node: usize, revision: u32) {
     bench.restart(node, [(record.key(), record)].into());
 }
 
+/// Node 5 never heard of the first pin, and took one of its own since.
 #[test]
-fn an_unpin_ends_only_those_undated_pins_that_its_node_had_heard_of() {
-    for (revision, stands) in [(1, false), (2, true)] {
+fn an_undated_pin_outlives_the_unpin_of_another_whatever_its_count() {
+    for revision in [1, 2] {
         let mut bench = Bench::new();
         upgrade(&mut bench, 0, 1);
         assert!(order(&mut bench, 0, 0..1, false));
         upgrade(&mut bench, 5, revision);
-        assert_eq!(is_pinned_in_the_end(&mut bench), [stands; NODES]);
+        assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES], "the later pin is lost");
         assert!(order(&mut bench, 1, 0..1, false));
         assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
     }
+}
+
+/// Starts the node on a disk of format 1.5 that has these orders for the first name.
+fn upgrade_dated(bench: &mut Bench, node: usize, orders: &[(u32, bool)]) {
+    let record = |&(revision, keep): &(u32, bool)| {
+        let page = if keep { 0 } else { frozen::UNPIN_PAGES };
+        let orders = [(NameKey::of(&names(0..1)[0]), Pin { revision, keep })].into();
+        let shard = frozen::Shard::PinPage(orders).into();
+        let record = Record::OldShard(frozen::ShardKey::PinPage(ON, page), shard);
+        (record.key(), record)
+    };
+    bench.restart(node, orders.iter().map(record).collect());
+}
+
+#[test]
+fn an_unpin_ends_a_dated_pin_on_a_node_that_is_upgraded_later_and_no_other_pin() {
+    for (date, stands) in [(100, false), (99, true), (101, true)] {
+        let mut bench = Bench::new();
+        upgrade_dated(&mut bench, 0, &[(100, true)]);
+        assert!(order(&mut bench, 0, 0..1, false));
+        upgrade_dated(&mut bench, 5, &[(date, true)]);
+        assert_eq!(is_pinned_in_the_end(&mut bench), [stands; NODES], "{date}");
+    }
+}
+
+#[test]
+fn a_dated_unpin_ends_only_the_pin_in_its_own_store() {
+    let mut bench = Bench::new();
+    upgrade_dated(&mut bench, 0, &[(100, true), (200, false)]);
+    assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
+    // Its clock may have been slow.
+    upgrade_dated(&mut bench, 5, &[(150, true)]);
+    assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
 }
 
 #[test]
@@ -183,30 +231,6 @@ fn a_pin_holds_for_a_node_that_the_keepers_have_yet_to_hear_of() {
     bench.link_all();
     bench.run_until(|_| false);
     assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
-}
-
-#[test]
-fn no_unpin_gets_ahead_of_an_earlier_pin_wherever_a_contact_ends() {
-    let moved = names(0..5_000);
-    let pin = |node, keep| Command::Pin { node: NodeId(node), names: moved.clone(), keep };
-    for messages in 1.. {
-        let mut bench = Bench::new();
-        bench.command(5, pin(0, true)).unwrap();
-        bench.messages_of_a_meeting(5, 0);
-        bench.cut(5, 0);
-        bench.wait(MINUTE);
-        [pin(1, true), pin(0, false)].into_iter().for_each(|it| _ = bench.command(5, it).unwrap());
-        bench.link(0, 5);
-        let is_cut_short = (0..messages).all(|_| {
-            while bench.deliver(0, 5) {}
-            bench.deliver(5, 0)
-        });
-        let view = bench.hosts[0].node.inspect(bench.now);
-        assert!(moved.iter().all(|name| !view.pinned_on(name).is_empty()), "{messages} messages");
-        if !is_cut_short {
-            return assert!(moved.iter().all(|name| view.pinned_on(name) == [NodeId(1)]));
-        }
-    }
 }
 
 #[test]
@@ -261,6 +285,12 @@ fn meet_briefly(bench: &mut Bench, mut bytes: usize) {
     }
 }
 
+fn has_lifted(ledger: &Ledger, name: NameKey) -> bool {
+    ledger.shards().any(|(_, shard)| {
+        matches!(shard, Shard::PinPage(page) if page.0.get(&name).is_some_and(|it| !it.stands()))
+    })
+}
+
 /// Gives the rover an order and then 60,000 pins, of which it lifts one in fifty. They take about
 /// three brief contacts. Tells after how many the lander has the order, and the last unpin.
 fn contacts_until_heard(order: Order) -> [Option<usize>; 2] {
@@ -281,7 +311,7 @@ fn contacts_until_heard(order: Order) -> [Option<usize>; 2] {
         meet_briefly(&mut bench, 400_000);
         let ledger = bench.hosts[0].node.ledger();
         let has_order = ledger.task(TaskId { plan, index: 0 }).unwrap().orders.is_some();
-        let has_unpin = ledger.pin(NodeId(1), Series::Dated, last).is_some_and(|pin| !pin.keep);
+        let has_unpin = has_lifted(ledger, last);
         heard[0] = heard[0].or(has_order.then_some(contacts));
         heard[1] = heard[1].or(has_unpin.then_some(contacts));
     }
@@ -449,6 +479,45 @@ fn a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data() {
     }
 }
 
+#[test]
+fn released_data_comes_back_only_for_a_pin_that_no_unpin_has_ended() {
+    // Node 0 has not heard of the pins of node 3, and so cannot end them.
+    for (giver, messages) in [0, 3].into_iter().flat_map(|giver| (1..16).map(move |it| (giver, it)))
+    {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.command(4, Command::Fetch(vec!["raw/1".into()])).unwrap();
+        bench.run_until(|_| false);
+        (3..NODES).for_each(|node| (0..node).for_each(|peer| bench.cut(node, peer)));
+        let names = (0..900).map(|number| format!("raw/{number}"));
+        let pin = |keep| Command::Pin { node: NodeId(1), names: names.clone().collect(), keep };
+        bench.command(giver, pin(true)).unwrap();
+        bench.wait(MINUTE);
+        let changed = if giver == 0 { 900 } else { 0 };
+        let reply = Reply::Pinned { changed, unchanged: 900 - changed, released: 0 };
+        assert_eq!(bench.command(0, pin(false)), Ok(reply));
+        let release = Command::Release { prefixes: vec!["raw/".into()], names: vec![] };
+        bench.command(0, release).unwrap();
+        assert!(bench.run_until(|bench| bench.hosts[0].node.locate("raw/1").is_none()));
+        bench.link_among(0..4);
+        bench.run_until(|_| false);
+        bench.link(0, 5);
+        for _ in 0..messages {
+            while bench.deliver(5, 0) {}
+            bench.deliver(0, 5);
+        }
+        bench.cut(0, 5);
+        bench.link(4, 5);
+        bench.run_until(|_| false);
+        bench.link_all();
+        bench.run_until(|_| false);
+        let is_gone = bench.hosts.iter().all(|host| host.node.locate("raw/1").is_none());
+        assert_eq!(is_gone, giver == 0, "{messages}");
+        assert_eq!(bench.hosts[1].node.locate("raw/1").is_some(), giver == 3, "{messages}");
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Hold {
     Retry,
@@ -533,16 +602,5 @@ mod known_issues {
     #[should_panic(expected = "the order waits for the pins")]
     fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
         assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
-    }
-
-    #[test]
-    #[should_panic(expected = "the later pin is lost")]
-    fn an_undated_pin_outlives_the_unpin_of_another_with_the_same_count() {
-        let mut bench = Bench::new();
-        upgrade(&mut bench, 0, 1);
-        assert!(order(&mut bench, 0, 0..1, false));
-        // Node 5 never heard of the first pin, and took one of its own since.
-        upgrade(&mut bench, 5, 1);
-        assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES], "the later pin is lost");
     }
 }

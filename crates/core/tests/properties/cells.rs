@@ -9,7 +9,7 @@ use corvid_core::ledger::cards::{Header, Part, Wants};
 use corvid_core::ledger::copies::{Arrival, Arrived, CopyToken, PackCell};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::late::Timing;
-use corvid_core::ledger::pins::{Pin, PinPage};
+use corvid_core::ledger::pins::PinPage;
 use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
@@ -18,6 +18,7 @@ use corvid_core::ledger::task::{
 };
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use corvid_core::ledger::twins::Twins;
+use corvid_core::ledger::undoing::{OrderId, Stops, Tally};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -76,6 +77,15 @@ fn vote() -> impl Strategy<Value = Vote> {
     (node(), run(), term_id()).prop_map(|(voter, run, term)| Vote { voter, run, term })
 }
 
+fn stops() -> impl Strategy<Value = Stops> {
+    let id = || (start(), 1..3u32).prop_map(|(start, number)| OrderId { start, number });
+    (0..3u8, id(), vec(id(), 0..3)).prop_map(|(kind, id, undone)| match kind {
+        0 => Stops::cancel(id, undone),
+        1 => Stops::retry(id, undone),
+        _ => Stops::default(),
+    })
+}
+
 fn orders() -> impl Strategy<Value = Orders> {
     let withdrawal = (0..2u32, "[ab]").prop_map(|(revision, reason)| Withdrawal {
         revision,
@@ -83,14 +93,14 @@ fn orders() -> impl Strategy<Value = Orders> {
         successor: None,
     });
     (
-        option::of((0..2u32, any::<bool>())),
+        stops(),
         option::of((0..2u32, 0..2u8)),
         option::of((0..2u32, 0..2u64)),
         option::of(withdrawal),
         proptest::sample::select(vec![Skip::NEVER, Skip::FIRST, Skip::FIRST.reversed()]),
     )
-        .prop_map(|(cancelled, priority, deadline, withdrawn, skip)| Orders {
-            cancelled,
+        .prop_map(|(stops, priority, deadline, withdrawn, skip)| Orders {
+            stops,
             priority,
             deadline,
             withdrawn,
@@ -194,8 +204,8 @@ fn cards() {
         (0..6u32, 1..3u32)
             .prop_map(|(first, count)| Twins(Vec::from_iter(Some(first..first + count)))),
     );
-    is_lattice(("[ab]", 0..3u32, any::<bool>()).prop_map(|(name, revision, keep)| {
-        PinPage([(NameKey::of(&name), Pin { revision, keep })].into())
+    is_lattice(("[ab]", 0..3u32, 0..3u32).prop_map(|(name, given, undone)| {
+        PinPage([(NameKey::of(&name), Tally { given, undone })].into())
     }));
     let names = vec("[ab]".prop_map(|name| NameKey::of(&name)), 0..2);
     is_lattice((0..2u32, names).prop_map(|(revision, value)| Wants { revision, value }));

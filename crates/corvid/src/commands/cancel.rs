@@ -6,7 +6,8 @@ use crate::planner::orders::{self, DryRun, Tasks};
 
 /// Stop tasks from running
 ///
-/// A result that exists, or that a cut-off node finishes meanwhile, can still be accepted.
+/// A result that exists, or that a cut-off node finishes meanwhile, can still be accepted. A retry that
+/// this node has yet to hear of overrides the cancel, and `corvid status` then says so.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid cancel sol-3

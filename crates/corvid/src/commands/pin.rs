@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use corvid_api::{Client, Pin, limits, words};
+use corvid_api::{Client, Pin, Pinned, limits, words};
 use corvid_core::ledger::pins::PINS;
 use corvid_core::plan::check_name;
 
@@ -53,15 +53,33 @@ impl Pins {
                 let message = format!("the fleet has no node {node:?}");
                 return Err(corvid_api::Problem::new(corvid_api::Code::Invalid, message).into());
             }
-            send(client, &names, &nodes, keep).await?;
-            output.show(
-                &serde_json::json!({"names": names, "nodes": nodes, "keep": keep}),
-                |text| {
-                    let what = if keep { "pinned" } else { "unpinned" };
-                    let datasets = words::count(names.len(), "dataset");
-                    text.line(format!("{what} {datasets} on {}", words::list(&nodes)));
-                },
-            )
+            let Pinned { changed, unchanged, released } = send(client, &names, &nodes, keep).await?;
+            let (datasets, on) = (words::count(names.len(), "dataset"), words::list(&nodes));
+            let json = serde_json::json!({
+                "names": names, "nodes": nodes, "keep": keep,
+                "changed": changed, "unchanged": unchanged, "released": released,
+            });
+            output.show(&json, |text| match (keep, unchanged) {
+                (true, _) => text.line(format!("pinned {datasets} on {on}")),
+                (false, 0) => text.line(format!("unpinned {datasets} on {on}")),
+                (false, _) => text.line(format!("ended {} on {on}", words::count(changed, "pin"))),
+            })?;
+            if released > 0 {
+                output.note(format!(
+                    "A release matches {} of these pins, so the data may be gone. `corvid why NAME` \
+                     says whether it is.",
+                    released
+                ));
+            }
+            if keep || unchanged == 0 {
+                return Ok(Exit::Done);
+            }
+            output.note(format!(
+                "This node knows of no pin for {}. If one was given on another node, unpin there, \
+                 or here once `corvid why NAME` shows it.",
+                if changed == 0 { "any of them".into() } else { format!("{unchanged} more") }
+            ));
+            Ok(if changed == 0 { Exit::NotYet } else { Exit::Done })
         })
     }
 }
@@ -72,7 +90,8 @@ async fn send(
     names: &[String],
     nodes: &[String],
     keep: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Pinned> {
+    let mut all = Pinned::default();
     for (nodes_done, node) in nodes.iter().enumerate() {
         for (part, some) in names.chunks(limits::ITEMS).enumerate() {
             let pin = Pin { names: some.to_vec(), node: Some(node.clone()), keep };
@@ -87,9 +106,14 @@ async fn send(
                         "{cause}; the order holds for the first {done} names on {node}{before}"
                     )));
                 }
-                done => _ = done?,
+                done => {
+                    let part = done?;
+                    all.changed += part.changed;
+                    all.unchanged += part.unchanged;
+                    all.released += part.released;
+                }
             }
         }
     }
-    Ok(())
+    Ok(all)
 }

@@ -55,6 +55,8 @@ pub fn run(args: Args) -> Outcome {
                     (true, task.state.as_str()),
                     (task.flagged, "flagged"),
                     (task.withdrawn, "withdrawn"),
+                    (task.cancelled && task.state != TaskState::Cancelled, "cancelled"),
+                    (task.overridden, "overridden"),
                 ]);
                 let open =
                     matches!(task.state, TaskState::Waiting | TaskState::Local | TaskState::Saved);

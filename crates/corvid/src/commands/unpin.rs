@@ -2,6 +2,8 @@ use super::pin::Pins;
 use crate::exit::Outcome;
 
 /// Let nodes drop pinned datasets again, when they need the room and two others have them
+///
+/// This ends the pins that the node which is asked has heard of. It exits 3 if that is none.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid unpin maps/basin-dem --on 'rover-{1..10}'")]

@@ -73,6 +73,13 @@ pub fn show(output: Output, ordered: &Ordered, what: &str) -> Outcome {
             ));
         }
     })?;
+    if ordered.marked > 0 {
+        output.note(format!(
+            "{} more have a result or are skipped. For them the order matters only if they have to \
+             run after all.",
+            ordered.marked
+        ));
+    }
     if ordered.too_late > 0 {
         output.note(format!("{} more had been accepted already.", ordered.too_late));
     }

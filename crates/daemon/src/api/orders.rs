@@ -1,6 +1,5 @@
 //! Cancelling, amending, retrying, withdrawing and redoing tasks.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use axum::Json;
@@ -49,8 +48,8 @@ pub async fn order(
     }
     let take = move |node: &Inspector| view::defined_plan(node, &query.plan);
     let withdraws = matches!(order, Order::Withdraw { .. });
-    let retries = matches!(order, Order::Retry);
-    let chosen = api.study(true, take, move |(mut plan, definition), _| {
+    let stopping = matches!(order, Order::Cancel | Order::Retry).then(|| order.clone());
+    let chosen = api.study(true, take, move |(plan, definition), _| {
         let tasks = select(&definition, &request.tasks)?;
         let counts = plan.count(&tasks);
         let count = |stage| counts.get(&stage).copied().unwrap_or(0);
@@ -62,19 +61,12 @@ pub async fn order(
             return Err(refuse(Code::NotHere, message));
         }
         let too_late = if withdraws { 0 } else { count(Stage::Accepted) };
-        let affected = match retries {
-            // A retry does nothing for a task whose runs disagree, or whose program is gone.
-            true => {
-                let stopped = |counts: &BTreeMap<Stage, u32>| {
-                    counts.iter().filter(|it| it.0.is_stopped()).map(|it| it.1).sum::<u32>()
-                };
-                plan.suppose(&tasks, &Order::Retry);
-                stopped(&counts).saturating_sub(stopped(&plan.count(&tasks)))
-            }
-            false => counts.values().sum::<u32>() - too_late,
+        let (changed, marked) = match stopping {
+            Some(order) => plan.changes(&tasks, &order),
+            None => (counts.values().sum::<u32>() - too_late, 0),
         };
-        let ordered =
-            Ordered { plan: plan.id.to_string(), tasks: affected, too_late, left_out: Vec::new() };
+        let (id, left_out) = (plan.id.to_string(), Vec::new());
+        let ordered = Ordered { plan: id, tasks: changed, marked, too_late, left_out };
         Ok((plan.id, tasks, ordered))
     });
     let (plan, tasks, ordered) = chosen.await?.answer?;

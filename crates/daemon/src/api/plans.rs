@@ -83,6 +83,7 @@ fn plan_status(plan: &PlanState, Facts { peers, away, taint }: &Facts, as_of: &A
         counts: counts(&progress),
         flagged: progress.flagged + plan.built_on_flagged(taint),
         withdrawn: progress.withdrawn,
+        overridden: progress.overridden,
         late: progress.late.min(counts(&progress).accepted),
         due_in_s: progress.due.map(|due| view::seconds(due) - as_of.mission_s),
         witnesses: plan.voters.iter().map(|&witness| peers.peer(witness)).collect(),

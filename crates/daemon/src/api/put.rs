@@ -7,8 +7,10 @@ use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE};
-use corvid_api::{Done, Names, NewDataset, Pin, PutOutcome, PutQuery, Stored, frames, limits};
-use corvid_core::io::Command;
+use corvid_api::{
+    Done, Names, NewDataset, Pin, Pinned, PutOutcome, PutQuery, Stored, frames, limits,
+};
+use corvid_core::io::{Command, Reply};
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
 use corvid_store::StagedBytes;
@@ -167,13 +169,18 @@ pub async fn fetch(
 }
 
 /// Ask a node to fetch and keep datasets, or to stop keeping them
-#[utoipa::path(post, path = "/v1/pins", request_body = Pin, responses((status = 200, body = Done)))]
-pub async fn pin(State(api): State<Api>, Posted(pin): Posted<Pin>) -> Result<Json<Done>> {
+#[utoipa::path(post, path = "/v1/pins", request_body = Pin, responses((status = 200, body = Pinned)))]
+pub async fn pin(State(api): State<Api>, Posted(pin): Posted<Pin>) -> Result<Json<Pinned>> {
     extract::check_names(&pin.names)?;
     let node = match pin.node {
         None => api.handle.me(),
         Some(name) => (api.handle.fleet().find(&name))
             .ok_or_else(|| invalid(format!("the fleet has no node {name:?}")))?,
     };
-    api.command(Command::Pin { node, names: pin.names, keep: pin.keep }).await
+    match api.handle.command(Command::Pin { node, names: pin.names, keep: pin.keep }).await?? {
+        Reply::Pinned { changed, unchanged, released } => {
+            Ok(Json(Pinned { changed, unchanged, released }))
+        }
+        other => unreachable!("a pin was answered with {other:?}"),
+    }
 }

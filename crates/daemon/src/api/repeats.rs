@@ -75,6 +75,6 @@ impl Api {
             Reply::LeftOut(missed) => missed.into_iter().map(spell).collect(),
             _ => Vec::new(),
         };
-        Ok(Some(Ordered { plan: name.to_owned(), tasks: count, too_late: 0, left_out }))
+        Ok(Some(Ordered { plan: name.to_owned(), tasks: count, marked: 0, too_late: 0, left_out }))
     }
 }

@@ -192,6 +192,8 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         here: report.readable,
         flagged: report.flagged,
         withdrawn: report.withdrawn,
+        cancelled: report.cancelled,
+        overridden: report.overridden,
     }
 }
 

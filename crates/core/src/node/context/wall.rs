@@ -69,13 +69,6 @@ impl WallClock {
         self.mission_time(now).min(by_disk.max(by_others))
     }
 
-    /// Mission time as far as the neighbours bear it out. A start that has met none knows only that
-    /// the mission is as old as itself, since an earlier start may have left a wrong time on the disk.
-    pub fn least_time(&self, now: Millis) -> Millis {
-        let by_others = if self.skews.is_empty() { now } else { self.by_slower_clocks(now) };
-        self.mission_time(now).min(by_others)
-    }
-
     fn by_slower_clocks(&self, now: Millis) -> Millis {
         self.wall_time(now).saturating_add_signed(self.followed.least_correction)
     }

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use super::stage::{Case, Chances, Stage, standing_runs};
 use super::{Inspector, Taint};
-use crate::ids::{NameKey, NodeId, PlanId, TaskId};
+use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::Order;
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::terms::Base;
+use crate::ledger::undoing::OrderId;
 use crate::ledger::{BatchId, Header};
 use crate::node::plans::{due, fact_of};
 use crate::plan::Plan;
@@ -54,6 +55,8 @@ pub struct Progress {
     pub late: u32,
     /// Those that a planner named, leaving out what was built on them.
     pub withdrawn: u32,
+    /// Those whose cancel has no effect, because a retry was given apart from it.
+    pub overridden: u32,
     /// The earliest deadline of a task that is still on its way, in mission time.
     pub due: Option<Millis>,
     /// How many waiting tasks each node holds.
@@ -206,13 +209,36 @@ impl PlanState {
         })
     }
 
+    /// How many of these tasks a cancel or retry would stop or set going, and how many more it would
+    /// only mark. A retry does nothing for a task whose runs disagree, or whose program is gone.
+    pub fn changes(&self, tasks: &[Range<u32>], order: &Order) -> (u32, u32) {
+        let counts = |plan: &Self| {
+            let (mut stopped, mut marked) = (0u32, 0u32);
+            for (run, cell, stage) in tasks.iter().flat_map(|tasks| plan.staged(tasks.clone())) {
+                let count = run.len() as u32;
+                if stage == Stage::Cancelled || stage.is_stopped() && *order == Order::Retry {
+                    stopped += count;
+                } else if cell.is_some_and(|cell| !cell.closed && cell.cancelled()) {
+                    marked += count;
+                }
+            }
+            (stopped, marked)
+        };
+        let mut later = self.clone();
+        later.suppose(tasks, order);
+        let (before, after) = (counts(self), counts(&later));
+        let (less, more) = if *order == Order::Retry { (after, before) } else { (before, after) };
+        (more.0.saturating_sub(less.0), more.1.saturating_sub(less.1))
+    }
+
     /// As it would be after an order for these tasks. Nothing is ordered.
     pub fn suppose(&mut self, tasks: &[Range<u32>], order: &Order) {
+        let id = OrderId { start: StartId::default(), number: u32::MAX };
         for (batch, tasks) in tasks.iter().flat_map(|it| BatchId::covering(self.id, it.clone())) {
             let Some(runs) = self.batches.get_mut(&batch.number) else { continue };
             let mut facts = Runs::default();
             for (tasks, cell) in runs.within(tasks) {
-                fact_of(order, cell, 0)
+                fact_of(order, cell, id, 0)
                     .into_iter()
                     .for_each(|it| facts.push(tasks.clone(), Shared::new(it)));
             }
@@ -270,6 +296,7 @@ impl PlanState {
             progress.flagged += if cell.flagged() { count } else { 0 };
             progress.late += if cell.closing.timing == Timing::Late { count } else { 0 };
             progress.withdrawn += if cell.withdrawn().is_some() { count } else { 0 };
+            progress.overridden += if cell.is_overridden() { count } else { 0 };
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {
                 *progress.holders.entry(holder).or_default() += count;
             }

@@ -31,6 +31,9 @@ pub struct TaskReport {
     pub readable: bool,
     pub flagged: bool,
     pub withdrawn: bool,
+    /// Also if it has a result that is not yet accepted, or is skipped.
+    pub cancelled: bool,
+    pub overridden: bool,
 }
 
 impl<'a> Inspector<'a> {
@@ -126,6 +129,8 @@ impl<'a> Inspector<'a> {
             readable: self.choose(&name, None).is_ok(),
             flagged: self.is_flagged(id),
             withdrawn: self.withdrawal(id).is_some(),
+            cancelled: cell.is_some_and(|cell| !cell.closed && cell.cancelled()),
+            overridden: cell.is_some_and(|cell| cell.is_overridden()),
             name,
         })
     }

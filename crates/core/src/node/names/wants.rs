@@ -16,6 +16,7 @@ use self::missing::{Missing, Reader};
 use super::Names;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::ledger::cards::{Wants, next_revision};
+use crate::ledger::pins::PageId;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::TaskCell;
 use crate::ledger::{Shard, ShardKey};
@@ -201,7 +202,7 @@ impl NamesMut<'_> {
     }
 
     /// One of this node's own pages has changed.
-    pub fn pins_changed(&mut self, page: u32) {
+    pub fn pins_changed(&mut self, page: PageId) {
         for name in self.cx.ledger.pin_page(self.cx.me, page) {
             match self.cx.ledger.is_pinned(self.cx.me, name) {
                 true => self.names.requests.pinned.insert(name),

@@ -32,6 +32,8 @@ pub struct Plans {
     directory: Directory,
     homes: Homes,
     standing: Standing,
+    /// How many orders this start has numbered.
+    orders_given: u32,
 }
 
 impl Plans {

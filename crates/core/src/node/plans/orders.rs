@@ -6,6 +6,7 @@ use crate::ids::PlanId;
 use crate::io::{Order, Refusal, Write};
 use crate::ledger::cards::dated_revision;
 use crate::ledger::task::{Orders, Run, TaskCell, Withdrawal};
+use crate::ledger::undoing::{OrderId, Stops};
 use crate::node::access::PlansMut;
 use crate::plan::MAX_PRIORITY;
 use crate::record::{Record, RecordKey};
@@ -19,7 +20,8 @@ impl PlansMut<'_> {
         order: &Order,
     ) -> Result<(), Refusal> {
         self.check_order(plan, tasks, order)?;
-        self.give(plan, tasks, order, self.cx.mission_time());
+        let id = self.next_order_id();
+        self.give(plan, tasks, order, id, self.cx.mission_time());
         self.cx.push_soon();
         Ok(())
     }
@@ -39,10 +41,11 @@ impl PlansMut<'_> {
         self.cx.write(Write::Delete(RecordKey::Order));
     }
 
-    /// Gives an order that an earlier start began. It keeps its time, so that one which was given
-    /// elsewhere since then still outranks it.
+    /// Gives an order that an earlier start began. An amendment keeps its time, so that one which
+    /// was given elsewhere since then still outranks it.
     pub fn finish_order(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
-        self.give(plan, tasks, order, at);
+        let id = self.next_order_id();
+        self.give(plan, tasks, order, id, at);
         self.end_order();
     }
 
@@ -59,9 +62,21 @@ impl PlansMut<'_> {
         if let Order::Priority(priority) = *order { check_priority(priority) } else { Ok(()) }
     }
 
-    pub(super) fn give(&mut self, plan: PlanId, tasks: &[Range<u32>], order: &Order, at: Millis) {
+    pub(super) fn next_order_id(&mut self) -> OrderId {
+        self.plans.orders_given += 1;
+        OrderId { start: self.cx.start, number: self.plans.orders_given }
+    }
+
+    pub(super) fn give(
+        &mut self,
+        plan: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+        id: OrderId,
+        at: Millis,
+    ) {
         for tasks in tasks {
-            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, at));
+            self.cx.ledger.apply(plan, tasks.clone(), |_, cell| fact_of(order, cell, id, at));
         }
     }
 }
@@ -71,8 +86,9 @@ pub fn check_priority(priority: u8) -> Result<(), Refusal> {
     if priority <= MAX_PRIORITY { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }
 
-/// An order outranks those that this node knows of. Among orders given apart, the later wins.
-pub fn fact_of(order: &Order, cell: &TaskCell, at: Millis) -> Option<TaskCell> {
+/// An order outranks those that this node knows of. Of a cancel and a retry that are given apart, the
+/// retry holds. Of two other orders, the later does.
+pub fn fact_of(order: &Order, cell: &TaskCell, id: OrderId, at: Millis) -> Option<TaskCell> {
     fn next<T>(known: Option<(u32, T)>, at: Millis, value: T) -> Option<(u32, T)> {
         Some((dated_revision(known.map(|(revision, _)| revision), at), value))
     }
@@ -85,9 +101,9 @@ pub fn fact_of(order: &Order, cell: &TaskCell, at: Millis) -> Option<TaskCell> {
             orders.withdrawn = Some(Withdrawal { revision, reason, successor });
         }
         _ if cell.closed => return None,
-        Order::Cancel => orders.cancelled = next(known.cancelled, at, true),
+        Order::Cancel => orders.stops = Stops::cancel(id, known.stops.standing_retries()),
         Order::Retry => {
-            orders.cancelled = next(known.cancelled, at, false);
+            orders.stops = Stops::retry(id, known.stops.standing_cancels());
             fact.runs = cell.failures().filter_map(Run::retried).collect();
         }
         Order::Priority(priority) => orders.priority = next(known.priority, at, *priority),

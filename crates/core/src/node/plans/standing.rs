@@ -12,7 +12,6 @@ use rangemap::RangeInclusiveSet;
 use super::Plans;
 use crate::ids::PlanId;
 use crate::io::{Notice, Order, Refusal, Reply};
-use crate::ledger::cards::dated_revision;
 use crate::ledger::runs::Shared;
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
 use crate::ledger::{Header, Shard, ShardKey};
@@ -90,24 +89,20 @@ impl Chain {
         self.number_at(now).min(self.latest.1.number)
     }
 
-    /// Those of these repeats that were not made, and that a retry now comes too late for.
-    fn missed(&self, cx: &Context, numbers: &RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
-        let mut missed = self.lapsed(cx);
-        if let Some(last) = self.first_open(cx.mission_time()).checked_sub(1) {
-            missed.insert(0..=last);
-        }
+    /// Those of these repeats that this node does not have, and that a retry now comes too late for.
+    fn missed(&self, now: Millis, numbers: &RangeInclusive<u32>) -> Vec<RangeInclusive<u32>> {
+        let mut missed =
+            Numbers::from_iter(self.number_at(now).checked_sub(1).map(|last| 0..=last));
         self.plans(numbers.clone()).for_each(|(number, _)| missed.remove(number..=number));
         Vec::from_iter(missed.intersection(&Numbers::from_iter([numbers.clone()])))
     }
 
-    /// The repeats after the latest that are called off, and whose period is over. A home makes up for
-    /// all others there, so a retry must leave these as they are.
-    fn lapsed(&self, cx: &Context) -> Numbers {
-        let (plan, repeat) = &self.latest;
-        let tasks = cx.ledger.header(*plan).map_or(0, |header| header.tasks);
-        let mut numbers = cx.ledger.standing_orders(repeat.standing).called_off(tasks);
-        numbers.remove(0..=repeat.number);
-        numbers.remove(self.number_at(cx.mission_time())..=u32::MAX);
+    /// The repeats after the latest whose period is over. A home makes up for those that are not called
+    /// off, so a retry must leave them as they are.
+    fn lapsed(&self, now: Millis) -> Numbers {
+        let mut numbers = Numbers::from_iter([self.latest.1.number..=u32::MAX]);
+        numbers.remove(0..=self.latest.1.number);
+        numbers.remove(self.number_at(now)..=u32::MAX);
         numbers
     }
 
@@ -124,7 +119,7 @@ impl Chain {
     }
 
     fn numbers_to_make(&self, orders: &StandingOrders, tasks: u32, open: u32) -> Numbers {
-        let retries = orders.0.iter().filter(|it| it.setting == Setting::Cancelled(false));
+        let retries = orders.0.iter().filter(|it| it.is_retry());
         let asked_in_time = retries.map(|StandingOrder { revision, repeats, .. }| {
             (self.number_at(Millis::from(*revision) * SECOND).max(repeats.0), repeats.1)
         });
@@ -337,64 +332,64 @@ impl PlansMut<'_> {
     ) -> Result<Reply, Refusal> {
         let check = |parts: usize| {
             let ranges = parts * tasks.len() * orders.len();
-            let check = |order| self.check_for_repeats(plan, &numbers, tasks, order, ranges);
-            orders.iter().map(check).collect::<Result<Vec<_>, _>>()
+            let standing = self.standing_of(plan)?;
+            for order in orders {
+                self.check_for_repeats(standing, plan, &numbers, tasks, order, ranges)?;
+            }
+            Ok::<_, Refusal>(standing)
         };
-        let checked = check(1)?;
-        let retried = checked.iter().find(|(_, setting)| *setting == Setting::Cancelled(false));
-        let chain = retried.and_then(|&(standing, _)| self.plans.standing.chain(standing));
-        let missed = chain.map_or(Vec::new(), |it| it.missed(self.cx, &numbers));
+        let (standing, now) = (check(1)?, self.cx.mission_time());
+        let chain = self.plans.standing.chain(standing).filter(|_| orders.contains(&Order::Retry));
+        let missed = chain.map_or(Vec::new(), |it| it.missed(now, &numbers));
         if missed.contains(&numbers) {
-            let cause =
-                "no such repeat was made, and its period is over; submit its tasks as a plan";
+            let cause = "this node has no such repeat, and its period is over; ask the plan's \
+                         home, or submit its tasks as a plan";
             return Err(Refusal::Invalid(cause.into()));
         }
-        let lapsed = chain.map_or_else(Numbers::new, |it| it.lapsed(self.cx));
+        let lapsed = chain.map_or_else(Numbers::new, |it| it.lapsed(now));
         let parts = Vec::from_iter(lapsed.gaps(&numbers));
-        for (order, (standing, setting)) in orders.iter().zip(check(parts.len())?) {
+        check(parts.len())?;
+        for order in orders {
             for part in &parts {
-                self.give_to_repeats(standing, part.clone(), tasks, order, setting);
+                self.give_to_repeats(standing, part.clone(), tasks, order);
             }
         }
         Ok(if missed.is_empty() { Reply::Done } else { Reply::LeftOut(missed) })
     }
 
+    fn standing_of(&self, plan: PlanId) -> Result<StandingId, Refusal> {
+        let known = self.plans.get(&plan).ok_or(Refusal::UnknownPlan(plan))?;
+        let standing = known.plan.def().repeat().map(|repeat| repeat.standing);
+        standing.ok_or_else(|| Refusal::Invalid("the plan does not repeat".into()))
+    }
+
     /// There must be room for this many more `ranges` of tasks.
     fn check_for_repeats(
         &self,
+        standing: StandingId,
         plan: PlanId,
         numbers: &RangeInclusive<u32>,
         tasks: &[Range<u32>],
         order: &Order,
         ranges: usize,
-    ) -> Result<(StandingId, Setting), Refusal> {
-        let invalid = |cause: &str| Refusal::Invalid(cause.into());
-        let known = self.plans.get(&plan).ok_or(Refusal::UnknownPlan(plan))?;
-        let repeat =
-            known.plan.def().repeat().ok_or_else(|| invalid("the plan does not repeat"))?;
-        let setting = match *order {
-            _ if numbers.is_empty() => return Err(invalid("the order names no repeat")),
-            Order::Cancel => Setting::Cancelled(true),
-            Order::Retry => Setting::Cancelled(false),
-            Order::Priority(priority) => Setting::Priority(priority),
-            Order::Deadline(deadline) => Setting::Deadline(deadline),
-            Order::Withdraw { .. } => {
-                return Err(invalid("results are withdrawn one repeat at a time"));
-            }
-        };
+    ) -> Result<(), Refusal> {
+        if numbers.is_empty() {
+            return Err(Refusal::Invalid("the order names no repeat".into()));
+        } else if let Order::Withdraw { .. } = order {
+            return Err(Refusal::Invalid("results are withdrawn one repeat at a time".into()));
+        }
         self.check_order(plan, tasks, order)?;
-        let (standing, earlier) =
-            (repeat.standing, self.cx.ledger.standing_orders(repeat.standing));
+        let earlier = self.cx.ledger.standing_orders(standing);
         // However many orders it has had, it must be possible to stop it.
-        let stops_it = setting == Setting::Cancelled(true)
+        let stops_it = *order == Order::Cancel
             && *numbers.end() == u32::MAX
-            && tasks.iter().eq([&(0..known.header.tasks)]);
+            && tasks.iter().eq([&(0..self.plans[&plan].header.tasks)]);
         if earlier.range_count() + ranges > MOST_RANGES && !stops_it {
             let cause =
                 format!("a standing plan's orders can name at most {MOST_RANGES} runs of tasks");
             return Err(Refusal::Invalid(cause));
         }
-        Ok((standing, setting))
+        Ok(())
     }
 
     fn give_to_repeats(
@@ -403,20 +398,25 @@ impl PlansMut<'_> {
         numbers: RangeInclusive<u32>,
         tasks: &[Range<u32>],
         order: &Order,
-        setting: Setting,
     ) {
-        let (earlier, now) = (self.cx.ledger.standing_orders(standing), self.cx.mission_time());
-        let mut fact = StandingOrder {
-            revision: 0,
+        let (id, now) = (self.next_order_id(), self.cx.mission_time());
+        let setting = match *order {
+            Order::Cancel => Setting::Cancel { id, retries: Vec::new() },
+            Order::Retry => Setting::Retry { id, cancels: Vec::new() },
+            Order::Priority(priority) => Setting::Priority(priority),
+            Order::Deadline(deadline) => Setting::Deadline(deadline),
+            Order::Withdraw { .. } => unreachable!("it was refused"),
+        };
+        let fact = self.cx.ledger.standing_orders(standing).overriding(StandingOrder {
+            revision: (now / SECOND) as u32,
             repeats: (*numbers.start(), *numbers.end()),
             tasks: tasks.iter().map(|tasks| (tasks.start, tasks.end)).collect(),
             setting,
-        };
-        fact.revision = dated_revision(earlier.last_against(&fact), now);
+        });
         // This also outranks what was said of single repeats, and gives failed tasks new attempts.
         let made =
             self.plans.standing.chain(standing).map(|chain| Vec::from_iter(chain.plans(numbers)));
-        made.into_iter().flatten().for_each(|(_, plan)| self.give(plan, tasks, order, now));
+        made.into_iter().flatten().for_each(|(_, plan)| self.give(plan, tasks, order, id, now));
         let orders = Shard::StandingOrders(Shared::new(StandingOrders([fact].into())));
         self.cx.ledger.add(ShardKey::StandingOrders(standing), orders);
         self.cx.push_soon();

@@ -132,7 +132,7 @@ impl WorkMut<'_> {
         let retried = lost_runs(cell).filter(|(_, loss)| loss.retried);
         let ages = retried.map(|(run, _)| self.cx.clocks.bound(run.id.start, self.cx.now));
         ages.max().is_some_and(|age| (1..LONGEST_WAIT).contains(&age))
-            && cell.orders.as_ref().is_none_or(|orders| orders.cancelled.is_none())
+            && !cell.is_retried()
             && !lost_runs(cell).any(|(run, loss)| loss.excused && run.id.start == self.cx.start)
     }
 

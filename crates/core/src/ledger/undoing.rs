@@ -1,0 +1,124 @@
+//! Orders that undo each other: pin and unpin, cancel and retry.
+//!
+//! An undoing ends only the orders that its node has heard of, and names them. No clock has a part.
+//! Each start numbers its own orders, and a restart, wipe or restore makes a new start, so nothing
+//! can name an order that is yet to be given. Every race keeps the data, or runs the task.
+
+use serde::{Deserialize, Serialize};
+use thin_vec::ThinVec;
+
+use super::runs::{Lattice, join_sorted};
+use crate::ids::StartId;
+
+/// One order. A later one of the same start has a higher number, and none has 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OrderId {
+    pub start: StartId,
+    pub number: u32,
+}
+
+/// What became of one start's orders of one kind, for one name or task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The number of the last.
+    pub given: u32,
+    /// Those up to this number are undone.
+    pub undone: u32,
+}
+
+impl Tally {
+    pub fn stands(self) -> bool {
+        self.given > self.undone
+    }
+
+    pub fn undoing(self) -> Self {
+        Self { undone: self.given, ..self }
+    }
+}
+
+impl Lattice for Tally {
+    fn join(&mut self, other: &Self) {
+        self.given = self.given.max(other.given);
+        self.undone = self.undone.max(other.undone);
+    }
+}
+
+/// Sorted by start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Tallies(ThinVec<(StartId, Tally)>);
+
+impl Tallies {
+    fn given(order: OrderId) -> Self {
+        Self([(order.start, Tally { given: order.number, undone: 0 })].into())
+    }
+
+    fn undone(orders: impl IntoIterator<Item = OrderId>) -> Self {
+        let mut all = Self::default();
+        for OrderId { start, number } in orders {
+            all.join(&Self([(start, Tally { given: 0, undone: number })].into()));
+        }
+        all
+    }
+
+    fn standing(&self) -> impl Iterator<Item = OrderId> {
+        let standing = self.0.iter().filter(|(_, tally)| tally.stands());
+        standing.map(|&(start, tally)| OrderId { start, number: tally.given })
+    }
+
+    fn any_stands(&self) -> bool {
+        self.standing().next().is_some()
+    }
+}
+
+impl Lattice for Tallies {
+    fn join(&mut self, other: &Self) {
+        join_sorted(&mut self.0, &other.0, |(start, _)| *start, |a, b| a.1.join(&b.1));
+    }
+}
+
+/// A task's cancels and retries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stops {
+    cancels: Tallies,
+    retries: Tallies,
+}
+
+impl Stops {
+    /// A cancel that undoes these retries, and the earlier ones of their starts.
+    pub fn cancel(id: OrderId, retries: impl IntoIterator<Item = OrderId>) -> Self {
+        Self { cancels: Tallies::given(id), retries: Tallies::undone(retries) }
+    }
+
+    pub fn retry(id: OrderId, cancels: impl IntoIterator<Item = OrderId>) -> Self {
+        Self { cancels: Tallies::undone(cancels), retries: Tallies::given(id) }
+    }
+
+    /// Those that no retry has undone, the last of each start.
+    pub fn standing_cancels(&self) -> impl Iterator<Item = OrderId> {
+        self.cancels.standing()
+    }
+
+    pub fn standing_retries(&self) -> impl Iterator<Item = OrderId> {
+        self.retries.standing()
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancels.any_stands() && !self.is_retried()
+    }
+
+    pub fn is_retried(&self) -> bool {
+        self.retries.any_stands()
+    }
+
+    /// Whether a cancel and a retry were given apart, so that the cancel has no effect.
+    pub fn is_overridden(&self) -> bool {
+        self.cancels.any_stands() && self.is_retried()
+    }
+}
+
+impl Lattice for Stops {
+    fn join(&mut self, other: &Self) {
+        self.cancels.join(&other.cancels);
+        self.retries.join(&other.retries);
+    }
+}
