@@ -18,11 +18,12 @@ use crate::ceiling::Ceiling;
 use crate::checks::accepted::AcceptedCheck;
 use crate::checks::agreement::AgreementCheck;
 use crate::checks::answers::AnswerCheck;
+use crate::checks::holds::HoldCheck;
 use crate::checks::lease::{Grant, LeaseCheck};
 use crate::checks::raw::RawCheck;
 use crate::checks::saved::SavedCheck;
 use crate::copies::{Copies, PackCopies};
-use crate::evidence::{Answer, Evidence};
+use crate::evidence::{Answer, Evidence, Hold};
 use crate::failures::Failures;
 use crate::findings::{Findings, Promise};
 use crate::homes::Homes;
@@ -34,18 +35,22 @@ use crate::tasks::{Task, Tasks};
 pub struct Auditor {
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) end: Millis,
-    slack: Millis,
+    pub(crate) slack: Millis,
+    data_scale: u64,
+    /// Off by default, until the core keeps what an unheard hold needs.
+    pub checks_holds: bool,
     pub(crate) ceiling: Ceiling,
     pub(crate) tasks: Tasks,
     pub(crate) homes: Homes,
     pub(crate) failures: Failures,
     pub(crate) copies: Copies,
-    releases: Releases,
+    pub(crate) releases: Releases,
     pub(crate) progress: Progress,
     pub(crate) findings: Findings,
 
     pub(crate) saved: SavedCheck,
     raw: RawCheck,
+    pub(crate) holds: HoldCheck,
     pub(crate) accepted: AcceptedCheck,
     pub(crate) lease: LeaseCheck,
     pub(crate) agreement: AgreementCheck,
@@ -71,6 +76,8 @@ impl Auditor {
         Self {
             end: scenario.duration,
             slack,
+            data_scale: 1,
+            checks_holds: false,
             ceiling: Ceiling::of(scenario),
             homes: Homes::of(scenario),
             failures: Failures::default(),
@@ -80,6 +87,7 @@ impl Auditor {
             findings: Findings::new(fleet.clone()),
             saved: SavedCheck::default(),
             raw: RawCheck::default(),
+            holds: HoldCheck::of(scenario),
             accepted: AcceptedCheck::new(&tasks),
             lease: LeaseCheck::new(&tasks, slack),
             agreement: AgreementCheck::default(),
@@ -95,6 +103,17 @@ impl Auditor {
         }
     }
 
+    /// For a run in which each stored byte stands for this many.
+    pub fn with_data_scale(self, data_scale: u64) -> Self {
+        Self { data_scale, ..self }
+    }
+
+    /// Tells of prefixes and names that may be released besides the scenario's. Call it before
+    /// anything is stored.
+    pub fn expect_releases(&mut self, prefixes: &[String]) {
+        self.releases.expect(prefixes);
+    }
+
     /// Evidence must come in the order of its times.
     pub fn observe(&mut self, at: Millis, node: NodeId, evidence: Evidence) {
         self.findings.scene = (at, Some(node));
@@ -103,7 +122,15 @@ impl Auditor {
                 self.lease.started(at, start);
                 self.releases.end_asking(at, node);
             }
-            Evidence::ReleaseAsked(prefixes) => self.releases.ask(node, &prefixes),
+            Evidence::ReleaseAsked(prefixes) => self.releases.ask(at, node, &prefixes),
+            Evidence::Held { hold, asked, heard } => self.holds.give(node, asked..at, hold, heard),
+            Evidence::Lifting(hold) => {
+                if let Hold::Tasks { submission: plan, ref tasks } = hold {
+                    let tasks = tasks.iter().cloned().flatten();
+                    self.tasks.cancelled.extend(tasks.map(|index| Task { plan, index }));
+                }
+                self.holds.lift(at, hold);
+            }
             Evidence::ReleaseAnswered => self.releases.end_asking(at, node),
             Evidence::Produced { name, hash } => self.tasks.produced(at, node, &name, hash),
             Evidence::Refused => self.refusals.entry(node).or_default().add(at),
@@ -154,7 +181,10 @@ impl Auditor {
                 self.copies.rot(node, pack);
                 self.lost(at, node, pack);
             }
-            Evidence::Repaired => self.copies.end_excuses(),
+            Evidence::Repaired => {
+                self.copies.end_excuses();
+                self.holds.repaired(at);
+            }
             Evidence::Drift { ppm } => self.lease.drift(at, node, ppm),
             Evidence::WrongResults { lasting } => self.answers.wrong_results(at, node, lasting),
             Evidence::Contact(contact) => self.agreement.contact(&contact, &mut self.findings),
@@ -181,6 +211,7 @@ impl Auditor {
 
     fn stored(&mut self, at: Millis, node: NodeId, manifest: &Manifest) {
         let is_new = self.copies.add(at, node, manifest);
+        self.holds.stored(at, manifest.id);
         if is_new {
             self.raw.learn(manifest);
             self.releases.learn(at, manifest);
@@ -221,6 +252,15 @@ impl Auditor {
         if is_released && !(is_rover && self.raw.is_raw(pack)) {
             self.copies.discharge(node, pack);
         }
+        let taken = self.copies.pressure(at, node).saturating_mul(self.data_scale);
+        if let Some(copies) = self.copies.of(pack).filter(|it| it.holders.contains(&node)) {
+            if is_released {
+                self.holds.deleted(&self.fleet, node, pack, taken, copies.has_top_token(node));
+            }
+            if copies.holders.len() == 1 {
+                self.holds.last_copy_gone(at, pack, is_released);
+            }
+        }
         let retired = self.copies.known_retired(node);
         let count = |left: &PackCopies| {
             if is_released { left.acknowledged_count() } else { left.excused_count(&retired) }
@@ -243,6 +283,9 @@ impl Auditor {
     fn lost(&mut self, at: Millis, node: NodeId, pack: PackId) {
         if let Some(left) = self.copies.remove(at, node, pack, true) {
             self.saved.lost(pack, left, &mut self.findings);
+            if left.holders.is_empty() {
+                self.holds.last_copy_gone(at, pack, false);
+            }
         }
     }
 
@@ -282,7 +325,10 @@ impl Auditor {
             Notice::TookOver(plan) => {
                 self.tasks.plan(plan).into_iter().for_each(|plan| self.took_over(at, node, plan));
             }
-            Notice::Retired(lost) => self.copies.heard_retired(node, lost),
+            Notice::Retired(lost) => {
+                self.copies.heard_retired(node, lost);
+                self.holds.retire(at, lost);
+            }
             // The disks show what became of the pack.
             Notice::Evicted { .. } | Notice::Unfit(_) => {}
         }

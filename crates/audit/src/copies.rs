@@ -15,6 +15,11 @@ pub struct Copies {
     retirements: BTreeSet<(NodeId, NodeId)>,
     /// The packs that a fault has left with one copy, and since when.
     short_since: FxHashMap<PackId, Millis>,
+    /// The bytes of the intact packs on each disk, as stored.
+    held_bytes: FxHashMap<NodeId, u64>,
+    largest_pack_bytes: u64,
+    /// The last time that each node deleted a pack, and the bytes that it had just before.
+    last_drops: FxHashMap<NodeId, (Millis, u64)>,
     /// How long each such pack took to get its second copy back.
     pub repair_times: Vec<Millis>,
 }
@@ -36,6 +41,8 @@ pub struct PackCopies {
     pub discharged: SmallVec<[NodeId; 2]>,
     /// The two highest copy tokens of different nodes, highest first.
     top: SmallVec<[(u32, NodeId); 3]>,
+    /// When a disk first held it.
+    pub first_stored: Millis,
     /// When two disks first held it.
     pub doubled_at: Option<Millis>,
     /// When each of the holders stored it.
@@ -57,6 +64,10 @@ impl PackCopies {
     /// For released data, promise 2 asks only that two others have stored it.
     pub fn acknowledged_count(&self) -> usize {
         self.keepers().count() + self.ever_bereft.len()
+    }
+
+    pub fn has_top_token(&self, node: NodeId) -> bool {
+        self.top.iter().any(|&(_, holder)| holder == node)
     }
 
     /// The nodes that have the pack, or had it until it was released.
@@ -93,6 +104,7 @@ impl Copies {
         let copies = self.packs.entry(pack.id).or_insert_with(|| PackCopies {
             items: pack.items.len() as u32,
             bytes: pack.size(),
+            first_stored: at,
             ..PackCopies::default()
         });
         copies.bereft.retain(|other| *other != node);
@@ -102,6 +114,8 @@ impl Copies {
         if !copies.holders.contains(&node) {
             copies.holders.push(node);
             copies.stored_at.push(at);
+            *self.held_bytes.entry(node).or_default() += copies.bytes;
+            self.largest_pack_bytes = self.largest_pack_bytes.max(copies.bytes);
         }
         if copies.holders.len() >= 2 {
             copies.doubled_at.get_or_insert(at);
@@ -128,6 +142,17 @@ impl Copies {
         }
     }
 
+    /// The bytes that the node would have held with one more pack, had it deleted none at this time.
+    /// Call before [`Self::remove`].
+    pub fn pressure(&mut self, at: Millis, node: NodeId) -> u64 {
+        let now = (at, self.held_bytes.get(&node).copied().unwrap_or(0));
+        let last = self.last_drops.entry(node).or_insert(now);
+        if last.0 < at {
+            *last = now;
+        }
+        last.1 + self.largest_pack_bytes
+    }
+
     /// Returns what is left, if the node had a good copy.
     pub fn remove(
         &mut self,
@@ -144,6 +169,7 @@ impl Copies {
         let place = copies.holders.iter().position(|&holder| holder == node)?;
         copies.holders.remove(place);
         copies.stored_at.remove(place);
+        *self.held_bytes.entry(node).or_default() -= copies.bytes;
         copies.bereft.extend(by_fault.then_some(node));
         copies.ever_bereft.extend(by_fault.then_some(node));
         if copies.holders.len() == 1 && !copies.bereft.is_empty() {

@@ -1,6 +1,7 @@
 //! What a driver tells the audit. Every time here is true mission time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_core::ids::{Hash, NodeId, PackId, PlanId, StartId};
@@ -36,6 +37,15 @@ pub enum Evidence {
     ReleaseAsked(Vec<String>),
     /// It has answered the releases that it was asked for.
     ReleaseAnswered,
+    /// The node has answered a pin, a plan or a retry, which it was `asked` for at that time.
+    Held {
+        hold: Hold,
+        asked: Millis,
+        /// The released prefixes that it knew of then. Without them it is taken to have known all.
+        heard: Option<Vec<String>>,
+    },
+    /// The node is about to be asked for an unpin or a cancel.
+    Lifting(Hold),
     /// A pack's manifest and all its bytes became durable. Report it before the notices that
     /// waited for the same sync.
     Stored(SharedManifest),
@@ -78,6 +88,14 @@ pub enum Evidence {
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
     /// What the node, as its home, expects of the submission with this index.
     Foresaw { submission: usize, foreseen: crate::report::Foreseen },
+}
+
+/// What keeps data from being deleted on release. A plan goes by its index among the submissions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Hold {
+    Pins { on: NodeId, names: Vec<String> },
+    Plan(usize),
+    Tasks { submission: usize, tasks: Vec<Range<u32>> },
 }
 
 /// A task process's own record.

@@ -1,6 +1,7 @@
 //! What the evidence shows so far, for tests that wait on it.
 
 use corvid_core::ids::{NameKey, NodeId, PackId};
+use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
 
@@ -39,6 +40,25 @@ impl Auditor {
         copies.any(|copies| !copies.discharged.is_empty())
     }
 
+    /// Whether a release has ever left no copy of a pack with a dataset of this name.
+    pub fn was_purged(&self, name: &str) -> bool {
+        self.packs_of(name).into_iter().any(|pack| self.holds.was_purged(pack))
+    }
+
+    /// Whether a release of the name was answered at or after that time, or has yet to be.
+    pub fn was_released_since(&self, name: &str, since: Millis) -> bool {
+        self.releases.of_name(name).any(|(_, during)| during.end >= since)
+    }
+
+    pub fn was_retired(&self, node: NodeId) -> bool {
+        self.holds.is_retired(node, Millis::MAX)
+    }
+
+    /// Whether any node has said that the pack is saved.
+    pub fn was_pack_saved(&self, pack: PackId) -> bool {
+        self.saved.is_saved(pack)
+    }
+
     /// Whether any node has said that a dataset of this name is saved.
     pub fn was_saved(&self, name: &str) -> bool {
         self.packs_of(name).into_iter().any(|pack| self.saved.is_saved(pack))
@@ -68,7 +88,7 @@ impl Auditor {
         self.tasks.named(name).is_some_and(|task| self.accepted.is_flagged(task))
     }
 
-    /// Whether the scenario cancels this task at some time.
+    /// Whether a planner cancels this task at some time.
     pub fn was_cancelled(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.tasks.cancelled.contains(&task))
     }

@@ -27,6 +27,7 @@ pub struct Submitted {
     pub home: NodeId,
     /// When the node took it, or else when the scenario meant it to.
     pub at: Millis,
+    is_made: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,7 +92,7 @@ impl Tasks {
             let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
             tasks.outputs.extend((0..plan.task_count()).map(output));
             let (plan, submitter, at) = (plan.clone(), *node, *at);
-            tasks.plans.push(Submitted { plan, submitter, home: submitter, at });
+            tasks.plans.push(Submitted { plan, submitter, home: submitter, at, is_made: false });
         }
         for (task, order) in orders(scenario) {
             match *order {
@@ -104,6 +105,7 @@ impl Tasks {
     }
 
     pub fn submitted(&mut self, at: Millis, node: NodeId, place: usize, id: PlanId) {
+        self.plans[place].is_made = true;
         if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
             let standing = self.plans[place].plan.def().repeat().map(|repeat| repeat.standing);
             self.plans[place].at = at;
@@ -122,7 +124,9 @@ impl Tasks {
             |it: &Repeat| (it.standing, it.number) == (standing, number) && number > it.first;
         let place =
             self.plans.iter().position(|known| known.plan.def().repeat().is_some_and(is_it));
-        place.is_some_and(|place| self.ids.insert(id, place).is_none())
+        let Some(place) = place else { return false };
+        self.plans[place].is_made = true;
+        self.ids.insert(id, place).is_none()
     }
 
     /// Notes raw data, unless the name is known.
@@ -133,6 +137,11 @@ impl Tasks {
 
     pub fn plan(&self, id: PlanId) -> Option<usize> {
         self.ids.get(&id).copied()
+    }
+
+    /// Whether some node has taken or made the plan.
+    pub fn was_made(&self, plan: usize) -> bool {
+        self.plans[plan].is_made
     }
 
     pub fn find(&self, id: TaskId) -> Option<Task> {

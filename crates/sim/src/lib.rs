@@ -21,3 +21,4 @@ pub use disk::Disk;
 pub use options::Options;
 pub use script::Script;
 pub use simulation::{Error, Simulation};
+pub use world::Whim;

@@ -20,7 +20,7 @@ use crate::network::LinkId;
 use crate::options::Options;
 use crate::step_hash::StepHash;
 use crate::stretches;
-use crate::world::{Log, Setting, World};
+use crate::world::{Log, Setting, Whim, World, released_by};
 
 /// The whole fleet meets this often, so that the evidence so far can go to the audit.
 const ROUND: Millis = HOUR;
@@ -46,6 +46,8 @@ struct Observer {
     auditor: Auditor,
     plan_ids: BTreeMap<usize, PlanId>,
     breach: Option<(Micros, NodeId, String)>,
+    /// The evidence that [`Simulation::take_evidence`] has yet to give, if any is wanted.
+    kept: Option<Vec<(Millis, NodeId, Evidence)>>,
 }
 
 impl Observer {
@@ -54,6 +56,9 @@ impl Observer {
         for (at, node, evidence) in log.evidence {
             if let Evidence::Submitted { submission, plan } = evidence {
                 self.plan_ids.entry(submission).or_insert(plan);
+            }
+            if let Some(kept) = &mut self.kept {
+                kept.push((millis(at), node, evidence.clone()));
             }
             self.auditor.observe(millis(at), node, evidence);
         }
@@ -71,6 +76,11 @@ impl Observer {
 impl Simulation {
     /// Starts every node at time 0, with the scenario's seed.
     pub fn new(scenario: Scenario, options: Options) -> Result<Self, Error> {
+        Self::with_whims(scenario, options, &[])
+    }
+
+    /// The same, with further commands.
+    pub fn with_whims(scenario: Scenario, options: Options, whims: &[Whim]) -> Result<Self, Error> {
         if corvid_policy::by_name(&options.policy).is_none() {
             return Err(Error::UnknownPolicy(options.policy));
         }
@@ -80,10 +90,12 @@ impl Simulation {
         let right_answer = Box::new(|question: Question<'_>| {
             Some(answer(question.name, question.inputs.iter().copied()))
         });
-        let auditor = Auditor::new(&scenario, right_answer, 0);
+        let mut auditor = Auditor::new(&scenario, right_answer, 0);
+        auditor.checks_holds = !whims.is_empty();
+        whims.iter().for_each(|whim| auditor.expect_releases(&released_by(&whim.command)));
         let mut simulation = Self {
-            world: World::start(Arc::new(Setting { scenario, options })),
-            observer: Observer { auditor, plan_ids: BTreeMap::new(), breach: None },
+            world: World::start(Arc::new(Setting { scenario, options }), whims),
+            observer: Observer { auditor, plan_ids: BTreeMap::new(), breach: None, kept: None },
         };
         simulation.act(|_| ());
         Ok(simulation)
@@ -208,6 +220,11 @@ impl Simulation {
     /// Tells the audit that the faults so far are repaired, so that it excuses them no longer.
     pub fn declare_repaired(&mut self) {
         self.act(|world| world.observe(NodeId::default(), Evidence::Repaired));
+    }
+
+    /// All that the audit was told since the last call. None is kept before the first.
+    pub fn take_evidence(&mut self) -> Vec<(Millis, NodeId, Evidence)> {
+        self.observer.kept.replace(Vec::new()).unwrap_or_default()
     }
 
     pub fn now(&self) -> Millis {

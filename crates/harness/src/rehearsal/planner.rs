@@ -7,7 +7,7 @@ use std::sync::Arc;
 use corvid_api::{
     Action, Client, Code, Order, Pin, Problem, Release, Retire, Seal, Selection, Throttle, limits,
 };
-use corvid_audit::evidence::Evidence;
+use corvid_audit::evidence::{Evidence, Hold};
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io;
 use corvid_daemon::clock::host_ns;
@@ -43,6 +43,13 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<usize>) -> Result<()> {
     for index in requests {
         let Request { at, node, ask } = stage.scenario.requests[index].clone();
         stage.clock.reach(at).await;
+        let holds = match &ask {
+            Ask::Pin(names) => vec![Hold::Pins { on: node, names: names.to_vec() }],
+            &Ask::Submit(first) => {
+                stage.scenario.repeats(first, 0..=u32::MAX).map(Hold::Plan).collect()
+            }
+            _ => Vec::new(),
+        };
         let verdict = match ask {
             Ask::Submit(submission) => submit(&stage, node, submission).await,
             Ask::Pin(names) => pin(&stage, node, &names).await,
@@ -73,6 +80,10 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<usize>) -> Result<()> {
         };
         if let Err(problem) = verdict {
             stage.mishap(node, format!("refused a request: {problem}"));
+        } else {
+            for hold in holds {
+                stage.saw(host_ns(), node, Evidence::Held { hold, asked: at, heard: None });
+            }
         }
         stage.note(Note::Asked(index));
     }

@@ -42,7 +42,10 @@ pub fn audit(scenario: &Scenario, sources: Vec<Source>) -> Result<Outcome> {
     let read = |source| Machine::read(scenario, source, &manifests);
     let (machines, mut auditor) = rayon::join(
         || sources.into_par_iter().map(read).collect::<Result<Vec<_>>>(),
-        || Auditor::new(scenario, right_answers(scenario), slack),
+        || {
+            Auditor::new(scenario, right_answers(scenario), slack)
+                .with_data_scale(scenario.data_scale)
+        },
     );
     let mut machines = machines?;
 

@@ -5,16 +5,19 @@ mod needs;
 use std::ops::Range;
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::Limits;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use corvid_formats::Scenario;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::fleet::{BROKEN, FLAKY, Roster};
 use super::weather::Weather;
+use super::whims;
 use super::work::Work;
-use crate::Options;
 use crate::world::SCRUB_PERIOD;
+use crate::{Options, Whim};
 
 /// How long the healed group has. It must wait out leases that run to a deadline a day away,
 /// and then perhaps those of its own claims.
@@ -31,6 +34,8 @@ const CHAIN_STORMS: u64 = 4;
 
 /// Seeds from this one on also draw [`Twists`]. Tests and the journal rest on the cases below it.
 pub const FIRST_TWISTED_SEED: u64 = 1_000_000_000;
+/// Seeds from this one on also draw whims, small limits, full landers and lasting holds.
+pub const FIRST_WIDE_SEED: u64 = 2_000_000_000;
 
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
@@ -39,6 +44,7 @@ pub struct Case {
     /// Names and texts, the scenario first.
     pub files: Vec<(String, String)>,
     pub options: Options,
+    pub whims: Vec<Whim>,
     /// The spans in which the faults so far must be repaired, and the nodes that are linked in each.
     pub(super) calms: Vec<(Range<Millis>, Vec<NodeId>)>,
     pub(super) healed_at: Millis,
@@ -61,13 +67,33 @@ pub(super) struct Twists {
     pub standing_plans: bool,
     /// Nodes restart every few minutes in a storm, and every few hours after the last.
     pub restarts: bool,
+    /// The fleet has two or three landers, without which no raw data is ever deleted.
+    pub landers: bool,
+    /// Where rovers' disks are tight, so are the landers'.
+    pub full_landers: bool,
+    /// Plans also read the data of earlier storms, and some of their tasks wait for good.
+    pub rereads: bool,
 }
 
 impl Twists {
-    fn new(dice: &mut Dice) -> Self {
+    fn new(dice: &mut Dice, seed: u64) -> Self {
+        if seed < FIRST_TWISTED_SEED {
+            return Self::default();
+        }
         let [slotless, sole_hosts, void_leads, standing_plans, restarts] =
             [(); 5].map(|()| dice.chance(0.5));
-        Self { slotless, sole_hosts, void_leads, standing_plans, restarts }
+        let [landers, full_landers, rereads] =
+            [0.7, 0.5, 0.6].map(|share| seed >= FIRST_WIDE_SEED && dice.chance(share));
+        Self {
+            slotless,
+            sole_hosts,
+            void_leads,
+            standing_plans,
+            restarts,
+            landers,
+            full_landers,
+            rereads,
+        }
     }
 }
 
@@ -85,6 +111,11 @@ impl Dice {
 
     pub fn between(&mut self, least: u64, most: u64) -> u64 {
         self.0.random_range(least..=most)
+    }
+
+    /// A place in a list of this length.
+    pub fn index(&mut self, length: usize) -> usize {
+        self.0.random_range(0..length)
     }
 
     /// A time in whole seconds, as likely in each order of magnitude.
@@ -107,7 +138,7 @@ pub(super) fn quoted(time: Millis) -> String {
 impl Case {
     pub fn new(seed: u64) -> Self {
         let dice = &mut Dice(SmallRng::seed_from_u64(seed));
-        let twists = if seed < FIRST_TWISTED_SEED { Twists::default() } else { Twists::new(dice) };
+        let twists = Twists::new(dice, seed);
         let roster = Roster::new(dice, twists);
         let (mut weather, mut work) = (Weather::new(&roster), Work::new(twists));
 
@@ -118,9 +149,12 @@ impl Case {
         let is_chain = seed % CHAIN_EVERY == CHAIN_EVERY - 1;
         weather.may_destroy_again = is_chain;
         let storms = dice.between(1, 3) + if is_chain { CHAIN_STORMS } else { 0 };
+        work.is_repeated = is_dispute;
+        let mut spans = Vec::new();
         for storms_left in (0..storms).rev() {
             let storm = now..now + dice.span(HOUR, 10 * HOUR);
             now = storm.end;
+            spans.push(storm.clone());
             work.add(dice, &roster, &weather.alive, &storm);
             weather.storm(dice, &roster, &storm);
             if is_dispute {
@@ -173,8 +207,9 @@ impl Case {
         }
 
         let everyone = roster.names.len();
-        Self {
+        let mut case = Self {
             files,
+            whims: Vec::new(),
             options: Options {
                 policy: policy.into(),
                 fsync: dice.pick(&[5, 50, 500]),
@@ -190,6 +225,26 @@ impl Case {
             has_room: roster.has_room(&group),
             has_quorum: group == weather.alive && (group.len() == everyone || everyone >= 4),
             group,
+        };
+        if seed >= FIRST_WIDE_SEED {
+            let scenario = Scenario::from_files(&case.files).expect("the case is valid");
+            case.whims = whims::draw(dice, &scenario, &spans);
+            if dice.chance(0.5) {
+                case.options.limits = small_limits(dice);
+            }
         }
+        case
+    }
+}
+
+fn small_limits(dice: &mut Dice) -> Limits {
+    Limits {
+        basin_nodes: dice.pick(&[6, 8]),
+        crowd_items: dice.pick(&[5, 50]),
+        awake_items: dice.pick(&[3, 30]),
+        turn_items: dice.pick(&[1, 10]),
+        turn_names: dice.pick(&[2, 20]),
+        backlog_packs: dice.pick(&[2, 8]),
+        step_tasks: dice.pick(&[3, 100]),
     }
 }

@@ -58,37 +58,41 @@ impl DeadEnds {
     }
 
     pub fn look(&mut self, world: &Simulation, linked: &[NodeId]) -> Result<(), Failure> {
-        for (id, node) in linked.iter().filter_map(|&id| Some((id, world.node(id)?))) {
-            let inspector = node.inspect(0);
-            for (&task, verdict @ Verdict { at, by, wait, .. }) in &self.0 {
-                let Some((report, cell)) = inspector.task(task).zip(node.ledger().task(task))
-                else {
+        for (place, submission) in world.scenario().submissions.iter().enumerate() {
+            let Some(plan) = plan_id(world, linked, place) else { continue };
+            for (id, node) in linked.iter().filter_map(|&id| Some((id, world.node(id)?))) {
+                let inspector = node.inspect(0);
+                let cells = node.ledger().tasks(plan, 0..submission.plan.task_count());
+                let is_open = cells.into_iter().any(|(_, cell)| !cell.is_over());
+                let is_watched = self.0.keys().any(|task| task.plan == plan);
+                let state = (is_open || is_watched).then(|| inspector.plan_state(plan)).flatten();
+                let Some(state) = state.filter(|state| state.definition.is_some()) else {
                     continue;
                 };
-                if report.stage >= Stage::Saved
-                    && !verdict.is_excused(world)
-                    && !verdict.is_ahead_of(world, task, cell)
-                {
-                    let reporter = &world.scenario().fleet.node(*by).name;
-                    return Err(Failure::Revived(format!(
-                        "at {at} ms {reporter} said that {} needs {wait:?}, but at {} ms it is {cell:?}",
-                        report.name,
-                        world.now(),
-                    )));
-                }
-            }
-            for (place, submission) in world.scenario().submissions.iter().enumerate() {
-                let Some(plan) = plan_id(world, linked, place) else { continue };
-                let cells = node.ledger().tasks(plan, 0..submission.plan.task_count());
-                let open = cells.filter(|(_, cell)| !cell.is_over()).flat_map(|(tasks, _)| tasks);
-                for task in open.map(|index| TaskId { plan, index }) {
-                    if inspector.task(task).is_some_and(|it| it.stage == Stage::Failed) {
-                        self.0.entry(task).or_insert_with(|| Verdict {
-                            at: world.now(),
-                            by: id,
-                            wait: inspector.wait(task),
-                            kind: submission.plan.block(task.index).kind.clone(),
-                        });
+                for (tasks, stage) in state.stages(state.all()) {
+                    if stage == Stage::Failed {
+                        for task in tasks.map(|index| TaskId { plan, index }) {
+                            self.0.entry(task).or_insert_with(|| Verdict {
+                                at: world.now(),
+                                by: id,
+                                wait: inspector.wait(task),
+                                kind: submission.plan.block(task.index).kind.clone(),
+                            });
+                        }
+                    } else if stage >= Stage::Saved {
+                        for (&task, verdict) in self.0.range(TaskId::range(plan, tasks)) {
+                            let Some(cell) = node.ledger().task(task) else { continue };
+                            if verdict.is_excused(world) || verdict.is_ahead_of(world, task, cell) {
+                                continue;
+                            }
+                            let Verdict { at, by, wait, .. } = verdict;
+                            let reporter = &world.scenario().fleet.node(*by).name;
+                            return Err(Failure::Revived(format!(
+                                "at {at} ms {reporter} said that {} needs {wait:?}, but at {} ms it is {cell:?}",
+                                submission.plan.name(task.index),
+                                world.now(),
+                            )));
+                        }
                     }
                 }
             }

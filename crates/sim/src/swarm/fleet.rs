@@ -21,14 +21,18 @@ pub struct Roster {
     pub silence: Millis,
     /// The rovers' disks cannot hold all that they will be offered.
     pub is_tight: bool,
+    /// Nor can the landers'.
+    landers_fill: bool,
 }
 
 impl Roster {
     pub fn new(dice: &mut Dice, twists: Twists) -> Self {
-        let (rovers, landers) = (dice.between(3, 7), dice.pick(&[0, 1, 1, 2, 2, 3]));
+        let counts: &[_] = if twists.landers { &[2, 2, 3] } else { &[0, 1, 1, 2, 2, 3] };
+        let (rovers, landers) = (dice.between(3, 7), dice.pick(counts));
         let archives = u64::from(landers > 0 && dice.chance(0.2));
         let (drift_ppm, silence) = (dice.pick(&[0, 200, 1_000]), dice.pick(&[3, 6, 12]) * HOUR);
         let is_tight = dice.chance(0.4);
+        let landers_fill = is_tight && twists.full_landers;
         let mut file = format!(
             "name = \"swarm\"\nmax_drift_ppm = {drift_ppm}\nsilence = {}\n",
             quoted(silence)
@@ -41,6 +45,7 @@ impl Roster {
                 let (megabytes, slots) = match role {
                     "rover" if is_tight => (dice.between(800, 2_000), dice.between(1, 2)),
                     "rover" => (64_000, dice.between(1, 3)),
+                    "lander" if landers_fill => (dice.between(600, 3_000), dice.between(1, 4)),
                     "lander" => (1_000_000, dice.between(1, 4)),
                     _ => (10_000_000, 0),
                 };
@@ -67,7 +72,8 @@ impl Roster {
         for kind in [STEADY, FLAKY, BROKEN] {
             file += &format!("\n[kind.{kind}]\nsynthetic = true\n");
         }
-        Self { file, names, rovers: rovers as usize, workers, drift_ppm, silence, is_tight }
+        let rovers = rovers as usize;
+        Self { file, names, rovers, workers, drift_ppm, silence, is_tight, landers_fill }
     }
 
     pub fn name(&self, node: NodeId) -> &str {
@@ -76,6 +82,7 @@ impl Roster {
 
     /// Whether these nodes are sure to have room for two copies of everything.
     pub fn has_room(&self, nodes: &[NodeId]) -> bool {
-        !self.is_tight || nodes.iter().filter(|node| node.index() >= self.rovers).count() >= 2
+        let carriers = nodes.iter().filter(|node| node.index() >= self.rovers);
+        !self.is_tight || !self.landers_fill && carriers.count() >= 2
     }
 }

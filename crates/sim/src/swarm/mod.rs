@@ -7,9 +7,13 @@
 mod case;
 mod dead_ends;
 mod fleet;
+mod pool;
 mod progress;
+mod record;
 mod terms;
+mod verbs;
 mod weather;
+mod whims;
 mod work;
 
 use corvid_audit::Report;
@@ -17,10 +21,12 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
 
-pub use self::case::{Case, FIRST_TWISTED_SEED};
+pub use self::case::{Case, FIRST_TWISTED_SEED, FIRST_WIDE_SEED};
 use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
+use self::record::Record;
 pub use self::terms::check_terms;
+pub use self::verbs::Verb;
 use crate::Simulation;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +45,10 @@ pub enum Failure {
     Stuck(String),
     #[error("dead end: {0}")]
     Revived(String),
+    #[error("clash: {0}")]
+    Unflagged(String),
+    #[error("release: {0}")]
+    Returned(String),
 }
 
 /// A case goes on for this long after a task is first reported as failed.
@@ -52,7 +62,10 @@ pub fn replay_command(seed: u64, policy: Option<&str>) -> String {
 
 impl Case {
     pub fn run(&self) -> Result<Report, Failure> {
-        let mut world = Simulation::new(Scenario::from_files(&self.files)?, self.options.clone())?;
+        let scenario = Scenario::from_files(&self.files)?;
+        let mut world = Simulation::with_whims(scenario, self.options.clone(), &self.whims)?;
+        let mut record = Record::new(&self.whims);
+        record.catch_up(&mut world);
         for (calm, linked) in &self.calms {
             run_safely(&mut world, calm.start)?;
             // The next storm may strike in its first instant.
@@ -69,20 +82,37 @@ impl Case {
             let is_last = until >= world.scenario().duration;
             wait_until_awake(&mut world, &self.group)?;
             progress::check_disks(&world).map_err(Failure::Disks)?;
+            record.catch_up(&mut world);
+            record.check_puts(&world).map_err(Failure::Disks)?;
             let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
-            match progress::check_group(&world, self) {
+            match self.check_the_end(&world, &record) {
                 Ok(()) if is_last || !is_watched => break,
-                Err(stuck) if is_last => return Err(Failure::Stuck(stuck)),
+                // Lost data is the graver news, and may be why the group is stuck.
+                Err(failure) if is_last => return audited(world).and(Err(failure)),
                 _ => {}
             }
         }
-        let report = world.stop();
-        if report.is_clean() {
-            Ok(report)
-        } else {
-            Err(Failure::Violations(report.first_violations))
-        }
+        audited(world)
     }
+
+    /// What must come true in time, once the group is linked for good.
+    fn check_the_end(&self, world: &Simulation, record: &Record) -> Result<(), Failure> {
+        // The `flood` baseline never claims, so it does not redo a result that was lost.
+        if !self.has_room || self.options.policy == "flood" {
+            return Ok(());
+        }
+        check_progress(world, &self.group, self.has_quorum).map_err(Failure::Stuck)?;
+        if self.has_quorum && !self.whims.is_empty() {
+            record.contents.check_flags(world, &self.group).map_err(Failure::Unflagged)?;
+            record.check_purged(world, &self.group).map_err(Failure::Returned)?;
+        }
+        Ok(())
+    }
+}
+
+fn audited(world: Simulation) -> Result<Report, Failure> {
+    let report = world.stop();
+    if report.is_clean() { Ok(report) } else { Err(Failure::Violations(report.first_violations)) }
 }
 
 fn run_linked(

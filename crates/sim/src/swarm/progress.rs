@@ -5,9 +5,8 @@ use corvid_core::ids::{NameKey, NodeId, PlanId, TaskId};
 use corvid_core::ledger::task::TaskCell;
 use corvid_core::time::Millis;
 use corvid_core::time::SOL;
-use corvid_formats::scenario::{Ask, Fault, FaultKind, RawItem, Submission};
+use corvid_formats::scenario::{Fault, FaultKind, RawItem, Submission};
 
-use super::Case;
 use super::fleet::{BROKEN, FLAKY};
 use crate::Simulation;
 
@@ -42,23 +41,14 @@ pub fn check_disks(world: &Simulation) -> Result<(), String> {
     Ok(())
 }
 
-fn lost_data_since(world: &Simulation, id: NodeId, since: Millis) -> bool {
+pub fn lost_data_since(world: &Simulation, id: NodeId, since: Millis) -> bool {
     use FaultKind::{Destroy, Rollback, Rot, Wipe};
     let mut faults = world.scenario().faults.iter().filter(|it| it.node == id && it.at >= since);
     faults.any(|fault| matches!(fault.kind, Destroy | Wipe { .. } | Rollback { .. } | Rot { .. }))
 }
 
 /// The group has saved its raw data, and has run, saved and delivered all that it has the inputs
-/// for. With a quorum, the results are accepted too.
-pub fn check_group(world: &Simulation, case: &Case) -> Result<(), String> {
-    // The `flood` baseline never claims, so it does not redo a result that was lost.
-    if !case.has_room || case.options.policy == "flood" {
-        return Ok(());
-    }
-    check_progress(world, &case.group, case.has_quorum)
-}
-
-/// The same for any nodes that have been linked for long enough.
+/// for. With a quorum, the results are accepted too. The nodes have long been linked.
 pub fn check_progress(
     world: &Simulation,
     nodes: &[NodeId],
@@ -82,19 +72,14 @@ impl Group<'_> {
                 return Err(format!("{} is not saved", item.name));
             }
         }
-        for request in scenario.requests.iter().filter(|request| self.nodes.contains(&request.node))
-        {
-            let (Ask::Pin(pinned), Some(node)) = (&request.ask, self.world.node(request.node))
-            else {
-                continue;
-            };
-            let is_missing = |name: &&String| self.has(name) && node.locate(name).is_none();
-            if let Some(name) = pinned
-                .iter()
-                .find(is_missing)
-                .filter(|_| !lost_data_since(self.world, request.node, request.at))
-            {
-                return Err(format!("{name} has not come to the node that pinned it"));
+        for (giver, on, name) in self.world.audit().standing_pins(self.world.now()) {
+            let is_here = [giver, on].iter().all(|node| self.nodes.contains(node));
+            let lacks = self.world.node(on).is_some_and(|node| node.locate(name).is_none());
+            if is_here && lacks && self.has(name) {
+                return Err(format!(
+                    "{name} is not on {:?}, though pinned",
+                    names(self.world, &[on])
+                ));
             }
         }
         for (place, submission) in scenario.submissions.iter().enumerate() {
@@ -158,7 +143,7 @@ impl Group<'_> {
         }
         let demand = block.demand(&self.world.scenario().fleet);
         let hosts = self.nodes.iter().filter(|&&node| demand.fits(node)).count();
-        if audit.was_cancelled(&name)
+        if audit.may_be_cancelled(&name, self.nodes, self.world.now())
             || (may_fail && !runners.is_empty() && !self.has(&name))
             || !inputs.iter().all(|input| self.has(input))
             || hosts == 0

@@ -8,9 +8,17 @@ use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use super::case::{Dice, Twists, quoted};
 use super::fleet::{BROKEN, FLAKY, Roster, STEADY};
 
+/// More tasks than one batch has.
+const WIDE: &str = "i = \"1..3\", p = \"1..700\"";
+/// As many, of which only the last 300 have an input. The first batch ends among those. With a
+/// differing run of each on every node, all 2,100 cost as much as sixty other cases.
+const WIDE_AT_THE_SEAM: &str = "i = [4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 1, 2, 3], p = \"1..100\"";
+
 #[derive(Default)]
 pub struct Work {
     twists: Twists,
+    /// The policy runs most tasks on most nodes.
+    pub is_repeated: bool,
     /// How many storms have had their work.
     rounds: usize,
     /// Blocks of the scenario.
@@ -92,13 +100,9 @@ impl Work {
             stages.push((format!("free/{round}/{{i}}"), "i = \"1..20\"", Vec::new()));
         }
         if dice.chance(0.02) {
-            // More than one batch.
             let inputs = vec![format!("raw/{round}/1/1/{{i}}")];
-            stages.push((
-                format!("wide/{round}/{{i}}/{{p}}"),
-                "i = \"1..3\", p = \"1..700\"",
-                inputs,
-            ));
+            let each = if self.is_repeated { WIDE_AT_THE_SEAM } else { WIDE };
+            stages.push((format!("wide/{round}/{{i}}/{{p}}"), each, inputs));
         }
         if dice.chance(0.2) {
             stages.push((format!("never/{round}"), "", vec!["raw/never".into()]));
@@ -108,6 +112,13 @@ impl Work {
             // A rover with many tasks in hand is slow to close its packs and to tell its news.
             let inputs = vec!["raw/never/{r}/{i}".into()];
             stages.push((format!("later/{round}/{{r}}/{{i}}"), &by_wait, inputs));
+        }
+        if self.twists.rereads {
+            let earlier = dice.between(0, round as u64);
+            let old = [format!("raw/{earlier}/1/1/{{i}}"), format!("first/{earlier}/1/1/{{i}}")];
+            let mut inputs = vec![dice.pick(&[&old[0], &old[1]]).clone()];
+            inputs.extend(dice.chance(0.3).then(|| "raw/never".into()));
+            stages.push((format!("again/{round}/{{i}}"), "i = \"1..3\"", inputs));
         }
         let from_zero = format!("{by_group}, i = \"0..1\"");
         if self.twists.void_leads {

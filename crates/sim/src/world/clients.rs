@@ -1,5 +1,8 @@
 //! Instruments and planners.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use corvid_audit::evidence::Evidence;
 use corvid_core::ids::{Hash, NodeId, PlanId};
 use corvid_core::io::{Command, Refusal, Reply, Sealing};
@@ -21,13 +24,40 @@ pub struct Request {
     pub command: Command,
     /// The plan that it submits or gives an order for, whose id is known only once it is taken.
     pub submission: Option<usize>,
+    /// It is a [`Whim`], which is given up on at this time.
+    whim_until: Option<Millis>,
+    /// Every prefix and name that is ever released.
+    pub releases: Option<Arc<[String]>>,
+}
+
+/// A command that is not the scenario's, and that its node may refuse.
+#[derive(Clone, Debug)]
+pub struct Whim {
+    /// It is given at the start, and again until the end if its node has not heard of its plan.
+    pub during: Range<Millis>,
+    pub node: NodeId,
+    pub command: Command,
+    /// The plan whose id goes into the command, by its place in the scenario.
+    pub submission: Option<usize>,
 }
 
 /// An answer that a client gets once the step behind it is durable.
 #[derive(Debug)]
 pub enum Receipt {
-    Put { name: String, hash: Hash },
-    Request(Box<Request>, Option<PlanId>),
+    Put {
+        name: String,
+        hash: Hash,
+    },
+    /// With what the answer tells the audit.
+    Request(Box<Request>, Vec<Evidence>),
+}
+
+/// The prefixes and names that it releases.
+pub fn released_by(command: &Command) -> Vec<String> {
+    match command {
+        Command::Release { prefixes, names } => [&prefixes[..], names].concat(),
+        _ => Vec::new(),
+    }
 }
 
 impl Request {
@@ -60,7 +90,7 @@ impl Request {
             ),
             Ask::Retire(lost) => (Command::Retire(lost), None),
         };
-        Self { command, submission }
+        Self { command, submission, whim_until: None, releases: None }
     }
 }
 
@@ -83,6 +113,9 @@ impl World {
     pub fn command(&mut self, id: NodeId, command: Command) -> Result<Reply, Refusal> {
         assert!(self.is_awake(id), "only a node that is awake takes commands");
         self.trace(id, "<-", &command);
+        for hold in self.lifted_by(id, &command) {
+            self.observe(id, Evidence::Lifting(hold));
+        }
         let now = self.now();
         let process = self.process(id);
         let reply = process.node.command(process.clock.read(now), command);
@@ -114,51 +147,84 @@ impl World {
         Ok(())
     }
 
+    pub(super) fn plan_requests(&mut self, scenario: &Scenario, whims: &[Whim]) {
+        let mut requests = Vec::new();
+        for asked in &scenario.requests {
+            requests.push((asked.at, asked.node, Request::new(scenario, asked.node, &asked.ask)));
+        }
+        for Whim { during, node, command, submission } in whims.iter().cloned() {
+            let whim_until = Some(during.end);
+            let request = Request { command, submission, whim_until, releases: None };
+            requests.push((during.start, node, request));
+        }
+        // A large scenario has too many to ask a node about each.
+        let all = requests.iter().flat_map(|(.., request)| released_by(&request.command));
+        let releases = self.setting.options.thorough.then(|| Arc::from_iter(all));
+        for (at, node, request) in requests {
+            let request = Request { releases: releases.clone(), ..request };
+            self.schedule(micros(at), Happening::Request(node, Box::new(request)));
+        }
+    }
+
     pub(super) fn request(&mut self, id: NodeId, mut request: Request) {
         if !self.is_awake(id) {
             return self.hosts[id].waiting.push(request);
         }
-        if let Command::Order { plan, .. } | Command::OrderRepeats { plan, .. } =
-            &mut request.command
-        {
-            let submissions = &self.setting.scenario.submissions;
-            let find = |place: usize| self.node(id)?.find_plan(&submissions[place].plan);
-            *plan = request.submission.and_then(find).unwrap_or(*plan);
+        match &mut request.command {
+            Command::Order { plan, .. }
+            | Command::BeginOrder { plan, .. }
+            | Command::OrderRepeats { plan, .. }
+            | Command::TakeOver(plan) => {
+                let submissions = &self.setting.scenario.submissions;
+                let find = |place: usize| self.node(id)?.find_plan(&submissions[place].plan);
+                *plan = request.submission.and_then(find).unwrap_or(*plan);
+            }
+            Command::Put { name, blob, priority, .. } => {
+                let (at, name, priority) = (self.now(), name.clone(), *priority);
+                let item = RawItem { at, node: id, name, size: blob.size, priority };
+                return drop(self.put_as(item, blob.hash));
+            }
+            _ => {}
         }
-        if let Command::Release { prefixes, .. } = &request.command {
-            self.observe(id, Evidence::ReleaseAsked(prefixes.clone()));
+        let mut evidence = self.holds_of(id, &request);
+        if let Command::Release { .. } = request.command {
+            self.observe(id, Evidence::ReleaseAsked(released_by(&request.command)));
+            evidence.push(Evidence::ReleaseAnswered);
         }
-        let plan = match self.command(id, request.command.clone()) {
-            Ok(Reply::Submitted { plan, .. }) => Some(plan),
-            Ok(Reply::Sealed(names)) => {
+        match (self.command(id, request.command.clone()), request.whim_until) {
+            (Ok(Reply::Submitted { plan, .. }), _) => {
+                let submitted = |submission| Evidence::Submitted { submission, plan };
+                evidence.extend(request.submission.map(submitted));
+            }
+            (Ok(Reply::Sealed(names)), _) => {
                 let Command::Seal(Sealing { prefix, .. }) = &request.command else {
                     unreachable!()
                 };
                 let (name, size) = (Seal::list_name(prefix), Seal::list_text(&names).len() as u64);
                 let (at, priority) = (self.now(), DEFAULT_PRIORITY);
                 let _ = self.put(RawItem { at, node: id, name, size, priority });
-                None
             }
-            Ok(_) => None,
-            Err(Refusal::UnknownPlan(_)) => {
-                let again = self.time + micros(RETRY);
-                return self.schedule(again, Happening::Request(id, Box::new(request)));
+            (Ok(_), _) => {}
+            (Err(Refusal::UnknownPlan(_)), until) => {
+                if until.is_none_or(|until| self.now() + RETRY < until) {
+                    let again = self.time + micros(RETRY);
+                    self.schedule(again, Happening::Request(id, Box::new(request)));
+                }
+                return;
             }
-            Err(refusal) => return self.breach(id, format!("refused the scenario: {refusal}")),
-        };
-        self.process(id).receipts.push(Receipt::Request(Box::new(request), plan));
+            (Err(_), Some(_)) => return,
+            (Err(refusal), None) => {
+                return self.breach(id, format!("refused the scenario: {refusal}"));
+            }
+        }
+        self.process(id).receipts.push(Receipt::Request(Box::new(request), evidence));
     }
 
     pub(super) fn answer(&mut self, id: NodeId, receipt: Receipt) {
         match receipt {
             Receipt::Put { name, hash } => self.observe(id, Evidence::Produced { name, hash }),
-            Receipt::Request(request, plan) => {
-                if matches!(request.command, Command::Release { .. }) {
-                    self.observe(id, Evidence::ReleaseAnswered);
-                }
-                if let (Some(submission), Some(plan)) = (request.submission, plan) {
-                    self.observe(id, Evidence::Submitted { submission, plan });
-                }
+            Receipt::Request(_, evidence) => {
+                evidence.into_iter().for_each(|evidence| self.observe(id, evidence));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod clients;
 mod faults;
+mod holds;
 mod host;
 mod jobs;
 mod links;
@@ -27,6 +28,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::clients::Request;
+pub use self::clients::{Whim, released_by};
 pub use self::host::Host;
 use self::host::Hosts;
 pub use self::process::SCRUB_PERIOD;
@@ -123,7 +125,7 @@ impl Happening {
 
 impl World {
     /// The whole fleet, with every node started at time 0.
-    pub fn start(setting: Arc<Setting>) -> Self {
+    pub fn start(setting: Arc<Setting>, whims: &[Whim]) -> Self {
         let Scenario { fleet, seed, .. } = &setting.scenario;
         let mut seeds = SmallRng::seed_from_u64(*seed);
         let host = |id| Box::new(Host::new(id, &setting, SmallRng::seed_from_u64(seeds.random())));
@@ -133,7 +135,7 @@ impl World {
             world.drift(id, ppm);
             world.boot(id);
         }
-        world.plan(&setting.scenario);
+        world.plan(&setting.scenario, whims);
         world
     }
 
@@ -148,7 +150,7 @@ impl World {
         world
     }
 
-    fn plan(&mut self, scenario: &Scenario) {
+    fn plan(&mut self, scenario: &Scenario, whims: &[Whim]) {
         for &fault in &scenario.faults {
             if let FaultKind::Rollback { age, .. } = fault.kind
                 && let Some(then) = fault.at.checked_sub(age)
@@ -160,10 +162,7 @@ impl World {
                 self.schedule(micros(outage.end), Happening::Returns(fault.node));
             }
         }
-        for asked in &scenario.requests {
-            let request = Request::new(scenario, asked.node, &asked.ask);
-            self.schedule(micros(asked.at), Happening::Request(asked.node, Box::new(request)));
-        }
+        self.plan_requests(scenario, whims);
         self.plan_outlooks(scenario);
         for &contact in &scenario.contacts {
             let owner = LinkId::between(contact.a, contact.b).owner();
