@@ -45,10 +45,16 @@ pub struct Terms {
     /// The BLAKE3 hash of each kind's program, where the authority had it at hand.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub programs: BTreeMap<String, String>,
-    /// The earlier versions of each kind that has no hash, and whether a later version has called
-    /// for a new program. A node that was cut off did not see those steps.
+    /// The kinds without a hash for which the authority vouches that all nodes have the program.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub superseded: BTreeMap<String, BTreeMap<String, bool>>,
+    pub installed: BTreeMap<String, Installed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Installed {
+    pub version: String,
+    /// Tells this vouch from another for the same version.
+    pub at: Timestamp,
 }
 
 /// What a node keeps from its earlier fleet files. It is not signed and does not travel.
@@ -57,23 +63,25 @@ pub struct Terms {
 pub struct Notes {
     /// Stands in for [`Terms::founders`] in an unsigned file.
     pub founders: Option<usize>,
-    /// By kind. That of a removed kind stays, since it may come back under another version.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    /// By kind. Only 0.4.0 wrote these.
+    #[serde(skip_serializing)]
     pub programs: BTreeMap<String, Seen>,
 }
 
-/// A kind's program, as the node last saw it. A stamp is the sum of its files' times.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A kind's program, as 0.4.0 last saw it.
+#[derive(Clone, Debug, Deserialize)]
 pub struct Seen {
     pub version: String,
-    /// A digest.
-    pub command: String,
-    /// When each file was last written, by its word in the command.
-    pub times: BTreeMap<String, i64>,
-    /// The stamps that are not of this version's program.
-    pub old: BTreeSet<i64>,
-    /// For each version, the stamp with which the node first started on it.
-    pub started: BTreeMap<String, i64>,
+    /// When each file was last written.
+    times: BTreeMap<String, i64>,
+    /// The sums of those times that it took for another version's.
+    old: BTreeSet<i64>,
+}
+
+impl Seen {
+    pub fn was_held_back(&self) -> bool {
+        self.old.contains(&self.times.values().copied().fold(0, i64::wrapping_add))
+    }
 }
 
 /// Any fleet file reads as one, but only one that [verifies](Self::verifies) may travel.

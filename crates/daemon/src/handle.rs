@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub fleet: Arc<Fleet>,
     pub knows_first_witnesses: bool,
-    pub programs: programs::Guard,
+    pub programs: Arc<programs::Guard>,
     pub start: StartId,
     pub clock: Clock,
     pub store: Store,

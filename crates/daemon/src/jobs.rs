@@ -163,8 +163,8 @@ async fn run(
 ) -> Result<Event, JobError> {
     let kind = handle.fleet().kinds.get(&job.kind);
     let kind = kind.ok_or_else(|| JobError::UnknownKind(job.kind.clone()))?;
-    let program = handle.0.programs.baseline(&job.kind, kind);
-    if !handle.0.programs.allows(&job.kind, program.identity) {
+    let program = handle.0.programs.baseline(&job.kind);
+    if !handle.0.programs.allows(&job.kind, &program.identity) {
         return Err(JobError::Replaced(job.kind.clone()));
     }
     let store = handle.store();
@@ -172,7 +172,7 @@ async fn run(
     let mut outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
     taken.lock().take();
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
-    let has_changed = !handle.0.programs.is_unchanged(&job.kind, kind, program);
+    let has_changed = !handle.0.programs.is_unchanged(&job.kind, program);
     let may_write = handle.settings().sandbox == Some(false);
     let has_ended = matches!(outcome, Outcome::Finished(_) | Outcome::Failed(_));
     if may_write && has_ended && handle.0.programs.spoils_itself(&job.name, has_changed) {

@@ -31,6 +31,7 @@ mod start;
 mod succession;
 mod syncing;
 mod transfer;
+pub mod vouches;
 mod writer;
 
 pub use api::PlanPreview;

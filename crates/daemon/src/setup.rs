@@ -12,8 +12,9 @@ use corvid_link::{Credentials, Revoked, Roster};
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, issued_path, read_latest};
-use crate::programs;
+use crate::programs::Guard;
 use crate::settings::{ClockFault, Settings, SettingsError};
+use crate::vouches::Vouches;
 
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
 const RESERVE_BYTES: u64 = 16 << 20;
@@ -29,6 +30,7 @@ pub struct Setup {
     pub charter: Arc<Charter>,
     /// Whether the charter is as the authority signed it.
     pub is_signed: bool,
+    pub(crate) programs: Arc<Guard>,
     /// The charter's, with the kinds marked that this node cannot run.
     pub fleet: Arc<Fleet>,
     pub forecast: Arc<Forecast>,
@@ -50,8 +52,7 @@ impl Setup {
             Err(error) => return Self::on(Charter::read(&held).or(Err(error))?, settings),
         };
         let warn = |error: &_| tracing::warn!(%error, "cannot read the last fleet file");
-        let was_kept = held.exists();
-        let held = was_kept.then(|| Charter::read(&held).inspect_err(warn).ok()).flatten();
+        let held = held.exists().then(|| Charter::read(&held).inspect_err(warn).ok()).flatten();
         let is_signed = charter.verifies(&credentials);
         if !is_signed {
             let issued = Charter::read(&issued_path(&settings.fleet)).ok();
@@ -64,18 +65,12 @@ impl Setup {
                 (charter.fleet.founders, charter.notes.founders) = (founders, Some(founders));
             }
         }
-        match held {
-            Some(held) if !is_signed => programs::carry_over_by_hand(&held, &mut charter),
-            Some(held) if held.verifies(&credentials) && held.rank() > charter.rank() => {
-                charter = held;
-            }
-            Some(held) => programs::carry_over(&held, &mut charter),
-            None if was_kept
-                || read_latest(&settings).is_some_and(|at| Some(at) < charter.terms.at) =>
-            {
-                programs::doubt_unsigned(&mut charter);
-            }
-            None => programs::adopt_notes(&mut charter),
+        if let Some(held) = held
+            && is_signed
+            && held.verifies(&credentials)
+            && held.rank() > charter.rank()
+        {
+            charter = held;
         }
         Self::on(charter, settings)
     }
@@ -98,11 +93,15 @@ impl Setup {
         Ok(next)
     }
 
-    fn on(mut charter: Charter, settings: Settings) -> Result<Self, Error> {
-        programs::note_start(&mut charter);
+    fn on(charter: Charter, settings: Settings) -> Result<Self, Error> {
+        // Without them only signed programs run, which is no reason not to start.
+        let warn = |error: &_| tracing::warn!(%error, "cannot keep track of the programs");
+        let vouches = Vouches::renew(&settings, &charter).inspect_err(warn).unwrap_or_default();
+        let charter = Arc::new(charter);
+        let programs = Arc::new(Guard::new(charter.clone(), vouches));
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
-            if let Some(cause) = programs::lack(&charter, name) {
+            if let Some(cause) = programs.lack(name, &programs.identities(name)) {
                 let program = kind.command.iter().flatten().next();
                 tracing::warn!(
                     kind = name,
@@ -151,8 +150,8 @@ impl Setup {
             forecast.contacts = trace.contacts;
         }
         let clock_fault = settings.clock_fault()?;
-        let (charter, fleet, forecast) = (Arc::new(charter), Arc::new(fleet), Arc::new(forecast));
-        Ok(Self { settings, me, charter, is_signed, fleet, forecast, links, clock_fault })
+        let (fleet, forecast) = (Arc::new(fleet), Arc::new(forecast));
+        Ok(Self { settings, me, charter, is_signed, programs, fleet, forecast, links, clock_fault })
     }
 
     /// Reads again the files that can change under a running node. A bad one changes nothing.

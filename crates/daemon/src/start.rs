@@ -32,7 +32,7 @@ use crate::setup::Setup;
 use crate::succession::Succession;
 use crate::syncing::Syncing;
 use crate::writer::Writer;
-use crate::{allocator, programs, retirement, scrub, session, syncing};
+use crate::{allocator, retirement, scrub, session, syncing};
 
 const DEFAULT_THREADS: usize = 2;
 /// Threads for large reads and writes. They exist only while there is such work, and are few
@@ -173,7 +173,7 @@ fn open(
         settings: settings.clone(),
         fleet: setup.fleet.clone(),
         knows_first_witnesses: setup.knows_first_witnesses(),
-        programs: programs::Guard::new(&setup.charter),
+        programs: setup.programs.clone(),
         start: StartId { node: setup.me, nonce: rand::random() },
         clock: Clock::new(settings.time_scale()),
         store,

@@ -4,7 +4,7 @@
 //! starts again from its disk. So the choice outlasts a wiped store, and needs no path of its own
 //! through the core.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -22,16 +22,17 @@ use crate::charter::Charter;
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, latest_path, read_latest};
 use crate::handle::{Handle, Stopped};
-use crate::programs::{self, Identity};
+use crate::programs::{self, Guard, Identities, Identity};
 use crate::settings::Timestamp;
 use crate::setup::Setup;
+use crate::vouches::{self, Vouches};
 
 /// Between looks at the ledger and the files. It also gives a charter time to be passed on.
 const PERIOD: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(10);
 
-/// An absent program's files at the last look, and whether they were found wrong as they are.
-type Look = ((Option<i64>, Option<Identity>), bool);
+/// What decides whether the kinds can run: the file of vouches, and the absent programs' files.
+type Look = (Option<Identity>, Vec<Identities>);
 
 pub struct Succession {
     setup: Setup,
@@ -46,9 +47,10 @@ pub struct Succession {
     heard: Vec<Charter>,
     /// The time of the latest charter that this node has run on.
     latest: Option<Timestamp>,
-    /// When the fleet file and the absent programs had last changed, as of the last look.
+    /// When the fleet file had last changed, as of the last look.
     fleet_stamp: Option<String>,
-    program_stamps: BTreeMap<String, Look>,
+    /// The last look at the programs, and the last at which they were judged.
+    looks: (Option<Look>, Option<Look>),
     /// Why the fleet file could not be read at the last look.
     fleet_error: Option<corvid_formats::Error>,
 }
@@ -60,7 +62,7 @@ impl Succession {
         roster: RosterHandle,
         introductions: watch::Receiver<Vec<u8>>,
     ) -> Self {
-        let (files, seen, heard, fleet_stamp, program_stamps) = Default::default();
+        let (files, seen, heard, fleet_stamp, looks) = Default::default();
         remember_held(&setup);
         let latest = remember_latest(&setup);
         Self {
@@ -73,7 +75,7 @@ impl Succession {
             heard,
             latest,
             fleet_stamp,
-            program_stamps,
+            looks,
             fleet_error: None,
         }
     }
@@ -154,7 +156,7 @@ impl Succession {
     }
 
     /// The absent programs that the ledger has, and where each belongs. A file that is neither
-    /// outdated nor a copy cut short stays, as it may be the next version, ahead of its charter.
+    /// displaced nor a copy cut short stays, as it may be the next version, ahead of its charter.
     async fn fetch_programs(&self) -> Result<Vec<(PathBuf, Vec<u8>)>, Stopped> {
         let (charter, mut fetched) = (&self.setup.charter, Vec::new());
         for (name, hash) in charter.terms.programs.iter().filter(|_| self.setup.is_signed) {
@@ -162,7 +164,7 @@ impl Succession {
                 && let Some(path) = programs::path(kind)
                 && let Some(&file) = self.files.iter().find(|file| file.hash.to_string() == *hash)
                 && let Some(bytes) = self.handle.peek(move |node, _| node.file(file)).await?
-                && (programs::is_outdated(charter, name) || holds_less_of(&path, &bytes))
+                && (self.is_displaced(name, &path) || holds_less_of(&path, &bytes))
             {
                 fetched.push((path, bytes));
             }
@@ -181,7 +183,7 @@ impl Succession {
             write_program(path, bytes)?;
         }
         let changed =
-            self.was_program_installed() || self.was_program_lost() || !fetched.is_empty();
+            self.were_programs_changed() || self.was_program_lost() || !fetched.is_empty();
         changed.then(|| self.setup.with(Charter::clone(&self.setup.charter))).transpose()
     }
 
@@ -232,37 +234,46 @@ impl Succession {
     }
 
     /// `None` if the node can never start on it. An error may pass.
-    fn prepare(&self, mut new: Charter) -> Result<Option<Setup>, Error> {
+    fn prepare(&self, new: Charter) -> Result<Option<Setup>, Error> {
         let old = &self.setup.charter;
         if let Some(cause) = new.conflict_with(&old.fleet) {
             let signed = new.terms.at.map(|at| at.to_string());
             tracing::error!(signed, cause, "refusing a newer fleet file");
             return Ok(None);
         }
-        programs::carry_over(old, &mut new);
         self.setup.with(new).map(Some)
     }
 
-    /// Only once it has stopped changing, as it may be being copied.
-    fn was_program_installed(&mut self) -> bool {
-        let mut absent = self.setup.fleet.kinds.iter().filter(|(_, kind)| kind.absent);
-        absent.any(|(name, kind)| {
-            let now = (programs::stamp(kind), programs::identity(kind));
-            let (before, is_refused) = self.program_stamps.entry(name.clone()).or_default();
-            if std::mem::replace(before, now) != now {
-                *is_refused = false;
-                return false;
-            }
-            *is_refused = *is_refused || programs::lack(&self.setup.charter, name).is_some();
-            !*is_refused
-        })
+    fn is_displaced(&self, name: &str, path: &Path) -> bool {
+        let displaced = self.setup.programs.vouches.of(name).and_then(|it| it.displaced.as_ref());
+        displaced.is_some_and(|displaced| programs::hash(path).as_ref() == Some(displaced))
+    }
+
+    /// Whether a program was installed or vouched for. Its files must have stopped changing, as they
+    /// may be being copied.
+    fn were_programs_changed(&mut self) -> bool {
+        let Setup { settings, charter, fleet, programs: guard, .. } = &self.setup;
+        let absent = || fleet.kinds.iter().filter(|(_, kind)| kind.absent).map(|(name, _)| name);
+        let files = absent().map(|name| guard.identities(name)).collect();
+        let look = Some((programs::identity(&vouches::path(settings)), files));
+        let (last, judged) = &mut self.looks;
+        if std::mem::replace(last, look.clone()) != look || *judged == look {
+            return false;
+        }
+        // It was logged at the start, and may pass.
+        let Ok(vouches) = Vouches::renew(settings, charter) else { return false };
+        *judged = look;
+        let fresh = Guard::new(charter.clone(), vouches);
+        fresh.vouches != guard.vouches
+            || absent().any(|name| fresh.lack(name, &fresh.identities(name)).is_none())
     }
 
     /// The node must then stop offering the kind, or its tasks would keep the slots from all others.
     fn was_program_lost(&self) -> bool {
         let mut present = self.setup.fleet.kinds.iter().filter(|(_, kind)| !kind.absent);
-        self.handle.0.programs.take_refusal()
-            && present.any(|(name, _)| programs::lack(&self.setup.charter, name).is_some())
+        let guard = &self.setup.programs;
+        guard.take_refusal()
+            && present.any(|(name, _)| guard.lack(name, &guard.identities(name)).is_some())
     }
 }
 
@@ -274,6 +285,10 @@ fn holds_less_of(path: &Path, bytes: &[u8]) -> bool {
 
 /// A node that has never had a signed file has nothing to remember.
 fn remember_held(setup: &Setup) {
+    // Until the vouches are stored, they follow from the notes of the file that this would replace.
+    if held_path(&setup.settings).exists() && !vouches::path(&setup.settings).exists() {
+        return;
+    }
     let (path, text) = (held_path(&setup.settings), setup.charter.local_text());
     if (setup.is_signed || path.exists())
         && !fs::read_to_string(&path).is_ok_and(|held| held == text)

@@ -53,6 +53,8 @@ pub struct Request {
     pub rekey: Vec<String>,
     /// Kinds whose program may change under the same version.
     pub same_output: Vec<String>,
+    /// Kinds whose program, at its version in the fleet file, every node already has.
+    pub installed: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -240,9 +242,14 @@ impl<'a> Deployment<'a> {
             revoked: self.revoked.entries().map(String::from).collect(),
             addresses: dialled.map(address).collect(),
             programs: self.programs.iter().map(hash).collect(),
-            superseded: old.iter().flat_map(|old| programs::superseded(old, &self.fleet)).collect(),
+            installed: programs::installed(
+                &self.fleet,
+                &self.programs,
+                &self.request.installed,
+                old.as_ref(),
+            )
+            .map_err(|cause| refusal(source.path(), cause))?,
         };
-        terms.superseded.retain(|kind, _| !terms.programs.contains_key(kind));
         let mut text = Charter::sign(source.text(), &terms, &self.authority)?;
         if old.as_ref().is_none_or(|old| old.text() != text) {
             // The operator's clock may have been set back.
@@ -252,6 +259,7 @@ impl<'a> Deployment<'a> {
         if let Some(old) = old {
             self.amended = old.text() != text;
             self.compare(&old).map_err(|cause| refusal(source.path(), cause))?;
+            self.warnings.extend(programs::unvouched(&self.fleet, &terms, &old.fleet));
             // Releases before 0.4.0 recorded none.
             self.record.note_programs(&old.fleet, &old.terms.programs);
         }

@@ -6,7 +6,8 @@ use std::path::{Component, Path, PathBuf};
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ledger::decrees::FILE_BYTES;
-use corvid_daemon::charter::Charter;
+use corvid_daemon::charter::{Charter, Installed, Terms};
+use corvid_daemon::settings::Timestamp;
 use corvid_formats::Source;
 
 use crate::{Error, refusal};
@@ -64,18 +65,42 @@ pub fn gather(fleet: &Source, warnings: &mut Vec<String>) -> Result<Vec<Program>
     Ok(programs)
 }
 
-/// The [earlier versions](corvid_daemon::charter::Terms::superseded) for a step from `old` to `fleet`.
-pub fn superseded(old: &Charter, fleet: &Fleet) -> BTreeMap<String, BTreeMap<String, bool>> {
-    let kinds = fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some());
-    let earlier = kinds.filter_map(|(name, kind)| {
-        let mut versions = old.terms.superseded.get(name).cloned().unwrap_or_default();
-        let was = old.fleet.kinds.get(name)?;
-        if was.version != kind.version {
-            versions.insert(was.version.clone(), false);
-            versions.remove(&kind.version);
-            versions.values_mut().for_each(|is_old| *is_old |= was.command == kind.command);
+/// The authority's vouches for `fleet`: those for `kinds`, and those of `old` whose version stays.
+pub fn installed(
+    fleet: &Fleet,
+    signed: &[Program],
+    kinds: &[String],
+    old: Option<&Charter>,
+) -> Result<BTreeMap<String, Installed>, String> {
+    let version = |name: &String| {
+        let kind = fleet.kinds.get(name).filter(|kind| kind.command.is_some())?;
+        signed.iter().all(|program| program.kind != *name).then(|| kind.version.clone())
+    };
+    let mut installed = old.map(|old| old.terms.installed.clone()).unwrap_or_default();
+    installed.retain(|name, term| version(name).as_ref() == Some(&term.version));
+    for name in kinds {
+        let version = version(name).ok_or_else(|| {
+            format!("--installed {name} names no kind whose program is installed on each node")
+        })?;
+        installed.insert(name.clone(), Installed { version, at: Timestamp::now() });
+    }
+    Ok(installed)
+}
+
+/// A warning for each new version that no node will run until somebody vouches for it.
+pub fn unvouched(fleet: &Fleet, terms: &Terms, old: &Fleet) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for (name, kind) in fleet.kinds.iter().filter(|(_, kind)| kind.command.is_some()) {
+        if old.kinds.get(name).is_some_and(|was| was.version != kind.version)
+            && !terms.programs.contains_key(name)
+            && !terms.installed.contains_key(name)
+        {
+            warnings.push(format!(
+                "kind {name}: a node runs this version once it is told `corvid installed {name} {}`; \
+                 if all nodes have the program already, add --installed {name}",
+                kind.version
+            ));
         }
-        (!versions.is_empty()).then(|| (name.clone(), versions))
-    });
-    earlier.collect()
+    }
+    warnings
 }

@@ -51,6 +51,9 @@ pub struct Args {
     /// Let this kind's program change under the same version, as it gives the same bytes as before.
     #[arg(long, value_name = "KIND")]
     same_output: Vec<String>,
+    /// Vouch that every node already has this kind's program, at the version in the fleet file.
+    #[arg(long, value_name = "KIND")]
+    installed: Vec<String>,
     /// Print the outcome as JSON.
     #[arg(long)]
     json: bool,
@@ -69,6 +72,7 @@ pub fn run(args: Args) -> Outcome {
         retire,
         rekey,
         same_output,
+        installed: args.installed,
     };
     let summary = corvid_deploy::init(&args.fleet, &args.dir, &request).map_err(|e| match e {
         Error::Disk(_) => Exit::Failed.because(e),

@@ -28,6 +28,7 @@ mod get;
 #[cfg(feature = "tools")]
 mod host;
 mod init;
+mod installed;
 mod kind;
 mod lineage;
 mod logs;
@@ -131,6 +132,7 @@ commands! {
 
     // Operating a fleet.
     Init => init,
+    Installed => installed,
     #[cfg(feature = "tools")]
     Host => host,
     #[cfg(feature = "tools")]

@@ -1,0 +1,193 @@
+//! Who said that the programs on this machine are of which version.
+//!
+//! A charter can arrive before its program does, or after. Either way one version's program must not
+//! run under another's name, and no file says which version it is. So somebody must vouch for it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::PathBuf;
+
+use corvid_core::fleet::Kind;
+use corvid_link::write_private;
+use serde::{Deserialize, Serialize};
+
+use crate::charter::Charter;
+use crate::fleet_file::{held_path, issued_path, read_latest};
+use crate::programs::{self, hash};
+use crate::settings::{Settings, SettingsError, Timestamp};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vouches {
+    /// Whether earlier ones were lost, so that no kind can be taken for new to the node.
+    was_lost: bool,
+    /// That of a removed kind stays, since it may come back under another version.
+    #[serde(default)]
+    kinds: BTreeMap<String, Vouch>,
+}
+
+/// A kind has one at a time, because a program that is found on `PATH` is known by it alone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vouch {
+    /// `None` if the node has had the kind, and cannot tell at which version.
+    pub version: Option<String>,
+    /// The hash of each file, as the node first saw it under this vouch.
+    pub files: BTreeMap<PathBuf, String>,
+    /// Whether it was given on the node, for a version that the node has yet to start on.
+    is_ahead: bool,
+    /// The last of the authority's vouches for all nodes that was heard. Each counts once.
+    heard: Option<Timestamp>,
+    /// The hash in the charter, if it has one.
+    signed: Option<String>,
+    /// The hash of the program that was there when the charter called for another.
+    pub displaced: Option<String>,
+}
+
+impl Vouch {
+    fn of(version: &str) -> Self {
+        Self { version: Some(version.to_owned()), ..Self::default() }
+    }
+
+    fn bind_new_files(&mut self, kind: &Kind) {
+        for path in programs::vouched_files(kind) {
+            if !self.files.contains_key(&path) {
+                self.files.extend(hash(&path).map(|hash| (path, hash)));
+            }
+        }
+    }
+}
+
+impl Vouches {
+    pub fn of(&self, kind: &str) -> Option<&Vouch> {
+        self.kinds.get(kind)
+    }
+
+    /// Brings the node's vouches up to date for a start on this charter.
+    pub fn renew(settings: &Settings, charter: &Charter) -> Result<Self, SettingsError> {
+        Self::change(settings, charter, |vouches| {
+            for (name, kind) in charter.fleet.kinds.iter().filter(|it| it.1.command.is_some()) {
+                vouches.take_up(charter, name, kind);
+            }
+        })
+    }
+
+    fn take_up(&mut self, charter: &Charter, name: &str, kind: &Kind) {
+        let is_first = !self.was_lost && !self.kinds.contains_key(name);
+        let vouch = self.kinds.entry(name.to_owned()).or_default();
+        if is_first {
+            *vouch = Vouch::of(&kind.version);
+        }
+        let is_of_version = |vouch: &Vouch| vouch.version.as_ref() == Some(&kind.version);
+        let signed = charter.terms.programs.get(name);
+        if let Some((signed, path)) = signed.zip(programs::path(kind)) {
+            if !is_of_version(vouch) || vouch.signed.as_ref() != Some(signed) {
+                let displaced = if is_first { None } else { hash(&path) };
+                *vouch = Vouch { displaced, ..Vouch::of(&kind.version) };
+            }
+            vouch.files = [(path, signed.clone())].into();
+        } else if let Some(term) = charter.terms.installed.get(name)
+            && term.version == kind.version
+            && vouch.heard.replace(term.at) != Some(term.at)
+            && !vouch.is_ahead
+        {
+            *vouch = Vouch { heard: vouch.heard, ..Vouch::of(&kind.version) };
+        }
+        vouch.signed = signed.cloned();
+        if is_of_version(vouch) && signed.is_none() {
+            vouch.is_ahead = false;
+            vouch.bind_new_files(kind);
+        }
+    }
+
+    /// Reads, changes and stores them, with the node and the operator's command taking turns.
+    fn change(
+        settings: &Settings,
+        charter: &Charter,
+        change: impl FnOnce(&mut Self),
+    ) -> Result<Self, SettingsError> {
+        let path = path(settings);
+        let attempt = || {
+            let folder = File::open(&settings.keys)?;
+            folder.lock()?;
+            let (mut vouches, stored) = match fs::read(&path) {
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                    (Self::inherit(settings, charter), None)
+                }
+                read => {
+                    let stored: Option<Self> = toml::from_slice(&read?).ok();
+                    let lost = || Self { was_lost: true, ..Self::default() };
+                    (stored.clone().unwrap_or_else(lost), stored)
+                }
+            };
+            change(&mut vouches);
+            if stored.as_ref() != Some(&vouches) {
+                let text = toml::to_string(&vouches).map_err(io::Error::other)?;
+                write_private(&path, &text).map_err(io::Error::other)?;
+                // The operator may be root, and the node not.
+                let owner = folder.metadata()?.uid();
+                if path.metadata()?.uid() != owner && rustix::process::geteuid().is_root() {
+                    chown(&path, Some(owner), None)?;
+                }
+            }
+            io::Result::Ok(vouches)
+        };
+        attempt().map_err(|cause| SettingsError::new(&path, cause))
+    }
+
+    /// For a node that has none: a new one, one that has lost them, or one of an earlier release.
+    /// Only the programs that it is known to have run are vouched for.
+    fn inherit(settings: &Settings, charter: &Charter) -> Self {
+        let (held, mut kinds) = (held_path(settings), BTreeMap::new());
+        let is_later = read_latest(settings).is_some_and(|at| Some(at) < charter.terms.at);
+        if let Ok(held) = Charter::read(&held) {
+            kinds.extend(held.fleet.kinds.keys().map(|name| (name.clone(), Vouch::default())));
+            for (name, note) in held.notes.programs.iter().filter(|it| !it.1.was_held_back()) {
+                let signed = held.terms.programs.get(name).cloned();
+                kinds.insert(name.clone(), Vouch { signed, ..Vouch::of(&note.version) });
+            }
+        } else if held.exists() || is_later {
+            return Self { was_lost: true, kinds };
+        } else if read_latest(settings).is_none()
+            && let Ok(issued) = Charter::read(&issued_path(&settings.fleet))
+        {
+            let unsigned = |name: &&String| !issued.terms.programs.contains_key(*name);
+            for name in issued.fleet.kinds.keys().filter(unsigned) {
+                kinds.insert(name.clone(), Vouch::of(&issued.fleet.kinds[name].version));
+            }
+        }
+        kinds.extend(charter.outdated.keys().map(|name| (name.clone(), Vouch::default())));
+        Self { was_lost: false, kinds }
+    }
+}
+
+/// Beside the keys, which outlast a wiped store.
+pub(crate) fn path(settings: &Settings) -> PathBuf {
+    settings.keys.join("programs.toml")
+}
+
+/// Vouches that the program which is now on this machine is this version of the kind. Gives the
+/// files whose bytes that covers.
+pub fn vouch(
+    settings: &Settings,
+    name: &str,
+    version: &str,
+) -> Result<Vec<PathBuf>, SettingsError> {
+    let refuse = |cause: String| SettingsError::new(&settings.fleet, cause);
+    let charter = Charter::read(&settings.fleet).map_err(|error| refuse(error.cause))?;
+    let kind = charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some());
+    let kind = kind.ok_or_else(|| refuse(format!("it has no kind {name} with a command")))?;
+    if charter.terms.programs.contains_key(name) {
+        return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
+    }
+    let mut vouch = Vouch { is_ahead: kind.version != version, ..Vouch::of(version) };
+    vouch.bind_new_files(kind);
+    let files = vouch.files.keys().cloned().collect();
+    Vouches::change(settings, &charter, |vouches| {
+        vouch.heard = charter.terms.installed.get(name).map(|term| term.at);
+        vouches.kinds.insert(name.to_owned(), vouch);
+    })?;
+    Ok(files)
+}

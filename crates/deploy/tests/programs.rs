@@ -1,0 +1,188 @@
+//! Which version a node takes a program for, if that has no signed hash.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
+
+use corvid_daemon::{Settings, Setup, vouches};
+use corvid_deploy::{Request, init, node_dir};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+/// One node, whose kind runs `sh` on a script.
+struct Node(TempDir);
+
+impl Node {
+    fn at_version_1() -> Self {
+        let node = Self(TempDir::new().unwrap());
+        node.write("sh", "");
+        node.write("script", "1");
+        node.sign(1);
+        assert!(node.runs_after_a_start());
+        node
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Every file has the same time, so that nothing can follow from it.
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+        fs::set_permissions(self.path(name), fs::Permissions::from_mode(0o755)).unwrap();
+        fs::File::open(self.path(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+
+    fn sign(&self, version: u32) {
+        self.sign_command(version, &[self.path("sh"), self.path("script")], &[]);
+    }
+
+    fn sign_command(&self, version: u32, command: &[PathBuf], installed: &[&str]) {
+        let text = format!(
+            "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
+            kind.k={{version='{version}',command={command:?}}}"
+        );
+        self.write("fleet.toml", &text);
+        let installed = installed.iter().map(|kind| kind.to_string()).collect();
+        let request = Request { installed, ..Request::default() };
+        init(&self.path("fleet.toml"), &self.path("out"), &request).unwrap();
+    }
+
+    fn settings(&self) -> Settings {
+        Settings::load(&node_dir(&self.path("out"), "a")).unwrap()
+    }
+
+    fn held(&self) -> PathBuf {
+        self.settings().fleet.with_added_extension("held")
+    }
+
+    fn vouches(&self) -> PathBuf {
+        self.settings().keys.join("programs.toml")
+    }
+
+    fn runs_after_a_start(&self) -> bool {
+        let setup = Setup::read(self.settings()).unwrap();
+        fs::write(self.held(), setup.charter.local_text()).unwrap();
+        !setup.fleet.kinds["k"].absent
+    }
+
+    fn vouch(&self, version: u32) {
+        vouches::vouch(&self.settings(), "k", &version.to_string()).unwrap();
+    }
+}
+
+#[test]
+fn no_order_of_events_runs_a_program_as_another_version_or_holds_back_one_that_was_vouched_for() {
+    for seed in 0..12 {
+        let (node, mut rng) = (Node::at_version_1(), StdRng::seed_from_u64(seed));
+        let (mut signed, mut installed, mut vouched) = (1, Some(1), Some(1));
+        for step in 0..30 {
+            match rng.random_range(0..10) {
+                0..3 => {
+                    signed = rng.random_range(1..=3);
+                    let more = ["-x".into(), node.path("table"), node.path(""), "/dev/fd/2".into()];
+                    node.write("table", "");
+                    let mut command = vec![node.path("sh"), node.path("script")];
+                    command.extend(more.into_iter().filter(|_| rng.random()));
+                    node.sign_command(signed, &command, &[]);
+                }
+                3..6 => {
+                    let version = rng.random_range(1..=3);
+                    node.write("script", &version.to_string());
+                    installed = Some(version);
+                }
+                6..8 if installed.is_some() => {
+                    vouched = installed;
+                    node.vouch(installed.unwrap());
+                }
+                8 => {
+                    _ = fs::remove_file(node.path("script"));
+                    installed = None;
+                }
+                _ => fs::write(node.held(), "rotted").unwrap(),
+            }
+            if rng.random() {
+                let is_right = installed == Some(signed) && vouched == installed;
+                assert_eq!(node.runs_after_a_start(), is_right, "seed {seed}, step {step}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_program_on_the_path_is_vouched_for_by_one_version_at_a_time() {
+    let node = Node::at_version_1();
+    let sign = |version| node.sign_command(version, &["sort".into()], &[]);
+    sign(2);
+    assert!(!node.runs_after_a_start());
+    node.vouch(2);
+    assert!(node.runs_after_a_start());
+    sign(1);
+    assert!(!node.runs_after_a_start());
+}
+
+#[test]
+fn the_authority_vouches_for_what_is_there_once_and_never_against_the_node() {
+    let node = Node::at_version_1();
+    let command = [node.path("sh"), node.path("script")];
+    node.write("script", "2");
+    node.sign_command(2, &command, &["k"]);
+    // A node that misses that file hears of it in the next.
+    node.sign_command(2, &[&command[..], &["-x".into()]].concat(), &[]);
+    assert!(node.runs_after_a_start());
+    node.write("script", "4");
+    assert!(!node.runs_after_a_start());
+    node.vouch(4);
+    node.sign_command(3, &command, &["k"]);
+    assert!(!node.runs_after_a_start());
+    node.sign(4);
+    assert!(node.runs_after_a_start());
+    node.sign(3);
+    assert!(!node.runs_after_a_start());
+}
+
+#[test]
+fn vouches_that_are_lost_hold_work_back_until_they_are_given_again() {
+    for damage in [None, Some("rotted"), Some("")] {
+        let node = Node::at_version_1();
+        node.sign(2);
+        assert!(!node.runs_after_a_start());
+        match damage {
+            Some(text) => fs::write(node.vouches(), text).unwrap(),
+            None => fs::remove_file(node.vouches()).unwrap(),
+        }
+        assert!(!node.runs_after_a_start() && !node.runs_after_a_start());
+        node.vouch(2);
+        assert!(node.runs_after_a_start());
+    }
+}
+
+#[test]
+fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
+    let note = |version: u32, old: &str| {
+        format!(
+            "#noted [programs.k]\n#noted version = '{version}'\n#noted command = 'c'\n\
+             #noted old = [{old}]\n#noted times = {{ '/sh' = 3, '/script' = 4 }}\n#noted started = {{}}\n"
+        )
+    };
+    for (note, runs) in [(note(1, "5"), true), (note(1, "5, 7"), false), (note(0, ""), false)] {
+        let node = Node::at_version_1();
+        fs::remove_file(node.vouches()).unwrap();
+        fs::write(node.held(), fs::read_to_string(node.held()).unwrap() + &note).unwrap();
+        assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [runs; 2], "{note}");
+    }
+    // 0.3.0 kept a line in the fleet file itself, and the time of the last one that it ran on.
+    for (line, latest, runs) in
+        [("", 9000, true), ("#outdated k = 7\n", 9000, false), ("", 2020, false)]
+    {
+        let node = Node::at_version_1();
+        [node.vouches(), node.held()].iter().for_each(|path| fs::remove_file(path).unwrap());
+        let fleet = node.settings().fleet;
+        fs::write(&fleet, fs::read_to_string(&fleet).unwrap() + line).unwrap();
+        fs::write(fleet.with_added_extension("latest"), format!("{latest}-01-01T00:00:00Z"))
+            .unwrap();
+        assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [runs; 2], "{line}");
+    }
+}
