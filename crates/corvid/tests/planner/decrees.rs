@@ -135,6 +135,7 @@ fn a_bad_program_is_withdrawn_and_redone_by_the_upgraded_nodes_only() {
 
     let old = "[\"cp\", \"-r\", \"{inputs}\", \"{output}\"]\nversion = \"2\"";
     let new = "['sed', 's/^/new /', '{inputs}']\nversion = '3'";
+    basin.run("r2", "installed copy 3").exits(0);
     basin.upgrade("r2", |fleet| fleet.replace(old, new));
     basin.until("r2", "redo sol mesh/0 --as fix", |ran| ran.code == 0).says("2 tasks");
     basin.run("r2", "redo sol mesh/0 --as fix").exits(0).says("already submitted");
