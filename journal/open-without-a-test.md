@@ -9,13 +9,8 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Retries [are sent again in each short contact](one-sided-level-jams-link-for-good.md) until their receiver is level | Read |
 | A node that has not heard of a repeat's cancel [confirms a retry that comes too late](late-retry-of-repeat-misjudged.md) | Read |
 | A node [does not start with no free inodes](no-inodes-stops-node.md) the third time, or the first time after 0.3.0 | Read |
-| A program that 0.3.0 held back stays held after an upgrade and a rollback | Seen once |
-| `put NAME /dev/fd/0` with closed standard input stores empty data | Seen once |
 | `fsck` exits 2 on a full disk if the log is there without its index | Seen once |
 | A node with a damaged database does not start on a disk with no free inodes | Seen once |
-| After a rollback, the later version's unsigned program runs as the earlier version if the two commands differ and nobody puts the earlier program back | Seen twice |
-| A node that missed some versions [holds back a sound program](cut-off-node-holds-sound-program.md) until a `touch` | Seen on real nodes |
-| An upgrade [holds back a sound program](cut-off-node-holds-sound-program.md) whose command has a word that starts with `/` and is no file | Seen on real nodes |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | Java [has no `/tmp`](runtimes-need-closed-paths.md) on a node whose data lies under `/tmp` | Seen |
 | A name that two plans make answers `not_here` for a moment after its `final` event | Seen in several recorded runs |
