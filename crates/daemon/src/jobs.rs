@@ -88,8 +88,13 @@ struct Reins {
 impl Jobs {
     pub fn new(handle: Handle, runner: Runner, runtime: tokio::runtime::Handle) -> Self {
         let slots = handle.fleet().node(handle.start().node).slots as usize;
+        let runner = Arc::new(runner);
+        if slots > 0 && handle.fleet().kinds.values().any(|kind| kind.command.is_some()) {
+            let runner = runner.clone();
+            runtime.spawn_blocking(move || tell_whether_sure(&runner));
+        }
         let slots = Arc::new(Semaphore::new(slots));
-        Self { handle, runner: Arc::new(runner), runtime, slots, running: HashMap::new() }
+        Self { handle, runner, runtime, slots, running: HashMap::new() }
     }
 
     /// The job starts when what this returns is called.
@@ -154,6 +159,17 @@ impl Jobs {
     }
 }
 
+fn tell_whether_sure(runner: &Runner) {
+    match runner.doubt() {
+        Ok(None) => tracing::info!("tasks write to memory here, so one run of each is enough"),
+        Ok(Some(cause)) => tracing::warn!(
+            %cause,
+            "runs here are unsure, so each takes a second unless its kind has `checks_writes = true`"
+        ),
+        Err(error) => tracing::warn!(%error, "cannot tell whether runs here will be sure"),
+    }
+}
+
 async fn run(
     handle: &Handle,
     runner: &Runner,
@@ -182,6 +198,10 @@ async fn run(
     }
     match outcome {
         Outcome::Finished(output) => {
+            let unsure = output.doubt.is_some();
+            if let Some(doubt) = output.doubt {
+                tracing::debug!(task = job.name, %doubt, "a run is unsure");
+            }
             let (stage_in, size) = (store.clone(), output.blob.size);
             let bytes = match on_disk(size, move || stage(&stage_in, output)).await {
                 Err(JobError::Store(corvid_store::Error::Full(_))) => Err(JobError::NoRoom(size)),
@@ -189,7 +209,7 @@ async fn run(
             }?;
             handle.output_synced(job, &bytes).await?;
             let blob = bytes.blob;
-            Ok(Event::Finished { job: job.id, blob, output: store.hold(bytes), unsure: false })
+            Ok(Event::Finished { job: job.id, blob, output: store.hold(bytes), unsure })
         }
         Outcome::Failed(log) => {
             tracing::info!(task = job.name, reason = log.lines().next(), "a task failed");

@@ -7,14 +7,16 @@
 //!
 //! A program that makes a [`Runner`] must call [`intercept`] first thing in `main`.
 
+mod doubt;
+mod machine;
 mod order;
 mod protocol;
 mod slot;
 mod warden;
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{self, Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{env, fs};
@@ -26,6 +28,7 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tempfile::TempPath;
 use tokio::sync::watch;
 
+pub use crate::doubt::Doubt;
 use crate::protocol::Verdict;
 use crate::slot::Slot;
 
@@ -50,6 +53,10 @@ pub struct Settings {
     pub readable: Vec<PathBuf>,
     /// Passed on, unread, to synthetic tasks.
     pub world: Option<PathBuf>,
+    /// The most that a run may keep in memory of its output and scratch files, for each of its cores.
+    pub file_bytes: u64,
+    /// The folder that holds `proc` and `sys`, in which the kernel tells of memory.
+    pub machine: PathBuf,
 }
 
 impl Settings {
@@ -63,7 +70,16 @@ impl Settings {
             private: Vec::new(),
             readable: Vec::new(),
             world: env::var_os(WORLD_VARIABLE).map(PathBuf::from),
+            file_bytes: u64::MAX,
+            machine: "/".into(),
         }
+    }
+
+    /// Keeps the files of so many slots within half of the machine's memory. No kill of a task frees
+    /// them, and a memory limit that nobody has stated can be more than the machine has.
+    pub fn for_slots(self, slots: u32) -> Self {
+        let memory_bytes = machine::memory_bytes(&self.machine).unwrap_or(u64::MAX);
+        Self { file_bytes: memory_bytes / 2 / u64::from(slots.max(1)), ..self }
     }
 }
 
@@ -88,6 +104,8 @@ pub enum Outcome {
 pub struct Output {
     pub blob: Blob,
     pub content: Content,
+    /// Why it may lack something that the program wrote, so that another run must confirm it.
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Debug)]
@@ -113,7 +131,7 @@ pub enum Error {
     Warden(io::Error),
     #[error("cannot run the task here: {0}")]
     Host(String),
-    #[error("the disk has no room for the archive of an output of {0} bytes")]
+    #[error("the disk has no room for an output of {0} bytes")]
     NoRoom(u64),
 }
 
@@ -138,6 +156,17 @@ impl Runner {
         spread_subfolders(&settings.dir);
         settings.private.push(settings.dir.clone());
         Ok(Self { settings, idle: Mutex::default(), runs: AtomicU64::new(0) })
+    }
+
+    /// What leaves every run here unsure whose kind does not check its writes. It waits for a process
+    /// that tries what a warden would do.
+    pub fn doubt(&self) -> Result<Option<Doubt>, Error> {
+        if !self.settings.sandbox {
+            return Ok(Some(Doubt::NoSandbox));
+        }
+        let mut probe = Command::new(protocol::OWN_EXECUTABLE);
+        let answer = probe.arg(protocol::PROBE).arg(&self.settings.machine).output();
+        answer.and_then(|it| protocol::decode(&it.stdout)).map_err(Error::Warden)
     }
 
     /// Runs the job on `inputs`, which are in the order of `job.inputs`, until it ends or `stop`
@@ -168,8 +197,8 @@ impl Runner {
             Err(error) => return Outcome::Aborted(error),
         };
         let spool = format!("output-{}", self.runs.fetch_add(1, Ordering::Relaxed));
-        let spool = self.settings.dir.join(spool);
-        let order = order::for_job(job, kind, &self.settings, spool.clone());
+        let order = order::for_job(job, kind, &self.settings, spool);
+        let spool = self.settings.dir.join(&order.spool);
         let ended = tokio::select! {
             verdict = slot.run(&order, job, inputs, suspended) => verdict.map_err(Outcome::Aborted),
             () = stop => Err(Outcome::Stopped),
@@ -211,13 +240,14 @@ fn spread_subfolders(dir: &Path) {
 }
 
 fn outcome(verdict: Verdict, spool: PathBuf) -> Outcome {
-    let finished = |blob, content| Outcome::Finished(Output { blob, content });
     match verdict {
-        Verdict::Small(blob, bytes) => finished(blob, Content::Bytes(bytes)),
-        Verdict::Spooled(blob) => match TempPath::try_from_path(&spool) {
-            Ok(path) => finished(blob, Content::File(path)),
-            Err(cause) => Outcome::Aborted(Error::Folder { path: spool, cause }),
-        },
+        Verdict::Finished { blob, bytes, doubt } => {
+            let spooled = || TempPath::try_from_path(&spool).map(Content::File);
+            match bytes.map(Content::Bytes).map_or_else(spooled, Ok) {
+                Ok(content) => Outcome::Finished(Output { blob, content, doubt }),
+                Err(cause) => Outcome::Aborted(Error::Folder { path: spool, cause }),
+            }
+        }
         Verdict::Failed(text) => Outcome::Failed(text),
         Verdict::Aborted(cause) => Outcome::Aborted(Error::Host(cause)),
         Verdict::NoRoom(bytes) => Outcome::Aborted(Error::NoRoom(bytes)),
@@ -232,11 +262,16 @@ pub fn find_program(kind: &Kind) -> Option<PathBuf> {
 /// If this process was started as a warden, serves as one and returns its exit code.
 pub fn intercept() -> Option<ExitCode> {
     let mut args = env::args_os().skip(1);
-    if args.next()? != protocol::SUBCOMMAND {
-        return None;
-    }
-    let folder = args.next()?;
-    Some(match warden::serve(folder.into()) {
+    let (role, folder) = (args.next()?, PathBuf::from(args.next()?));
+    let served = match role.to_str()? {
+        protocol::SUBCOMMAND => warden::serve(folder),
+        protocol::PROBE => warden::probe(&folder).and_then(|doubt| {
+            let answer = postcard::to_extend(&doubt, Vec::new()).map_err(io::Error::other)?;
+            io::stdout().write_all(&answer).and_then(|()| io::stdout().flush())
+        }),
+        _ => return None,
+    };
+    Some(match served {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("corvid warden: {error}");

@@ -19,6 +19,10 @@ const LEAST_OUTPUT_BYTES: u64 = 256_000_000;
 const MEMORY_BYTES: u64 = 4_000_000_000;
 const LOG_BYTES: u64 = 64_000;
 
+const JOBLIB_VARIABLE: &str = "JOBLIB_TEMP_FOLDER";
+/// What joblib takes for enough room in `/dev/shm`.
+const JOBLIB_BYTES: u64 = 2_000_000_000;
+
 /// Leaves room for the position within the 255 bytes of a file name.
 const NAME_BYTES: usize = 200;
 
@@ -28,7 +32,7 @@ pub fn search_path(kind: &Kind) -> &str {
     kind.environment.get("PATH").map_or(SEARCH_PATH, String::as_str)
 }
 
-pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: PathBuf) -> Order {
+pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: String) -> Order {
     let inputs = input_files(job, kind);
     let mut environment = environment(job, kind);
     let mut access = Access {
@@ -54,7 +58,32 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: PathBuf) -> O
     let limits = limits(job, kind, settings);
     let access = settings.sandbox.then_some(access);
     let search_path = search_path(kind).to_owned();
-    Order { program, search_path, environment, inputs, output, limits, access, spool }
+    let checks_writes = kind.checks_writes || kind.command.is_none();
+    // The disk costs a program that checks its writes nothing, so it need never start again.
+    let estimate = job.output_bytes.max(job.learned.output_bytes).min(limits.output_bytes);
+    let expected_bytes = if checks_writes { limits.output_bytes } else { estimate };
+    Order {
+        program,
+        search_path,
+        environment,
+        temporary: temporary_variables(kind, &limits),
+        inputs,
+        output,
+        limits,
+        access,
+        checks_writes,
+        starts_in_memory: expected_bytes <= limits.file_bytes,
+        machine: settings.machine.clone(),
+        spool,
+    }
+}
+
+/// Python's joblib copies its arrays to `/dev/shm` if that seems to have room, which it always does.
+/// There they would count against a small memory limit for good.
+fn temporary_variables(kind: &Kind, limits: &Limits) -> Vec<String> {
+    let is_small = limits.memory_bytes <= JOBLIB_BYTES;
+    let joblib = Some(JOBLIB_VARIABLE).filter(|it| is_small && !kind.environment.contains_key(*it));
+    ["TMPDIR"].into_iter().chain(joblib).map(str::to_owned).collect()
 }
 
 fn environment(job: &Job, kind: &Kind) -> Vec<String> {
@@ -132,9 +161,11 @@ fn limits(job: &Job, kind: &Kind, settings: &Settings) -> Limits {
     let expected = (runtime as f64 / settings.speed) as Millis;
     let generous = |estimate: u64, least| estimate.saturating_mul(ESTIMATE_SLACK).max(least);
     let set = kind.limits;
+    let memory_bytes = job.share.memory_bytes.or(set.memory_bytes).unwrap_or(MEMORY_BYTES);
     Limits {
         time: Duration::from_millis(set.time.unwrap_or(generous(expected, LEAST_TIME))),
-        memory_bytes: job.share.memory_bytes.or(set.memory_bytes).unwrap_or(MEMORY_BYTES),
+        memory_bytes,
+        file_bytes: settings.file_bytes.saturating_mul(job.share.cores.into()).min(memory_bytes),
         output_bytes: set.output_bytes.unwrap_or(generous(output_bytes, LEAST_OUTPUT_BYTES)),
         log_bytes: set.log_bytes.unwrap_or(LOG_BYTES),
         patrol: kind.command.is_some(),

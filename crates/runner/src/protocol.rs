@@ -13,7 +13,10 @@ use corvid_core::pack::Blob;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Doubt;
+
 pub const SUBCOMMAND: &str = "warden";
+pub const PROBE: &str = "warden-probe";
 pub const OWN_EXECUTABLE: &str = "/proc/self/exe";
 pub const ORDER: u8 = b'>';
 pub const SUSPEND: u8 = b'S';
@@ -32,13 +35,20 @@ pub struct Order {
     /// Where a program is looked up by a bare name.
     pub search_path: String,
     pub environment: Vec<String>,
+    /// The variables that name the working folder as the place for temporary files.
+    pub temporary: Vec<String>,
     pub inputs: Vec<InputFile>,
     pub output: OutputForm,
     pub limits: Limits,
     /// `None` turns the sandbox off.
     pub access: Option<Access>,
-    /// Where to leave an output that is too large for a verdict.
-    pub spool: PathBuf,
+    pub checks_writes: bool,
+    /// Whether its files are expected to fit in memory.
+    pub starts_in_memory: bool,
+    /// The folder that holds `proc` and `sys`.
+    pub machine: PathBuf,
+    /// The name in the runner's folder for an output that is too large for a verdict.
+    pub spool: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +57,15 @@ pub enum Program {
     Command(Vec<String>),
     /// The synthetic program, with its arguments. The warden has its code, so a fork is enough.
     Synthetic(Vec<String>),
+}
+
+impl Program {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Command(command) => command.first().map_or("", String::as_str),
+            Self::Synthetic(_) => "corvid",
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +101,9 @@ pub struct Limits {
     pub time: Duration,
     pub memory_bytes: u64,
     pub output_bytes: u64,
+    /// The most that its output and scratch files may take of its memory. With more, it starts again
+    /// on the disk.
+    pub file_bytes: u64,
     pub log_bytes: u64,
     /// Whether to police the folder and the processes while the task runs. The synthetic program
     /// is one process that writes a known size, and thousands may share a machine.
@@ -98,8 +120,12 @@ pub struct Access {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Verdict {
-    Small(Blob, Vec<u8>),
-    Spooled(Blob),
+    /// Without its bytes, the output is at the order's `spool`.
+    Finished {
+        blob: Blob,
+        bytes: Option<Vec<u8>>,
+        doubt: Option<Doubt>,
+    },
     Failed(String),
     Aborted(String),
     NoRoom(u64),

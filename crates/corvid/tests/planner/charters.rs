@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use corvid_daemon::Settings;
@@ -319,8 +319,18 @@ fn a_program_that_is_swapped_in_mid_run_gives_no_result_and_blocks_no_other_kind
     fleet.0.submit("r1", "held", &[("held", "shout", keys)]).exits(0);
     let dir = fleet.0.fleet.node("r1").dir();
     let hold = || {
-        let slots = fs::read_dir(dir.join("data/work")).ok()?.flatten();
-        slots.map(|slot| slot.path().join("work/hold")).find(|it| it.exists())
+        // The working folder is in memory, and shows only through the task's processes.
+        let slots: Vec<_> = fs::read_dir(dir.join("data/work")).ok()?.flatten().collect();
+        let is_slot = |work: &Path| {
+            slots.iter().any(|slot| work.ends_with(Path::new(&slot.file_name()).join("work")))
+        };
+        let folders = fs::read_dir("/proc").ok()?.flatten().map(|it| it.path().join("cwd"));
+        let ours = folders.filter(|it| fs::read_link(it).is_ok_and(|work| is_slot(&work)));
+        // Of the processes there, the warden is the one that lasts.
+        let is_warden = |it: &PathBuf| {
+            fs::read(it.with_file_name("comm")).is_ok_and(|name| name == b"corvid-warden\n")
+        };
+        ours.filter(is_warden).map(|it| it.join("hold")).find(|it| it.exists())
     };
     fleet.until("r1", "nodes --stale", |_| hold().is_some());
     let next = fleet.file_of("r1", "bin/shout").replace("echo 1", "echo 2");

@@ -19,6 +19,7 @@ const KINDS: &str = r#"
 [kind.copy]
 command = ["cp", "-r", "{inputs}", "{output}"]
 version = "2"
+checks_writes = true
 
 [kind.sort]
 command = ["sort", "{args}", "-o", "{output}", "{inputs}"]
@@ -31,6 +32,7 @@ command = ["sh", "-c", "printf 'lens \\033[31mcap on\\n' >&2; exit 7"]
 
 [kind.fickle]
 command = ["sh", "-c", "date +%N > \"$0\"", "{output}"]
+checks_writes = true
 "#;
 
 pub struct Basin {

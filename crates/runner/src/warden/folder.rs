@@ -3,34 +3,35 @@
 //!
 //! The warden's own working directory is `work`, so it names files as its tasks do.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, BufWriter, ErrorKind, Read};
+use std::ffi::OsStr;
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
-use corvid_core::ids::Hash;
-use corvid_core::pack::Blob;
+use super::{Fault, namespaces};
+use crate::protocol::INPUTS;
 
-use super::Fault;
-use crate::protocol::{INPUTS, InputFile, InputForm, OUTPUT, OutputForm, Verdict};
-
-/// Outputs up to this size travel in the verdict, which spares the node any file operation.
-const SMALL_BYTES: u64 = 64 << 10;
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 const ENTRY_BYTES: u64 = 512;
+/// What the folders have that a task is given, whatever the one before did to them.
+const MODE: u32 = 0o755;
 /// The folder of [`WRITTEN`], which the sandbox lets a task open but not replace.
 pub const OUT: &str = "../out";
-/// The task's standard output, or the archive of its folder.
+/// The task's standard output.
 pub const WRITTEN: &str = "../out/output";
 
 pub struct Folder {
     root: PathBuf,
+    /// Whether `work` and `out` are in memory.
+    in_memory: bool,
+    has_mounts: bool,
 }
 
 impl Folder {
     pub fn enter(root: PathBuf) -> io::Result<Self> {
-        let folder = Self { root };
+        let folder = Self { root: root.canonicalize()?, in_memory: false, has_mounts: false };
         fs::create_dir(folder.work())?;
         env::set_current_dir(folder.work())?;
         fs::create_dir(INPUTS)?;
@@ -38,84 +39,67 @@ impl Folder {
         Ok(folder)
     }
 
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// The warden now has mounts of its own, among which this leads to the same folder.
+    pub fn reenter(&mut self, root: PathBuf) -> io::Result<()> {
+        (self.root, self.has_mounts) = (root, true);
+        env::set_current_dir(self.work())
+    }
+
+    pub fn has_mounts(&self) -> bool {
+        self.has_mounts
+    }
+
     pub fn work(&self) -> PathBuf {
         self.root.join("work")
     }
 
-    pub fn lay_out(&self, inputs: &[InputFile], bytes: &mut impl Read) -> Result<(), Fault> {
-        for input in inputs {
-            let path = Path::new(INPUTS).join(&input.name);
-            let mut bytes = bytes.take(input.size);
-            let failure = |error| blame(&format!("input {}", input.name), error);
-            match &input.form {
-                InputForm::File => drop(io::copy(&mut bytes, &mut File::create_new(path)?)?),
-                InputForm::Folder => corvid_tree::unpack(&mut bytes, &path).map_err(failure)?,
-                InputForm::FileOf { dataset, path: inner } => {
-                    let mut file = File::create_new(path)?;
-                    match corvid_tree::extract(&mut bytes, Path::new(inner), &mut file) {
-                        Ok(true) => {}
-                        Ok(false) | Err(corvid_tree::Error::Damaged(_)) => {
-                            let cause = format!("the input {dataset} holds no file {inner:?}");
-                            return Err(Fault::Task(cause));
-                        }
-                        Err(error) => return Err(failure(error)),
-                    }
-                }
-            }
-            io::copy(&mut bytes, &mut io::sink())?;
+    /// A path in the runner's folder.
+    pub fn beside(&self, name: impl AsRef<OsStr>) -> PathBuf {
+        self.root.with_file_name(name)
+    }
+
+    /// Moves `work` and `out`, which are empty, to memory or back to the disk.
+    pub fn keep_in_memory(&mut self, wanted: bool) -> io::Result<()> {
+        if wanted != self.in_memory {
+            let change = if wanted { namespaces::mount_memory } else { namespaces::unmount };
+            change(&self.work())?;
+            change(&self.root.join("out"))?;
+            self.in_memory = wanted;
+            env::set_current_dir(self.work())?;
         }
         Ok(())
     }
 
-    /// Takes the output. No process of the task is left to swap it for a link meanwhile.
-    pub fn collect(&self, form: OutputForm, spool: &Path) -> Result<Verdict, Fault> {
-        self.unlock()?;
-        let mut path = Path::new(if form == OutputForm::Stdout { WRITTEN } else { OUTPUT });
-        let metadata = fs::symlink_metadata(path)
-            .map_err(|_| Fault::Task("the program ended well but wrote no output".to_owned()))?;
-        let tree = metadata.is_dir();
-        if tree {
-            path = Path::new(WRITTEN);
-            let packed = corvid_tree::pack(Path::new(OUTPUT), BufWriter::new(File::create(path)?));
-            packed.map_err(|error| match blame("bad output", error) {
-                Fault::Host(error) if error.kind() == ErrorKind::StorageFull => {
-                    Fault::NoRoom(walk(Path::new(OUTPUT)).filter_map(size_of_entry).sum())
-                }
-                fault => fault,
-            })?;
-        } else if !metadata.is_file() {
-            return Err(Fault::Task("bad output: it is a link or a special file".to_owned()));
-        } else if metadata.permissions().mode() & 0o600 != 0o600 {
-            fs::set_permissions(path, Permissions::from_mode(0o600))?;
-        }
+    pub fn is_in_memory(&self) -> bool {
+        self.in_memory
+    }
 
-        let mut file = File::open(path)?;
-        let size = file.metadata()?.len();
-        if size <= SMALL_BYTES {
-            let mut bytes = vec![0; size as usize];
-            file.read_exact(&mut bytes)?;
-            fs::remove_file(path)?;
-            return Ok(Verdict::Small(Blob { hash: Hash::of(&bytes), size, tree }, bytes));
+    pub fn bytes_in_memory(&self) -> io::Result<u64> {
+        if !self.in_memory {
+            return Ok(0);
         }
-        let hash = blake3::Hasher::new().update_reader(file)?.finalize().into();
-        fs::rename(path, spool)?;
-        Ok(Verdict::Spooled(Blob { hash, size, tree }))
+        // The task may have closed its working folder.
+        let used = |name| namespaces::used_bytes(&self.root.join(name));
+        Ok(used("work")? + used("out")?)
     }
 
     /// A task can change the mode of the runner's folder, its slot's, and those in that.
-    fn unlock(&self) -> io::Result<()> {
-        let work = self.work();
-        let folders: Vec<_> = work.ancestors().take(3).collect();
-        folders.into_iter().rev().chain([Path::new(OUT)]).try_for_each(unlock)
+    pub fn unlock(&self) -> io::Result<()> {
+        self.root.parent().into_iter().chain([self.root.as_path()]).try_for_each(unlock)?;
+        for folder in [&self.work(), Path::new(OUT), Path::new(INPUTS)] {
+            if fs::metadata(folder)?.mode() & 0o7777 != MODE {
+                fs::set_permissions(folder, Permissions::from_mode(MODE))?;
+            }
+        }
+        Ok(())
     }
 
-    /// Leaves nothing for the next task to find.
+    /// Leaves nothing that a task wrote for the next to find.
     pub fn clear(&self) -> io::Result<()> {
-        self.clear_all_but_inputs()?;
-        empty(Path::new(INPUTS))
-    }
-
-    pub fn clear_all_but_inputs(&self) -> io::Result<()> {
         self.unlock()?;
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
         empty(&self.work())
@@ -123,7 +107,7 @@ impl Folder {
 }
 
 /// Names and modes are the task's doing. Any other error of the file system is this machine's.
-fn blame(what: &str, error: corvid_tree::Error) -> Fault {
+pub fn blame(what: &str, error: corvid_tree::Error) -> Fault {
     use ErrorKind::{AlreadyExists, InvalidFilename, IsADirectory, NotADirectory, NotFound};
     use ErrorKind::{InvalidData, InvalidInput, PermissionDenied, UnexpectedEof};
     let reason = format!("{what}: {error}");
@@ -141,8 +125,15 @@ fn ignore_missing(error: io::Error) -> io::Result<()> {
 
 impl Drop for Folder {
     fn drop(&mut self) {
+        if self.has_mounts {
+            let _ = env::set_current_dir(&self.root);
+            // The keeper does not know which of them the warden had mounted.
+            for name in ["work", "out", "in"] {
+                let _ = namespaces::unmount(&self.root.join(name));
+            }
+        }
         // The node's next start removes whatever this cannot.
-        let _ = empty(&self.root).and_then(|()| fs::remove_dir(&self.root));
+        let _ = remove(&self.root);
     }
 }
 
@@ -157,6 +148,11 @@ pub fn exceeds(limit_bytes: u64, others: impl Iterator<Item = u64>) -> Result<bo
         }
     }
     Ok(false)
+}
+
+/// Of all the files in a folder.
+pub fn size(folder: &Path) -> u64 {
+    walk(folder).filter_map(size_of_entry).sum()
 }
 
 fn size_of_entry(entry: Option<fs::Metadata>) -> Option<u64> {
@@ -189,6 +185,10 @@ fn walk(root: &Path) -> impl Iterator<Item = Option<fs::Metadata>> {
             }
         }
     })
+}
+
+pub fn remove(folder: &Path) -> io::Result<()> {
+    empty(folder).and_then(|()| fs::remove_dir(folder)).or_else(ignore_missing)
 }
 
 /// Removes everything in a folder, even what a task has made unreadable or read-only, or nested

@@ -10,15 +10,21 @@ use std::os::unix::fs::MetadataExt;
 
 use super::family::Process;
 use super::open;
-use super::shared::SharedMemory;
+
+/// What is in the folders of a task that lie in memory.
+pub struct Files {
+    pub written_bytes: u64,
+    /// Inputs do not count, even if they are mapped.
+    pub input_bytes: u64,
+}
 
 /// The use in bytes. It is exact if it is over `limit_bytes`, and may otherwise be too high.
-pub fn used_bytes(family: &[Process], shared: &SharedMemory, limit_bytes: u64) -> u64 {
+pub fn used_bytes(family: &[Process], named: Files, limit_bytes: u64) -> u64 {
     // The kernel keeps these counters, while shares take it a walk through every page.
     let (own, mapped) = sum(family, "status", ["RssAnon:", "VmSwap:", "RssShmem:"]);
     let files = || {
         let unnamed = open::unnamed(family, b"/memfd:").map(|file| file.blocks() * 512);
-        shared.used_bytes() + unnamed.sum::<u64>()
+        named.written_bytes + unnamed.sum::<u64>()
     };
     let most = own + mapped + files();
     if most <= limit_bytes {
@@ -26,8 +32,8 @@ pub fn used_bytes(family: &[Process], shared: &SharedMemory, limit_bytes: u64) -
     }
     let exact = || {
         let (own, mapped) = sum(family, "smaps_rollup", ["Pss_Anon:", "SwapPss:", "Pss_Shmem:"]);
-        // A file in /dev/shm counts whether or not it is mapped, and only once.
-        own + mapped.max(files())
+        // A file in memory counts whether or not it is mapped, and only once.
+        own + mapped.saturating_sub(named.input_bytes).max(files())
     };
     // The shares of processes rise when one ends, which can make a single pass count a page twice.
     match exact() {

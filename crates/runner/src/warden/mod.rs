@@ -1,12 +1,16 @@
 //! The process that supervises one slot's tasks, one after another.
 
+mod calls;
 mod family;
 mod folder;
+mod inputs;
 mod keeper;
 mod log;
 mod memory;
+mod namespaces;
 mod open;
 mod openings;
+mod output;
 mod program;
 mod read_only;
 mod room;
@@ -27,16 +31,18 @@ use seccompiler::BpfProgram;
 
 use self::folder::Folder;
 pub use self::folder::empty as empty_folder;
+use self::inputs::Inputs;
 use self::log::Log;
 pub use self::program::find as find_program;
 use self::read_only::ReadOnly;
-use self::room::{Counter, Room};
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
-use self::shared::SharedMemory;
+use self::shared::SharedFolders;
 use self::stdout::{Stdout, Terms};
 use self::sys::Launch;
 use self::watch::Watch;
+use crate::Doubt;
+use crate::machine::{self, Kills};
 use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, Program, Verdict};
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
@@ -48,8 +54,10 @@ enum Fault {
     Task(String),
     /// This machine is to blame.
     Host(io::Error),
-    /// The disk cannot hold the archive of an output of this size.
+    /// The disk cannot hold an output of this size.
     NoRoom(u64),
+    /// Its files are more than it may keep in memory.
+    Outgrown,
     /// The program opened its standard output again, which may have truncated it.
     Reopened,
     /// The node closed the socket.
@@ -68,17 +76,44 @@ impl From<rustix::io::Errno> for Fault {
     }
 }
 
+/// How a try ended that kept within its limits.
+enum Try {
+    Last { was_held_up: bool },
+    Another(Terms),
+}
+
 struct Warden {
     node: BufReader<File>,
     folder: Folder,
+    inputs: Inputs,
     sandbox: Sandbox,
-    shared: SharedMemory,
+    shared: SharedFolders,
     read_only: ReadOnly,
     null: File,
     openings: LazyCell<Option<BpfProgram>>,
-    counter: LazyCell<Counter>,
+    kills: Kills,
     events: Option<OwnedFd>,
     has_keeper: bool,
+    /// What leaves every run of a program here unsure.
+    doubt: Option<Doubt>,
+}
+
+/// What would leave every run of a program unsure, under the sandbox. Call it in a process of its own.
+pub fn probe(machine: &Path) -> io::Result<Option<Doubt>> {
+    sys::become_warden()?;
+    Ok(find_doubt(namespaces::enter_for_mounts(), machine))
+}
+
+fn find_doubt(has_mounts: bool, machine: &Path) -> Option<Doubt> {
+    let mut kills = Kills::default();
+    kills.note(machine);
+    let doubts = [
+        (!has_mounts, Doubt::NoNamespace),
+        (machine::refuses_memory(machine), Doubt::StrictMemory),
+        (sys::is_limited(), Doubt::Limited),
+        (!kills.are_counted(), Doubt::UncountedKills),
+    ];
+    doubts.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
 }
 
 /// Takes orders on standard input until the node closes it.
@@ -87,14 +122,16 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
     let mut warden = Warden {
         node: BufReader::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
         folder: Folder::enter(folder)?,
+        inputs: Inputs::default(),
         sandbox: Sandbox::default(),
-        shared: SharedMemory::default(),
+        shared: SharedFolders::default(),
         read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
         openings: LazyCell::new(openings::filter),
-        counter: LazyCell::new(Counter::find),
+        kills: Kills::default(),
         events: None,
         has_keeper: false,
+        doubt: None,
     };
     loop {
         if let Err(error) = warden.take_order() {
@@ -104,6 +141,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
                 }
                 // The node has gone, and its next start or its operator has removed the folder.
                 ErrorKind::NotFound => Ok(()),
+                _ if !warden.folder.work().exists() => Ok(()),
                 _ => Err(error),
             };
         }
@@ -118,8 +156,13 @@ impl Warden {
         self.node.read_exact(&mut body)?;
         let order: Order = protocol::decode(&body)?;
 
+        // After a failure the mounts are in no known state, so this warden must end.
+        self.prepare(&order).map_err(|fault| match fault {
+            Fault::Host(error) => error,
+            _ => ErrorKind::UnexpectedEof.into(),
+        })?;
         let mut bytes = (&mut self.node).take(order.inputs.iter().map(|input| input.size).sum());
-        let laid_out = self.folder.lay_out(&order.inputs, &mut bytes);
+        let laid_out = self.inputs.lay_out(&order.inputs, &mut bytes);
         io::copy(&mut bytes, &mut io::sink())?;
         if self.receive()? != [GO] {
             return Err(io::Error::other("the inputs do not match their order"));
@@ -132,15 +175,14 @@ impl Warden {
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
             Err(Fault::Reopened) => Verdict::Failed(format!("{REOPENED}\n{log}")),
             Err(Fault::NoRoom(bytes)) => Verdict::NoRoom(bytes),
-            Err(Fault::Task(reason)) if room::disk_is_full() => {
-                Verdict::Aborted(format!("the disk is full: {reason}"))
-            }
+            Err(Fault::Outgrown) => unreachable!("a run that outgrows memory goes on to the disk"),
             Err(Fault::Task(reason)) => Verdict::Failed(format!("{reason}\n{log}")),
         };
         // Answering first lets the node store this output while the folder is cleared.
         self.node.get_mut().write_all(&protocol::encode(&verdict)?)?;
         self.shared.clear()?;
-        self.folder.clear()
+        self.folder.clear()?;
+        self.inputs.clear()
     }
 
     fn receive<const N: usize>(&mut self) -> io::Result<[u8; N]> {
@@ -149,23 +191,51 @@ impl Warden {
         Ok(bytes)
     }
 
-    fn run(&mut self, order: &Order, log: &mut Log) -> Result<Verdict, Fault> {
-        let name = match &order.program {
-            Program::Command(command) => command.first().map_or("", String::as_str),
-            Program::Synthetic(_) => "corvid",
-        };
-        // The synthetic program is one process, which dies with its parent.
-        if !self.has_keeper && matches!(order.program, Program::Command(_)) {
-            keeper::stand_by()?;
+    /// Arranges the processes and mounts that the order needs.
+    fn prepare(&mut self, order: &Order) -> Result<(), Fault> {
+        // The synthetic program is one process, which dies with its parent and checks its writes.
+        let is_command = matches!(order.program, Program::Command(_));
+        if is_command && !self.has_keeper {
+            if order.access.is_some() && namespaces::enter_for_mounts() {
+                self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
+            }
+            keeper::stand_by(self.folder.has_mounts())?;
             self.has_keeper = true;
+            self.doubt = find_doubt(self.folder.has_mounts(), &order.machine);
         }
-        let search_path = &order.search_path;
-        self.arrange_mounts(order, name)?;
+        let Some(access) = order.access.as_ref().filter(|_| self.folder.has_mounts()) else {
+            return Ok(());
+        };
+        if !is_command {
+            self.shared.withdraw()?;
+        }
+        self.read_only.all_but(&self.folder.work(), &access.writable)?;
+        self.inputs.keep_in_memory(is_command)?;
+        self.folder.keep_in_memory(is_command && order.starts_in_memory)?;
+        if is_command {
+            let paths = access.readable.iter().chain(&access.private).cloned();
+            let searched = order.search_path.split(':').chain([order.program.name()]);
+            self.shared.provide(paths.chain(searched.map(PathBuf::from)).collect())?;
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, order: &Order, log: &mut Log) -> Result<Verdict, Fault> {
+        let (name, search_path) = (order.program.name(), &order.search_path);
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        match self.supervise_until_sure(order, &program, log) {
-            Ok(()) => self.folder.collect(order.output, &order.spool),
+        let ended = self.supervise_until_settled(order, &program, log).and_then(|was_held_up| {
+            self.folder.unlock()?;
+            let (blob, bytes) = output::collect(order.output, &self.folder.beside(&order.spool))?;
+            Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, was_held_up) })
+        });
+        match ended {
+            Err(Fault::Task(reason))
+                if !self.folder.is_in_memory() && room::is_full(self.folder.root()) =>
+            {
+                Ok(Verdict::Aborted(format!("the disk is full: {reason}")))
+            }
             Err(Fault::Task(reason)) => {
                 let cause =
                     program::interpreter_fault(&program, search_path, order.access.as_ref());
@@ -173,81 +243,68 @@ impl Warden {
                     cause.into_iter().fold(reason, |all, cause| format!("{all}: {cause}")),
                 ))
             }
-            Err(fault) => Err(fault),
+            ended => ended,
         }
     }
 
-    /// The synthetic program needs no mounts of its own, but may follow a program that did.
-    fn arrange_mounts(&mut self, order: &Order, program: &str) -> io::Result<()> {
-        let Some(access) = &order.access else { return Ok(()) };
-        let is_command = matches!(order.program, Program::Command(_));
-        if is_command {
-            self.shared.enter_namespace();
-        } else {
-            self.shared.provide(None, Vec::new())?;
-        }
-        if self.shared.has_namespace() {
-            self.read_only.all_but(&self.folder.work(), &access.writable)?;
-        }
-        if !is_command {
-            return Ok(());
-        }
-        let paths = access.readable.iter().chain(&access.writable).cloned();
-        let searched = order.search_path.split(':').map(PathBuf::from);
-        let needed = paths.chain(searched).chain([program.into(), self.folder.work()]);
-        self.shared.provide(Some(order.limits.memory_bytes), needed.collect())
+    /// Why a write of the run that has just ended could have failed unseen.
+    fn doubt_of(&self, order: &Order, was_held_up: bool) -> Option<Doubt> {
+        let doubts = [
+            order.access.is_none().then_some(Doubt::NoSandbox),
+            self.doubt,
+            (!self.folder.is_in_memory()).then_some(Doubt::OnDisk),
+            was_held_up.then_some(Doubt::HeldUp),
+        ];
+        doubts.into_iter().flatten().next().filter(|_| !order.checks_writes)
     }
 
-    /// Starts the program again for as long as a try leaves its standard output in doubt. Each has
-    /// stricter terms than the last. Openings are held up only once the program is known
-    /// to need that, or if that cannot be told.
-    fn supervise_until_sure(
+    /// Starts the program again if its files outgrow memory, and for as long as a try leaves its
+    /// standard output in doubt. Each of those has stricter terms than the last. Openings are held up
+    /// only once the program is known to need that, or if that cannot be told. Gives whether they were.
+    fn supervise_until_settled(
         &mut self,
         order: &Order,
         program: &Path,
         log: &mut Log,
-    ) -> Result<(), Fault> {
-        let mut terms = Terms::default();
-        if order.output != OutputForm::Stdout {
-            return self.supervise(order, program, terms, log).map(drop);
+    ) -> Result<bool, Fault> {
+        let (mut terms, prints) = (Terms::default(), order.output == OutputForm::Stdout);
+        if prints {
+            self.events = self.events.take().or_else(stdout::events);
         }
-        self.events = self.events.take().or_else(stdout::events);
-        let inputs = order.access.is_none().then(folder::state_of_inputs);
+        let inputs = (prints && order.access.is_none()).then(folder::state_of_inputs);
         loop {
-            let next = match self.supervise(order, program, terms, log) {
-                Ok(Some(next)) => next,
+            let mut stays_in_memory = self.folder.is_in_memory();
+            match self.supervise(order, program, terms, log) {
+                Ok(Try::Last { was_held_up }) => return Ok(was_held_up),
+                Ok(Try::Another(next)) => terms = next,
                 Err(Fault::Reopened) if self.openings.is_some() => {
-                    terms.stricter().ok_or(Fault::Reopened)?
+                    terms = terms.stricter().ok_or(Fault::Reopened)?;
                 }
-                ended => return ended.map(drop),
-            };
+                Err(Fault::Outgrown) => stays_in_memory = false,
+                Err(fault) => return Err(fault),
+            }
             if inputs.as_ref().is_some_and(|it| *it != folder::state_of_inputs()) {
                 // It cannot start again.
                 return Err(Fault::Reopened);
             }
             self.shared.clear()?;
-            self.folder.clear_all_but_inputs()?;
-            (terms, *log) = (next, Log::new(order.limits.log_bytes));
+            self.folder.clear()?;
+            self.folder.keep_in_memory(stays_in_memory)?;
+            *log = Log::new(order.limits.log_bytes);
         }
     }
 
-    /// Gives the terms of another try, if one is needed.
     fn supervise(
         &mut self,
         order: &Order,
         program: &Path,
         terms: Terms,
         log: &mut Log,
-    ) -> Result<Option<Terms>, Fault> {
+    ) -> Result<Try, Fault> {
         let ruleset = match &order.access {
             Some(access) => {
                 let is_synthetic = matches!(order.program, Program::Synthetic(_));
-                Some(self.sandbox.ruleset(
-                    program,
-                    access,
-                    self.shared.is_private(),
-                    is_synthetic,
-                )?)
+                Some(self.sandbox.ruleset(program, access, &self.shared, is_synthetic)?)
             }
             None => None,
         };
@@ -261,25 +318,25 @@ impl Warden {
             (order.output == OutputForm::Stdout).then(create).transpose()?.unzip();
         let work = self.folder.work();
         let mut environment = order.environment.clone();
-        let paths = [("HOME", work.clone()), ("TMPDIR", self.shared.short_path_to(&work)?)];
+        let temporary = self.shared.short_path_to(&work)?;
+        let paths = [("HOME", &work)]
+            .into_iter()
+            .chain(order.temporary.iter().map(|it| (&**it, &temporary)));
         environment.extend(paths.map(|(key, path)| format!("{key}={}", path.display())));
 
-        let (limits, work) = (&order.limits, work.canonicalize()?);
         let launch = Launch {
             environment: &environment,
             stdin: self.null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
-            // One byte over, so that a program that ignores the failed write is still found out. The
-            // kernel holds files in shared memory to the same size.
-            file_bytes: (limits.patrol)
-                .then(|| limits.output_bytes.max(limits.memory_bytes).saturating_add(1)),
             ruleset,
         };
         let unwatched = || io::Error::other("this user has no inotify instance or watch left");
         let filter = stdout.as_ref().filter(|it| it.is_shared());
         let filter = filter.map(|_| self.openings.as_deref().ok_or_else(unwatched)).transpose()?;
-        let room = limits.patrol.then(|| Room::measure(*self.counter));
+        if order.limits.patrol {
+            self.kills.note(&order.machine);
+        }
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {
@@ -292,8 +349,21 @@ impl Warden {
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
         drop(redirected);
-        let (node, shared) = (&mut self.node, &self.shared);
-        Watch { leader, printed, stdout, listener, room, work: &work, node, limits, shared, log }
-            .until_over()
+        let was_held_up = listener.is_some();
+        let watch = Watch {
+            leader,
+            printed,
+            stdout,
+            listener,
+            folder: &self.folder,
+            inputs: &self.inputs,
+            kills: &self.kills,
+            machine: &order.machine,
+            node: &mut self.node,
+            limits: &order.limits,
+            shared: &self.shared,
+            log,
+        };
+        Ok(watch.until_over()?.map_or(Try::Last { was_held_up }, Try::Another))
     }
 }

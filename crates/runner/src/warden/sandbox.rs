@@ -1,25 +1,21 @@
 //! What a task may touch. Landlock confines its files and signals, and seccomp denies it a network.
 //!
-//! The warden installs the seccomp filter on itself once, and tasks inherit it. A Landlock rule binds
-//! to an inode, and any file can be replaced, as `ldconfig` does its cache. So each run of a command
-//! gets a new ruleset. Only the synthetic program, which loads nothing, uses one again.
+//! A Landlock rule binds to an inode, and any file can be replaced, as `ldconfig` does its cache. So
+//! each run of a command gets a new ruleset. Only the synthetic program, which loads nothing, uses
+//! one again.
 
-use std::collections::BTreeMap;
 use std::error::Error;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::{env, fs, io};
+use std::{fs, io};
 
 use landlock::{
     ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset,
     RulesetAttr, RulesetCreated, RulesetCreatedAttr, RulesetError, Scope,
 };
-use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
-    SeccompRule,
-};
 
-use super::{folder, shared};
+use super::shared::SharedFolders;
+use super::{calls, folder};
 use crate::protocol::{Access, INPUTS};
 
 /// The first version that stops a task from truncating the node's files.
@@ -66,29 +62,6 @@ const RUNTIME_SETTINGS: &[&str] = &[
 /// Settings of other programs, which lie among the installed ones. An operator can open them.
 const SYSTEM_PRIVATE: &str = "/usr/local/etc";
 
-/// The other way to open sockets, and kernel objects that the node shares or that would
-/// outlive the task.
-const DENIED_CALLS: &[i64] = &[
-    libc::SYS_io_uring_setup,
-    libc::SYS_add_key,
-    libc::SYS_keyctl,
-    libc::SYS_request_key,
-    libc::SYS_mq_open,
-    libc::SYS_mq_unlink,
-    // A System V object is named by a number that can be guessed, so every use must be denied.
-    libc::SYS_msgget,
-    libc::SYS_msgctl,
-    libc::SYS_msgrcv,
-    libc::SYS_msgsnd,
-    libc::SYS_semget,
-    libc::SYS_semctl,
-    libc::SYS_semop,
-    libc::SYS_semtimedop,
-    libc::SYS_shmget,
-    libc::SYS_shmat,
-    libc::SYS_shmctl,
-];
-
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub fn available() -> bool {
@@ -105,8 +78,8 @@ pub struct Sandbox {
 struct Grants {
     program: PathBuf,
     access: Access,
-    /// Whether `/dev/shm` is the run's own.
-    shared_memory: bool,
+    /// Those of `/dev/shm` and `/tmp` that are the run's own.
+    shared: Vec<&'static Path>,
 }
 
 impl Sandbox {
@@ -115,14 +88,17 @@ impl Sandbox {
         &mut self,
         program: &Path,
         access: &Access,
-        shared_memory: bool,
+        shared: &SharedFolders,
         is_synthetic: bool,
     ) -> io::Result<BorrowedFd<'_>> {
         if !self.filtered {
-            install_filter().map_err(io::Error::other)?;
+            let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+            let confines_sockets = strict.handle_access(AccessFs::ResolveUnix).is_ok();
+            calls::install_filter(confines_sockets).map_err(io::Error::other)?;
             self.filtered = true;
         }
-        let grants = Grants { program: program.to_owned(), access: access.clone(), shared_memory };
+        let shared = shared.folders().collect();
+        let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
         let current = match self.last.take() {
             Some(last) if is_synthetic && last.0 == grants => last,
             _ => {
@@ -144,10 +120,10 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
         .create()
 }
 
-fn build_ruleset(Grants { program, access, shared_memory }: &Grants) -> Result<OwnedFd, Failure> {
+fn build_ruleset(Grants { program, access, shared }: &Grants) -> Result<OwnedFd, Failure> {
     let read = AccessFs::from_read(WANTED_ABI);
     let writable = access.writable.iter().cloned().chain([".".into(), "/dev/null".into()]);
-    let writable = writable.chain(shared_memory.then(|| shared::FOLDER.into()));
+    let writable = writable.chain(shared.iter().map(PathBuf::from));
 
     let mut ruleset = empty_ruleset()?;
     let mut allow = |path: &Path, rights: BitFlags<AccessFs>| {
@@ -208,32 +184,4 @@ fn without(path: &Path, private: &[PathBuf]) -> Vec<PathBuf> {
         .filter(|entry| !entry.is_symlink())
         .flat_map(|entry| without(&entry, private))
         .collect()
-}
-
-fn install_filter() -> Result<(), Failure> {
-    let when = |argument, test, value| {
-        let condition = SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)?;
-        SeccompRule::new(vec![condition])
-    };
-    let of_type = |kind: i32| when(1, SeccompCmpOp::MaskedEq(0xf), kind as u64);
-    let mut denied: BTreeMap<_, _> = DENIED_CALLS.iter().map(|&call| (call, Vec::new())).collect();
-    // Runtimes use socket pairs as pipes, but a datagram pair can also send to any named socket.
-    let mut unconnected = vec![of_type(libc::SOCK_DGRAM)?, of_type(libc::SOCK_RAW)?];
-    denied.insert(libc::SYS_socketpair, unconnected.clone());
-    // Process managers and fork servers listen on Unix sockets. That is safe only where Landlock
-    // can keep a task from those of other programs. No rules at all deny every call.
-    unconnected.push(when(0, SeccompCmpOp::Ne, libc::AF_UNIX as u64)?);
-    let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    let confined = strict.handle_access(AccessFs::ResolveUnix).is_ok();
-    denied.insert(libc::SYS_socket, if confined { unconnected } else { Vec::new() });
-    // The limits of another process, such as the node.
-    denied.insert(libc::SYS_prlimit64, vec![when(0, SeccompCmpOp::Ne, 0)?]);
-    if cfg!(target_arch = "x86_64") {
-        // The x32 convention reaches the same calls by other numbers.
-        denied.extend(denied.clone().into_iter().map(|(call, rules)| (call | 0x4000_0000, rules)));
-    }
-    let refusal = SeccompAction::Errno(libc::EACCES as u32);
-    let filter =
-        SeccompFilter::new(denied, SeccompAction::Allow, refusal, env::consts::ARCH.try_into()?)?;
-    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
 }

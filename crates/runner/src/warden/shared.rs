@@ -1,141 +1,162 @@
-//! A `/dev/shm` that only one run can see. It also shows as `/tmp`, which Java uses whatever
-//! `TMPDIR` says.
+//! A `/dev/shm` and a `/tmp` that only one run can see.
 //!
-//! POSIX semaphores and shared memory, on which process pools are built, are files in that folder.
-//! The machine's own would show a task the files of others, and keep what it left behind. So the
-//! warden enters a mount namespace once, covers the folder with a tmpfs, and empties it after each
-//! run that used it. A run that did not pays one system call.
+//! POSIX semaphores and shared memory, on which process pools are built, are files in the first, and
+//! Java uses the second whatever `TMPDIR` says. The machine's own would show a task the files of
+//! others, and keep what it left behind. So the warden covers each with a folder in memory, and
+//! empties that after each run that used it.
+//!
+//! The node's data or a program may lie in a covered folder. Mounted back in, they would come under
+//! the rule that lets the task write there. So the real folder is mounted aside, and links lead to it.
 
-use std::ffi::CString;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::{fs, io, mem};
 
-use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
-use rustix::process::{getegid, geteuid};
-use rustix::thread::UnshareFlags;
+use rustix::mount::mount_bind_recursive;
 
-use super::{folder, sys};
+use super::{folder, namespaces};
 
-pub const FOLDER: &str = "/dev/shm";
-const TEMPORARY: &str = "/tmp";
+pub const SHARED_MEMORY: &str = "/dev/shm";
+/// Each folder, and one that is on every machine and closed to tasks, over which it can be set aside.
+const FOLDERS: [(&str, &str); 2] = [(SHARED_MEMORY, "/sys/module"), ("/tmp", "/sys/firmware")];
 /// The path of a socket has 107 bytes at most, and Python adds 32 to that of the temporary folder.
 const SHORT_PATH_BYTES: usize = 75;
-const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
-#[derive(Default)]
-pub struct SharedMemory {
-    /// Whether this process has a mount namespace of its own, once it has tried to get one.
-    allowed: Option<bool>,
-    /// The size of the tmpfs, while it is mounted.
-    mounted: Option<u64>,
-    covers_temporary: bool,
-    /// What the last call of [`Self::provide`] asked for.
-    provided: (Option<u64>, Vec<PathBuf>),
+pub struct SharedFolders {
+    covers: [Cover; 2],
+    /// What the last call of [`Self::provide`] asked for, while that is in force.
+    needed: Option<Vec<PathBuf>>,
 }
 
-impl SharedMemory {
-    /// Gives the next run a folder that holds just over `limit_bytes`, so that filling it is seen to
-    /// pass the limit. With `None`, or where the machine forbids it, the machine's folder shows.
-    /// So it does if it holds one of the `needed` paths.
-    pub fn provide(&mut self, limit_bytes: Option<u64>, needed: Vec<PathBuf>) -> io::Result<()> {
-        let wanted = (limit_bytes, needed);
-        if self.provided == wanted {
+struct Cover {
+    folder: &'static Path,
+    aside: &'static Path,
+    is_aside: bool,
+    is_mounted: bool,
+    /// The entries of the real folder to which links lead.
+    links: BTreeSet<OsString>,
+}
+
+impl Default for SharedFolders {
+    fn default() -> Self {
+        let cover = |(folder, aside): (&'static str, &'static str)| Cover {
+            folder: Path::new(folder),
+            aside: Path::new(aside),
+            is_aside: false,
+            is_mounted: false,
+            links: BTreeSet::new(),
+        };
+        Self { covers: FOLDERS.map(cover), needed: None }
+    }
+}
+
+impl SharedFolders {
+    /// A path to the same place that no cover will hide. Call it before anything is mounted there.
+    pub fn lasting_path_to(&mut self, path: &Path) -> io::Result<PathBuf> {
+        let path = path.canonicalize()?;
+        for cover in &mut self.covers {
+            let inner = cover.folder.canonicalize().ok().and_then(|it| path.strip_prefix(it).ok());
+            if let Some(inner) = inner
+                && cover.set_aside()
+            {
+                return Ok(cover.aside.join(inner));
+            }
+        }
+        Ok(path)
+    }
+
+    /// Gives the next run folders of its own, through which the `needed` paths still lead. Where
+    /// they could not, the machine's folder shows, and is closed to the task.
+    pub fn provide(&mut self, needed: Vec<PathBuf>) -> io::Result<()> {
+        if self.needed.as_ref() == Some(&needed) {
             return Ok(());
         }
-        self.provided = Default::default();
-        if mem::take(&mut self.covers_temporary) {
-            mount::unmount(TEMPORARY, UnmountFlags::DETACH)?;
+        self.withdraw()?;
+        let targets: Vec<_> = needed.iter().flat_map(fs::canonicalize).collect();
+        for cover in &mut self.covers {
+            cover.mount(needed.iter().chain(&targets))?;
         }
-        let is_needed = |folder| {
-            let Ok(real) = fs::canonicalize(folder) else { return true };
-            let leads_there =
-                |path: &PathBuf| path.canonicalize().is_ok_and(|it| it.starts_with(&real));
-            wanted.1.iter().any(|path| path.starts_with(folder) || leads_there(path))
-        };
-        let size = limit_bytes.filter(|_| !is_needed(FOLDER));
-        let size = size.filter(|_| self.has_namespace());
-        let options = |size: u64| CString::new(format!("size={},mode=700", size.saturating_add(1)));
-        match (self.mounted, size) {
-            (None, Some(size)) => mount::mount("tmpfs", FOLDER, "tmpfs", FLAGS, &*options(size)?)?,
-            (Some(old), Some(size)) if old != size => {
-                mount::mount_remount(FOLDER, FLAGS, options(size)?)?;
-            }
-            (Some(_), None) => mount::unmount(FOLDER, UnmountFlags::DETACH)?,
-            _ => {}
-        }
-        self.mounted = size;
-        if size.is_some() && !is_needed(TEMPORARY) {
-            mount::mount_bind(FOLDER, TEMPORARY)?;
-            self.covers_temporary = true;
-        }
-        self.provided = wanted;
+        self.needed = Some(needed);
         Ok(())
     }
 
-    pub fn enter_namespace(&mut self) {
-        self.allowed.get_or_insert_with(enter_namespace);
+    pub fn withdraw(&mut self) -> io::Result<()> {
+        self.needed = None;
+        for cover in &mut self.covers {
+            if mem::take(&mut cover.is_mounted) {
+                namespaces::unmount(cover.folder)?;
+            }
+        }
+        Ok(())
     }
 
-    pub fn has_namespace(&self) -> bool {
-        self.allowed == Some(true)
+    fn mounted(&self) -> impl Iterator<Item = &Cover> {
+        self.covers.iter().filter(|cover| cover.is_mounted)
     }
 
-    pub fn is_private(&self) -> bool {
-        self.mounted.is_some()
+    /// Those that are the run's own.
+    pub fn folders(&self) -> impl Iterator<Item = &'static Path> {
+        self.mounted().map(|cover| cover.folder)
     }
 
     /// Another path to this folder, if its own leaves no room for the name of a socket in it.
     pub fn short_path_to(&self, folder: &Path) -> io::Result<PathBuf> {
-        let is_long = self.is_private() && folder.as_os_str().len() > SHORT_PATH_BYTES;
-        let Some((parent, name)) = folder.parent().zip(folder.file_name()).filter(|_| is_long)
+        let own = self.folders().next().filter(|_| folder.as_os_str().len() > SHORT_PATH_BYTES);
+        let (Some(own), Some(parent), Some(name)) = (own, folder.parent(), folder.file_name())
         else {
             return Ok(folder.to_owned());
         };
         // The link leads to the parent, since `find` and others do not enter one that ends a path.
-        let link = Path::new(FOLDER).join(".slot");
+        let link = own.join(".slot");
         symlink(parent, &link)?;
         Ok(link.join(name))
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        self.usage().map_or(0, |usage| (usage.f_blocks - usage.f_bfree) * usage.f_frsize)
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        self.folders().map(namespaces::used_bytes).sum()
     }
 
     /// Leaves nothing for the next run to find.
     pub fn clear(&self) -> io::Result<()> {
-        // The folder itself takes one inode.
-        match self.usage() {
-            Some(usage) if usage.f_files - usage.f_ffree > 1 => folder::empty(Path::new(FOLDER)),
-            _ => Ok(()),
+        for cover in self.mounted() {
+            if !cover.links.is_empty() || namespaces::used_bytes(cover.folder)? > 0 {
+                folder::empty(cover.folder)?;
+                cover.link()?;
+            }
         }
-    }
-
-    fn usage(&self) -> Option<rustix::fs::StatVfs> {
-        self.mounted.and_then(|_| rustix::fs::statvfs(FOLDER).ok())
+        Ok(())
     }
 }
 
-/// Root needs only the mount namespace. Anyone else gets one inside a user namespace.
-fn enter_namespace() -> bool {
-    let ways = [UnshareFlags::NEWNS, UnshareFlags::NEWNS | UnshareFlags::NEWUSER];
-    // Some machines let a user namespace be entered and then not be set up, and there is no way
-    // back out. So a child tries first.
-    let works = |&flags: &UnshareFlags| {
-        let mounts = || Ok(mount::mount("tmpfs", FOLDER, "tmpfs", FLAGS, None)?);
-        sys::succeeds_in_child(|| unshare(flags).and_then(|()| mounts()).is_ok())
-    };
-    ways.into_iter().find(works).is_some_and(|flags| unshare(flags).is_ok())
-}
-
-fn unshare(flags: UnshareFlags) -> io::Result<()> {
-    let (user, group) = (geteuid().as_raw(), getegid().as_raw());
-    sys::unshare(flags)?;
-    if flags.contains(UnshareFlags::NEWUSER) {
-        fs::write("/proc/self/setgroups", "deny")?;
-        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
-        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
+impl Cover {
+    fn set_aside(&mut self) -> bool {
+        self.is_aside = self.is_aside || mount_bind_recursive(self.folder, self.aside).is_ok();
+        self.is_aside
     }
-    // The machine's later mounts still show here, and ours do not show there.
-    Ok(mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
+
+    fn mount<'a>(&mut self, needed: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
+        let Ok(real) = self.folder.canonicalize() else { return Ok(()) };
+        self.links.clear();
+        for path in needed {
+            if let Ok(inner) = path.strip_prefix(self.folder).or(path.strip_prefix(&real)) {
+                let Some(Component::Normal(entry)) = inner.components().next() else {
+                    // All of the real folder is needed.
+                    return Ok(());
+                };
+                self.links.insert(entry.to_owned());
+            }
+        }
+        if !self.links.is_empty() && !self.set_aside() {
+            return Ok(());
+        }
+        namespaces::mount_memory(self.folder)?;
+        self.is_mounted = true;
+        self.link()
+    }
+
+    fn link(&self) -> io::Result<()> {
+        self.links.iter().try_for_each(|it| symlink(self.aside.join(it), self.folder.join(it)))
+    }
 }

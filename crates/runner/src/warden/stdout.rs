@@ -1,9 +1,8 @@
 //! Standard output, where that is the task's output.
 //!
-//! It is a file, since a pipe cannot seek, and a signal cuts a write to one short. A file has two
-//! faults of its own. A write can fail unseen for lack of room, so a little is set aside ahead of the
-//! program. Opening it again, as by `/dev/stdout`, truncates it. A try that leaves its bytes in doubt
-//! for that reason does not count, and gives the [`Terms`] of one that settles it.
+//! It is a file, since a pipe cannot seek, and a signal cuts a write to one short. But opening a
+//! file again, as by `/dev/stdout`, truncates it. A try that leaves its bytes in doubt for that reason
+//! does not count, and gives the [`Terms`] of one that settles it.
 
 use std::fs::File;
 use std::io::{self, Seek};
@@ -12,16 +11,13 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use libc::{O_ACCMODE, O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 use super::family::Process;
 use super::folder::WRITTEN;
 use super::{Fault, open};
 
-/// Twice what a program can write between two patrols, even if others fill the disk meanwhile. The
-/// node cannot take this room back for raw data, so it must stay small.
-const AHEAD_BYTES: u64 = 1 << 20;
 /// Programs open their output once or twice before they write it.
 const MAX_SEPARATE: usize = 8;
 const OPEN_OR_CLOSE: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
@@ -61,8 +57,6 @@ pub struct Stdout<'a> {
     /// How many of those and the program's descriptor no event has shown to be closed.
     open_count: usize,
     terms: Terms,
-    /// Where the room that is set aside ends.
-    room_end: u64,
     /// What openings have truncated, if this try is a rehearsal.
     rehearsal: Option<blake3::Hasher>,
     had_plain_opening: bool,
@@ -76,18 +70,16 @@ impl<'a> Stdout<'a> {
         let mask = if terms.reopens { WatchFlags::CLOSE_WRITE } else { OPEN_OR_CLOSE };
         let watch = events.and_then(|it| Some((it, inotify::add_watch(it, WRITTEN, mask).ok()?)));
         let shared = (terms.reopens || watch.is_none()).then(|| theirs.try_clone()).transpose()?;
-        let mut stdout = Self {
+        let stdout = Self {
             file,
             watch,
             shared,
             separate: Vec::new(),
             open_count: 1,
             terms,
-            room_end: 0,
             rehearsal: None,
             had_plain_opening: false,
         };
-        stdout.set_room_aside()?;
         Ok((stdout, theirs))
     }
 
@@ -111,18 +103,6 @@ impl<'a> Stdout<'a> {
 
     pub fn bytes(&self) -> io::Result<u64> {
         Ok(self.rehearsal.as_ref().map_or(0, blake3::Hasher::count) + self.file.metadata()?.len())
-    }
-
-    pub fn set_room_aside(&mut self) -> io::Result<()> {
-        let bytes = self.file.metadata()?.len();
-        if bytes + AHEAD_BYTES / 2 < self.room_end {
-            return Ok(());
-        }
-        self.room_end = bytes + AHEAD_BYTES;
-        match fallocate(&self.file, FallocateFlags::KEEP_SIZE, bytes, AHEAD_BYTES) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
-            Err(errno) => Err(errno.into()),
-        }
     }
 
     /// The descriptor to copy for an opening with these flags. One that may write all of the output
@@ -216,8 +196,6 @@ impl<'a> Stdout<'a> {
             let rehearsed = Some(feed(&mut hasher, &self.file)?);
             return Ok(Some(Terms { reopens: true, mixes: true, rehearsed }));
         }
-        // This gives back the room that was not used.
-        self.file.set_len(self.bytes()?)?;
         if let Some(rehearsed) = self.terms.rehearsed {
             let agrees = feed(&mut blake3::Hasher::new(), &self.file)? == rehearsed;
             return if agrees { Ok(None) } else { Err(Fault::Reopened) };

@@ -13,19 +13,20 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{env, fs, io, panic, ptr};
 
+use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, UnshareFlags};
 use seccompiler::BpfProgramRef;
 
 const STACK_BYTES: usize = 64 << 10;
 const CANNOT_RUN: u8 = 127;
+const KILLING_LIMITS: [Resource; 2] = [Resource::Fsize, Resource::Cpu];
 
 pub struct Launch<'a> {
     pub environment: &'a [String],
     pub stdin: BorrowedFd<'a>,
     pub stdout: BorrowedFd<'a>,
     pub stderr: BorrowedFd<'a>,
-    pub file_bytes: Option<u64>,
     pub ruleset: Option<BorrowedFd<'a>>,
 }
 
@@ -48,8 +49,14 @@ pub fn become_warden() -> io::Result<()> {
     // If the machine runs out of memory between two checks, the kernel must kill a task and not the
     // node. Tasks inherit this, and are larger than their warden. Not every container allows it.
     let _ = fs::write("/proc/self/oom_score_adj", "1000");
+    // The modes of inputs, and of what a task makes, must not depend on how the node was started.
+    process::umask(Mode::WGRP | Mode::WOTH);
+    for resource in KILLING_LIMITS {
+        let maximum = process::getrlimit(resource).maximum;
+        process::setrlimit(resource, Rlimit { current: maximum, maximum })?;
+    }
     // A core dump would count as output, and take its time.
-    Ok(limit(Resource::Core, 0)?)
+    Ok(process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 
 /// Starts the program as the leader of a new process group. With a filter, also gives the descriptor
@@ -196,7 +203,7 @@ pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
     }
 }
 
-/// Enters new mount or user namespaces, or takes a copy of the table of descriptors.
+/// Enters new namespaces, or takes a copy of the table of descriptors.
 pub fn unshare(flags: UnshareFlags) -> io::Result<()> {
     // SAFETY: only unsharing the table of descriptors from another thread is unsafe, and there is none.
     Ok(unsafe { thread::unshare_unsafe(flags) }?)
@@ -261,9 +268,6 @@ impl Launch<'_> {
         rustix::stdio::dup2_stdin(self.stdin)?;
         rustix::stdio::dup2_stdout(self.stdout)?;
         rustix::stdio::dup2_stderr(self.stderr)?;
-        if let Some(bytes) = self.file_bytes {
-            limit(Resource::Fsize, bytes)?;
-        }
         // With no_new_privs, even root does not get these back from `execve`.
         let none = CapabilitySet::empty();
         let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
@@ -279,10 +283,10 @@ impl Launch<'_> {
     }
 }
 
-/// Lowers a limit for good. One that the operator has set lower still stays.
-fn limit(resource: Resource, most: u64) -> rustix::io::Result<()> {
-    let most = Some(process::getrlimit(resource).maximum.map_or(most, |set| set.min(most)));
-    process::setrlimit(resource, Rlimit { current: most, maximum: most })
+/// Whether the node was started under a limit at which the kernel fails a write, or kills one process
+/// of a task, and that a warden cannot lift.
+pub fn is_limited() -> bool {
+    KILLING_LIMITS.iter().any(|&resource| process::getrlimit(resource).current.is_some())
 }
 
 fn mask_signals(fill: unsafe extern "C" fn(*mut libc::sigset_t) -> c_int) -> io::Result<()> {

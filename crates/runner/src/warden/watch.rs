@@ -8,15 +8,18 @@ use std::path::Path;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
+use libc::SIGSYS;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionbio};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
+use super::folder::Folder;
+use super::inputs::Inputs;
 use super::log::Log;
-use super::room::Room;
-use super::shared::SharedMemory;
+use super::shared::SharedFolders;
 use super::stdout::{Stdout, Terms};
-use super::{Fault, family, folder, memory, open, openings};
+use super::{Fault, family, folder, memory, open, openings, room};
+use crate::machine::Kills;
 use crate::protocol::{Limits, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
@@ -29,6 +32,12 @@ const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
 const MAX_PRINTED_BYTES: u64 = 256_000_000;
+/// Files of this size may be why the machine ran out of memory.
+const HEAVY_FILE_BYTES: u64 = 16 << 20;
+const OUT_OF_MEMORY: &str =
+    "the machine ran out of memory, and the kernel may have killed one of the task's processes";
+const FOREIGN: &str = ": the sandbox ends so a program for another processor, such as a 32-bit one \
+    on anything but x86-64; build it for this one";
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
     output; have it wait for its background processes, or kill them";
 const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
@@ -40,13 +49,14 @@ pub struct Watch<'a> {
     pub stdout: Option<Stdout<'a>>,
     /// Where the task's openings arrive, if they are held up.
     pub listener: Option<OwnedFd>,
-    /// `None` if the task is not patrolled.
-    pub room: Option<Room>,
-    /// The working folder, as `/proc` names it.
-    pub work: &'a Path,
+    pub folder: &'a Folder,
+    pub inputs: &'a Inputs,
+    pub kills: &'a Kills,
+    /// The folder that holds `proc` and `sys`.
+    pub machine: &'a Path,
     pub node: &'a mut BufReader<File>,
     pub limits: &'a Limits,
-    pub shared: &'a SharedMemory,
+    pub shared: &'a SharedFolders,
     pub log: &'a mut Log,
 }
 
@@ -56,15 +66,22 @@ impl Watch<'_> {
     pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
         let watched = self.watch();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
+        if let Err(Fault::Outgrown) = watched {
+            // Another try would only pass the limit again.
+            self.check_folder(&[])?;
+        }
         watched?;
         while self.read_log()? {}
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
-        self.check_room(&[])?;
-        if !status.success() {
-            self.check_memory(self.shared.used_bytes())?;
+        self.check_memory(self.shared.used_bytes()?)?;
+        if self.limits.patrol {
+            self.check_machine()?;
         }
-        refuse_if(!status.success(), || format!("ended with {status}"))?;
+        // A shell passes the signal on in its exit status.
+        let is_foreign = status.signal() == Some(SIGSYS) || status.code() == Some(128 + SIGSYS);
+        let cause = if is_foreign { FOREIGN } else { "" };
+        refuse_if(!status.success(), || format!("ended with {status}{cause}"))?;
         self.stdout.as_mut().map_or(Ok(None), Stdout::finish)
     }
 
@@ -73,11 +90,11 @@ impl Watch<'_> {
         let exit = pidfd_open(self.leader, PidfdFlags::empty())?;
         let (limits, mut started) = (self.limits, Instant::now());
         let first = |gap| if limits.patrol { gap } else { Duration::MAX };
-        let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0)));
-        let (mut has_ended, mut leftovers_at, mut room_at) = (false, Duration::MAX, folder_at);
+        let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0, 0)));
+        let (mut has_ended, mut leftovers_at, mut machine_at) = (false, Duration::MAX, folder_at);
         loop {
             let told = !self.node.buffer().is_empty();
-            let due = limits.time.min(folder_at).min(room_at).min(memory_at).min(leftovers_at);
+            let due = limits.time.min(folder_at).min(machine_at).min(memory_at).min(leftovers_at);
             let next = if told { Duration::ZERO } else { due };
             let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
             let sources = [
@@ -147,9 +164,7 @@ impl Watch<'_> {
                 self.check_folder(&family::descendants()?).map(|()| PATROL_GAP)
             })?;
             // A walk of many files is spaced out, and this must not be.
-            when_due(started, &mut room_at, || {
-                self.check_room(&family::descendants()?).map(|()| PATROL_GAP)
-            })?;
+            when_due(started, &mut machine_at, || self.check_machine().map(|()| PATROL_GAP))?;
             when_due(started, &mut memory_at, || self.check_processes())?;
         }
     }
@@ -199,8 +214,17 @@ impl Watch<'_> {
         let family = family::descendants()?;
         family::reap_orphans(&family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
-        let used_bytes = memory::used_bytes(&family, self.shared, self.limits.memory_bytes);
-        self.check_memory(used_bytes).map(|()| self.memory_gap(used_bytes))
+        let file_bytes = self.folder.bytes_in_memory()?;
+        let files = memory::Files {
+            written_bytes: file_bytes + self.shared.used_bytes()?,
+            input_bytes: self.inputs.bytes_in_memory(),
+        };
+        let used_bytes = memory::used_bytes(&family, files, self.limits.memory_bytes);
+        self.check_memory(used_bytes.saturating_sub(file_bytes))?;
+        if used_bytes > self.limits.memory_bytes || file_bytes > self.limits.file_bytes {
+            return Err(Fault::Outgrown);
+        }
+        Ok(self.memory_gap(used_bytes, file_bytes))
     }
 
     fn check_memory(&self, used_bytes: u64) -> Result<(), Fault> {
@@ -208,22 +232,34 @@ impl Watch<'_> {
         refuse_if(used_bytes > most, || format!("exceeded the memory limit of {most} bytes"))
     }
 
-    fn memory_gap(&self, used_bytes: u64) -> Duration {
-        let free_bytes = self.limits.memory_bytes.saturating_sub(used_bytes);
+    fn memory_gap(&self, used_bytes: u64, file_bytes: u64) -> Duration {
+        let mut free_bytes = self.limits.memory_bytes.saturating_sub(used_bytes);
+        if self.folder.is_in_memory() {
+            free_bytes = free_bytes.min(self.limits.file_bytes.saturating_sub(file_bytes));
+        }
         Duration::from_secs_f64(free_bytes as f64 / FILL_RATE).clamp(LEAST_MEMORY_GAP, PATROL_GAP)
     }
 
     fn check_folder(&self, family: &[family::Process]) -> Result<(), Fault> {
-        let unnamed = open::unnamed(family, self.work.as_os_str().as_encoded_bytes());
+        let unnamed = open::unnamed(family, self.folder.work().as_os_str().as_encoded_bytes());
         let printed = self.stdout.as_ref().map(Stdout::bytes).transpose()?;
         let most = self.limits.output_bytes;
         let is_exceeded = folder::exceeds(most, unnamed.map(|file| file.len()).chain(printed))?;
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 
-    fn check_room(&mut self, family: &[family::Process]) -> Result<(), Fault> {
-        self.room.as_mut().map_or(Ok(()), |room| room.check(family, self.limits.output_bytes))?;
-        Ok(self.stdout.as_mut().map_or(Ok(()), Stdout::set_room_aside)?)
+    /// Gives the run up if the kernel may have killed a part of it, or its disk is full.
+    fn check_machine(&self) -> Result<(), Fault> {
+        if self.kills.have_risen(self.machine) {
+            if self.folder.bytes_in_memory()? > HEAVY_FILE_BYTES {
+                return Err(Fault::Outgrown);
+            }
+            return Err(io::Error::new(ErrorKind::OutOfMemory, OUT_OF_MEMORY).into());
+        }
+        if !self.folder.is_in_memory() && room::is_full(self.folder.root()) {
+            return Err(io::Error::new(ErrorKind::StorageFull, "the disk is full").into());
+        }
+        Ok(())
     }
 }
 

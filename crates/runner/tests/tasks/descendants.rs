@@ -91,6 +91,29 @@ pub async fn none_survives_the_warden() {
     assert_slot_is_free(&rig).await;
 }
 
+pub async fn none_survives_warden_and_keeper_together() {
+    let (rig, script) = (Rig::new(), lingering());
+    let strike = async {
+        brood_is_up(rig.root.path()).await;
+        let warden = warden_under(rig.root.path());
+        let status = fs::read_to_string(format!("/proc/{warden}/status")).unwrap();
+        let keeper = status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap();
+        for process in [pid(Path::new(keeper)), warden] {
+            kill_process(process, Signal::KILL).unwrap();
+        }
+    };
+    tokio::join!(rig.sh(&script), strike);
+    until("all are gone", || processes_under(rig.root.path()).is_empty()).await;
+}
+
+/// Each slot gives out the same process ids.
+pub async fn two_tasks_can_name_a_socket_alike() {
+    let (rig, script) = (Rig::new(), "readlink /proc/self/ns/net /proc/self/ns/pid > $0");
+    let (first, second) = tokio::join!(rig.sh(script), rig.sh(script));
+    let (first, second) = (text(first), text(second));
+    assert!(first.lines().zip(second.lines()).all(|(a, b)| a != b), "{first}{second}");
+}
+
 /// The node that [`none_survives_the_node`] kills.
 pub fn intercept() -> Option<ExitCode> {
     env::args().nth(1).filter(|role| role == "node")?;

@@ -4,13 +4,14 @@
 mod commands;
 mod descendants;
 mod disks;
+mod doubts;
 mod job;
-mod known_issues;
 mod limits;
 mod outputs;
 mod rig;
 mod sandbox;
 mod synthetic;
+mod views;
 
 use std::env;
 use std::path::PathBuf;
@@ -40,18 +41,20 @@ fn intercept() -> Option<ExitCode> {
     let rig = Rig::working_in(&folder);
     block_on(async {
         match role {
-            "full" => disks::full(&rig).await,
-            "nearly-full" => disks::nearly_full(&rig).await,
-            "briefly-full" => disks::briefly_full(&rig, &folder).await,
-            "left-free" => disks::left_free(&rig, &folder).await,
-            "just-fits" => disks::just_fits(&rig).await,
-            "stdout-is-cut" => known_issues::stdout_is_cut(&rig, &folder).await,
-            "full-of-pages" => known_issues::full_of_pages(&rig, &folder).await,
-            "full-of-files" => disks::full_of_files(&rig, &folder).await,
-            "own-file-is-cut" => known_issues::own_file_is_cut(&rig, &folder).await,
-            "out-of-inodes" => known_issues::out_of_inodes(&rig, &folder).await,
-            "counted-twice" => known_issues::counted_twice(&rig, &folder).await,
-            "traffic-counts" => known_issues::traffic_counts(&rig).await,
+            "small" => disks::small(&rig, &folder).await,
+            "full" => disks::full(&folder).await,
+            "nearly-full" => disks::nearly_full(&folder).await,
+            "briefly-full" => disks::briefly_full(&folder).await,
+            "left-free" => disks::left_free(&folder).await,
+            "just-fits" => disks::just_fits(&folder).await,
+            "full-of-pages" => disks::full_of_pages(&rig, &folder).await,
+            "full-of-files" => disks::full_of_files(&folder).await,
+            "out-of-inodes" => disks::out_of_inodes(&rig, &folder).await,
+            "uncounted" => disks::uncounted(&folder).await,
+            "traffic" => disks::traffic(&folder).await,
+            "no-namespace" => doubts::no_namespace(&rig).await,
+            "limited" => doubts::under_limits(&folder).await,
+            "masked" => views::masked(&folder).await,
             "unwatched" => outputs::unwatched(&rig).await,
             _ => panic!("no such role: {role}"),
         }
@@ -81,24 +84,30 @@ fn main() -> ExitCode {
             none_survives_the_time_limit,
             none_survives_the_node,
             none_survives_the_warden,
+            none_survives_warden_and_keeper_together,
+            two_tasks_can_name_a_socket_alike,
         ],
         disks: [
+            an_output_is_whole_or_does_not_fit_however_small_the_disk,
             a_run_on_a_full_disk_gives_no_result,
-            a_short_output_is_whole_though_others_fill_the_disk_between_two_checks,
+            no_sure_output_is_cut_though_others_fill_the_disk_between_two_checks,
+            small_files_that_come_and_go_between_two_checks_cut_nothing,
+            a_file_system_that_is_out_of_inodes_cuts_nothing,
+            a_file_system_that_reports_no_room_or_inodes_is_not_taken_for_full,
             a_run_that_has_printed_nothing_leaves_the_disk_to_others,
-            an_output_that_fits_beside_its_scratch_file_is_kept,
+            a_run_whose_files_just_fit_is_kept,
             many_files_do_not_put_off_the_check_of_room,
             writes_that_take_no_room_are_not_taken_for_a_full_disk,
         ],
-        known_issues: [
-            descendants_survive_if_warden_and_keeper_are_killed_together,
-            a_disk_that_others_fill_between_two_checks_cuts_a_file_of_the_program,
-            a_disk_that_others_fill_between_two_checks_cuts_standard_output,
-            on_tmpfs_small_files_that_come_and_go_between_two_checks_cut_the_output,
-            a_file_system_that_is_out_of_inodes_cuts_the_output,
-            a_write_whose_room_was_taken_before_a_check_is_counted_twice,
-            on_tmpfs_writes_that_take_no_room_are_taken_for_a_full_disk,
-            a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
+        doubts: [
+            a_node_knows_whether_its_runs_are_sure,
+            a_limit_that_is_passed_between_two_checks_fails_no_single_write,
+            a_run_whose_files_outgrow_memory_starts_again_on_the_disk,
+            files_may_take_half_of_the_memory_that_the_node_is_allowed,
+            a_run_during_which_the_kernel_killed_for_memory_gives_no_result,
+            a_kill_in_another_cgroup_costs_no_run,
+            a_run_whose_openings_were_held_up_is_unsure,
+            joblib_keeps_its_arrays_out_of_a_small_memory_limit,
         ],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
@@ -153,6 +162,13 @@ fn main() -> ExitCode {
             the_output_is_the_answer,
             it_makes_no_progress_while_suspended,
             the_world_spoils_results_and_records_runs,
+        ],
+        views: [
+            inputs_have_one_time_mode_and_order,
+            plain_gzip_gives_the_same_bytes_with_or_without_the_sandbox,
+            mapped_inputs_take_none_of_the_memory_limit,
+            a_node_under_a_shared_folder_still_gives_tasks_their_own,
+            a_32_bit_program_runs_under_the_same_rules,
         ],
     };
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()

@@ -3,10 +3,9 @@
 use std::process::Command;
 
 use corvid_core::fleet::{Kind, Limits};
-use corvid_runner::{Outcome, Runner, Settings};
+use corvid_runner::Outcome;
 
-use crate::disks::is_given_up;
-use crate::rig::{Rig, bash, bytes, fails, kind, play, sh, text};
+use crate::rig::{Rig, bash, bytes, fails, is_given_up, kind, play, sh, text};
 
 pub async fn a_writer_that_outlives_the_program_is_awaited() {
     let rig = Rig::new();
@@ -235,9 +234,7 @@ fcntl.ioctl(1, termios.FIONBIO, b'1111'); os.write(1, b'x' * 5_000_000)";
 }
 
 pub async fn ordinary_programs_print_what_they_do_by_hand() {
-    // A node that works under `/tmp` cannot give its tasks one of their own.
-    let root = tempfile::tempdir_in("/var/tmp").unwrap();
-    let rig = Rig { runner: Runner::new(Settings::new(root.path())).unwrap(), root };
+    let rig = Rig::new();
     for script in [
         "python3 -c 'import mimetypes as m, getpass as g; print(m.guess_type(\"a.png\"), g.getuser())'",
         "grep -c ^cpu /proc/stat; cut -d ' ' -f 2 /proc/self/stat",

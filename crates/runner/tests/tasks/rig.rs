@@ -9,7 +9,7 @@ use std::{env, fs};
 use corvid_core::fleet::{Kind, Limits};
 use corvid_core::ids::Hash;
 use corvid_core::io::Job;
-use corvid_runner::{Content, Input, Outcome, Runner, Settings};
+use corvid_runner::{Content, Doubt, Error, Input, Outcome, Runner, Settings};
 use tempfile::TempDir;
 
 use crate::job::job;
@@ -33,6 +33,11 @@ impl Rig {
 
     pub fn working_in(dir: &Path) -> Self {
         Self::with(|_, settings| settings.dir = dir.join("tasks"))
+    }
+
+    /// Its tasks may keep no files in memory.
+    pub fn on_disk(dir: &Path) -> Self {
+        Self::with(|_, settings| (settings.dir, settings.file_bytes) = (dir.join("tasks"), 0))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -82,6 +87,27 @@ pub fn bytes(outcome: Outcome) -> Vec<u8> {
 }
 
 #[track_caller]
+pub fn doubt(outcome: &Outcome) -> Option<Doubt> {
+    let Outcome::Finished(output) = outcome else { panic!("no output: {outcome:?}") };
+    output.doubt
+}
+
+/// The bytes of an output that needs no second run.
+#[track_caller]
+pub fn sure(outcome: Outcome) -> Vec<u8> {
+    assert_eq!(doubt(&outcome), None);
+    bytes(outcome)
+}
+
+pub fn is_given_up(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Aborted(Error::Host(_)))
+}
+
+pub fn awaiting(path: &Path) -> String {
+    format!("until [ -e {} ]; do sleep 0.01; done", path.display())
+}
+
+#[track_caller]
 pub fn text(outcome: Outcome) -> String {
     String::from_utf8(bytes(outcome)).unwrap()
 }
@@ -102,10 +128,12 @@ pub async fn until(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// The `/proc` folders of the live processes that work under `root`: wardens and tasks.
+/// The `/proc` folders of the live processes that work under `root`: wardens and tasks. They may have
+/// come there by another path, so its name must be unique.
 pub fn processes_under(root: &Path) -> Vec<PathBuf> {
     let all = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
-    all.filter(|it| fs::read_link(it.join("cwd")).is_ok_and(|cwd| cwd.starts_with(root))).collect()
+    let is_under = |cwd: PathBuf| cwd.iter().any(|part| Some(part) == root.file_name());
+    all.filter(|it| fs::read_link(it.join("cwd")).is_ok_and(is_under)).collect()
 }
 
 /// Runs this program in that role, as root of namespaces of its own, after a command that prepares

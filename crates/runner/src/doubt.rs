@@ -1,0 +1,22 @@
+//! Why a write of a run could have failed unseen.
+
+use serde::{Deserialize, Serialize};
+
+/// The first five hold for every run on a node, and their text says how to end that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Doubt {
+    #[error("tasks can write anywhere; remove `sandbox = false` from the node's settings")]
+    NoSandbox,
+    #[error("tasks must write to the disk; let the node make user and mount namespaces")]
+    NoNamespace,
+    #[error("this kernel can refuse a write to memory; set vm.overcommit_memory to 0 or 1")]
+    StrictMemory,
+    #[error("the node has a hard limit on file size or processor time; lift `ulimit -f` and `-t`")]
+    Limited,
+    #[error("/proc/vmstat does not count the processes killed for lack of memory; let it be read")]
+    UncountedKills,
+    #[error("its files did not fit in its memory, so it wrote to the disk")]
+    OnDisk,
+    #[error("its openings were held up, as those of a program that opens /dev/stdout are")]
+    HeldUp,
+}

@@ -1,0 +1,92 @@
+//! What the kernel tells of this machine's memory.
+//!
+//! Each function takes the folder that holds `proc` and `sys`.
+
+use std::path::{Path, PathBuf};
+use std::{fs, process};
+
+/// The most that the node and its tasks can have: all that there is, or what their cgroups allow.
+pub fn memory_bytes(root: &Path) -> Option<u64> {
+    let installed = figure(&root.join("proc/meminfo"), "MemTotal:").map(|kb| kb << 10);
+    let allowed = own_groups(root).into_iter().flat_map(|group| {
+        ["memory.max", "memory.limit_in_bytes"].map(|file| figure(&group.join(file), ""))
+    });
+    allowed.chain([installed]).flatten().min()
+}
+
+/// Whether the kernel refuses memory that it could not find later. Files in memory count, so a write
+/// to one can fail.
+pub fn refuses_memory(root: &Path) -> bool {
+    figure(&root.join("proc/sys/vm/overcommit_memory"), "") == Some(2)
+}
+
+/// How many processes the kernel has killed for lack of memory. It kills one and not a whole task, so
+/// a script can go on without a step, and nothing but these counts tells of it.
+#[derive(Default)]
+pub struct Kills {
+    on_machine: Option<u64>,
+    /// The nearest cgroup that keeps a count, and that count. It leaves out other containers.
+    in_group: Option<(PathBuf, u64)>,
+}
+
+impl Kills {
+    /// Call it before a run starts.
+    pub fn note(&mut self, root: &Path) {
+        let on_machine = kills_on_machine(root);
+        if on_machine != self.on_machine {
+            *self = Self { on_machine, in_group: kills_in_group(root) };
+        }
+    }
+
+    pub fn are_counted(&self) -> bool {
+        self.on_machine.is_some()
+    }
+
+    /// Whether one since may have hit the run.
+    pub fn have_risen(&self, root: &Path) -> bool {
+        kills_on_machine(root) != self.on_machine
+            && (self.in_group.is_none() || kills_in_group(root) != self.in_group)
+    }
+}
+
+fn kills_on_machine(root: &Path) -> Option<u64> {
+    figure(&root.join("proc/vmstat"), "oom_kill ")
+}
+
+fn kills_in_group(root: &Path) -> Option<(PathBuf, u64)> {
+    own_groups(root).into_iter().find_map(|group| {
+        let count = |file| figure(&group.join(file), "oom_kill ");
+        count("memory.events").or_else(|| count("memory.oom_control")).map(|it| (group, it))
+    })
+}
+
+/// The folders of this process's cgroup for memory and of those above it, nearest first.
+fn own_groups(root: &Path) -> Vec<PathBuf> {
+    let lines = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+    let mounts = root.join("sys/fs/cgroup");
+    for (controllers, mount) in [("memory", mounts.join("memory")), ("", mounts)] {
+        let path = lines.lines().find_map(|line| {
+            let (listed, path) = line.split_once(':')?.1.split_once(':')?;
+            (listed == controllers).then_some(path.trim_start_matches('/'))
+        });
+        let Some(path) = path else { continue };
+        // A container may be shown only its own part of the tree.
+        let Some(own) = [mount.join(path), mount.clone()].into_iter().find(|it| holds_us(it))
+        else {
+            continue;
+        };
+        return own.ancestors().take_while(|it| it.starts_with(&mount)).map(Into::into).collect();
+    }
+    Vec::new()
+}
+
+fn holds_us(group: &Path) -> bool {
+    let id = process::id().to_string();
+    fs::read_to_string(group.join("cgroup.procs")).is_ok_and(|ids| ids.lines().any(|it| it == id))
+}
+
+/// The number after `key`, on the first line that starts with that.
+fn figure(file: &Path, key: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
+}

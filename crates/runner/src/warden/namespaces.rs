@@ -1,0 +1,87 @@
+//! The warden's own view of mounts and processes, where the machine allows one.
+//!
+//! There is no way back out of a namespace, and some machines let one be entered and then not be set
+//! up. So a child first tries each step that the warden will take.
+
+use std::ffi::CString;
+use std::path::Path;
+use std::{fs, io};
+
+use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::process::{getegid, geteuid};
+use rustix::thread::UnshareFlags;
+
+use super::{shared, sys};
+
+const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
+/// A bound that a task could reach would fail its writes unseen. With none at all, the kernel would
+/// not count what is used.
+const OUT_OF_REACH: &str = "size=1024t,nr_inodes=1g";
+/// About what the kernel takes for a file's inode and name.
+const INODE_BYTES: u64 = 1 << 10;
+
+/// Whether this process now has mounts of its own. Root needs only the mount namespace. Anyone else
+/// gets one inside a user namespace.
+pub fn enter_for_mounts() -> bool {
+    let ways = [UnshareFlags::NEWNS, UnshareFlags::NEWNS | UnshareFlags::NEWUSER];
+    let rehearse = |flags| {
+        unshare(flags)?;
+        sys::set_read_only(Path::new("/"), true)?;
+        let folder = Path::new(shared::SHARED_MEMORY);
+        mount_memory(folder)?;
+        mount::mount_bind_recursive(folder, folder)?;
+        sys::set_read_only(folder, false)?;
+        fs::write(folder.join("probe"), "probe")?;
+        let is_counted = used_bytes(folder)? > INODE_BYTES;
+        unmount(folder).map(|()| is_counted)
+    };
+    let works = |&flags: &UnshareFlags| sys::succeeds_in_child(|| rehearse(flags).unwrap_or(false));
+    ways.into_iter().find(works).is_some_and(|flags| unshare(flags).is_ok())
+}
+
+fn unshare(flags: UnshareFlags) -> io::Result<()> {
+    let (user, group) = (geteuid().as_raw(), getegid().as_raw());
+    sys::unshare(flags)?;
+    if flags.contains(UnshareFlags::NEWUSER) {
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
+    }
+    // The machine's later mounts still show here, and ours do not show there.
+    Ok(mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
+}
+
+/// Whether the next child will be the first process of a namespace, whose end is that of all the
+/// others. It must then call [`mount_processes`]. This needs mounts of its own.
+pub fn enter_for_processes() -> bool {
+    let rehearse = || {
+        sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWPID).is_ok()
+            && sys::succeeds_in_child(|| mount_processes().is_ok())
+    };
+    // Each slot gives out the same process ids, and programs name abstract sockets by them.
+    sys::succeeds_in_child(rehearse)
+        && sys::unshare(UnshareFlags::NEWNET | UnshareFlags::NEWPID).is_ok()
+}
+
+pub fn mount_processes() -> io::Result<()> {
+    Ok(mount::mount("proc", "/proc", "proc", FLAGS | MountFlags::NOEXEC, None)?)
+}
+
+/// Covers the folder with an empty one in memory, in which no write fails for lack of room.
+pub fn mount_memory(folder: &Path) -> io::Result<()> {
+    let options = CString::new(format!("{OUT_OF_REACH},mode=755"))?;
+    Ok(mount::mount("tmpfs", folder, "tmpfs", FLAGS, &*options)?)
+}
+
+/// Also takes away whatever is mounted below it.
+pub fn unmount(folder: &Path) -> io::Result<()> {
+    Ok(mount::unmount(folder, UnmountFlags::DETACH)?)
+}
+
+/// What the files take in a folder from [`mount_memory`], whether they have names or not.
+pub fn used_bytes(folder: &Path) -> io::Result<u64> {
+    let usage = rustix::fs::statvfs(folder)?;
+    // The folder itself takes one inode.
+    let files = (usage.f_files - usage.f_ffree).saturating_sub(1);
+    Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize + files * INODE_BYTES)
+}
