@@ -342,9 +342,13 @@ class Client:
         file, text = Path(forecast).name, Path(forecast).read_bytes()
         return cast(Published, self._json("POST", "forecast", {"file": file}, text))
 
-    def retire(self, node: str, *, linked: bool = False) -> None:
-        """Gives up on a lost node for good. With `linked`, even if it is in contact."""
-        self.call("POST", "retirements", body={"node": node, "linked": linked})
+    def retire(self, node: str, *, linked: bool = False, destroyed: bool = False) -> None:
+        """Gives up on a lost node for good. With `linked`, even if it is in contact.
+
+        `destroyed` vouches that its disk is gone, which two of three witnesses may need.
+        """
+        body = {"node": node, "linked": linked, "destroyed": destroyed}
+        self.call("POST", "retirements", body=body)
 
     def feed(self, missed: Callable[[], object] | None = None) -> Iterator[FeedEvent]:
         """Yields results as they become readable here, for ever. One may come twice.

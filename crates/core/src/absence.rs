@@ -200,6 +200,7 @@ mod tests {
                 silence: 48 * HOUR,
                 nodes: roles.into_iter().flatten().map(node).collect(),
                 founders: 9,
+                escrow: Default::default(),
                 kinds: [].into(),
             };
             let (ages, absences) = (vec![Some(0); 9], Absences::default());

@@ -1,10 +1,14 @@
 //! What every node is told about the fleet and its expected contacts.
 
+mod escrow;
+mod grouping;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::escrow::{Escrow, Place, Since};
 use crate::ids::NodeId;
 use crate::needs::Needs;
 use crate::time::{Millis, SECOND};
@@ -19,6 +23,17 @@ pub enum Role {
     Rover,
     Lander,
     Archive,
+}
+
+impl Role {
+    /// Landers are the least often cut off, and rovers the most.
+    fn rank_as_witness(self) -> u8 {
+        match self {
+            Self::Lander => 0,
+            Self::Archive => 1,
+            Self::Rover => 2,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +91,7 @@ pub struct Fleet {
     pub nodes: Vec<NodeSpec>,
     /// How many of them the fleet began with.
     pub founders: usize,
+    pub escrow: Escrow,
     pub kinds: BTreeMap<String, Kind>,
 }
 
@@ -101,11 +117,9 @@ impl Fleet {
     /// Some nodes have yet to hear of one that was added, so that counts only beside a lone founder.
     pub fn first_witnesses(&self) -> Vec<NodeId> {
         let mut nodes: Vec<NodeId> = self.ids().collect();
-        nodes.sort_by_key(|&node| match self.role(node) {
-            _ if !self.is_founder(node) => 3,
-            Role::Lander => 0,
-            Role::Archive => 1,
-            Role::Rover => 2,
+        nodes.sort_by_key(|&node| match self.is_founder(node) {
+            true => self.role(node).rank_as_witness(),
+            false => u8::MAX,
         });
         nodes.truncate(self.founders.clamp(2, WITNESSES));
         nodes

@@ -173,6 +173,8 @@ pub enum Command {
     Spread(FileKind, Vec<u8>),
     /// Gives up on a lost node for good.
     Retire(NodeId),
+    /// The same, and vouches that its disk is gone.
+    RetireDestroyed(NodeId),
     /// Makes this node the plan's leading home.
     TakeOver(PlanId),
     /// An order for these repeats of the standing plan that `plan` belongs to, made yet or not.

@@ -28,6 +28,7 @@ fn fleet() -> Fleet {
         silence: 1,
         nodes: Vec::new(),
         founders: 0,
+        escrow: Default::default(),
         kinds,
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 
-use corvid_core::fleet::{Fleet, Kind, Limits, NodeSpec, Role};
+use corvid_core::fleet::{Escrow, Fleet, Kind, Limits, NodeSpec, Place, Role};
+use corvid_core::ids::NodeId;
 use corvid_core::needs::Demand;
 use corvid_core::plan::{BlockKeys, Each};
 use corvid_core::time::{HOUR, Millis};
@@ -47,6 +48,8 @@ struct NodeBlock {
     speed: Option<f64>,
     radio: Option<String>,
     produces: Option<String>,
+    basin: Option<String>,
+    team: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -121,11 +124,12 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
     let plain = Filler::first(&none);
     let silence = plain.optional("silence", &file.silence, positive(parse_duration))?;
 
-    let mut nodes = Vec::new();
+    let (mut nodes, mut escrow) = (Vec::new(), Escrow::default());
     let mut taken = FxHashSet::default();
     each_block("node", &file.node, |_, block| {
         block.each.repeat(|filler| {
             let (spec, names) = (block.spec(filler)?, filler.names("name", &block.name)?);
+            let place = block.place(filler)?;
             if nodes.len() + names.len() > MAX_NODES {
                 return Err(Flaw::at("name", format!("the fleet has more than {MAX_NODES} nodes")));
             }
@@ -133,6 +137,9 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
                 check_label(&name).map_err(|cause| Flaw::at("name", cause))?;
                 if !taken.insert(name.clone()) {
                     return Err(Flaw::at("name", format!("the name {name:?} is used twice")));
+                }
+                if place != Place::default() {
+                    escrow.places.insert(NodeId(nodes.len() as u16), place.clone());
                 }
                 nodes.push(NodeSpec { name, ..spec.clone() });
             }
@@ -145,7 +152,9 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
 
     let silence = silence.unwrap_or(DEFAULT_SILENCE);
     let (name, max_drift_ppm, founders) = (file.name, file.max_drift_ppm, nodes.len());
-    let mut fleet = Fleet { name, max_drift_ppm, silence, nodes, founders, kinds: BTreeMap::new() };
+    let mut fleet =
+        Fleet { name, max_drift_ppm, silence, nodes, founders, escrow, kinds: BTreeMap::new() };
+    check_teams(&fleet).map_err(|cause| Flaw::at("node", cause))?;
     for (name, table) in file.kind {
         let add = || {
             check_label(&name).map_err(Flaw::new)?;
@@ -160,7 +169,29 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
     Ok(fleet)
 }
 
+/// A team that is spread over basins would be several, each perhaps too small to accept anything.
+fn check_teams(fleet: &Fleet) -> Result<(), String> {
+    let mut basins = BTreeMap::new();
+    for Place { basin, team } in fleet.escrow.places.values() {
+        if let Some(team) = team
+            && basins.insert(team, basin).is_some_and(|other| other != basin)
+        {
+            return Err(format!("the rovers of team {team:?} must all have the same `basin`"));
+        }
+    }
+    Ok(())
+}
+
 impl NodeBlock {
+    fn place(&self, filler: Filler) -> Result<Place, Flaw> {
+        if self.team.is_some() && self.role != Role::Rover {
+            return Err(Flaw::at("team", "only a rover is in a team"));
+        }
+        let label = |text: &str| check_label(text).map(|()| text.to_owned());
+        let basin = filler.optional("basin", &self.basin, label)?;
+        Ok(Place { basin, team: filler.optional("team", &self.team, label)? })
+    }
+
     /// All but the name.
     fn spec(&self, filler: Filler) -> Result<NodeSpec, Flaw> {
         let slots = match (self.role, self.slots) {

@@ -69,20 +69,27 @@ impl Survey {
 
     pub fn fleet_file(&self, shape: &Shape) -> String {
         let mut text = String::from("name = \"corvid-basin\"\nmax_drift_ppm = 200\n");
-        if shape.unequal {
-            let mut rng = shape.rng(Stream::Hardware);
-            for number in 1..=shape.rovers {
+        let basin_key = |basin: usize| format!("basin = \"basin-{basin}\"\n");
+        let mut rng = shape.rng(Stream::Hardware);
+        for (k, team) in self.teams.iter().enumerate() {
+            let place = basin_key(team.basin) + &format!("team = \"team-{k}\"\n");
+            if !shape.unequal {
+                let name = format!("rover-{{{}}}", range(&team.rovers));
+                text += &(rovers(shape, &name, 64 * GB, ROVER_SLOTS) + &place);
+                continue;
+            }
+            for number in team.rovers.clone() {
                 let storage = (32 * GB) << rng.random_range(0..3u32);
                 let (slots, speed) =
                     (rng.random_range(1..=4), 2f64.powf(rng.random_range(-1.0..1.0)));
                 text += &rovers(shape, &rover(number), storage, slots);
-                text += &format!("speed = {speed:.2}\n");
+                text += &format!("speed = {speed:.2}\n{place}");
             }
-        } else {
-            text += &rovers(shape, &format!("rover-{{1..{}}}", shape.rovers), 64 * GB, ROVER_SLOTS);
         }
-        let landers = format!("lander-{{{}}}", range(&self.landers()));
-        text += &node(&landers, "lander", "8 TB", LANDER_SLOTS, "300 Mbit/s");
+        for (b, basin) in self.basins.iter().enumerate() {
+            let landers = format!("lander-{{{}}}", range(&basin.landers));
+            text += &(node(&landers, "lander", "8 TB", LANDER_SLOTS, "300 Mbit/s") + &basin_key(b));
+        }
         if shape.archives > 0 {
             text += &node(
                 &format!("archive-{{1..{}}}", shape.archives),

@@ -1,6 +1,6 @@
 //! Every knob gives a valid scenario that has what the knob promises.
 
-use corvid_core::fleet::{Contact, Role};
+use corvid_core::fleet::{Contact, Fleet, Place, Role};
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, SOL};
 use corvid_formats::Scenario;
@@ -172,4 +172,21 @@ fn each_regime_is_the_reference_with_its_own_hardship() {
         (fault.node.0, fault.outage().unwrap().end < 2 * SOL)
     });
     assert_eq!(lost, [(21, false), (20, true), (20, false)]);
+}
+
+#[test]
+fn the_forecast_shows_the_basins_and_teams_that_the_fleet_file_names() {
+    let groups = |fleet: &Fleet| {
+        let first_of = |node, is_alike: fn(&Place, &Place) -> bool| {
+            fleet.ids().find(|&it| is_alike(fleet.place(it), fleet.place(node)))
+        };
+        let firsts = |node| [first_of(node, |a, b| a.basin == b.basin), first_of(node, Place::eq)];
+        Vec::from_iter(fleet.ids().map(firsts))
+    };
+    for (seed, rovers) in [(1, 20), (2, 60), (3, 120), (4, 180)] {
+        let scenario = scenario(Shape { seed, rovers, ..small() });
+        let mut bare = Fleet { escrow: Default::default(), ..Fleet::clone(&scenario.fleet) };
+        assert!(bare.group_by(&scenario.forecast));
+        assert_eq!(groups(&bare), groups(&scenario.fleet), "{rovers} rovers");
+    }
 }

@@ -79,4 +79,8 @@ pub struct Retire {
     /// Retire it even if the answering node is in contact with it.
     #[serde(default)]
     pub linked: bool,
+    /// Also vouch that its disk is gone, which lets the two that are left of three witnesses go on
+    /// after a restart. If that is untrue, one lost disk can undo an acceptance.
+    #[serde(default)]
+    pub destroyed: bool,
 }

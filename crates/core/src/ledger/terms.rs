@@ -13,7 +13,7 @@ use super::findings::Findings;
 use super::runs::{Lattice, Shared, digest_of};
 use crate::ids::{NodeId, StartId};
 
-/// The digest of a sorted list of witnesses. All plans with those witnesses share their terms.
+/// The digest of a list of witnesses. All plans with those witnesses share their terms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PanelId(pub [u8; 8]);
 
@@ -54,7 +54,7 @@ pub struct Base {
 /// What is known of one panel's terms. It always travels whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
-    /// Sorted. Until a base is known they stand for the term before the first.
+    /// Until a base is known they stand for the term before the first.
     pub witnesses: Vec<NodeId>,
     /// The highest.
     pub base: Option<Base>,
@@ -135,8 +135,9 @@ pub enum Word {
     Sure,
     /// Another start of the node has answered, and its disk may be the one that was lost.
     Later,
-    /// It has not answered, and an operator has declared its disk lost.
-    Retired,
+    /// It has not answered, and an operator has declared that its disk is gone. A mere retirement
+    /// says no such thing: the node may live, and have accepted what a rolled-back member forgot.
+    Destroyed,
 }
 
 /// Whether answers from these members, each with its number of seats, are enough to end their term.
@@ -150,10 +151,12 @@ pub fn is_settled(members: &[(Word, usize)]) -> bool {
     let doubted = seats_of(Word::Later).max().unwrap_or(0);
     let is_enough = answered >= majority(all) && answered - doubted > all - majority(all);
     // A term of three cannot spare a member and doubt another, unless the lost disk is known. In a
-    // larger one, a node that was retired long ago could pass for the loss that hides another.
+    // larger one, a node that was destroyed long ago could pass for the loss that hides another.
     let survivors = seats_of(Word::Sure).chain(seats_of(Word::Later)).count();
     is_enough
-        || survivors >= 2 && survivors + 1 == members.len() && seats_of(Word::Retired).count() == 1
+        || survivors >= 2
+            && survivors + 1 == members.len()
+            && seats_of(Word::Destroyed).count() == 1
 }
 
 impl Term {
@@ -218,13 +221,13 @@ impl Terms {
         starts.map(|start| start.node).chain(founders).collect()
     }
 
-    /// Whether answers from these starts would settle all terms, given which nodes are retired.
+    /// Whether answers from these starts would settle all terms, given which nodes are destroyed.
     pub fn are_settled_by(
         &self,
         answered: impl Fn(NodeId) -> Option<StartId>,
-        is_retired: impl Fn(NodeId) -> bool,
+        is_destroyed: impl Fn(NodeId) -> bool,
     ) -> bool {
-        self.are_settled_below(None, &answered, &is_retired, &|_| true)
+        self.are_settled_below(None, &answered, &is_destroyed, &|_| true)
     }
 
     /// `never_opened` is asked about a proposal whose own start has answered.
@@ -232,13 +235,13 @@ impl Terms {
         &self,
         limit: Option<TermId>,
         answered: &dyn Fn(NodeId) -> Option<StartId>,
-        is_retired: &dyn Fn(NodeId) -> bool,
+        is_destroyed: &dyn Fn(NodeId) -> bool,
         never_opened: &dyn Fn(&Term) -> bool,
     ) -> bool {
         let word = |node, seated: Option<StartId>| match answered(node) {
             Some(start) if Some(start) == seated => Word::Sure,
             Some(_) => Word::Later,
-            None if is_retired(node) => Word::Retired,
+            None if is_destroyed(node) => Word::Destroyed,
             None => Word::None,
         };
         let by_members = |term: &Term| {
@@ -271,7 +274,7 @@ impl Terms {
         me: StartId,
         seats: Vec<StartId>,
         asked: impl IntoIterator<Item = StartId>,
-        retired: Vec<NodeId>,
+        destroyed: Vec<NodeId>,
     ) -> Option<(Self, Candidacy)> {
         let number = self.highest().map_or(Some(TermId::FIRST), |t| t.id.number.checked_add(1))?;
         let digest = digest_of(&me).to_le_bytes();
@@ -280,7 +283,7 @@ impl Terms {
         terms.join(&Self { proposed: vec![Term { id, proposer: me, seats }], ..Self::default() });
         let asked = asked.into_iter().chain([me]).map(|start| (start.node, start)).collect();
         let named = terms.live().map(|term| term.id).collect();
-        Some((terms, Candidacy { term: id, named, asked, retired }))
+        Some((terms, Candidacy { term: id, named, asked, destroyed }))
     }
 }
 
@@ -294,7 +297,7 @@ pub struct Candidacy {
     pub term: TermId,
     pub named: Vec<TermId>,
     pub asked: BTreeMap<NodeId, StartId>,
-    pub retired: Vec<NodeId>,
+    pub destroyed: Vec<NodeId>,
 }
 
 impl Candidacy {
@@ -329,12 +332,14 @@ impl Candidacy {
         let never_opened = |lower: &Term| {
             told.get(&lower.proposer.node).is_some_and(|told| told.opened < Some(lower.id))
         };
-        let is_retired = |node| self.retired.contains(&node);
-        terms.are_settled_below(Some(self.term), &answered, &is_retired, &never_opened).then(|| {
-            let mut findings = own();
-            told.values().for_each(|told| findings.join(&told.findings));
-            let base = Base { term: term.clone(), findings: terms.testify(findings).findings };
-            Terms { base: Some(base), ..Terms::of(terms.witnesses.clone()) }
-        })
+        let is_destroyed = |node| self.destroyed.contains(&node);
+        terms.are_settled_below(Some(self.term), &answered, &is_destroyed, &never_opened).then(
+            || {
+                let mut findings = own();
+                told.values().for_each(|told| findings.join(&told.findings));
+                let base = Base { term: term.clone(), findings: terms.testify(findings).findings };
+                Terms { base: Some(base), ..Terms::of(terms.witnesses.clone()) }
+            },
+        )
     }
 }

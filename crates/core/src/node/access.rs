@@ -88,7 +88,6 @@ pub struct Lookup<'a> {
 /// Chooses witnesses and members, by who is usually in reach.
 pub struct Selection<'a> {
     pub cx: &'a Context,
-    pub acceptance: &'a Acceptance,
     pub transport: &'a Transport,
 }
 
@@ -137,8 +136,8 @@ impl Node {
     }
 
     pub(super) fn selection(&self) -> Selection<'_> {
-        let Self { cx, acceptance, transport, .. } = self;
-        Selection { cx, acceptance, transport }
+        let Self { cx, transport, .. } = self;
+        Selection { cx, transport }
     }
 
     pub(super) fn summary(&self) -> Summary<'_> {
@@ -190,8 +189,8 @@ impl AcceptanceMut<'_> {
     }
 
     pub fn selection(&self) -> Selection<'_> {
-        let Self { cx, acceptance, transport, .. } = self;
-        Selection { cx, acceptance, transport }
+        let Self { cx, transport, .. } = self;
+        Selection { cx, transport }
     }
 }
 

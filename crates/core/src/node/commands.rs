@@ -51,6 +51,7 @@ impl Node {
             Command::Publish(forecast) => self.transport_mut().publish(&forecast)?,
             Command::Spread(kind, bytes) => self.spread(kind, &bytes)?,
             Command::Retire(node) => self.retire(node)?,
+            Command::RetireDestroyed(node) => self.retire_destroyed(node)?,
             Command::TakeOver(plan) => self.plans_mut().take_over(plan)?,
             Command::OrderRepeats { plan, numbers, tasks, orders } => {
                 reply = self.plans_mut().order_repeats(plan, numbers, &tasks, &orders)?

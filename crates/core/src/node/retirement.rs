@@ -24,6 +24,15 @@ impl Node {
         Ok(())
     }
 
+    /// The operator also vouches that the node's disk is gone, so it is the one loss that the
+    /// promises allow for. Only a term of three needs to know that.
+    pub(super) fn retire_destroyed(&mut self, node: NodeId) -> Result<(), Refusal> {
+        self.retire(node)?;
+        let fact = Retired([(node, self.cx.mission_time())].into());
+        self.cx.ledger.add(ShardKey::Destroyed, Shard::Destroyed(Shared::new(fact)));
+        Ok(())
+    }
+
     pub(super) fn retired_changed(&mut self) {
         let retired: Vec<_> = self.cx.ledger.retired().map(|(node, _)| node).collect();
         for &node in &retired {

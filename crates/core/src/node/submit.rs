@@ -118,7 +118,7 @@ impl Node {
         self.check_inputs_outside(plan)?;
         let Choice { witnesses, mut warnings } = match self.witnesses_in_header(plan) {
             Some(witnesses) => Choice { witnesses, warnings: Vec::new() },
-            None => self.selection().choose_witnesses(plan.def())?,
+            None => self.selection().choose_witnesses(plan)?,
         };
         warnings.extend(self.storage.releases().warning(plan));
         warnings

@@ -1,6 +1,8 @@
 //! The checks that only the submitting node makes. Each reasons on templates first, and expands
 //! only the blocks that this leaves in doubt.
 
+use std::collections::BTreeSet;
+
 use super::graph::Budget;
 use super::index::ByHead;
 use super::{
@@ -8,6 +10,7 @@ use super::{
     Plan, PlanError, Templates, Values, same_version,
 };
 use crate::fleet::Fleet;
+use crate::ids::NodeId;
 use crate::needs::Demand;
 
 /// How many tasks of a cycle an error names.
@@ -107,6 +110,15 @@ impl Plan {
             return Err(PlanError::of_key("name", cause));
         }
         self.check_witnesses(fleet).map_err(|cause| PlanError::of_key("witnesses", cause))
+    }
+
+    /// The nodes that any of its tasks is `near`.
+    pub fn nears(&self) -> BTreeSet<NodeId> {
+        if self.table.is_some() {
+            return self.blocks.iter().filter_map(|block| self.near(block.tasks.start)).collect();
+        }
+        let names = self.templates.iter().flat_map(|block| &block.near).flat_map(|near| near.all());
+        names.filter_map(|name| self.nodes.get(&name).copied()).collect()
     }
 
     fn check_witnesses(&self, fleet: &Fleet) -> Result<(), String> {

@@ -16,6 +16,11 @@ use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::{Change, Ledger, SeriesId, ShardKey};
 
+/// A rover is remote if it waits this long for a carrier. It then relies on the rovers that it
+/// meets [`RELIANCE`] times as soon.
+const REMOTE_MINUTES: u32 = 120;
+const RELIANCE: u32 = 4;
+
 #[derive(Debug)]
 pub struct Interest {
     pub scope: Scope,
@@ -198,14 +203,21 @@ impl Interest {
         concerning.into_iter().for_each(|plan| self.take(plan));
     }
 
-    /// No carrier serves a rover that meets none. So the rovers that it meets count as having met
-    /// each other, and a chain of such rovers is served from end to end.
+    /// No carrier serves a rover that has met none lately. So the rovers that it relies on instead
+    /// count as having met each other, and a chain of such rovers is served from end to end.
     fn reach_past_remote_rovers(&mut self, ledger: &Ledger) {
         let mut pending = Vec::from_iter(self.scope.near.iter());
         while let Some(node) = pending.pop() {
-            if neighbours(ledger, node).chain([node]).all(|it| self.rovers.contains(it)) {
-                for next in neighbours(ledger, node) {
-                    pending.extend((!self.scope.near.contains(next)).then_some(next));
+            let Some(profile) = ledger.profile(node).filter(|_| self.rovers.contains(node)) else {
+                continue;
+            };
+            let waits = profile.value.neighbours.iter().map(|&(it, wait)| (it, u32::from(wait)));
+            let carriers = waits.clone().filter(|&(it, _)| !self.rovers.contains(it));
+            let for_carrier = carriers.map(|(_, wait)| wait).min().unwrap_or(u32::MAX);
+            for (next, wait) in waits {
+                let is_relied_on = for_carrier >= REMOTE_MINUTES.max(RELIANCE * wait);
+                if is_relied_on && !self.scope.near.contains(next) {
+                    pending.push(next);
                     self.meet(next);
                 }
             }

@@ -84,6 +84,7 @@ impl Bench {
             silence: 48 * HOUR,
             nodes: (0..NODES).map(spec).collect(),
             founders,
+            escrow: Default::default(),
             kinds: [(KIND.into(), Kind::default())].into(),
         });
         let (hosts, lanes, runs, accepted, finals, slow_jobs, unsure) = Default::default();

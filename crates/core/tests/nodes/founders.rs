@@ -1,7 +1,11 @@
 //! A fleet that has grown.
 
+mod basins;
+mod handover;
+
 use std::sync::Arc;
 
+use corvid_core::fleet::Since;
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Reply};
 use corvid_core::needs::Needs;
@@ -10,6 +14,7 @@ use corvid_core::plan::BlockDef;
 use corvid_core::time::HOUR;
 
 use crate::bench::{Bench, NODES};
+use crate::known_issues::waiting;
 use crate::{block, plan};
 
 fn lose(bench: &mut Bench, node: usize) {
@@ -47,15 +52,16 @@ fn a_plan_is_refused_once_its_witnesses_term_has_lost_too_many() {
 }
 
 #[test]
-fn a_plan_that_names_just_the_founders_is_told_that_they_do_not_accept_alone() {
+fn in_an_old_fleet_a_plan_that_names_just_the_founders_keeps_their_panel_and_is_told_so() {
     let mut bench = Bench::founded_by(2);
+    Arc::make_mut(&mut bench.fleet).escrow.since = Since::Never;
+    bench.restart(0, Default::default());
     let reply = bench.command(0, Command::Submit(plan(0..2, vec![block("t", 1, &[], false)])));
     let Ok(Reply::Submitted { warnings, .. }) = reply else { panic!("{reply:?}") };
     assert!(warnings.iter().any(|it| it.contains("cannot accept alone")), "{warnings:?}");
 }
 
 #[test]
-#[should_panic(expected = "they wait for the others")]
 fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
     let mut bench = Bench::founded_by(2);
     bench.link_all();
@@ -65,6 +71,24 @@ fn the_founders_of_a_grown_fleet_accept_alone_if_a_plan_names_them() {
     let plan = bench.submit(0, &plan(0..2, vec![task]));
     let is_final = bench.run_until(|bench| bench.finals.contains(&TaskId { plan, index: 0 }));
     assert!(is_final, "they wait for the others");
+}
+
+/// The bench itself refuses a second acceptance.
+#[test]
+fn retiring_a_living_one_of_three_witnesses_undoes_no_acceptance() {
+    let (mut bench, task) = waiting(0..3, 0);
+    let before = bench.hosts[1].disk.clone();
+    (2..NODES).for_each(|node| lose(&mut bench, node));
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    bench.restart(1, before);
+    bench.command(2, Command::Retire(NodeId(0))).unwrap();
+    bench.link_among(1..NODES);
+    bench.slow_jobs = true;
+    bench.put(2, "raw/go", "go");
+    bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty()));
+    (1..NODES).for_each(|node| _ = bench.finish(node, true));
+    bench.run_until(|_| false);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
 
-use corvid_core::ids::{Hash, NodeId, TaskId};
+use corvid_core::ids::{Hash, TaskId};
 use corvid_core::io::{Command, Event, Order, Sealing, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, Draft, Repeat};
@@ -18,7 +18,7 @@ fn isolate(bench: &mut Bench, node: usize) {
 }
 
 /// All nodes know a plan of one task, which waits on node `near` for `raw/go`.
-fn waiting(witnesses: std::ops::Range<u16>, near: usize) -> (Bench, TaskId) {
+pub fn waiting(witnesses: std::ops::Range<u16>, near: usize) -> (Bench, TaskId) {
     let mut bench = Bench::new();
     bench.link_all();
     let plan = bench.submit(0, &plan(witnesses, vec![on(near, block("t", 1, &["raw/go"], false))]));
@@ -66,25 +66,6 @@ pub fn split_votes() -> (Bench, TaskId) {
 fn a_task_is_accepted_though_two_differing_runs_got_votes() {
     let (bench, task) = split_votes();
     assert!(bench.finals.contains(&task), "the votes stay split");
-}
-
-/// K12. The bench itself refuses a second acceptance.
-#[test]
-#[should_panic(expected = "has two accepted results")]
-fn retiring_a_living_one_of_three_witnesses_undoes_no_acceptance() {
-    let (mut bench, task) = waiting(0..3, 0);
-    let before: Disk = bench.hosts[1].disk.clone();
-    (2..NODES).for_each(|node| isolate(&mut bench, node));
-    bench.put(0, "raw/go", "go");
-    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
-    bench.restart(1, before);
-    bench.command(2, Command::Retire(NodeId(0))).unwrap();
-    bench.link_among(1..NODES);
-    bench.slow_jobs = true;
-    bench.put(2, "raw/go", "go");
-    bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty()));
-    (1..NODES).for_each(|node| _ = bench.finish(node, true));
-    bench.run_until(|_| false);
 }
 
 /// K24.

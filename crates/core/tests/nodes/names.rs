@@ -5,16 +5,12 @@ mod released;
 mod sources;
 mod verdicts;
 
-use std::sync::Arc;
-
-use corvid_core::Node;
-use corvid_core::fleet::{Contact, Fleet, Forecast, NodeSpec, Role};
-use corvid_core::ids::{Hash, NodeId, PlanId, StartId, TaskId};
-use corvid_core::io::{Boot, Command, Order, Reply, Sealing};
+use corvid_core::ids::{Hash, PlanId, TaskId};
+use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::node::inspect::flagged_names;
 use corvid_core::node::inspect::{Stage, Unreadable, Wait};
-use corvid_core::plan::{BlockDef, PlanDef};
-use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
+use corvid_core::plan::BlockDef;
+use corvid_core::time::{MINUTE, SECOND};
 
 use crate::bench::{Bench, NODES};
 use crate::{block, plan};
@@ -294,57 +290,6 @@ fn a_finished_task_does_not_wait_again_when_it_is_claimed() {
         bench.run_until(|bench| !bench.hosts[0].jobs.is_empty() || !bench.hosts[2].jobs.is_empty())
     );
     assert_eq!(stage(&bench), Stage::Local);
-}
-
-#[test]
-fn all_basins_make_one_plan_of_one_file_and_each_is_advised_its_own_witnesses() {
-    // Two basins of three landers, and a rover beside each lander.
-    let small = Bench::new().fleet;
-    let spec = |index: u16| NodeSpec {
-        name: format!("node-{index}"),
-        role: if index < 6 { Role::Lander } else { Role::Rover },
-        ..small.nodes[0].clone()
-    };
-    let fleet = Arc::new(Fleet { nodes: (0..12).map(spec).collect(), ..Fleet::clone(&small) });
-    let contact = |(a, b), start, end| Contact {
-        start,
-        end,
-        a: NodeId(a),
-        b: NodeId(b),
-        a_to_b_bps: 1_000_000,
-        b_to_a_bps: 1_000_000,
-        delay: 0,
-        loss: 0.0,
-    };
-    let wired = [(0, 1), (0, 2), (1, 2), (3, 4), (3, 5), (4, 5)];
-    let mut contacts = wired.map(|pair| contact(pair, 0, 3 * SOL)).to_vec();
-    for start in (0..3 * SOL).step_by(HOUR as usize) {
-        contacts.extend((0..6).map(|k| contact((k, k + 6), start, start + HOUR / 2)));
-    }
-    let forecast = Arc::new(Forecast { contacts });
-    let submit_at = |node: u16| {
-        let boot = Boot {
-            fleet: fleet.clone(),
-            forecast: forecast.clone(),
-            start: StartId { node: NodeId(node), nonce: [1; 6] },
-            wall: u64::from(node) * HOUR,
-            data_scale: 1,
-            vault: Arc::new(corvid_core::vault::NoVault),
-            limits: Default::default(),
-        };
-        let policy = corvid_policy::by_name(corvid_policy::DEFAULT).unwrap();
-        let file = PlanDef { witnesses: Vec::new(), ..plan(0..0, vec![map("")]) };
-        match Node::start(boot, policy, Vec::new()).command(0, Command::Submit(file)) {
-            Ok(Reply::Submitted { plan, warnings, .. }) => (plan, warnings),
-            other => panic!("node {node}: {other:?}"),
-        }
-    };
-    let (plan, warnings) = submit_at(3);
-    for node in [4, 5, 10] {
-        assert_eq!(submit_at(node), (plan, warnings.clone()));
-    }
-    assert!(warnings[0].ends_with(r#"witnesses = ["node-3", "node-4", "node-5", "node-9"]"#));
-    assert_eq!(submit_at(0).0, plan);
 }
 
 #[test]

@@ -10,7 +10,8 @@ use crate::planner::Connection;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid retire rover-7
-  corvid retire rover-7 --linked    it is in contact, but its key was stolen")]
+  corvid retire rover-7 --linked    it is in contact, but its key was stolen
+  corvid retire rover-7 --destroyed    it was one of only three witnesses")]
 pub struct Args {
     /// The lost node
     #[arg(value_name = "NODE")]
@@ -18,12 +19,16 @@ pub struct Args {
     /// Retire it even if the node that is asked is in contact with it
     #[arg(long)]
     linked: bool,
+    /// Vouch that its disk is gone, so that two of three witnesses go on after a restart. If that is
+    /// untrue, one lost disk can undo an acceptance
+    #[arg(long)]
+    destroyed: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(args: Args) -> Outcome {
-    let retire = Retire { node: args.lost, linked: args.linked };
+    let retire = Retire { node: args.lost, linked: args.linked, destroyed: args.destroyed };
     args.connection.run(async |client, output| {
         client.retire(&retire).await?;
         let exit = output.show(&retire, |text| text.line(format!("retired {}", retire.node)));

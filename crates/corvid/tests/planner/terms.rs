@@ -28,3 +28,28 @@ fn results_are_accepted_after_three_of_the_four_witnesses_are_destroyed_in_turn(
     }
     basin.run("r1", "wait p --timeout 60s").exits(0);
 }
+
+#[test]
+fn a_cut_off_team_accepts_its_own_plan_and_the_lander_takes_the_file_for_that_plan() {
+    let node = |name, role, more| {
+        format!(
+            "[[node]]\nname = '{name}'\nrole = '{role}'\nstorage = '200 MB'\nslots = 2\n{more}\n"
+        )
+    };
+    let nodes = node("base", "lander", "")
+        + &node("r{1..3}", "rover", "team = 'near'")
+        + &node("r{4..6}", "rover", "team = 'far'");
+    let basin = Basin::with(&nodes);
+    for rover in ["r4", "r5", "r6"] {
+        ["base", "r1", "r2", "r3"].into_iter().for_each(|other| basin.fleet.cut(rover, other));
+    }
+    basin.until("r5", "nodes --json --stale", |ran| ran.json()["as_of"]["links"] == 2);
+    basin.put("r6", "raw/1", "frame");
+    let blocks = [("out", "copy", "inputs = ['raw/1']\nnear = 'r6'")];
+    basin.submit("r5", "p", &blocks).exits(0);
+    basin.run("r5", "wait p --timeout 60s").exits(0);
+    basin.until("r5", "status p --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
+    basin.submit("base", "p", &blocks).exits(0);
+    let id = |node| basin.run(node, "status p --json").json()["answer"]["id"].clone();
+    assert!(id("r5").is_string() && id("base") == id("r5"));
+}

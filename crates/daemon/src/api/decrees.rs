@@ -142,14 +142,15 @@ fn describe(node: &Inspector) -> model::Forecast {
 /// its tasks once their leases end.
 #[utoipa::path(post, path = "/v1/retirements", request_body = Retire, responses((status = 200, body = Done)))]
 pub async fn retire(State(api): State<Api>, Posted(request): Posted<Retire>) -> Result<Json<Done>> {
-    let Retire { node: name, linked } = request;
+    let Retire { node: name, linked, destroyed } = request;
     let lost = api.node_named(&name)?;
     let retired = api.handle.change(move |node, now| {
         // It cannot be undone, and a node that is in contact is more likely a slip than lost.
         if !linked && node.inspect(now).report(lost).linked {
             return Err(invalid(format!("{name} is not lost: this node is in contact with it")));
         }
-        node.command(now, Command::Retire(lost)).map_err(Refused::from)
+        let command = if destroyed { Command::RetireDestroyed } else { Command::Retire };
+        node.command(now, command(lost)).map_err(Refused::from)
     });
     retired.await??;
     Ok(Json(Done {}))

@@ -114,7 +114,7 @@ pub async fn redo(
     let fleet = api.handle.fleet().clone();
     let take = move |node: &Inspector| {
         let (_, old) = view::defined_plan(node, &query.plan)?;
-        Ok((node.witnesses_of_redo(&old.def().witnesses), old))
+        Ok((node.witnesses_of_redo(&old), old))
     };
     let new = api.study(true, take, move |(witnesses, old), _| {
         let tasks = select(&old, &tasks)?.into_iter().flatten();

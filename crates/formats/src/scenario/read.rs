@@ -127,15 +127,16 @@ fn build(file: &ScenarioFile, files: &mut Files) -> Result<Scenario, Flaw> {
         output: factor("output_factor", file.output_factor)?,
     };
 
-    let fleet = parse_new_fleet(&files.open("fleet", &file.fleet)?)?;
-    let nodes = Nodes::of(&fleet);
-    let foreseen = file.trace_options(plain, &nodes)?;
+    let mut fleet = parse_new_fleet(&files.open("fleet", &file.fleet)?)?;
+    let foreseen = file.trace_options(plain, &Nodes::of(&fleet))?;
     let real = TraceOptions { end: duration, ..foreseen.clone() };
     let contacts = files.trace("contacts", &file.contacts, &fleet, &real)?.contacts;
     let forecast = match &file.forecast {
         Some(name) => files.trace("forecast", name, &fleet, &foreseen)?,
         None => Forecast::default(),
     };
+    fleet.group_by(&forecast);
+    let nodes = Nodes::of(&fleet);
 
     let mut agenda = Agenda { nodes: &nodes, requests: Vec::new() };
     let (submissions, all_tasks) = submissions(&file.submit, &fleet, duration, files, &mut agenda)?;

@@ -74,7 +74,8 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<usize>) -> Result<()> {
             Ask::Seal { prefix } => seal(&stage, node, prefix).await,
             Ask::Retire(lost) => {
                 // A peer may not yet have noticed that the destroyed node's link is dead.
-                let retire = &Retire { node: stage.name(lost).to_owned(), linked: true };
+                let retire =
+                    &Retire { node: stage.name(lost).to_owned(), linked: true, destroyed: true };
                 stage.ask(node, |client| async move { client.retire(retire).await }).await.map(drop)
             }
         };

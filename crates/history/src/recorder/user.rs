@@ -173,9 +173,10 @@ impl User {
                 let seal = Seal { prefix: name.into(), empty: false, partial: false };
                 client.seal(&seal).await.map(drop)
             }
-            Order::Retire => {
-                client.retire(&Retire { node: name.into(), linked: true }).await.map(drop)
-            }
+            Order::Retire => client
+                .retire(&Retire { node: name.into(), linked: true, destroyed: false })
+                .await
+                .map(drop),
         }
     }
 

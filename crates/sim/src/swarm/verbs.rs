@@ -41,6 +41,6 @@ verbs! {
     Seal => Command::Seal(_),
     Publish => Command::Publish(_),
     Spread => Command::Spread(..),
-    Retire => Command::Retire(_),
+    Retire => Command::Retire(_) | Command::RetireDestroyed(_),
     TakeOver => Command::TakeOver(_),
 }

@@ -88,7 +88,7 @@ impl Request {
                 Command::Seal(Sealing { prefix: prefix.clone(), empty: true, partial: true }),
                 None,
             ),
-            Ask::Retire(lost) => (Command::Retire(lost), None),
+            Ask::Retire(lost) => (Command::RetireDestroyed(lost), None),
         };
         Self { command, submission, whim_until: None, releases: None }
     }

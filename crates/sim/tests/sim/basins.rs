@@ -414,9 +414,8 @@ fn a_plan_reaches_the_end_of_a_long_chain_of_rovers() -> Outcome {
     Ok(())
 }
 
-/// An open bug. The lander that they met is neither its home nor a witness.
+/// The lander that they met is neither its home nor a witness.
 #[test]
-#[should_panic(expected = "the plan does not get there")]
 fn a_plan_reaches_the_end_of_a_chain_of_rovers_that_used_to_meet_a_lander() {
     let task = "[[tasks]]\nname = 't'\nkind = 'work'\ninputs = ['raw/a']\nruntime = '10s'\n\
         output_size = '1 kB'\ndeadline = '2h'\nnear = 'rover-8'";

@@ -1,8 +1,9 @@
 //! What a node has seen never changes a plan's first witnesses, and so never its id.
 
+mod teams;
+
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Refusal, Reply};
-use corvid_core::node::Submission;
 use corvid_core::plan::Plan;
 use corvid_core::time::{HOUR, MINUTE};
 use corvid_formats::scenario::FaultKind;
@@ -12,10 +13,14 @@ use crate::{FAST, Outcome};
 
 const TEAM: [&str; 4] = ["rover-4", "rover-5", "rover-6", "rover-7"];
 
-/// A linked fleet, an hour old, whose forecast has `rover-4` meet only its team. The nodes that are
-/// `lost` never meet another.
+/// A linked fleet, an hour old. The nodes that are `lost` never meet another.
 fn fleet(lost: &[&str]) -> Simulation {
-    let rows = TEAM[1..].iter().map(|peer| format!("0,864000,rover-4,{peer},{FAST}\n"));
+    fleet_with(&[], lost)
+}
+
+/// The same, with a forecast that makes a team of `rover-4` and these.
+fn fleet_with(mates: &[&str], lost: &[&str]) -> Simulation {
+    let rows = mates.iter().map(|peer| format!("0,864000,rover-4,{peer},{FAST}\n"));
     let plan = "name = 'p'\n[[tasks]]\nname = 'out'\nkind = 'work'\ninputs = []\nruntime = '1m'\n\
         output_size = '1 kB'\ndeadline = '2d'\nnear = 'rover-4'";
     // The scenario only parses the plan. Tests submit it themselves.
@@ -50,14 +55,22 @@ fn witnesses_in(world: &Simulation, text: &str) -> Vec<NodeId> {
     line.split('"').skip(1).step_by(2).map(|name| world.ids([name])[0]).collect()
 }
 
-/// The witnesses that the node would advise for a new plan.
-pub fn advised(world: &Simulation, node: NodeId) -> Vec<NodeId> {
+/// The witnesses that the node offers in place of some that are retired, two of which it retires.
+pub fn advised(world: &mut Simulation, node: NodeId, named: [&str; 4]) -> Vec<NodeId> {
+    let named = world.ids(named);
+    named[..2].iter().for_each(|&lost| _ = world.command(node, Command::Retire(lost)).unwrap());
     let mut def = world.scenario().submissions[0].plan.def().clone();
-    def.witnesses.clear();
+    def.witnesses = named.into();
     def.blocks[0].name.insert_str(0, "new/");
-    let new = Submission::new(Plan::new(def, &world.scenario().fleet).unwrap(), &[]);
-    let warnings = world.node(node).unwrap().check_submission(&new).unwrap().unwrap();
-    witnesses_in(world, &warnings[0])
+    let refusal = world.command(node, Command::Submit(def)).unwrap_err().to_string();
+    witnesses_in(world, &refusal)
+}
+
+fn witnesses_of_redo(world: &Simulation, node: NodeId, named: &[NodeId]) -> Vec<NodeId> {
+    let mut def = world.scenario().submissions[0].plan.def().clone();
+    def.witnesses = named.into();
+    let plan = Plan::new(def, &world.scenario().fleet).unwrap();
+    world.node(node).unwrap().inspect(0).witnesses_of_redo(&plan)
 }
 
 fn is_accepted(world: &Simulation) -> bool {
@@ -70,19 +83,15 @@ fn accepts(world: &mut Simulation) -> bool {
 }
 
 #[test]
-fn one_file_is_one_plan_on_both_sides_of_a_cut_and_the_team_is_told_what_to_add() -> Outcome {
-    let mut world = fleet(&[]);
+fn one_file_is_one_plan_on_both_sides_of_a_cut_and_the_team_accepts_it_alone() -> Outcome {
+    let mut world = fleet_with(&TEAM[1..], &[]);
     let ([rover, lander], all) =
         (world.ids(["rover-4", "lander-1"]), Vec::from_iter(world.scenario().fleet.ids()));
     world.cut_all(&all);
     world.connect_all(&world.ids(TEAM), FAST);
     let (team_s, warnings) = submit(&mut world, rover, &[])?;
     assert_eq!(submit(&mut world, lander, &[])?.0, team_s);
-    let line = format!("witnesses = {TEAM:?}");
-    assert!(warnings.iter().any(|warning| warning.ends_with(&line)), "{warnings:?}");
-    world.run_for(HOUR)?;
-    assert!(world.node(rover).unwrap().locate("out").is_some() && !is_accepted(&world));
-    world.connect_all(&all, FAST);
+    assert_eq!(warnings, [""; 0]);
     assert!(accepts(&mut world));
     Ok(())
 }
@@ -100,12 +109,14 @@ fn a_team_that_names_its_witnesses_accepts_alone() -> Outcome {
 
 #[test]
 fn a_rover_whose_neighbours_have_just_died_still_has_its_plan_accepted() -> Outcome {
-    let mut world = fleet(&[]);
-    let [home, first, second, _] = world.ids(TEAM);
-    [first, second].into_iter().for_each(|node| world.inject(node, FaultKind::Destroy));
-    world.run_for(MINUTE)?;
-    submit(&mut world, home, &[])?;
-    assert!(accepts(&mut world));
+    for mates in [&[], &TEAM[1..]] {
+        let mut world = fleet_with(mates, &[]);
+        let [home, first, second, _] = world.ids(TEAM);
+        [first, second].into_iter().for_each(|node| world.inject(node, FaultKind::Destroy));
+        world.run_for(MINUTE)?;
+        submit(&mut world, home, &[])?;
+        assert!(accepts(&mut world));
+    }
     Ok(())
 }
 
@@ -120,11 +131,27 @@ fn witnesses_that_can_never_open_a_term_are_refused_with_a_line_that_works() -> 
         let named = if is_named { vec![lost[0], lost[1], rover, home] } else { Vec::new() };
         let refusal = submit(&mut world, home, &named).unwrap_err().to_string();
         let advised = witnesses_in(&world, &refusal);
-        let of_redo = world.node(home).unwrap().inspect(0).witnesses_of_redo(&named);
+        let of_redo = witnesses_of_redo(&world, home, &named);
         assert_eq!(of_redo, if is_named { &[][..] } else { &advised });
         submit(&mut world, home, &advised)?;
         assert!(accepts(&mut world));
     }
+    Ok(())
+}
+
+#[test]
+fn the_plans_of_a_team_that_is_lost_whole_are_refused_and_redone_with_other_witnesses() -> Outcome {
+    let mut world = fleet_with(&TEAM[1..], &[]);
+    let [home] = world.ids(["lander-1"]);
+    for node in world.ids(TEAM) {
+        world.inject(node, FaultKind::Destroy);
+        world.command(home, Command::Retire(node))?;
+    }
+    let refusal = submit(&mut world, home, &[]).unwrap_err().to_string();
+    let advised = witnesses_in(&world, &refusal);
+    assert_eq!(witnesses_of_redo(&world, home, &[]), advised);
+    submit(&mut world, home, &advised)?;
+    assert!(accepts(&mut world));
     Ok(())
 }
 

@@ -72,7 +72,8 @@ fn a_fleet_of_four_keeps_the_seat_of_a_node_that_is_long_away() -> Outcome {
 }
 
 #[test]
-fn a_fleet_of_three_needs_the_destroyed_node_retired_once_another_restarts() -> Outcome {
+fn a_fleet_of_three_needs_an_operators_word_that_a_node_is_destroyed_once_another_restarts()
+-> Outcome {
     let (mut world, home) = fleet(2, 1, "");
     let [lost] = world.ids(["rover-2"]);
     world.inject(lost, FaultKind::Destroy);
@@ -80,6 +81,8 @@ fn a_fleet_of_three_needs_the_destroyed_node_retired_once_another_restarts() -> 
     world.run_for(MINUTE)?;
     assert!(!accepts(&mut world, home, 2, 10 * HOUR));
     world.command(home, Command::Retire(lost))?;
+    assert!(!world.wait_for(10 * HOUR, |world| world.audit().is_final("out/2"))?);
+    world.command(home, Command::RetireDestroyed(lost))?;
     assert!(world.wait_for(MINUTE, |world| world.audit().is_final("out/2"))?);
     audited(world);
     Ok(())
@@ -135,7 +138,6 @@ fn a_team_that_knows_nothing_of_the_contacts_accepts_its_own_plan_alone() {
     let mut world = script.submit("rover-8", &plan).start();
     let team = world.ids(["rover-6", "rover-7", "rover-8", "rover-9", "rover-10"]);
     world.run_for(MINUTE).unwrap();
-    assert_eq!(advised(&world, team[2]), team[..4]);
     world.connect_all(&team, FAST);
     assert!(accepts(&mut world, team[2], 1, HOUR));
     audited(world);
@@ -254,7 +256,7 @@ fn a_rover_that_advises_its_own_witnesses_leaves_out_one_that_is_overdue() -> Ou
     world.run_for(HOUR)?;
     world.inject(lost, FaultKind::Destroy);
     world.run_for(60 * HOUR)?;
-    let witnesses = advised(&world, home);
+    let witnesses = advised(&mut world, home, ["rover-1", "rover-2", "rover-3", "rover-8"]);
     assert!(witnesses.contains(&home) && !witnesses.contains(&lost), "{witnesses:?}");
     Ok(())
 }

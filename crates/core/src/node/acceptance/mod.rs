@@ -1,6 +1,8 @@
 //! Acceptance: judging the results that are here, voting on them, and the terms that give the right to.
 
 mod comparing;
+mod following;
+mod handing_over;
 mod invariants;
 mod panels;
 mod results;

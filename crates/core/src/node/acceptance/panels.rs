@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::following::Circle;
 use super::seating::{Attendance, Choosing, ORDINARY_GAP, Sighting};
+use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::cards::next_revision;
 use crate::ledger::findings::Findings;
@@ -29,6 +31,8 @@ pub struct Panels {
     /// Those to be reviewed, each with when on the local clock.
     due: BTreeMap<PanelId, Millis>,
     has_standing: bool,
+    /// Nothing has happened to a handover since this node last looked at it.
+    has_signed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -40,6 +44,8 @@ struct Panel {
     /// The one whose home should have most seats: the largest of the latest season. Nodes that know
     /// the same plans must agree on it, in whatever order they heard of them.
     foremost: Option<((Millis, u32), PlanId)>,
+    /// One of its plans has a home in a team.
+    has_team_plans: bool,
     /// The nodes of which an answer is known.
     answered: BTreeSet<NodeId>,
     /// This start's proposal, and when it was made.
@@ -68,9 +74,10 @@ impl Panels {
         panel
     }
 
-    pub fn add_plan(&mut self, plan: PlanId, header: &Header) {
+    pub fn add_plan(&mut self, plan: PlanId, header: &Header, fleet: &Fleet) {
         let id = PanelId::of(&header.witnesses);
         let panel = self.all.entry(id).or_default();
+        panel.has_team_plans |= header.homes.iter().any(|&home| fleet.place(home).team.is_some());
         let rank = (header.submitted / SEASON, header.tasks);
         let foremost = match panel.plans.insert(plan, rank) {
             // It turns out to have been submitted earlier elsewhere.
@@ -116,13 +123,16 @@ impl AcceptanceMut<'_> {
         self.acceptance.panels.touch(id).answered.insert(by);
     }
 
-    /// Call when nodes may have come or gone.
+    /// Call when nodes may have come or gone, or have signed a handover.
     pub fn review_all_panels(&mut self) {
+        self.acceptance.panels.has_signed = false;
         self.acceptance.panels.due = self.acceptance.panels.all.keys().map(|&id| (id, 0)).collect();
     }
 
     pub fn join_panel(&mut self, plan: PlanId) {
-        self.cx.ledger.header(plan).inspect(|header| self.acceptance.panels.add_plan(plan, header));
+        if let Some(header) = self.cx.ledger.header(plan) {
+            self.acceptance.panels.add_plan(plan, header, &self.cx.fleet);
+        }
         self.follow_if_seated(plan);
     }
 
@@ -141,6 +151,9 @@ impl AcceptanceMut<'_> {
             for witnesses in self.selection().own_standing_panels() {
                 self.acceptance.panels.add(witnesses);
             }
+        }
+        if self.cx.caught_up() && !std::mem::replace(&mut self.acceptance.panels.has_signed, true) {
+            self.sign_handover();
         }
         let version = self.cx.ledger.version();
         let due = self.acceptance.panels.due.extract_if(.., |_, at| *at <= self.cx.now);
@@ -198,8 +211,11 @@ impl AcceptanceMut<'_> {
             (panel.stays_until, panel.stalled_since) = (self.cx.now + stay, None);
             return self.cx.ledger.add(ShardKey::Terms(id), Shard::Terms(Shared::new(opened)));
         }
-        let attendance = self.attendance(id, panel, &terms);
-        let (proposal, again) = self.weigh_proposal(panel, &terms, &attendance);
+        let foremost = panel.foremost.map(|(_, plan)| plan);
+        let team = self.cx.fleet.team_with_panel(&terms.witnesses);
+        let circle = team.map(|team| self.circle(&team, foremost, panel.has_team_plans));
+        let attendance = self.attendance(id, panel, &terms, circle.as_ref());
+        let (proposal, again) = self.weigh_proposal(panel, &terms, &attendance, circle.as_ref());
         self.acceptance.panels.due.extend(again.map(|at| (id, at)));
         match proposal {
             Some((terms, candidacy)) => {
@@ -216,6 +232,7 @@ impl AcceptanceMut<'_> {
         panel: &mut Panel,
         terms: &Terms,
         attendance: &Attendance,
+        circle: Option<&Circle>,
     ) -> (Option<(Terms, Candidacy)>, Option<Millis>) {
         let backoff = TURN << terms.attempts().min(MOST_DOUBLINGS);
         let wait = match terms.proposed.last() {
@@ -238,6 +255,7 @@ impl AcceptanceMut<'_> {
         let choosing = Choosing {
             quorum: self.cx.habits.quorum,
             homes: panel.header(&self.cx.ledger).map_or(&[], |header| &header.homes),
+            circle,
             has_outgrown: self.selection().has_outgrown(&terms.witnesses),
             term_age: self.cx.now - panel.opened.1,
             candidates: &|| self.selection().candidates(),
@@ -258,7 +276,7 @@ impl AcceptanceMut<'_> {
             _ => true,
         };
         let propose =
-            || terms.propose(self.cx.start, seats(), attendance.starts(), attendance.retired());
+            || terms.propose(self.cx.start, seats(), attendance.starts(), attendance.destroyed());
         let again = [
             turn_at,
             attendance.changes_in().map(|span| self.cx.now + span),
@@ -304,7 +322,13 @@ impl AcceptanceMut<'_> {
     }
 
     /// What this node knows of the panel's parties and witnesses.
-    fn attendance(&self, id: PanelId, panel: &Panel, terms: &Terms) -> Attendance {
+    fn attendance(
+        &self,
+        id: PanelId,
+        panel: &Panel,
+        terms: &Terms,
+        circle: Option<&Circle>,
+    ) -> Attendance {
         let highest = terms.highest();
         let sight = |node| {
             let answer = self.cx.ledger.answer(id, node);
@@ -325,11 +349,13 @@ impl AcceptanceMut<'_> {
             (node, seen)
         };
         let nodes = terms.parties().into_iter().chain(terms.witnesses.iter().copied());
+        let nodes = nodes.chain(circle.iter().flat_map(|circle| circle.nodes.iter().copied()));
         Attendance::new(
             self.cx.me,
             nodes.map(sight).collect(),
             terms,
             self.transport.contacts().well_connected,
+            if circle.is_some() { Role::Rover } else { Role::Lander },
         )
     }
 }

@@ -5,6 +5,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use super::following::Circle;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
 use crate::ledger::terms::{Candidacy, Term, Terms};
@@ -29,6 +30,8 @@ pub struct Sighting {
     pub unlinked_for: Millis,
     pub silence: Millis,
     pub is_retired: bool,
+    /// By an operator's word.
+    pub is_destroyed: bool,
     /// Some start of it has answered the highest term.
     pub has_answered: bool,
 }
@@ -45,6 +48,8 @@ pub struct Choosing<'a> {
     pub quorum: Quorum,
     /// Those of the panel's foremost plan.
     pub homes: &'a [NodeId],
+    /// For a team's panel, these stand in the place of the witnesses.
+    pub circle: Option<&'a Circle>,
     /// The witnesses are the fleet's default, and few only because it had no more at first.
     pub has_outgrown: bool,
     /// How long this start has known the open term, or has run if it knows none.
@@ -63,11 +68,19 @@ pub struct Attendance {
     patience: Millis,
     /// Links are steady here, so a node that has no link and sends no news is soon absent.
     is_steady: bool,
+    /// The role of the witnesses that see to the first term.
+    founding_role: Role,
 }
 
 impl Attendance {
-    pub fn new(me: NodeId, nodes: BTreeMap<NodeId, Sighting>, terms: &Terms, steady: bool) -> Self {
-        let mut attendance = Self { me, nodes, patience: 0, is_steady: steady };
+    pub fn new(
+        me: NodeId,
+        nodes: BTreeMap<NodeId, Sighting>,
+        terms: &Terms,
+        is_steady: bool,
+        founding_role: Role,
+    ) -> Self {
+        let mut attendance = Self { me, nodes, patience: 0, is_steady, founding_role };
         // Silence is measured against that of a quorum. So a node that is itself cut off misses
         // nobody, and neither does one in a fleet where all news is slow.
         let is_enough = |&age: &Millis| attendance.are_enough(terms, |seen| seen.silence <= age);
@@ -97,22 +110,22 @@ impl Attendance {
         self.nodes.get(&node).filter(|seen| self.is_present(seen))?.start
     }
 
-    fn is_retired(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|seen| seen.is_retired)
+    fn is_destroyed(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|seen| seen.is_destroyed)
     }
 
     pub fn starts(&self) -> impl Iterator<Item = StartId> {
         self.nodes.values().filter_map(|seen| seen.start)
     }
 
-    pub fn retired(&self) -> Vec<NodeId> {
-        self.nodes.keys().copied().filter(|&node| self.is_retired(node)).collect()
+    pub fn destroyed(&self) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|&node| self.is_destroyed(node)).collect()
     }
 
     /// Whether the nodes that pass the test could let a new term open.
     fn are_enough(&self, terms: &Terms, test: impl Fn(&Sighting) -> bool) -> bool {
         let start = |node| self.nodes.get(&node).filter(|it| !it.is_retired && test(it))?.start;
-        terms.are_settled_by(start, |node| self.is_retired(node))
+        terms.are_settled_by(start, |node| self.is_destroyed(node))
     }
 
     pub fn can_settle(&self, terms: &Terms) -> bool {
@@ -123,7 +136,7 @@ impl Attendance {
     pub fn can_open(&self, terms: &Terms, candidacy: &Candidacy) -> bool {
         let asked =
             |node| self.present(node).filter(|start| candidacy.asked.get(&node) == Some(start));
-        terms.are_settled_by(asked, |node| candidacy.retired.contains(&node))
+        terms.are_settled_by(asked, |node| candidacy.destroyed.contains(&node))
     }
 
     /// Whether the nodes that have answered would be enough, had the candidacy asked their present starts.
@@ -132,8 +145,8 @@ impl Attendance {
         let answered =
             |node| self.nodes.get(&node).filter(|it| it.has_answered || node == self.me)?.start;
         let asked = |node| answered(node).filter(|start| candidacy.asked.get(&node) == Some(start));
-        let is_retired = |node| self.is_retired(node);
-        terms.are_settled_by(answered, is_retired) && !terms.are_settled_by(asked, is_retired)
+        let is_destroyed = |node| self.is_destroyed(node);
+        terms.are_settled_by(answered, is_destroyed) && !terms.are_settled_by(asked, is_destroyed)
     }
 
     pub fn has_restarted_member(&self, term: &Term) -> bool {
@@ -144,7 +157,9 @@ impl Attendance {
     fn line(&self, terms: &Terms) -> Vec<NodeId> {
         let mut voters = terms.voters();
         if terms.highest().is_none() {
-            voters.sort_by_key(|node| self.nodes.get(node).map(|it| it.role) != Some(Role::Lander));
+            voters.sort_by_key(|node| {
+                self.nodes.get(node).map(|it| it.role) != Some(self.founding_role)
+            });
         }
         terms.proposed.last().map(|term| term.proposer.node).into_iter().chain(voters).collect()
     }
@@ -180,7 +195,8 @@ impl Attendance {
     /// The witnesses that are present, then the members that are, then the nearest others. Absent
     /// nodes only make up the least number. A home comes first.
     fn choose_members(&self, terms: &Terms, choosing: &Choosing) -> Vec<StartId> {
-        let (witnesses, voters) = (&terms.witnesses, terms.voters());
+        let witnesses = choosing.circle.map_or(&terms.witnesses, |circle| &circle.nodes);
+        let voters = terms.voters();
         let is_witness = |node| witnesses.contains(&node);
         let mut known = Vec::from_iter(self.nodes.iter().map(|(&node, &seen)| (node, seen)));
         known.retain(|(node, seen)| {
@@ -191,11 +207,12 @@ impl Attendance {
             (!is_witness(*node), !is_home, seen.role != Role::Lander, !voters.contains(node))
         });
         // A planner who names few witnesses may want them to accept by themselves.
-        let are_few = witnesses.len() < LEAST_MEMBERS && !choosing.has_outgrown;
+        let are_few = terms.witnesses.len() < LEAST_MEMBERS && !choosing.has_outgrown;
         let are_all_here = witnesses.iter().all(|&node| self.present(node).is_some());
-        let size = match witnesses.len() {
-            few if are_few && are_all_here => few,
-            many if many > LEAST_MEMBERS => many.max(choosing.quorum.deputies + 1),
+        let size = match (choosing.circle, witnesses.len()) {
+            (Some(circle), _) => circle.size,
+            (_, few) if are_few && are_all_here => few,
+            (_, many) if many > LEAST_MEMBERS => many.max(choosing.quorum.deputies + 1),
             _ => choosing.quorum.deputies + 1,
         };
         let others = LazyCell::new(choosing.candidates);

@@ -46,6 +46,7 @@ use super::Node;
 pub use super::names::Unreadable;
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{NodeId, PlanId};
+use crate::plan::Plan;
 use crate::time::Millis;
 
 /// A node at one moment.
@@ -83,9 +84,9 @@ impl<'a> Inspector<'a> {
         self.node.cx.sync.ask_about(plan);
     }
 
-    /// The `witnesses` for the redo of a plan that named these.
-    pub fn witnesses_of_redo(&self, named: &[NodeId]) -> Vec<NodeId> {
-        self.node.selection().witnesses_of_redo(named)
+    /// The `witnesses` for the redo of this plan.
+    pub fn witnesses_of_redo(&self, plan: &Plan) -> Vec<NodeId> {
+        self.node.selection().witnesses_of_redo(plan)
     }
 
     /// Whether it is another node, and out of contact.

@@ -101,6 +101,14 @@ fn a_new_term_keeps_what_was_accepted_whichever_disk_is_lost() {
 }
 
 #[test]
+fn no_retirement_undoes_an_acceptance_though_another_member_loses_its_disk() {
+    let kinds_of_loss = &[Loss::Retire, Loss::Wipe];
+    let three = Panel { kinds_of_loss, losses: 2, restarts: bound(0, 1), ..THREE };
+    holds(three);
+    breaks(flawed(Flaw::RetirementIsDestruction, three), TWO_ACCEPTED);
+}
+
+#[test]
 fn of_two_rival_successors_the_higher_keeps_what_the_lower_accepted() {
     holds(Panel { seatings: bound(&[&[0, 1, 2]], MOVING.seatings), nodes: bound(3, 4), ..MOVING });
     holds(Panel {
@@ -198,9 +206,10 @@ fn each_weakened_rule_for_voting_fails() {
 #[test]
 fn each_weakened_rule_for_opening_fails() {
     use Flaw::{
-        ClosedUntold, LaterStartIsSure, NoSuspects, SilenceIsAnAnswer, SilenceIsRetirement,
+        ClosedUntold, LaterStartIsSure, NoSuspects, SilenceIsAnAnswer, SilenceIsDestruction,
     };
-    for flaw in [LaterStartIsSure, SilenceIsAnAnswer, SilenceIsRetirement, NoSuspects, ClosedUntold]
+    for flaw in
+        [LaterStartIsSure, SilenceIsAnAnswer, SilenceIsDestruction, NoSuspects, ClosedUntold]
     {
         breaks(flawed(flaw, THREE), TWO_ACCEPTED);
     }

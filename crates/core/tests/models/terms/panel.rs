@@ -47,7 +47,8 @@ pub enum Flaw {
     CountsBeforeOpening,
     LaterStartIsSure,
     SilenceIsAnAnswer,
-    SilenceIsRetirement,
+    SilenceIsDestruction,
+    RetirementIsDestruction,
     NoSuspects,
     ClosedUntold,
     BaseUntold,
@@ -98,8 +99,9 @@ pub enum Loss {
     OldVotes,
     /// It keeps its votes, and loses the terms since the first.
     OldTerms,
+    /// And an operator says so, unless the panel must heal without one.
     Destroy,
-    /// An operator retires it, though it lives on.
+    /// An operator retires it, though it lives on. That needs no repair, so it may overlap a loss.
     Retire,
 }
 
@@ -277,9 +279,13 @@ impl Panel {
         world.proposals = world.proposals.checked_sub(1)?;
         let seats = self.seatings[seating].iter().map(|&index| world.members[index].start);
         let starts = world.members.iter().map(|member| member.start);
-        let is_retired = |it: &&Member| it.is_retired || self.has(Flaw::SilenceIsRetirement);
-        let retired = world.members.iter().filter(is_retired).map(|it| it.start.node).collect();
-        let (terms, candidacy) = me.terms.propose(me.start, seats.collect(), starts, retired)?;
+        let is_destroyed = |it: &&Member| {
+            it.is_destroyed && !self.heals
+                || it.is_retired && self.has(Flaw::RetirementIsDestruction)
+                || self.has(Flaw::SilenceIsDestruction)
+        };
+        let destroyed = world.members.iter().filter(is_destroyed).map(|it| it.start.node).collect();
+        let (terms, candidacy) = me.terms.propose(me.start, seats.collect(), starts, destroyed)?;
         (me.terms, me.candidacy) = (Shared::new(terms), Some((candidacy, Vec::new())));
         world.written.push(me.terms.clone());
         Some(())
@@ -365,13 +371,13 @@ impl Panel {
 
     fn lose(&self, world: &mut World, me: &mut Member, loss: Loss) -> Option<()> {
         world.losses = world.losses.checked_sub(1)?;
+        if loss == Loss::Retire {
+            return (!std::mem::replace(&mut me.is_retired, true)).then_some(());
+        }
         let earlier = world.lost.replace(me.start.node.index());
         (earlier.is_none() || self.has(Flaw::LossesOverlap)).then_some(())?;
         me.is_destroyed = loss == Loss::Destroy;
-        me.is_retired |= loss == Loss::Retire || me.is_destroyed && !self.heals;
-        if loss != Loss::Retire {
-            me.restart();
-        }
+        me.restart();
         if matches!(loss, Loss::Wipe | Loss::OldVotes | Loss::Destroy) {
             me.cell = Shared::new(TaskCell::default());
         }
@@ -387,7 +393,7 @@ impl Panel {
     /// a destroyed node, the others must.
     fn repair(&self, world: &World, with: &Terms) -> Option<World> {
         let index = world.lost.filter(|_| world.losses > 0 && with.proposed.is_empty())?;
-        let lost = Some(&world.members[index]).filter(|it| it.is_destroyed || !it.is_retired)?;
+        let lost = &world.members[index];
         let is_earlier = |seat: StartId| seat != lost.start || lost.is_destroyed;
         let all = world.written.iter().filter_map(|terms| terms.highest());
         let sat = all.filter(|term| term.start_of(lost.start.node).is_some_and(is_earlier));

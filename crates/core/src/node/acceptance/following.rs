@@ -1,0 +1,52 @@
+//! Where a team's panel should have its seats.
+//!
+//! A plan that is near a team can be submitted by the team or at a lander, and is one plan either
+//! way. So the seats follow its home, by an ordinary change of term. No promise rests on this.
+
+use super::seating::{LEAST_MEMBERS, ORDINARY_GAP};
+use crate::fleet::Role;
+use crate::ids::{NodeId, PlanId};
+use crate::node::access::AcceptanceMut;
+
+/// The nodes that take seats before any others.
+pub struct Circle {
+    pub nodes: Vec<NodeId>,
+    /// How many members the term should have.
+    pub size: usize,
+}
+
+impl AcceptanceMut<'_> {
+    /// `plan` is the foremost of the panel of `team`. A team that `submits` plans itself gets its
+    /// seats back as soon as another's plan is done, since it may be cut off before its next.
+    pub(super) fn circle(&self, team: &[NodeId], plan: Option<PlanId>, submits: bool) -> Circle {
+        let most = self.cx.habits.quorum.deputies + 1;
+        // A small team can do without one outsider even after a restart, and with it bears more
+        // losses. In a larger one, an outsider's seat would only slow the vote.
+        let of_team = |mut nodes: Vec<NodeId>| {
+            if nodes.len() <= LEAST_MEMBERS {
+                let mut around = self.cx.fleet.panel_around(nodes[0]);
+                around.sort_by_key(|&node| self.cx.fleet.role(node) != Role::Lander);
+                nodes.extend(around.into_iter().find(|node| !nodes.contains(node)));
+            }
+            Circle { size: nodes.len().max(LEAST_MEMBERS).min(most), nodes }
+        };
+        let is_open = |plan| self.plans.get(&plan).is_some_and(|it| !it.open_batches.is_empty());
+        let followed = plan.filter(|&plan| !submits || is_open(plan));
+        for home in followed.into_iter().flat_map(|plan| self.homes_by_precedence(plan)) {
+            if let Some(its_team) = self.cx.fleet.team_of(home) {
+                return of_team(its_team);
+            }
+            let seen = self.selection().sighting(home);
+            if !seen.is_retired && seen.start.is_some() && seen.silence < ORDINARY_GAP {
+                let nodes = [home].into_iter().chain(self.cx.fleet.panel_around(home)).collect();
+                return Circle { nodes, size: most };
+            }
+        }
+        of_team(team.into())
+    }
+
+    fn homes_by_precedence(&self, plan: PlanId) -> Vec<NodeId> {
+        let (ledger, fleet) = (&self.cx.ledger, &self.cx.fleet);
+        ledger.header(plan).map_or_else(Vec::new, |it| ledger.takeovers(plan).precedence(it, fleet))
+    }
+}

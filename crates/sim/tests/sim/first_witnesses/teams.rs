@@ -1,0 +1,199 @@
+//! Teams and basins have their own witnesses, with none named.
+
+use corvid_core::ids::NodeId;
+use corvid_core::ledger::terms::TermId;
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const TEAM: [&str; 5] = ["rover-6", "rover-7", "rover-8", "rover-9", "rover-10"];
+const LANDERS: [&str; 3] = ["lander-1", "lander-2", "lander-3"];
+
+/// Three teams of five, and three landers.
+fn fleet() -> Script {
+    let block = |(team, rovers)| {
+        format!(
+            "[[node]]\nname = 'rover-{{{rovers}}}'\nrole = 'rover'\nteam = '{team}'\n\
+             storage = '1 GB'\nslots = 1\n"
+        )
+    };
+    let teams = [("a", "1..5"), ("b", "6..10"), ("c", "11..15")].map(block).concat();
+    // The landers' keys end with the other blocks.
+    Script::new().nodes("lander", 3, &format!("storage = '8 TB'\nslots = 1\n{teams}"))
+}
+
+/// Submits a plan whose task `i` runs once `raw/NAME/i` is put.
+fn submit(script: Script, name: &str, at: &str, home: &str, near: &str, tasks: u32) -> Script {
+    let plan = format!(
+        "name = '{name}'\n[[tasks]]\nname = '{name}/{{i}}'\neach = {{ i = '1..{tasks}' }}\n\
+         kind = 'work'\ninputs = ['raw/{name}/{{i}}']\nruntime = '1m'\noutput_size = '1 kB'\n\
+         deadline = '60d'\nnear = '{near}'\n"
+    );
+    let block = format!("[[submit]]\nat = '{at}'\nnode = '{home}'\nplan = '{name}.toml'");
+    script.file(&format!("{name}.toml"), &plan).with(&block)
+}
+
+fn everyone(world: &Simulation) -> Vec<NodeId> {
+    world.scenario().fleet.ids().collect()
+}
+
+fn accepts(world: &mut Simulation, node: NodeId, task: &str, patience: Millis) -> bool {
+    world.put_now(node, &format!("raw/{task}"), 1_000).unwrap();
+    world.wait_for(patience, |world| world.audit().is_final(task)).unwrap()
+}
+
+fn keep_only(world: &mut Simulation, nodes: &[NodeId]) {
+    world.cut_all(&everyone(world));
+    world.connect_all(nodes, FAST);
+}
+
+fn voters(world: &Simulation, at: NodeId) -> Vec<NodeId> {
+    world.node(at).unwrap().ledger().voters(world.plan_id(0).unwrap())
+}
+
+fn open_term(world: &Simulation, at: NodeId) -> Option<TermId> {
+    let terms = world.node(at)?.ledger().terms_of(world.plan_id(0)?)?;
+    terms.opened().filter(|_| terms.proposed.is_empty()).map(|term| term.id)
+}
+
+#[test]
+fn a_team_that_has_never_met_anyone_else_accepts_its_own_plan() {
+    let mut world = submit(fleet(), "own", "0s", "rover-9", "rover-10", 1).start();
+    let team = world.ids(TEAM);
+    world.connect_all(&team, FAST);
+    assert!(accepts(&mut world, team[4], "own/1", HOUR));
+    audited(world);
+}
+
+#[test]
+fn a_cut_off_team_goes_on_when_any_one_is_destroyed_and_the_others_restart() -> Outcome {
+    for lost in [0, 1, 2, 4] {
+        let mut world = submit(fleet(), "own", "2h", "rover-9", "rover-9", 1).start();
+        let team = world.ids(TEAM);
+        world.connect_all(&everyone(&world), FAST);
+        world.run_for(HOUR)?;
+        keep_only(&mut world, &team);
+        for (k, node) in team.into_iter().enumerate() {
+            let restart = FaultKind::Crash { lasting: SECOND };
+            world.inject(node, if k == lost { FaultKind::Destroy } else { restart });
+        }
+        world.run_for(HOUR)?;
+        assert!(accepts(&mut world, team[3], "own/1", HOUR), "without number {lost}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_teams_seats_follow_a_landers_plan_and_then_stay_there() -> Outcome {
+    let mut world = submit(fleet(), "sent", "1h", "lander-2", "rover-7", 2).start();
+    let (landers, [rover]) = (world.ids(LANDERS), world.ids(["rover-7"]));
+    world.connect_all(&everyone(&world), FAST);
+    world.run_for(3 * HOUR)?;
+    assert!(accepts(&mut world, rover, "sent/1", HOUR));
+    let settled = open_term(&world, landers[1]);
+    world.run_for(12 * HOUR)?;
+    assert!(settled.is_some() && open_term(&world, landers[1]) == settled);
+    keep_only(&mut world, &landers);
+    assert!(accepts(&mut world, landers[1], "sent/2", 61 * 24 * HOUR));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_team_that_submits_plans_gets_its_seats_back_when_a_landers_plan_is_done() -> Outcome {
+    let script = submit(fleet(), "first", "1h", "rover-7", "rover-7", 1);
+    let script = submit(script, "sent", "30h", "lander-1", "rover-7", 1);
+    let mut world = submit(script, "own", "40h", "rover-7", "rover-7", 1).start();
+    let (team, [lander]) = (world.ids(TEAM), world.ids(["lander-1"]));
+    world.connect_all(&everyone(&world), FAST);
+    assert!(accepts(&mut world, team[1], "first/1", 2 * HOUR));
+    world.run_until(33 * HOUR)?;
+    assert_eq!(voters(&world, lander)[0], lander);
+    assert!(accepts(&mut world, team[1], "sent/1", HOUR));
+    world.run_until(39 * HOUR)?;
+    keep_only(&mut world, &team);
+    assert!(accepts(&mut world, team[1], "own/1", 2 * HOUR));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn one_file_is_one_plan_in_a_cut_off_team_and_at_a_lander() -> Outcome {
+    let script = submit(fleet(), "twice", "1h", "rover-7", "rover-7", 1);
+    let again = "[[submit]]\nat = '1h'\nnode = 'lander-1'\nplan = 'twice.toml'";
+    let mut world = script.with(again).start();
+    let (team, landers) = (world.ids(TEAM), world.ids(LANDERS));
+    world.connect_all(&team, FAST);
+    world.connect_all(&landers, FAST);
+    assert!(accepts(&mut world, team[1], "twice/1", 2 * HOUR));
+    world.connect_all(&everyone(&world), FAST);
+    world.run_for(HOUR)?;
+    assert_eq!(world.node(landers[0]).unwrap().inspect(0).headers().len(), 1);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_fleet_without_the_keys_takes_its_teams_from_the_forecast() {
+    let pairs = [(1, 2), (1, 3), (2, 3), (4, 5), (4, 6), (5, 6)];
+    let rows = pairs.map(|(a, b)| format!("0,864000,rover-{a},rover-{b},{FAST}\n")).concat();
+    let script = (Script::new().rovers(6, "1 GB").landers(3))
+        .file("forecast.csv", &format!("start,end,a,b,rate\n{rows}"))
+        .with("forecast = 'forecast.csv'");
+    let mut world = submit(script, "own", "0s", "rover-5", "rover-6", 1).start();
+    let team = world.ids(["rover-4", "rover-5", "rover-6"]);
+    world.connect_all(&team, FAST);
+    assert!(accepts(&mut world, team[2], "own/1", HOUR));
+    audited(world);
+}
+
+/// Each loss comes at dusk, so no member is left that could vouch for its own disk.
+fn outlasts_losses_and_nights(home: &str, near: &str) -> Outcome {
+    const NIGHT: Millis = 10 * HOUR;
+    let mut world = submit(fleet().silence("20h"), "p", "0s", home, near, 5).start();
+    let [home, near] = world.ids([home, near]);
+    let mut living = world.ids(TEAM).into_iter().chain(world.ids(LANDERS)).collect::<Vec<_>>();
+    world.connect_all(&living, FAST);
+    for round in 1..=4 {
+        assert!(accepts(&mut world, near, &format!("p/{round}"), 3 * HOUR), "loss {round}");
+        let members = voters(&world, home);
+        let lost = *members.iter().find(|&&node| node != home && node != near).unwrap();
+        if round == 2 {
+            world.inject(lost, FaultKind::Wipe { lasting: NIGHT });
+        } else {
+            world.inject(lost, FaultKind::Destroy);
+            living.retain(|&node| node != lost);
+        }
+        for night in 0..2 {
+            for (k, &node) in (0..).zip(&living).filter(|(_, it)| night > 0 || **it != lost) {
+                world.inject(node, FaultKind::Crash { lasting: NIGHT + k * 7 * MINUTE });
+            }
+            world.run_for(24 * HOUR)?;
+            assert!(open_term(&world, home).is_some(), "loss {round}");
+        }
+        assert!(voters(&world, home).iter().all(|node| living.contains(node)), "loss {round}");
+        assert_eq!(world.audit().unrepaired(), [], "loss {round}");
+        world.declare_repaired();
+    }
+    assert!(accepts(&mut world, near, "p/5", 3 * HOUR));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_teams_own_plan_outlasts_loss_after_loss_among_nodes_that_restart_every_night() -> Outcome {
+    outlasts_losses_and_nights("rover-8", "rover-8")
+}
+
+#[test]
+fn so_does_a_landers_plan_that_is_near_a_team() -> Outcome {
+    outlasts_losses_and_nights("lander-1", "rover-8")
+}
+
+#[test]
+fn so_does_a_plan_of_the_whole_fleet() -> Outcome {
+    outlasts_losses_and_nights("lander-1", "lander-1")
+}
