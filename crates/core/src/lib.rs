@@ -6,6 +6,8 @@
 
 pub mod absence;
 pub mod bias;
+pub mod book;
+mod fingerprint;
 pub mod fleet;
 pub mod ids;
 pub mod io;

@@ -32,58 +32,99 @@ pub struct Blob {
     pub tree: bool,
 }
 
+impl Blob {
+    pub fn has_content_of(self, other: Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
 /// One dataset in a pack.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedItem<Box<str>, OwnedOrigin>")]
 pub struct Item {
     pub name: Box<str>,
     pub blob: Blob,
     pub origin: Origin,
+    /// The pack that it was first stored in, if it has been moved from there. With the name, that
+    /// tells one put from another.
+    pub born: Option<PackId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(from = "EncodedOrigin<Box<[(String, String)]>, Lineage>")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Origin {
     /// Put by an instrument or a planner.
-    Raw { attributes: Box<[(String, String)]> },
+    Raw { attributes: Attributes },
     /// A task's output.
     Result(Lineage),
     /// How a run failed, and the end of its log.
     Log { task: TaskId, run: RunId },
 }
 
-/// An [`Origin`] as it is stored and sent. Results that have no runtime keep their older encoding.
+type Attributes = Box<[(String, String)]>;
+
 #[derive(Serialize, Deserialize)]
-enum EncodedOrigin<Attributes, Result> {
+struct EncodedItem<N, O> {
+    name: N,
+    blob: Blob,
+    origin: O,
+}
+
+/// An item's origin and birth as they are stored and sent. What is absent takes no room.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum EncodedOrigin<Attributes, Result> {
     Raw { attributes: Attributes },
     UntimedResult(Result),
     Log { task: TaskId, run: RunId },
     Result(Result, Factor),
+    MovedRaw(Attributes, PackId),
+    MovedResult(Result, Option<Factor>, PackId),
+    MovedLog(TaskId, RunId, PackId),
 }
 
-impl Serialize for Origin {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let encoded = match self {
-            Self::Raw { attributes } => EncodedOrigin::Raw { attributes },
-            Self::Result(lineage) => match lineage.runtime {
-                Some(runtime) => EncodedOrigin::Result(lineage, runtime),
-                None => EncodedOrigin::UntimedResult(lineage),
+pub(crate) type OwnedOrigin = EncodedOrigin<Attributes, Lineage>;
+
+impl Item {
+    pub(crate) fn encoded_origin(&self) -> EncodedOrigin<&Attributes, &Lineage> {
+        match (&self.origin, self.born) {
+            (Origin::Raw { attributes }, None) => EncodedOrigin::Raw { attributes },
+            (Origin::Raw { attributes }, Some(born)) => EncodedOrigin::MovedRaw(attributes, born),
+            (Origin::Result(made), None) => match made.runtime {
+                Some(runtime) => EncodedOrigin::Result(made, runtime),
+                None => EncodedOrigin::UntimedResult(made),
             },
-            &Self::Log { task, run } => EncodedOrigin::Log { task, run },
+            (Origin::Result(made), Some(born)) => {
+                EncodedOrigin::MovedResult(made, made.runtime, born)
+            }
+            (&Origin::Log { task, run }, None) => EncodedOrigin::Log { task, run },
+            (&Origin::Log { task, run }, Some(born)) => EncodedOrigin::MovedLog(task, run, born),
+        }
+    }
+
+    pub(crate) fn decoded(name: Box<str>, blob: Blob, origin: OwnedOrigin) -> Self {
+        let result = |made, runtime| Origin::Result(Lineage { runtime, ..made });
+        let (origin, born) = match origin {
+            EncodedOrigin::Raw { attributes } => (Origin::Raw { attributes }, None),
+            EncodedOrigin::UntimedResult(made) => (result(made, None), None),
+            EncodedOrigin::Log { task, run } => (Origin::Log { task, run }, None),
+            EncodedOrigin::Result(made, runtime) => (result(made, Some(runtime)), None),
+            EncodedOrigin::MovedRaw(attributes, born) => (Origin::Raw { attributes }, Some(born)),
+            EncodedOrigin::MovedResult(made, runtime, born) => (result(made, runtime), Some(born)),
+            EncodedOrigin::MovedLog(task, run, born) => (Origin::Log { task, run }, Some(born)),
         };
-        encoded.serialize(serializer)
+        Self { name, blob, origin, born }
     }
 }
 
-impl From<EncodedOrigin<Box<[(String, String)]>, Lineage>> for Origin {
-    fn from(encoded: EncodedOrigin<Box<[(String, String)]>, Lineage>) -> Self {
-        match encoded {
-            EncodedOrigin::Raw { attributes } => Self::Raw { attributes },
-            EncodedOrigin::UntimedResult(lineage) => Self::Result(lineage),
-            EncodedOrigin::Log { task, run } => Self::Log { task, run },
-            EncodedOrigin::Result(lineage, runtime) => {
-                Self::Result(Lineage { runtime: Some(runtime), ..lineage })
-            }
-        }
+impl Serialize for Item {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        EncodedItem { name: &self.name, blob: self.blob, origin: self.encoded_origin() }
+            .serialize(serializer)
+    }
+}
+
+impl From<EncodedItem<Box<str>, OwnedOrigin>> for Item {
+    fn from(EncodedItem { name, blob, origin }: EncodedItem<Box<str>, OwnedOrigin>) -> Self {
+        Self::decoded(name, blob, origin)
     }
 }
 
@@ -96,7 +137,7 @@ pub struct Lineage {
     pub inputs: Box<[Hash]>,
     /// The inputs that were results, and not yet accepted, when the run began.
     pub provisional: Box<[Provisional]>,
-    /// How long the run took at speed 1, as a multiple of a millisecond. Its [`Origin`] encodes it.
+    /// How long the run took at speed 1, as a multiple of a millisecond. Its [`Item`] encodes it.
     #[serde(skip)]
     pub runtime: Option<Factor>,
 }
@@ -110,6 +151,20 @@ pub struct Provisional {
 }
 
 impl Item {
+    pub fn new(name: impl Into<Box<str>>, blob: Blob, origin: Origin) -> Self {
+        Self { name: name.into(), blob, origin, born: None }
+    }
+
+    /// The pack that it was first stored in, given the one that it lies in.
+    pub fn birth(&self, pack: PackId) -> PackId {
+        self.born.unwrap_or(pack)
+    }
+
+    /// The same item, to go on in another pack than this one.
+    pub fn moved_from(&self, pack: PackId) -> Self {
+        Self { born: Some(self.birth(pack)), ..self.clone() }
+    }
+
     pub fn is_raw(&self) -> bool {
         matches!(self.origin, Origin::Raw { .. })
     }
@@ -121,7 +176,7 @@ impl Item {
             Origin::Result(made) => size_of_val(&*made.inputs) + size_of_val(&*made.provisional),
             Origin::Log { .. } => 0,
         };
-        self.name.len() + origin + ENTRY_BYTES
+        self.name.len() + origin + self.born.map_or(0, |it| size_of_val(&it)) + ENTRY_BYTES
     }
 
     /// The task whose result or log this is.

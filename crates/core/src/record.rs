@@ -6,13 +6,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Patterns;
+use crate::book::SharedPage;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
-use crate::node::{Prints, PrintsKey, Remains};
+use crate::node::{Missing, Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
 use crate::time::Millis;
 
@@ -37,7 +38,7 @@ pub enum Record {
     OldShard(frozen::ShardKey, Box<frozen::Shard>),
     /// Bounds on other clocks. Without them a restart would set every lease back.
     Clocks(Vec<Beacon>),
-    /// The names in a pack of this node's own raw data that it has deleted, numbered in order.
+    /// Up to disk format 1.5: names of the node's own that it had deleted, numbered in order.
     Departed(u32, Vec<Box<str>>),
     /// A lower number of slots, and until when in mission time. Low power often ends in a restart.
     Throttle(u32, Millis),
@@ -58,11 +59,11 @@ pub enum Record {
     NewHome(PlanId),
     /// The packs that had yet to move on at the last start, each with since when in mission time.
     Waits(Vec<(PackId, Millis)>),
-    /// What is left of accepted results that were deleted here.
+    /// Up to disk format 1.5: what was left of accepted results that were deleted here.
     Prints(PrintsKey, Prints),
     /// Names that this node is asked to fetch, numbered in order, and until when in mission time.
     Fetches(u64, Millis, Vec<NameKey>),
-    /// What is left of a pack of raw data that was released here.
+    /// Up to disk format 1.5: what was left of a pack of raw data that was released here.
     Remains(PackId, Remains),
     /// For each neighbour.
     Gaps(Vec<(NodeId, Gaps)>),
@@ -71,6 +72,13 @@ pub enum Record {
     Fold(FoldKey, Shard),
     /// What one step added to some shards, numbered in order. It is deleted once they are written whole.
     News(u64, Arc<[(ShardKey, Shard)]>),
+    /// What the book of names has of a pack.
+    Page(PackId, SharedPage),
+    /// Packs of the node's own that its disk has lost.
+    Missing(Missing),
+    /// So many packs of the node's own raw data from this one on have been offered to peers. The
+    /// driver keeps these apart, where neither a wipe nor a restore reaches them.
+    Sent(PackId, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -98,6 +106,9 @@ pub enum RecordKey {
     Shard(ShardKey),
     Fold(FoldKey),
     News(u64),
+    Page(PackId),
+    Missing,
+    Sent(PackId),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -127,6 +138,9 @@ impl Record {
             Self::Departed(number, _) | Self::DepartedBundle(number, ..) => {
                 RecordKey::Departed(*number)
             }
+            Self::Page(pack, _) => RecordKey::Page(*pack),
+            Self::Sent(first, _) => RecordKey::Sent(*first),
+            Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Waits(_) => RecordKey::Waits,
             Self::Gaps(_) => RecordKey::Gaps,

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
+use crate::book::{Book, Pages};
 use crate::ids::{NameKey, PackId, StartId};
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{HOUR, Millis};
@@ -33,6 +34,12 @@ pub trait Vault: Debug + Send + Sync {
     /// The next few entries, in the order of their names. Without a pack, `after` stands before
     /// every entry of its name. None are left once it gives none.
     fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry>;
+
+    /// A node whose driver has none keeps its pages in memory.
+    fn book(&self) -> &dyn Book {
+        static NONE: Pages = Pages::new();
+        &NONE
+    }
 }
 
 /// An item's name, and its pack.
@@ -133,6 +140,10 @@ impl PackSet {
 
     pub fn iter(&self) -> impl Iterator<Item = PackId> + '_ {
         self.from(PackId::default())
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (StartId, Range<u32>)> {
+        self.0.iter().map(|run| (run.start.0, run.start.1 as u32..run.end.1 as u32))
     }
 
     pub fn len(&self) -> usize {

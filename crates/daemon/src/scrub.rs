@@ -136,8 +136,7 @@ mod tests {
             let blob =
                 corvid_core::pack::Blob { hash: corvid_core::ids::Hash::of(b""), ..staged.blob };
             let label = Label { to: Vec::new(), priority: 5, due: None };
-            let manifest =
-                Manifest { id: pack, label, items: vec![Item { name: "a".into(), blob, origin }] };
+            let manifest = Manifest { id: pack, label, items: vec![Item::new("a", blob, origin)] };
             let append = Write::Append { pack, offset: 0, bytes: store.hold(staged), blob };
             store.apply(vec![append, Write::Put(Record::Pack(Arc::new(manifest)))]);
         }

@@ -142,6 +142,9 @@ fn serve(
     Ok(runtime.spawn(crate::api::serve(listener, handle.clone())))
 }
 
+/// The file beside the keys that lists the node's own packs which it has offered.
+const SENT: &str = "sent";
+
 fn open(
     setup: &Setup,
     inputs: mpsc::Sender<Input>,
@@ -154,7 +157,7 @@ fn open(
         log_bytes: setup.log_bytes(),
         on_rot: Box::new(move |pack| drop(engine.send(Input::Rotten(pack)))),
     };
-    let Opened { store, committer, records, damage, salvaged } =
+    let Opened { store, mut committer, mut records, damage, salvaged } =
         corvid_store::open(&settings.data, options)?;
     keep_number(setup, &store, &records)?;
     for damage in &damage {
@@ -163,6 +166,12 @@ fn open(
     if !damage.is_empty() {
         let (records, salvaged_packs) = (records.len(), salvaged.len());
         tracing::warn!(records, salvaged_packs, "going on with what verifies");
+    }
+    match committer.list_sent_in(&settings.keys.join(SENT)) {
+        Ok(sent) => records.extend(sent),
+        Err(error) => {
+            tracing::warn!(%error, "after a wipe or restore, a seal may not know to wait")
+        }
     }
     let counters = Counters::default();
     counters.damage_found.set(damage.len() as u64);

@@ -47,9 +47,10 @@ fn heap_bytes(world: &Simulation, id: NodeId) -> usize {
         limits: Default::default(),
     };
     let policy = corvid_policy::by_name(corvid_policy::DEFAULT).expect("it is the default");
+    let is_loaded = |it: &Record| !disk.is_stowed(it) && !matches!(it, Record::Page(..));
     let mut started = None;
     let counts = allocation_counter::measure(|| {
-        let records = disk.records().filter(|record| !disk.is_stowed(record)).map(encode);
+        let records = disk.records().filter(|record| is_loaded(record)).map(encode);
         let records = records.map(|bytes| postcard::from_bytes(&bytes).expect("it was encoded"));
         started.insert(Node::start(boot, policy, records.collect())).poll(0);
     });

@@ -169,6 +169,12 @@ impl Disk {
         good
     }
 
+    /// Takes over from the disk that it replaces what a real node keeps beside its keys.
+    pub fn keep_sent_of(&mut self, old: &Self) {
+        let sent = old.records.iter().filter(|(key, _)| matches!(key, RecordKey::Sent(_)));
+        self.records.extend(sent.map(|(&key, record)| (key, record.clone())));
+    }
+
     /// A power cut: fetches lose their unsynced ends, and bytes that no record names are collected.
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
         for pack in self.pack_ids() {

@@ -1,9 +1,10 @@
-//! The index of a simulated disk's stowed packs.
+//! The index of a simulated disk's stowed packs, and its book of names.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::{Mutex, MutexGuard};
 
+use corvid_core::book::{Book, Pages, SharedPage};
 use corvid_core::ids::{NameKey, PackId};
 use corvid_core::pack::SharedManifest;
 use corvid_core::vault::{Entry, Inventory, Vault};
@@ -24,6 +25,7 @@ struct Tables {
     by_name: BTreeSet<Entry>,
     /// Packs that are added to `by_name` when it is next read, which is seldom.
     unsorted: Vec<PackId>,
+    pages: Pages,
 }
 
 impl Tables {
@@ -38,6 +40,10 @@ impl Tables {
 impl Index {
     fn tables(&self) -> MutexGuard<'_, Tables> {
         self.0.lock().expect("nothing panics while it holds the tables")
+    }
+
+    pub fn add_page(&self, pack: PackId, page: &SharedPage) {
+        self.tables().pages.insert(pack, page.clone());
     }
 
     pub fn add(&self, pack: &SharedManifest) {
@@ -96,5 +102,31 @@ impl Vault for Index {
             .take(PAGE)
             .cloned()
             .collect()
+    }
+
+    fn book(&self) -> &dyn Book {
+        self
+    }
+}
+
+impl Book for Index {
+    fn is_empty(&self) -> bool {
+        self.tables().pages.is_empty()
+    }
+
+    fn has(&self, pack: PackId) -> bool {
+        self.tables().pages.has(pack)
+    }
+
+    fn page(&self, pack: PackId) -> Option<SharedPage> {
+        self.tables().pages.page(pack)
+    }
+
+    fn find(&self, key: &str) -> Vec<PackId> {
+        self.tables().pages.find(key)
+    }
+
+    fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry> {
+        self.tables().pages.entries(after)
     }
 }

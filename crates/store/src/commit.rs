@@ -1,14 +1,19 @@
 //! Making the pending writes durable: bytes, then their files' names, then the records.
 
+use std::path::Path;
 use std::sync::Arc;
 
+use corvid_core::ids::PackId;
 use corvid_core::pack::SharedManifest;
+use corvid_core::record::Record;
 
 use crate::backup::{self, OpenItem};
+use crate::book::Indexer;
 use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
+use crate::sent::SentFile;
 use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 use crate::tally::Tally;
@@ -19,6 +24,8 @@ pub struct Committer {
     table: Table,
     reserve: Reserve,
     tally: Tally,
+    indexer: Indexer,
+    sent: Option<SentFile>,
     /// Spans that no durable record claims, each with the readers that may still use them.
     retired: Vec<(Arc<Users>, Vec<Span>)>,
     poisoned: bool,
@@ -41,8 +48,23 @@ pub struct Usage {
 }
 
 impl Committer {
-    pub(crate) fn new(store: Store, table: Table, reserve: Reserve, tally: Tally) -> Self {
-        Self { table, reserve, tally, retired: Vec::new(), poisoned: false, store }
+    pub(crate) fn new(
+        store: Store,
+        table: Table,
+        reserve: Reserve,
+        tally: Tally,
+        indexer: Indexer,
+    ) -> Self {
+        let (sent, retired, poisoned) = Default::default();
+        Self { table, reserve, tally, indexer, sent, retired, poisoned, store }
+    }
+
+    /// Keeps each [`Record::Sent`] in this file, which should outlive the store, and gives those that
+    /// it has. Without a file they are dropped.
+    pub fn list_sent_in(&mut self, path: &Path) -> Result<Vec<Record>> {
+        let (file, records) = SentFile::open(path)?;
+        self.sent = Some(file);
+        Ok(records)
     }
 
     /// Makes everything applied so far durable, all of it or none, and says if there was anything.
@@ -89,9 +111,11 @@ impl Committer {
         };
         // After the writes are taken, since they may rest on a lookup that failed.
         self.store.0.lookups.check()?;
+        self.store.0.book.check()?;
         self.store.0.failed_sync.lock().take().map_or(Ok(()), Err)?;
         (changes.records, changes.stowed) = (pending.records, pending.stowed);
         if changes.records.is_empty() && changes.layouts.is_empty() && changes.stowed.is_empty() {
+            self.list_sent(pending.sent);
             return Ok(false);
         }
         for manifest in need_backups {
@@ -109,10 +133,19 @@ impl Committer {
         if let Some(commits) = changes.commits {
             self.reserve.spend_on(|| self.tally.write(commits))?;
         }
+        // After the records, or a crash between the two would pass for a loss.
+        self.list_sent(pending.sent);
+        changes.records.values().flatten().for_each(|record| self.indexer.note(record));
         self.retired.extend(pending.retired);
         self.store.0.heap.erase(pending.obsolete);
         self.store.0.state.lock().note_stowed(changes.stowed);
         Ok(true)
+    }
+
+    fn list_sent(&mut self, packs: Vec<PackId>) {
+        if let Some(file) = &mut self.sent {
+            file.add(packs);
+        }
     }
 
     /// Gives the backups that this one replaces. If the disk is full, it is left for
@@ -155,12 +188,13 @@ impl Committer {
     }
 
     /// Does what guards against later damage, and no commit waits for: it writes the backups that
-    /// are missing, if there is room, and syncs the tally. An error is that of a commit.
+    /// are missing, if there is room, indexes the book and syncs the tally. An error is that of a commit.
     pub fn catch_up(&mut self) -> Result<()> {
         let shared = &self.store.0;
         if shared.heap.room()? > 0 && shared.state.lock().ask_for_backups(&shared.lookups) {
             self.commit_records()?;
         }
+        self.indexer.take_turn(self.table.connection())?;
         self.tally.sync()
     }
 
@@ -189,6 +223,7 @@ impl Committer {
         let (backup_bytes, partial_bytes) = (state.backup_bytes(), state.partial_bytes());
         drop(state);
         let metadata_bytes = self.table.bytes()
+            + self.indexer.bytes()
             + self.reserve.held()
             + backup_bytes
             + self.store.0.heap.slack_bytes();

@@ -16,6 +16,7 @@ pub const STORE_VERSION: u32 = 1;
 
 pub const FORMAT: &str = "FORMAT";
 pub const DATABASE: &str = "records.db";
+pub const BOOK: &str = "book.db";
 pub const HEAP: &str = "bytes";
 pub const RESERVE: &str = "reserve";
 pub const TALLY: &str = "commits";
@@ -182,7 +183,7 @@ pub fn has_foreign_files(dir: &Path) -> Result<bool> {
     for entry in fs::read_dir(dir).at(dir)? {
         let name = entry.at(dir)?.file_name();
         let name = name.to_string_lossy();
-        let ours = [FORMAT, DATABASE, HEAP, RESERVE, TALLY, SCRUB_PLACE, "lost+found"];
+        let ours = [FORMAT, DATABASE, BOOK, HEAP, RESERVE, TALLY, SCRUB_PLACE, "lost+found"];
         if !ours.iter().any(|known| name.starts_with(known)) {
             return Ok(true);
         }

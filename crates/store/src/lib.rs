@@ -8,6 +8,7 @@
 //! the one [`Committer`] does that. Bytes that went through [`Store::sync`] first cost it nothing.
 
 mod backup;
+mod book;
 mod census;
 mod claims;
 mod commit;
@@ -25,6 +26,7 @@ mod rebuild;
 mod reserve;
 mod restore;
 mod salvage;
+mod sent;
 mod sound;
 mod stage;
 mod store;

@@ -10,6 +10,7 @@ use corvid_core::ids::PackId;
 use corvid_core::record::Record;
 use parking_lot::Mutex;
 
+use crate::book::Indexer;
 use crate::census::Census;
 use crate::commit::Committer;
 use crate::directory::{self, DATABASE, HEAP, RESERVE};
@@ -39,7 +40,7 @@ pub struct Options {
 pub struct Opened {
     pub store: Store,
     pub committer: Committer,
-    /// Every record that verified, but for those of stowed packs.
+    /// Every record that verified, but for those of stowed packs and the book's indexed pages.
     pub records: Vec<Record>,
     pub damage: Vec<Damage>,
     /// Packs whose records were lost to damage, and restored from their backups.
@@ -128,6 +129,9 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     flawed.extend(missing_packs(&contents, &files));
     damage.extend(flawed.into_iter().map(Damage::Missing));
 
+    let indexer = Indexer::open(dir, table.connection(), contents.commits)?;
+    contents.records.extend(indexer.waiting());
+
     let Census { stowed, spans, backup_bytes, unbacked, .. } = contents.census;
     let claimed = contents.layouts.values().flat_map(Layout::spans).chain(spans).chain(unread);
     let heap = Arc::new(Heap::new(heap_dir, options.reserve_bytes, &files, claimed));
@@ -138,13 +142,15 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     state.unbacked = in_memory.chain(unbacked).collect();
     let (state, lookups) = (Mutex::new(state), Lookups::new(&database));
     let (failed_sync, on_rot) = (Mutex::default(), options.on_rot);
-    let store = Store(Arc::new(Shared { heap, state, lookups, failed_sync, on_rot, _lock: lock }));
+    let book = indexer.reader();
+    let store =
+        Store(Arc::new(Shared { heap, state, lookups, book, failed_sync, on_rot, _lock: lock }));
     reserve.hold_inodes();
     match reserve.refill() {
         Ok(()) | Err(Error::Full(_)) => {}
         Err(error) => return Err(error),
     }
-    let committer = Committer::new(store.clone(), table, reserve, tally);
+    let committer = Committer::new(store.clone(), table, reserve, tally, indexer);
     Ok(Opened { store, committer, records: contents.records, damage, salvaged })
 }
 

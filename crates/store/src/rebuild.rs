@@ -50,7 +50,28 @@ pub fn draft(old: &Connection, path: &Path, contents: &Contents) -> Result<()> {
     if !contents.left_stowed.is_empty() {
         copy_stowed(old, path, contents, &mut table)?;
     }
+    copy_pages(old, path, &mut table)?;
     table.checkpoint()
+}
+
+fn copy_pages(old: &Connection, path: &Path, new: &mut Table) -> Result<()> {
+    let (mut batch, mut lines, mut written) = (Changes::default(), 0, Ok(()));
+    salvage::probe(old, &mut |row| {
+        let mut found = Contents { takes_pages: true, ..Contents::default() };
+        found.add(row);
+        if let Some(ref record @ Record::Page(_, ref page)) = found.records.pop()
+            && written.is_ok()
+        {
+            batch.records.insert(record.key(), Some(record.clone()));
+            lines += page.0.len();
+            if lines >= BATCH_ITEMS {
+                (written, lines) = (new.write(&std::mem::take(&mut batch)), 0);
+            }
+        }
+    })
+    .at(path)?;
+    written?;
+    if batch.records.is_empty() { Ok(()) } else { new.write(&batch) }
 }
 
 fn copy_stowed(old: &Connection, path: &Path, contents: &Contents, new: &mut Table) -> Result<()> {

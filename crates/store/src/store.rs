@@ -22,7 +22,7 @@ use crate::sound::SoundItem;
 use crate::stage::{StagedBytes, Stager};
 use crate::users::Users;
 use crate::vault::{self, Lookups, Stowed};
-use crate::verify;
+use crate::{book, verify};
 
 /// Bounds the commit that makes up for missing backups.
 const BACKUPS_AT_ONCE: usize = 64;
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub heap: Arc<Heap>,
     pub state: Mutex<State>,
     pub lookups: Lookups,
+    pub book: Arc<book::Reader>,
     /// Why bytes failed to sync outside a commit. The next commit then fails too.
     pub failed_sync: Mutex<Option<Error>>,
     pub on_rot: Box<dyn Fn(PackId) + Send + Sync>,
@@ -87,6 +88,7 @@ pub(crate) struct Pending {
     pub records: BTreeMap<RecordKey, Option<Record>>,
     pub layouts: BTreeSet<PackId>,
     pub stowed: vault::Changes,
+    pub sent: Vec<PackId>,
     /// To be freed once the commit has made them unclaimed, and their users are gone.
     pub retired: Vec<(Arc<Users>, Vec<Span>)>,
     /// The backups of the packs that it drops or renames.
@@ -282,6 +284,10 @@ impl State {
 
     fn apply(&mut self, write: Write, lookups: &Lookups) {
         match write {
+            Write::Put(Record::Sent(first, count)) => {
+                let seqs = first.seq..first.seq.saturating_add(count);
+                self.pending.sent.extend(seqs.map(|seq| PackId { seq, ..first }));
+            }
             Write::Put(record) => {
                 self.note(&record);
                 if let Record::Pack(manifest) = &record {
@@ -334,7 +340,12 @@ impl Store {
     /// Takes one step's writes. They all go into the same commit. This writes to no file.
     pub fn apply(&self, writes: Vec<Write>) {
         let mut state = self.0.state.lock();
-        writes.into_iter().for_each(|write| state.apply(write, &self.0.lookups));
+        for write in writes {
+            if let Write::Put(record) = &write {
+                self.0.book.note(record);
+            }
+            state.apply(write, &self.0.lookups);
+        }
     }
 
     /// Makes bytes durable ahead of the commit that claims them, and waits for the disk to do so.
@@ -359,7 +370,7 @@ impl Store {
 
     /// Whether a lookup has failed, so that nothing which the node says from now on can be trusted.
     pub fn has_misled(&self) -> bool {
-        self.0.lookups.has_failed()
+        self.0.lookups.has_failed() || self.0.book.has_failed()
     }
 
     pub fn has_garbage(&self) -> bool {

@@ -68,6 +68,8 @@ pub struct Contents {
     pub census: Census,
     /// During a repair, the whole packs whose manifests were not kept in `records`.
     pub left_stowed: PackSet,
+    /// The pages of the book do not fit in memory, so they are left out unless this is set.
+    pub takes_pages: bool,
     pub commits: u64,
     pub bad_checksums: usize,
     /// Rows that are intact and yet do not decode, which no damage explains.
@@ -88,6 +90,7 @@ impl Contents {
 
     fn decode(&mut self, key: &[u8], value: &[u8]) -> postcard::Result<()> {
         match postcard::from_bytes(key)? {
+            Key::Record(RecordKey::Page(_)) if !self.takes_pages => {}
             Key::Record(_) => {
                 let record = postcard::from_bytes(value)?;
                 if !self.census.takes_record(&record) {
@@ -115,7 +118,7 @@ impl Contents {
     }
 }
 
-fn checksum(key: &[u8], value: &[u8]) -> i64 {
+pub fn checksum(key: &[u8], value: &[u8]) -> i64 {
     xxh3_64_with_seed(value, xxh3_64(key)).cast_signed()
 }
 

@@ -8,6 +8,7 @@ use std::fmt;
 use std::mem::replace;
 use std::path::{Path, PathBuf};
 
+use corvid_core::book::Book;
 use corvid_core::ids::{NameKey, PackId};
 use corvid_core::pack::{Manifest, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
@@ -110,7 +111,7 @@ impl Lookups {
         self.failure.lock().is_some()
     }
 
-    fn ask<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Option<T> {
+    pub fn ask<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Option<T> {
         let mut slot = self.connection.lock();
         let connection = match slot.take() {
             Some(connection) => Ok(connection),
@@ -120,7 +121,7 @@ impl Lookups {
         answer.map_err(|error| *self.failure.lock() = Some(error)).ok()
     }
 
-    fn entries(&self, sql: &str, values: impl Params) -> Vec<Entry> {
+    pub fn entries(&self, sql: &str, values: impl Params) -> Vec<Entry> {
         let entry = |row: &Row| {
             let name = str::from_utf8(row.get_ref(0)?.as_blob()?).map_err(table::undecodable)?;
             let pack = postcard::from_bytes(row.get_ref(1)?.as_blob()?);
@@ -180,5 +181,9 @@ impl Vault for Store {
     fn entries(&self, (name, pack): (&str, Option<PackId>)) -> Vec<Entry> {
         let pack = pack.as_ref().map(encode).unwrap_or_default();
         self.0.lookups.entries(PAGE, params![name.as_bytes(), pack])
+    }
+
+    fn book(&self) -> &dyn Book {
+        &*self.0.book
     }
 }

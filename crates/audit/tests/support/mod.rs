@@ -71,7 +71,7 @@ pub fn pack(maker: u16, name: &str, bytes: &str, origin: Origin) -> SharedManife
     Arc::new(Manifest {
         id: PackId { start: start(maker), seq: 0 },
         label: Label { to: Vec::new(), priority: 5, due: None },
-        items: vec![Item { name: name.into(), blob, origin }],
+        items: vec![Item::new(name, blob, origin)],
     })
 }
 

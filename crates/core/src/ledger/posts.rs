@@ -27,6 +27,10 @@ impl Print {
     pub fn of(hash: Hash, made: &Lineage) -> Self {
         Self { bytes: Fingerprint::of(hash), inputs: digest_of(&made.inputs) as u32 }
     }
+
+    pub fn matches(self, other: Self) -> bool {
+        self.bytes.matches(other.bytes) && self.inputs == other.inputs
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,7 +65,7 @@ pub enum Post {
 /// `None` if the run did without one of these inputs.
 pub fn digest_of_reads(made: &Lineage, positions: Range<u32>) -> Option<u64> {
     let read = made.inputs.get(positions.start as usize..positions.end as usize)?;
-    let prints = Vec::from_iter(read.iter().copied().map(Fingerprint::of));
+    let prints = Vec::from_iter(read.iter().copied().map(Fingerprint::short));
     (!read.contains(&Hash::VOID)).then(|| digest_of(&prints))
 }
 

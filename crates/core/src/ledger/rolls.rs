@@ -9,29 +9,20 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::copies::PackCell;
-use super::runs::{Lattice, Runs, Shared, digest_of};
+use super::runs::{Lattice, Runs, Shared};
 use super::shard::SERIES_PACKS;
 use super::{Ledger, SeriesId, Shard, ShardKey};
-use crate::ids::{Hash, NodeId, PackId};
+pub use crate::fingerprint::Fingerprint;
+use crate::ids::{NodeId, PackId};
 use crate::pack::Manifest;
 
 /// The raw data in one pack. It never changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Roll(pub Vec<(Box<str>, Fingerprint)>);
 
-/// Enough of a hash to tell two datasets of one name apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 8]);
-
-impl Fingerprint {
-    pub fn of(hash: Hash) -> Self {
-        Self(digest_of(&hash).to_le_bytes())
-    }
-}
-
 impl Roll {
     pub fn of(pack: &Manifest) -> Self {
-        Self(pack.raw().map(|item| (item.name.clone(), Fingerprint::of(item.blob.hash))).collect())
+        Self(pack.raw().map(|item| (item.name.clone(), Fingerprint::of_blob(item.blob))).collect())
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
@@ -117,14 +108,20 @@ impl Ledger {
         packs: &Arc<Runs<PackCell>>,
         pick: impl Fn(&Self, PackId) -> bool,
     ) {
-        let mut forgotten = Forgotten::default();
         let raw = packs.iter().filter(|(_, cell)| cell.may_hold_raw()).flat_map(|(seqs, _)| seqs);
-        for seq in raw.filter(|&seq| pick(self, PackId { start: series.start, seq })) {
-            let (byte, bit) = Forgotten::place(seq);
-            forgotten.0[byte] |= bit;
-        }
-        if forgotten != Forgotten::default() {
-            self.add(ShardKey::Forgotten(series), Shard::Forgotten(Shared::new(forgotten)));
+        let raw = raw.map(|seq| PackId { start: series.start, seq });
+        self.forget_packs(&Vec::from_iter(raw.filter(|&pack| pick(self, pack))));
+    }
+
+    /// Declares these packs forgotten, given in order.
+    pub fn forget_packs(&mut self, packs: &[PackId]) {
+        for packs in packs.chunk_by(|&a, &b| SeriesId::of(a) == SeriesId::of(b)) {
+            let mut forgotten = Forgotten::default();
+            for (byte, bit) in packs.iter().map(|pack| Forgotten::place(pack.seq)) {
+                forgotten.0[byte] |= bit;
+            }
+            let key = ShardKey::Forgotten(SeriesId::of(packs[0]));
+            self.add(key, Shard::Forgotten(Shared::new(forgotten)));
         }
     }
 

@@ -30,7 +30,6 @@ impl Node {
         self.set_tempo();
         if self.cx.absences.is_review_due(&self.cx.fleet, self.cx.now) {
             self.review_absences();
-            self.names_mut().forget_old_prints();
             self.acceptance_mut().ask_for_prints();
         }
         self.work_mut().claim_orphans();

@@ -36,7 +36,7 @@ use std::collections::BTreeSet;
 use self::acceptance::Acceptance;
 use self::context::Context;
 use self::names::Names;
-pub use self::names::{Prints, PrintsKey, Remains};
+pub use self::names::{Missing, Prints, PrintsKey, Remains};
 use self::plans::Plans;
 pub use self::storage::Shortage;
 use self::storage::Storage;

@@ -9,6 +9,7 @@ impl Node {
     pub fn poll(&mut self, now: Millis) -> Step {
         self.cx.now = self.cx.now.max(now);
         self.cx.step.wake_at = Millis::MAX;
+        self.cx.book.forget_written();
         self.do_chores();
         self.transport_mut().publish_waits_in_time();
         self.plans_mut().repeat_in_time();
@@ -44,6 +45,7 @@ impl Node {
         let newly_wanted = self.names_mut().take_newly_wanted();
         self.transport_mut().dispatch(newly_wanted);
         self.transport_mut().push_in_time();
+        self.names_mut().note_offers();
         self.cx.ledger.write_changes(&mut self.cx.step.writes);
         self.storage.note_told();
         std::mem::take(&mut self.cx.step)

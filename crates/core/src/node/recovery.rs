@@ -14,6 +14,7 @@ impl Node {
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
         let (mut taken_over, mut waits) = (Vec::new(), Vec::new());
+        let mut old_names = Vec::new();
         for record in records {
             match record {
                 Record::OldShard(..)
@@ -24,10 +25,13 @@ impl Node {
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.cx.clocks.hear(*b, 0)),
-                Record::Departed(number, names) => self.names_mut().load_departed(number, names),
-                Record::DepartedBundle(number, count, names) => {
-                    self.names_mut().load_departed_bundle(number, count, names)
-                }
+                Record::Page(pack, page) => self.cx.book.load(pack, page),
+                Record::Sent(first, count) => self.names_mut().load_sent(first, count),
+                Record::Missing(missing) => self.names_mut().load_missing(missing),
+                Record::Departed(..)
+                | Record::DepartedBundle(..)
+                | Record::Prints(..)
+                | Record::Remains(..) => old_names.push(record),
                 Record::Throttle(slots, until) => self.work_mut().resume_throttle(slots, until),
                 Record::Number(_) => {}
                 Record::Running(tasks) => self.work_mut().load_roster(tasks),
@@ -35,8 +39,6 @@ impl Node {
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
-                Record::Prints(key, prints) => self.names_mut().load_prints(key, prints),
-                Record::Remains(pack, remains) => self.names_mut().load_remains(pack, remains),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)
                 }
@@ -60,6 +62,8 @@ impl Node {
             self.ask_for_own_names();
         }
         self.settle();
+        self.names_mut().refile_names(old_names);
+        self.names_mut().find_missing();
         self.work_mut().recall_failures();
         self.work_mut().count_lost_runs();
         self.settle();

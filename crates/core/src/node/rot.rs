@@ -27,7 +27,9 @@ impl Node {
 
     /// Whether another pack on this node has that item too.
     pub fn has_other_copy(&self, pack: PackId, index: u32) -> bool {
-        self.namesakes(pack, index).any(|(other, _)| Some(other) == self.item_of(pack, index))
+        let Some(item) = self.item_of(pack, index) else { return false };
+        let mut others = self.namesakes(pack, index);
+        others.any(|(other, _)| other.blob == item.blob && other.origin == item.origin)
     }
 
     /// Where other packs on this node have that item's bytes, under its name.

@@ -65,22 +65,22 @@ impl Node {
     /// Nothing that is called from here deletes or stows a pack, so a [`Place`] lasts until it is used.
     fn route(&mut self, signal: Signal) {
         match signal {
-            Signal::PackShelved(pack) => self.names_mut().review_roll(pack),
+            Signal::PackShelved(pack) => {
+                self.names_mut().enter_births(pack);
+                self.names_mut().review_roll(pack);
+            }
             Signal::PackFetched(from, pack) => self.transport_mut().note_sender(from, pack),
             Signal::PackClosed(manifest) => {
+                self.names_mut().enter_births(manifest.id);
                 self.names_mut().review_own(&manifest);
                 self.transport_mut().note_new_pack(manifest.id);
             }
             Signal::PackChanged(pack) => self.transport_mut().reconsider(pack),
-            Signal::PackLeft(manifest) => {
-                self.names_mut().note_departure(&manifest);
-                self.names_mut().keep_prints(&manifest);
-                self.names_mut().keep_remains(&manifest);
-            }
-            Signal::Rescued(manifest, items) => self.names_mut().note_rescue(&manifest, items),
+            Signal::PackLeft(manifest) => self.names_mut().enter_departed(&manifest),
+            Signal::Rescued(..) => {}
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
-                self.names_mut().review_remains(name, place);
+                self.names_mut().review_booked_rivals(place);
                 self.recall_acceptance(place);
                 self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
@@ -91,7 +91,7 @@ impl Node {
                 self.plans_mut().follow_around(plan);
                 self.quicken_for(plan);
                 self.names_mut().review_outputs(plan);
-                self.names_mut().review_remains_for(plan);
+                self.names_mut().review_booked_outputs(plan);
                 self.acceptance_mut().wake_watchers_of_twins(plan);
                 self.storage_mut().await_results_of(plan);
             }

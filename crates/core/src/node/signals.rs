@@ -24,6 +24,7 @@ pub enum Signal {
     PackChanged(PackId),
     PackLeft(SharedManifest),
     /// These items of the pack go on in one that this node makes.
+    #[expect(dead_code, reason = "each item tells its own birth")]
     Rescued(SharedManifest, Range<usize>),
     ItemArrived(NameKey, Place),
     /// There was no room for a name that this node wants.

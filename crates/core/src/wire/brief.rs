@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ids::{Hash, PackId};
-use crate::pack::{Blob, Item, Label, Manifest, Origin, SharedManifest};
+use crate::pack::{Blob, Item, Label, Manifest, OwnedOrigin, SharedManifest};
 
 type Beginning = [u8; 2];
 type Check = [u8; 16];
@@ -104,8 +104,9 @@ struct Items<'a>(&'a [Item]);
 
 impl Serialize for Items<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|Item { name, blob, origin }| {
-            let Blob { hash, size, tree } = *blob;
+        serializer.collect_seq(self.0.iter().map(|item| {
+            let (name, origin) = (&item.name, item.encoded_origin());
+            let Blob { hash, size, tree } = item.blob;
             SentItem { name, beginning: hash.beginning(), size, tree, origin }
         }))
     }
@@ -120,12 +121,10 @@ impl Serialize for Brief {
 
 impl<'de> Deserialize<'de> for Brief {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Sent::<Label, Vec<SentItem<Box<str>, Origin>>> { id, label, check, items } =
+        let Sent::<Label, Vec<SentItem<Box<str>, OwnedOrigin>>> { id, label, check, items } =
             Sent::deserialize(deserializer)?;
-        let item = |SentItem { name, beginning, size, tree, origin }| Item {
-            name,
-            blob: Blob { hash: Hash::stub(beginning, check), size, tree },
-            origin,
+        let item = |SentItem { name, beginning, size, tree, origin }| {
+            Item::decoded(name, Blob { hash: Hash::stub(beginning, check), size, tree }, origin)
         };
         Ok(Self(Arc::new(Manifest { id, label, items: items.into_iter().map(item).collect() })))
     }
@@ -134,6 +133,7 @@ impl<'de> Deserialize<'de> for Brief {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pack::Origin;
 
     #[test]
     fn only_the_senders_hashes_complete_a_brief() {
@@ -142,6 +142,7 @@ mod tests {
             name: hash.to_string().into(),
             blob: Blob { hash, size: 1, tree: false },
             origin: Origin::Raw { attributes: [].into() },
+            born: None,
         };
         let label = Label { to: Vec::new(), priority: 0, due: None };
         let whole = Manifest { id: PackId::default(), label, items: hashes.map(item).into() };

@@ -176,7 +176,7 @@ fn a_repeated_put_is_saved_with_the_copy_that_was_on_its_way() {
     assert!(bench.transfer(ROVER, 0));
     while bench.deliver(0, ROVER) {}
     assert!(!is_unsaved(&bench));
-    let is_left = |it: &Record| matches!(it, Record::OpenItem { .. } | Record::Departed(..));
+    let is_left = |it: &Record| matches!(it, Record::OpenItem { .. } | Record::Page(..));
     assert!(!bench.hosts[ROVER].disk.values().any(is_left));
 }
 
@@ -254,21 +254,17 @@ fn a_put_that_rots_seems_lost_while_no_other_copy_is_known() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "saved data is listed as unsaved")]
-    fn what_is_moved_out_of_an_unreadable_pack_stays_saved_when_its_new_one_leaves() {
-        let mut bench = saved_beside_a_bad_sector();
-        let moved = bench.hosts[ROVER].node.inspect(0).copies("raw/1")[0].extent.pack;
-        bench.link(0, 1);
-        bench.drain();
-        bench.wait(MINUTE);
-        bench.drain();
-        bench.handle(ROVER, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
-        bench.try_put(ROVER, "raw/2", "two").ok();
-        assert!(!bench.hosts[ROVER].node.has_pack(moved));
-        assert!(!is_unsaved(&bench), "saved data is listed as unsaved");
-    }
+#[test]
+fn what_is_moved_out_of_an_unreadable_pack_stays_saved_when_its_new_one_leaves() {
+    let mut bench = saved_beside_a_bad_sector();
+    let copies = bench.hosts[ROVER].node.inspect(0).copies("raw/1");
+    let moved = copies.into_iter().find(|it| it.item.born.is_some()).unwrap().extent.pack;
+    bench.link(0, 1);
+    bench.drain();
+    bench.wait(MINUTE);
+    bench.drain();
+    bench.handle(ROVER, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+    bench.try_put(ROVER, "raw/2", "two").ok();
+    assert!(!bench.hosts[ROVER].node.has_pack(moved));
+    assert!(!is_unsaved(&bench), "saved data is listed as unsaved");
 }

@@ -40,7 +40,8 @@ fn rest(bench: &mut Bench) {
     bench.run_until(|_| false);
 }
 
-/// Only node 4 hears of the first frame. The rover takes a second on a new disk, among the others.
+/// Only node 4 hears of the first frame. The rover is restored with its keys to before that, and takes a
+/// second among the others.
 fn lose_a_frame_unnoticed() -> Bench {
     let mut bench = Bench::new();
     bench.put(ROVER, "raw/1", "one");
@@ -417,25 +418,6 @@ mod known_issues {
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "a gather would wait for it")]
-    fn a_seal_leaves_out_a_frame_that_rotted_before_it_was_saved() {
-        let mut bench = Bench::new();
-        for name in ["raw/1", "raw/2"] {
-            bench.put(ROVER, name, name);
-            bench.command(ROVER, Command::Flush).unwrap();
-        }
-        let rot = |bench: &mut Bench, name| {
-            let pack = bench.hosts[ROVER].node.locate(name).unwrap().1.pack;
-            bench.handle(ROVER, Event::Rotten(pack));
-        };
-        rot(&mut bench, "raw/1");
-        bench.link_all();
-        rest(&mut bench);
-        rot(&mut bench, "raw/2");
-        assert_eq!(seal(&mut bench).unwrap(), ["raw/2"], "a gather would wait for it");
-    }
-
     /// Disk format 1.4 kept nothing of a deleted result.
     #[test]
     #[should_panic(expected = "nothing says that it is short")]
@@ -449,7 +431,7 @@ mod known_issues {
         assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
         for node in 0..NODES {
             let mut disk = bench.hosts[node].disk.clone();
-            disk.retain(|_, record| !matches!(record, Record::Prints(..)));
+            disk.retain(|_, record| !matches!(record, Record::Page(..)));
             bench.restart(node, disk);
         }
         bench.link_all();

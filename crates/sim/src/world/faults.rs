@@ -76,6 +76,7 @@ impl World {
         self.observe(id, Evidence::DiskReplaced(disk.good_packs()));
         let rotten = disk.rotten_packs().into_iter().filter(|&pack| disk.has_whole(pack));
         rotten.for_each(|pack| self.observe(id, Evidence::RottenAlready(pack)));
+        disk.keep_sent_of(&self.hosts[id].disk);
         self.hosts[id].disk = disk;
     }
 

@@ -77,8 +77,13 @@ impl World {
         let (now, start) = (self.now(), StartId { node: id, nonce: self.hosts[id].rng.random() });
         let host = &self.hosts[id];
         let records = host.disk.records().filter(|record| !host.disk.is_stowed(record));
-        let records = records.map(|record| self.reread(record)).collect();
+        let mut records: Vec<_> = records.map(|record| self.reread(record)).collect();
         let vault = Arc::new(Index::default());
+        records.retain(|record| {
+            let Record::Page(pack, page) = record else { return true };
+            vault.add_page(*pack, page);
+            false
+        });
         host.disk.stowed_packs().for_each(|pack| vault.add(pack));
         let boot = Boot {
             fleet: self.setting.scenario.fleet.clone(),

@@ -1,5 +1,6 @@
 //! The store on real files.
 
+mod book;
 mod crash;
 mod damage;
 mod device;

@@ -37,6 +37,7 @@ impl Sample {
                 name: format!("raw/{seq}/{index}").into(),
                 blob: Blob { hash, size: size as u64, tree: false },
                 origin: Origin::Raw { attributes: Box::default() },
+                born: None,
             }
         };
         let items = sizes.iter().enumerate().map(item).collect();

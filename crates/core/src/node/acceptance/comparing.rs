@@ -26,7 +26,7 @@ impl Seen<'_> {
     }
 
     fn equals(&self, other: &Self) -> bool {
-        self.print == other.print
+        self.print.matches(other.print)
             && self.stored.zip(other.stored).is_none_or(|(a, b)| a.0 == b.0)
             && self.had_the_inputs_of(other)
     }
@@ -58,9 +58,12 @@ impl AcceptanceMut<'_> {
             let first = runs.iter().filter(|it| it.equals(seen)).map(|it| it.run).min();
             facts.same.extend(first.filter(|&it| it != seen.run).map(|first| (first, seen.run)));
             let rivals = runs.iter().filter(|it| it.is_comparable_with(seen));
-            let mut outputs = Vec::from_iter(rivals.map(|it| it.print.bytes));
-            outputs.sort_unstable();
-            outputs.dedup();
+            let mut outputs = Vec::new();
+            for bytes in rivals.map(|it| it.print.bytes) {
+                if !outputs.iter().any(|&known| bytes.matches(known)) {
+                    outputs.push(bytes);
+                }
+            }
             if outputs.len() > 1 {
                 facts.mismatches =
                     facts.mismatches.max(outputs.len().try_into().unwrap_or(u8::MAX));
@@ -81,10 +84,10 @@ impl AcceptanceMut<'_> {
         let Some(cell) = self.cx.ledger.task(task).filter(|cell| !cell.accepts(run)) else {
             return;
         };
-        if let Some(&first) = cell.accepted.first().filter(|_| own == accepted) {
+        if let Some(&first) = cell.accepted.first().filter(|_| own.matches(accepted)) {
             let same = [(first.min(run), first.max(run))].into();
             self.cx.publish_comparison(task, TaskCell { same, ..TaskCell::default() });
-        } else if own.bytes != accepted.bytes && own.inputs == accepted.inputs {
+        } else if !own.bytes.matches(accepted.bytes) && own.inputs == accepted.inputs {
             self.cx.flag(task);
         }
     }
@@ -105,7 +108,7 @@ impl AcceptanceMut<'_> {
         let has_lost = |input, bytes| {
             let name = self.output_of(input);
             let accepted = name.and_then(|name| self.lookup().accepted_print(name, input));
-            accepted.is_some_and(|it| it.bytes != bytes)
+            accepted.is_some_and(|it| !it.bytes.matches(bytes))
         };
         // What a grounded run read of its own plan's results is what was accepted.
         let one_has_lost = |positions: Range<u32>, digest| {
@@ -144,11 +147,11 @@ impl AcceptanceMut<'_> {
             let Some(accepted) = self.lookup().accepted_print(name, task) else { continue };
             for (run, print) in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {
                 self.compare_with_accepted(task, accepted, (run, print));
-                if print.bytes != accepted.bytes {
+                if !print.bytes.matches(accepted.bytes) {
                     self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::REFUSED));
                 }
             }
-            if self.names.rolls().bindings(name).any(|(bytes, _)| bytes != accepted.bytes) {
+            if self.names.rolls().bindings(name).any(|(bytes, _)| !bytes.matches(accepted.bytes)) {
                 self.cx.flag(task);
             }
             let text = self.plans[&plan].plan.name(task.index);

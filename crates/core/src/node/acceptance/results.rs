@@ -65,6 +65,19 @@ impl Acceptance {
         })
     }
 
+    /// Whether this node has told its clients that the task's result in this pack is delivered.
+    pub fn has_delivered(
+        &self,
+        cx: &Context,
+        plans: &Plans,
+        task: TaskId,
+        pack: &Manifest,
+    ) -> bool {
+        plans.plan_of(task).is_some()
+            && self.is_delivered_here(cx, plans, task, pack)
+            && !self.undelivered.contains(&task)
+    }
+
     fn is_delivered_here(
         &self,
         cx: &Context,
@@ -94,11 +107,10 @@ impl AcceptanceMut<'_> {
         if known.plan.producer(&item.name) != Some(task.index) {
             return self.storage.put_aside(name, place);
         }
-        let hash = item.blob.hash;
         if item.lineage().is_some_and(|lineage| lineage.inputs.contains(&Hash::VOID)) {
             self.cx.signal(Signal::DidWithoutInput);
         }
-        if self.names.rolls().contradict(name, hash) {
+        if self.lookup().contradicts(&item.name, item.blob) {
             self.cx.flag(task);
         }
         if self.acceptance.is_delivered_here(
@@ -153,7 +165,8 @@ impl AcceptanceMut<'_> {
             if !self.compare_twins(name, task, rival) {
                 // A withdrawal of this task must reach equal bytes, though it may never be accepted.
                 let own = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
-                if self.lookup().accepted_print(name, rival).is_some_and(|it| it.bytes == own) {
+                if self.lookup().accepted_print(name, rival).is_some_and(|it| it.bytes.matches(own))
+                {
                     self.cx.ledger.add_alike(task, rival);
                 }
                 // This task may yet be accepted, or another node be the first to compare them.
@@ -198,7 +211,7 @@ impl AcceptanceMut<'_> {
                 self.compare_with_accepted(task, accepted, (run, Print::of(hash, &lineage)));
             }
             let cell = self.cx.ledger.task(task);
-            let is_wrong = accepted.is_some_and(|it| it.bytes != Fingerprint::of(hash));
+            let is_wrong = accepted.is_some_and(|it| !it.bytes.matches(Fingerprint::of(hash)));
             if is_wrong || cell.is_some_and(|cell| cell.marked(run, Marks::REFUSED)) {
                 self.refuse(name, place, task, run);
                 continue;
@@ -290,7 +303,7 @@ impl AcceptanceMut<'_> {
             let input = cell.and_then(|_| self.output_of(task));
             let read = lineage.inputs.get(position as usize).copied().map(Fingerprint::of);
             match input.and_then(|input| self.lookup().accepted_print(input, task)) {
-                Some(accepted) if read == Some(accepted.bytes) => {}
+                Some(accepted) if read.is_some_and(|it| it.matches(accepted.bytes)) => {}
                 Some(_) => {
                     self.mark(task, run, Marks::REFUSED);
                     return self.mark(lineage.task, lineage.run, Marks::REFUSED);
@@ -327,7 +340,7 @@ impl AcceptanceMut<'_> {
         for twin in self.plans.producers(&input_name).filter(|&twin| twin != input) {
             self.cx.sync.take_plan(twin.plan);
             match self.lookup().accepted_print(key, twin) {
-                Some(it) if Some(it.bytes) == read => {
+                Some(it) if read.is_some_and(|read| read.matches(it.bytes)) => {
                     self.mark(made.task, made.run, Marks::PASSED_OVER)
                 }
                 Some(_) => {}

@@ -16,6 +16,7 @@ pub use self::wall::ALONE;
 use self::wall::WallClock;
 use super::signals::Signal;
 use crate::absence::Absences;
+use crate::book::Register;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
 use crate::ids::{NodeId, StartId};
 use crate::io::{Boot, Effect, Limits, Notice, Step, Write};
@@ -41,6 +42,7 @@ pub struct Context {
     pub step: Step,
     pub signals: VecDeque<Signal>,
     pub ledger: Ledger,
+    pub book: Register,
     pub clocks: Clocks,
     pub absences: Absences,
     pub suspects: Suspects,
@@ -65,6 +67,7 @@ impl Context {
                 Role::Rover => Ledger::abridging(boot.start.node),
                 Role::Lander | Role::Archive => Ledger::default(),
             },
+            book: Register::new(boot.vault),
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
             absences: Absences::default(),
             suspects: Suspects::default(),

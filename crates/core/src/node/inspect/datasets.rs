@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 
 use super::{Filter, Inspector};
-use crate::ids::{NameKey, NodeId, TaskId};
-use crate::ledger::copies::CopyToken;
+use crate::ids::{NameKey, NodeId, PackId, TaskId};
+use crate::ledger::copies::{CopyToken, PackCell};
 use crate::ledger::task::{Marks, TaskCell, Withdrawal};
+use crate::node::Node;
 use crate::node::names::{Unreadable, maker};
 use crate::node::storage::Place;
 use crate::pack::{Extent, Item};
@@ -68,16 +69,28 @@ impl<'a> Inspector<'a> {
     fn recency(&self, Dataset { item, extent, tokens, .. }: &Dataset) -> u8 {
         let (cx, storage) = (&self.node.cx, &self.node.storage);
         let is_last_put = || !storage.has_made_since(cx, item, extent.pack);
+        let is_own = item.birth(extent.pack).start.node == cx.me;
         match item.is_raw() {
-            true if storage.releases().dooms(cx, &item.name, extent.pack) => 0,
-            true if extent.pack.start.node == cx.me && tokens.len() < 2 && is_last_put() => 2,
+            true if storage.dooms_item(cx, item, extent.pack) => 0,
+            true if is_own && tokens.len() < 2 && is_last_put() => 2,
             _ => 1,
         }
     }
 
+    /// The tokens of the item's pack, or of another that has the same put and has come further.
+    fn tokens_of(&self, item: &Item, pack: PackId) -> Option<&'a PackCell> {
+        let cx = &self.node.cx;
+        let cell = |pack| cx.ledger.pack(pack).map(|cell| &**cell);
+        if cell(pack).is_some_and(PackCell::was_saved) || !item.is_raw() || cx.book.is_empty() {
+            return cell(pack);
+        }
+        let mut kin = cx.book.kin(&item.name, item.birth(pack)).into_iter().filter_map(cell);
+        kin.find(|cell| cx.is_saved(cell) && !cell.released).or(cell(pack))
+    }
+
     fn copy(&self, place: Place) -> Dataset<'a> {
         let (item, extent) = self.node.storage.shelf().open(place);
-        let tokens = self.node.cx.ledger.pack(extent.pack);
+        let tokens = self.tokens_of(item, extent.pack);
         let result =
             item.lineage().and_then(|lineage| Some((self.cell(lineage.task)?, lineage.run)));
         let firmness = match result {
@@ -91,7 +104,7 @@ impl<'a> Inspector<'a> {
             item,
             extent,
             firmness,
-            unsaved: self.is_unsaved(tokens.map(|cell| &**cell)),
+            unsaved: self.is_unsaved(tokens),
             refused: lost && firmness != Firmness::Accepted,
             flagged: result.is_some_and(|(cell, _)| cell.flagged())
                 || self.node.lookup().is_disputed(item),
@@ -131,7 +144,51 @@ impl<'a> Inspector<'a> {
 
     /// What a reader gets for a bare name, or for a name and the start of a hash in hex.
     pub fn choose(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
-        let chosen = self.choose_side(name, hash)?;
+        let chosen = self.choose_side(name, hash).or_else(|unreadable| {
+            self.uncompared(name, unreadable)
+                .find(|it| it.provisional() && self.is_announced(it))
+                .ok_or(unreadable)
+        });
+        self.check_inputs(chosen?, hash)
+    }
+
+    /// The same for a bare name, but it settles for a run that has yet to be compared with the accepted one.
+    pub fn choose_provisional(&self, name: &str) -> Result<Dataset<'a>, Unreadable> {
+        self.choose(name, None).or_else(|unreadable| {
+            let run = self.uncompared(name, unreadable).find(Dataset::provisional);
+            self.check_inputs(run.ok_or(unreadable)?, None)
+        })
+    }
+
+    /// The result here that is kept from readers only by another, with which it has yet to be compared.
+    fn uncompared(
+        &self,
+        name: &str,
+        why: Unreadable,
+    ) -> impl Iterator<Item = Dataset<'a>> + use<'a> {
+        let mut all = self.datasets(name);
+        all.retain(|it| !it.refused);
+        let waits = matches!(why, Unreadable::Superseded | Unreadable::Uncompared);
+        let is_alone = waits && all.len() == 1;
+        all.into_iter().filter(move |it| is_alone && !it.flagged)
+    }
+
+    /// Whether clients were told of the result so lately that they may yet come to read it.
+    fn is_announced(&self, dataset: &Dataset) -> bool {
+        let Node { cx, plans, storage, acceptance, .. } = self.node;
+        let Some(stored) = storage.shelf().in_memory(dataset.extent.pack) else { return false };
+        storage.is_announced(dataset.extent.pack, self.now)
+            && maker(dataset.item).is_some_and(|task| match dataset.provisional() {
+                true => acceptance.has_delivered(cx, plans, task, &stored.manifest),
+                false => acceptance.is_awaited_here(cx, plans, task, &stored.manifest),
+            })
+    }
+
+    fn check_inputs(
+        &self,
+        chosen: Dataset<'a>,
+        hash: Option<&str>,
+    ) -> Result<Dataset<'a>, Unreadable> {
         match self.flagged_input_of(&chosen) {
             Some(input) if hash.is_none() && self.is_refused(input) => {
                 Err(Unreadable::BuiltOnFlagged)

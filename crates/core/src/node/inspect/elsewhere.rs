@@ -4,7 +4,8 @@
 
 use super::stage::standing_runs;
 use super::{Firmness, Inspector, Stage};
-use crate::ids::{NameKey, NodeId, RunId, TaskId};
+use crate::ids::{NameKey, NodeId, PackId, RunId, TaskId};
+use crate::ledger::rolls::Fingerprint;
 use crate::ledger::task::{Marks, TaskCell};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,23 +31,40 @@ impl Inspector<'_> {
     /// For raw data that was put here and has left: the start of its hash, and its keepers, if it is
     /// saved. That it left proves nothing, since a rotten pack leaves too.
     pub fn saved_elsewhere(&self, name: &str) -> Option<(String, Vec<NodeId>)> {
-        let (cx, releases) = (&self.node.cx, self.node.storage.releases());
-        let mut departures = self.node.names.seals().departed.packs_of(name).into_iter();
-        let (hash, pack) = departures.rfind(|&(_, pack)| !releases.dooms(cx, name, pack))?;
-        let cell = cx.ledger.pack(pack).filter(|cell| cx.is_saved(cell))?;
-        Some((hash, cx.live_keepers(cell).collect()))
+        let (cx, mut saved) = (&self.node.cx, None);
+        for (pack, bytes) in self.own_departures(name) {
+            let cell = cx.ledger.pack(pack).filter(|cell| cx.is_saved(cell))?;
+            saved = bytes.digits().map(|hash| (hash, cx.live_keepers(cell).collect()));
+        }
+        saved
+    }
+
+    /// Each put of the name on this node that has left it, and that no known release covers, with the
+    /// pack in which it has come furthest.
+    fn own_departures(&self, name: &str) -> Vec<(PackId, Fingerprint)> {
+        let (cx, mut puts) = (&self.node.cx, Vec::new());
+        for (pack, bytes) in cx.book.raw(name) {
+            let birth = cx.book.page(pack).and_then(|page| page.born(name)).unwrap_or(pack);
+            let kin = cx.book.kin(name, birth);
+            let is_released = |&it: &_| self.node.storage.releases().dooms(cx, name, it);
+            if birth.start.node == cx.me && !kin.iter().any(is_released) {
+                let copies = |&it: &_| Some(cx.live_keepers(cx.ledger.pack(it)?).count());
+                let best = kin.into_iter().max_by_key(copies).filter(|it| copies(it).is_some());
+                puts.extend(best.map(|best| (best, bytes)));
+            }
+        }
+        puts
     }
 
     /// Whether raw data has left this node, and no node is known to keep it, though it was not released.
     /// A copy whose acknowledgment was lost may yet turn up.
     pub fn seems_lost(&self, name: &str) -> bool {
         let (cx, storage) = (&self.node.cx, &self.node.storage);
-        let departures = self.node.names.seals().departed.packs_of(name);
-        let mut packs = departures.iter().map(|it| it.1);
+        let puts = self.own_departures(name);
         let is_kept = |pack| cx.ledger.pack(pack).is_some_and(|it| it.keepers().next().is_some());
         !storage.shelf().holds(NameKey::of(name))
-            && packs.clone().any(|pack| !storage.releases().dooms(cx, name, pack))
-            && !packs.any(|pack| is_kept(pack) && !storage.releases().dooms(cx, name, pack))
+            && !puts.is_empty()
+            && !puts.iter().any(|&(pack, _)| is_kept(pack))
     }
 
     fn trail_of_input(&self, name: &str) -> Option<Trail> {

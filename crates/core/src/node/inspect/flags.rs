@@ -51,7 +51,7 @@ impl Inspector<'_> {
         };
         for copy in self.copies(name) {
             let run = copy.item.lineage().map(|lineage| lineage.run);
-            let node = run.map_or(copy.extent.pack.start, |run| run.start).node;
+            let node = run.map_or(copy.item.birth(copy.extent.pack).start, |run| run.start).node;
             add(Side {
                 node,
                 plan: copy.item.lineage().map(|lineage| lineage.task.plan),
@@ -61,8 +61,9 @@ impl Inspector<'_> {
                 refused: copy.refused,
             });
         }
-        let here =
-            |bytes| self.copies(name).iter().any(|c| Fingerprint::of(c.item.blob.hash) == bytes);
+        let here = |bytes| {
+            self.copies(name).iter().any(|c| Fingerprint::of_blob(c.item.blob).matches(bytes))
+        };
         for (_, node) in
             self.node.names.rolls().bindings(NameKey::of(name)).filter(|&(b, _)| !here(b))
         {

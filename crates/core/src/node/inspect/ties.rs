@@ -66,7 +66,7 @@ impl Inspector<'_> {
         let read = made.inputs.get(input.position as usize).copied().map(Fingerprint::of);
         let mut twins = self.node.plans.producers(&name).filter(|&twin| twin != input.task);
         twins.all(|twin| match self.node.lookup().accepted_print(NameKey::of(&name), twin) {
-            Some(accepted) => Some(accepted.bytes) != read,
+            Some(accepted) => !read.is_some_and(|it| it.matches(accepted.bytes)),
             None => matches!(self.stage(twin), Stage::Failed | Stage::Cancelled | Stage::Skipped),
         })
     }

@@ -82,7 +82,7 @@ impl<'a> Lookup<'a> {
     /// Whether the item is raw data, and is known to equal the task's accepted result.
     pub fn is_raw_twin(self, item: &Item, task: TaskId) -> bool {
         let print = || self.accepted_print(NameKey::of(&item.name), task);
-        item.is_raw() && print().is_some_and(|it| it.bytes == Fingerprint::of(item.blob.hash))
+        item.is_raw() && print().is_some_and(|it| it.bytes.matches(Fingerprint::of(item.blob.hash)))
     }
 
     /// That of the task's accepted result, if that is here or has been.
@@ -96,7 +96,7 @@ impl<'a> Lookup<'a> {
     /// Whether two plans' accepted results of the name are equal, if that is known.
     pub fn are_equal(self, name: NameKey, a: TaskId, b: TaskId) -> Option<bool> {
         let bytes = |task| self.accepted_print(name, task).map(|print| print.bytes);
-        if self.cx.ledger.are_twins(a, b) { Some(true) } else { Some(bytes(a)? == bytes(b)?) }
+        Some(self.cx.ledger.are_twins(a, b) || bytes(a)?.matches(bytes(b)?))
     }
 
     pub fn is_flagged(self, task: TaskId) -> bool {

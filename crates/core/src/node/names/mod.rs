@@ -1,44 +1,41 @@
 //! Names: which bytes each stands for, which will never exist, and which are asked for.
 
-mod departed;
+mod entering;
 mod invariants;
 mod lookup;
+mod old;
 mod pins;
 mod prints;
-mod remains;
 mod revival;
 mod rolls;
 mod seals;
+mod sent;
 mod skips;
 mod stems;
 mod wants;
 
 use std::collections::BTreeSet;
 
-pub use self::departed::EarlierBytes;
 pub use self::lookup::{Unreadable, maker};
-use self::prints::AllPrints;
-pub use self::prints::{Prints, PrintsKey};
-pub use self::remains::Remains;
+pub use self::old::{Prints, PrintsKey, Remains};
 use self::rolls::Rolls;
 use self::seals::Seals;
+pub use self::sent::Missing;
+use self::sent::Sent;
 use self::stems::StemIndex;
 use self::wants::Requests;
 pub use self::wants::{REQUEST_LIFE, TooLarge};
 use crate::ids::TaskId;
 use crate::io::Boot;
-use crate::time::Millis;
 
 pub struct Names {
     requests: Requests,
     seals: Seals,
     rolls: Rolls,
     stems: StemIndex,
-    prints: AllPrints,
+    sent: Sent,
     /// The tasks without a result that make the name of a skipped one.
     stand_ins: BTreeSet<TaskId>,
-    /// Since when no node has been silent for long, on the local clock.
-    all_heard_since: Option<Millis>,
 }
 
 impl Names {
@@ -47,9 +44,8 @@ impl Names {
             requests: Requests::default(),
             seals: Seals::default(),
             rolls: Rolls::default(),
-            prints: AllPrints::new(),
+            sent: Sent::default(),
             stand_ins: BTreeSet::new(),
-            all_heard_since: None,
             stems: StemIndex::new(&boot.fleet, boot.start.node),
         }
     }

@@ -2,54 +2,24 @@
 //!
 //! Token state names runs and holds no hashes, so a run is compared where the bytes are. A duplicate
 //! can come long after a release or an eviction has taken those. So the nodes to which results
-//! drain keep enough of each to compare, until every node has had time to bring its runs in,
-//! and every other plan that makes the name has been compared with it. Another node gets
-//! one by [asking](crate::ledger::posts). One that has such a twin is posted unasked, since the
-//! twin's bytes may be gone too.
+//! drain enter each in their [book](crate::book). Another node gets one by
+//! [asking](crate::ledger::posts). One whose name another plan makes too is posted unasked, since
+//! that plan's bytes may be gone as well.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
+use crate::book::{Accepted, Fact, Line, Part};
 use crate::fleet::Role;
-use crate::ids::{Hash, NameKey, PackId, PlanId, StartId, TaskId};
-use crate::io::Write;
+use crate::ids::{Hash, NameKey, PlanId, TaskId};
 use crate::ledger::posts::{Post, Print, digest_of_reads};
 use crate::ledger::rolls::Fingerprint;
 use crate::ledger::runs::ranges_of;
 use crate::ledger::task::{Marks, TaskCell};
 use crate::node::access::{Lookup, NamesMut};
 use crate::pack::{Item, Lineage, Manifest, Provisional};
-use crate::record::{Record, RecordKey};
-use crate::time::{Millis, SOL};
-
-/// How long a node's runs are given to come in, once it is in touch.
-const GRACE: Millis = 4 * SOL;
 
 /// The most inputs that are posted of one run. They stay in every ledger.
 const MOST_READS: usize = 64;
-
-/// The start that ran some results, their plan, and the pack that held them.
-pub type PrintsKey = (StartId, PlanId, PackId);
-
-/// Those under one key, by their tasks' indices.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Prints {
-    /// Since when this start has had them. The wall clock may be wrong, and has no say.
-    since: Millis,
-    results: Vec<(u32, Print)>,
-    /// The positions of the inputs that each gather did without.
-    voids: Vec<(u32, Vec<Range<u32>>)>,
-}
-
-impl Prints {
-    fn posts(&self, plan: PlanId) -> impl Iterator<Item = (TaskId, Post)> {
-        self.results.iter().map(move |&(index, it)| (TaskId { plan, index }, Post::Accepted(it)))
-    }
-}
-
-pub(super) type AllPrints = BTreeMap<PrintsKey, Prints>;
 
 /// The positions of the inputs that a run did without.
 fn voids_of(made: &Lineage) -> Vec<Range<u32>> {
@@ -65,23 +35,18 @@ fn lacks_of(made: &Lineage) -> Vec<Post> {
     groups.map(span).map(|(first, end)| Post::Lacked { run: made.run, first, end }).collect()
 }
 
-impl<'a> Lookup<'a> {
-    fn prints_of(self, task: TaskId) -> impl Iterator<Item = &'a Prints> {
-        let (all, cell) = (&self.names.prints, self.cx.ledger.task(task));
-        let by_run = cell.into_iter().flat_map(|cell| &cell.accepted).flat_map(move |run| {
-            let from = all.range((run.start, task.plan, PackId::default())..);
-            from.take_while(move |(key, _)| (key.0, key.1) == (run.start, task.plan))
-        });
-        let is_abridged = cell.is_some_and(|cell| cell.closing.abridged);
-        let by_plan = all.iter().take_while(move |_| is_abridged);
-        by_run.chain(by_plan.filter(move |(key, _)| key.1 == task.plan)).map(|it| it.1)
+impl Lookup<'_> {
+    /// The task's accepted result, if this node has deleted it.
+    fn booked(self, task: TaskId) -> impl Iterator<Item = Accepted> {
+        let may_be = !self.cx.book.is_empty() && self.cx.is_closed(task);
+        let known = may_be.then(|| self.plans.plan_of(task)).flatten();
+        let all = known.map(|known| self.cx.book.accepted(&known.plan.name(task.index)));
+        all.into_iter().flatten().filter(move |it| it.task == task)
     }
 
     /// That of the task's accepted result, if this node has deleted it or it has been posted.
     pub(super) fn kept_print(self, task: TaskId) -> Option<Print> {
-        let mut results = self.prints_of(task).flat_map(|prints| &prints.results);
-        let own = results.find(|(index, _)| *index == task.index).map(|&(_, print)| print);
-        own.or_else(|| self.cx.ledger.posted_print(task))
+        self.booked(task).map(|it| it.print).max().or_else(|| self.cx.ledger.posted_print(task))
     }
 
     /// Whether a run that has left the shelf has yet to be compared, and no copy of it is left here.
@@ -135,54 +100,55 @@ impl<'a> Lookup<'a> {
     pub fn prints_of_twins(self, id: PlanId) -> Vec<(TaskId, Post)> {
         let plan = &self.plans[&id].plan;
         let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());
-        let kept =
-            self.names.prints.iter().filter(|(key, _)| key.1 != id && rivals.contains(&key.1));
-        let kept = kept.flat_map(|(key, prints)| prints.posts(key.1));
-        let is_twin = |&(task, _): &(TaskId, Post)| {
-            let name = self.plans.plan_of(task).map(|known| known.plan.name(task.index));
-            name.is_some_and(|name| plan.producer(&name).is_some()) && self.awaits_twin(task)
-        };
-        kept.filter(is_twin).collect()
+        if rivals.iter().all(|&rival| rival == id) {
+            return Vec::new();
+        }
+        let names = self.booked_outputs(plan, Part::Rest);
+        let kept = names.iter().flat_map(|(name, _)| self.cx.book.accepted(name));
+        let twins = kept.filter(|it| it.task.plan != id && self.awaits_twin(it.task));
+        twins.map(|it| (it.task, Post::Accepted(it.print))).collect()
     }
 
     /// Whether that result did without this input.
     pub(super) fn deleted_result_lacked(self, task: TaskId, position: u32) -> bool {
-        let mut voids = self.prints_of(task).flat_map(|prints| &prints.voids);
-        voids.any(|(index, voids)| {
-            *index == task.index && voids.iter().any(|it| it.contains(&position))
-        })
+        self.booked(task).any(|it| it.lacked(position))
     }
 }
 
 impl NamesMut<'_> {
-    /// Takes a pack that has left the shelf.
-    pub fn keep_prints(&mut self, pack: &Manifest) {
+    /// The accepted results in the pack that gather on this node.
+    pub(super) fn accepted_lines(&self, pack: &Manifest) -> Vec<Line> {
         let is_keeper = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.kept_by(self.cx.me));
         let is_home =
             |plan| self.cx.ledger.header(plan).is_some_and(|it| it.homes.contains(&self.cx.me));
-        let mut all = AllPrints::new();
+        let mut lines = Vec::new();
         for (item, made) in pack.items.iter().filter_map(|item| Some((item, item.lineage()?))) {
-            let Lineage { task, run, .. } = *made;
+            let task = made.task;
             let gathers_here = self.cx.spec().role > Role::Rover || is_keeper || is_home(task.plan);
-            let cell = self.cx.ledger.task(task).filter(|cell| gathers_here && cell.accepts(run));
-            let Some(accepted) = cell.and_then(|cell| cell.accepted.first()) else { continue };
-            let prints = all.entry((accepted.start, task.plan, pack.id)).or_default();
-            prints.results.push((task.index, Print::of(item.blob.hash, made)));
-            let voids = voids_of(made);
-            prints.voids.extend((!voids.is_empty()).then_some((task.index, voids)));
+            if gathers_here && self.cx.is_accepted(made) {
+                let voids = voids_of(made).iter().map(|it| (it.start, it.end)).collect();
+                let result = Accepted { task, print: Print::of(item.blob.hash, made), voids };
+                lines.push(Line { name: item.name.clone(), fact: Fact::Accepted(result.into()) });
+            }
         }
-        let is_released = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released);
-        for (key, mut prints) in all {
-            let posts = prints.posts(key.1).filter(|_| is_released && self.plans.len() > 1);
-            let posts = Vec::from_iter(posts.filter(|it| self.lookup().awaits_twin(it.0)));
-            self.cx.ledger.post(posts);
-            prints.results.shrink_to_fit();
-            self.cx.write(Write::Put(Record::Prints(key, prints.clone())));
-            self.load_prints(key, prints);
+        lines
+    }
+
+    /// Takes a pack that has left the shelf, with its lines. If it was released, no copy may be left.
+    pub(super) fn post_deleted(&mut self, pack: &Manifest, lines: &[Line]) {
+        if !self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released) {
+            return;
         }
-        if is_released {
-            self.post_unjudged(pack);
+        let mut posts = Vec::new();
+        for line in lines.iter().filter(|_| self.plans.len() > 1) {
+            if let Fact::Accepted(result) = &line.fact
+                && self.lookup().awaits_twin(result.task)
+            {
+                posts.push((result.task, Post::Accepted(result.print)));
+            }
         }
+        self.cx.ledger.post(posts);
+        self.post_unjudged(pack);
     }
 
     /// Takes a released pack. Its runs may yet be accepted, or meet one that is.
@@ -207,41 +173,5 @@ impl NamesMut<'_> {
             }
         }
         self.cx.ledger.post(posts);
-    }
-
-    pub fn load_prints(&mut self, key: PrintsKey, prints: Prints) {
-        self.names.prints.insert(key, Prints { since: self.cx.now, ..prints });
-    }
-
-    pub fn forget_old_prints(&mut self) {
-        if self.names.prints.is_empty() && self.names.rolls.remains.is_empty()
-            || !self.cx.caught_up()
-        {
-            return;
-        }
-        let (cx, now) = (&*self.cx, self.cx.now);
-        let is_awaited = |&node: &_| {
-            !cx.is_retired(node) && (cx.fleet.role(node) > Role::Rover || cx.sync.hears_of(node))
-        };
-        let silence = cx.fleet.ids().filter(is_awaited).map(|it| cx.clocks.silence(it, now)).max();
-        let silence = silence.unwrap_or(0);
-        // A node that has just come back has yet to bring its runs in.
-        self.names.all_heard_since = match self.names.all_heard_since {
-            _ if silence > GRACE => None,
-            since => since.or(Some(now)),
-        };
-        if self.names.all_heard_since.is_none_or(|since| now <= since + GRACE) {
-            return;
-        }
-        let before = now.saturating_sub(silence + GRACE);
-        self.names.rolls.remains.forget_before(before, &mut self.cx.step.writes);
-        let is_spent = |&(&(_, plan, _), it): &(&PrintsKey, &Prints)| {
-            let mut tasks = it.results.iter().map(|&(index, _)| TaskId { plan, index });
-            it.since < before && !tasks.any(|task| self.lookup().awaits_twin(task))
-        };
-        for key in Vec::from_iter(self.names.prints.iter().filter(is_spent).map(|(&key, _)| key)) {
-            self.names.prints.remove(&key);
-            self.cx.write(Write::Delete(RecordKey::Prints(key)));
-        }
     }
 }

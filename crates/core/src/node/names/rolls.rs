@@ -6,26 +6,22 @@
 //! - one of its names is also bound to other bytes, or was used by its maker before; or, for keepers only,
 //! - another node may have used one of its names, by their [stems](super::stems).
 //!
-//! The last two also hold for the [remains](super::remains) of a pack that was released, as does a
-//! plan's making one of its names.
+//! All this also holds for a pack of which only a page in the [book](crate::book) is left.
 
 use std::collections::BTreeSet;
 
-use super::departed::EarlierBytes;
 use super::lookup::maker;
-use super::remains::{AllRemains, Remains};
-use crate::fleet::Role;
-use crate::ids::{Hash, NameKey, NodeId, PackId, PlanId};
-use crate::io::{Refusal, Write};
+use crate::book::Part;
+use crate::ids::{NameKey, NodeId, PackId, PlanId};
+use crate::io::Refusal;
 use crate::ledger::posts::Post;
 use crate::ledger::rolls::{Audience, Fingerprint, Roll};
 use crate::ledger::runs::Shared;
 use crate::ledger::{SeriesId, Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
 use crate::node::storage::Place;
-use crate::pack::{Item, Manifest};
+use crate::pack::{Blob, Item, Manifest};
 use crate::plan::Plan;
-use crate::record::Record;
 
 #[derive(Debug, Default)]
 pub struct Rolls {
@@ -35,12 +31,9 @@ pub struct Rolls {
     pub clashes: BTreeSet<Box<str>>,
     /// The packs whose rolls are for the whole fleet.
     public: BTreeSet<PackId>,
-    /// The series in which this node has forgotten packs of its own.
-    forgotten: BTreeSet<SeriesId>,
     /// Packs to review, and prefixes under which to review all.
     unreviewed: BTreeSet<PackId>,
     unsearched: BTreeSet<Box<str>>,
-    pub(super) remains: AllRemains,
 }
 
 impl Rolls {
@@ -50,7 +43,7 @@ impl Rolls {
 
     /// What has been put under this name, and where.
     pub fn bindings(&self, name: NameKey) -> impl Iterator<Item = (Fingerprint, NodeId)> {
-        let from = self.bindings.range((name, Fingerprint::default(), NodeId(0))..);
+        let from = self.bindings.range((name, Fingerprint::Unknown, NodeId(0))..);
         from.take_while(move |binding| binding.0 == name).map(|&(_, bytes, node)| (bytes, node))
     }
 
@@ -59,20 +52,25 @@ impl Rolls {
         self.bindings.iter().map(|binding| binding.0)
     }
 
-    /// Whether other bytes than these have been put under the name.
-    pub fn contradict(&self, name: NameKey, hash: Hash) -> bool {
-        let bytes = Fingerprint::of(hash);
-        self.bindings(name).any(|(other, _)| other != bytes)
-            || self.remains.rivals(name, bytes).next().is_some()
-    }
-
-    /// Has the released packs reviewed that had other bytes than these under the name.
-    fn review_rivals(&mut self, name: NameKey, bytes: Fingerprint) {
-        self.unreviewed.extend(self.remains.rivals(name, bytes));
+    pub(super) fn is_public(&self, pack: PackId) -> bool {
+        self.public.contains(&pack)
     }
 }
 
 impl<'a> Lookup<'a> {
+    /// Whether a roll or the book shows that other bytes than these have been put under the name.
+    pub fn contradicts(self, name: &str, blob: Blob) -> bool {
+        let bytes = Fingerprint::of_blob(blob);
+        self.names.rolls.bindings(NameKey::of(name)).any(|(other, _)| !other.matches(bytes))
+            || self.booked_rivals(name, bytes).next().is_some()
+    }
+
+    /// The packs in the book that had other bytes than these under the name.
+    fn booked_rivals(self, name: &str, bytes: Fingerprint) -> impl Iterator<Item = PackId> + use<> {
+        let all = self.cx.book.raw(name).into_iter();
+        all.filter(move |(_, other)| !other.matches(bytes)).map(|(pack, _)| pack)
+    }
+
     /// Whether raw data keeps a copy from being taken for what its name stands for.
     pub fn is_disputed(self, item: &Item) -> bool {
         self.has_raw_rival(item) || self.is_short_list(&item.name)
@@ -89,8 +87,8 @@ impl<'a> Lookup<'a> {
             .copies_in_memory(name)
             .iter()
             .map(|&at| self.storage.shelf().item(at));
-        copies.any(|other| other.is_raw() && other.blob.hash != item.blob.hash)
-            || self.names.rolls.contradict(name, item.blob.hash)
+        copies.any(|other| other.is_raw() && !other.blob.has_content_of(item.blob))
+            || self.contradicts(&item.name, item.blob)
             || item.is_raw() && self.plans.producers(&item.name).any(|it| self.is_flagged(it))
     }
 
@@ -120,13 +118,8 @@ impl<'a> Lookup<'a> {
             (names.find(|name| plan.producer(name).is_some()).map(String::from))
                 .or_else(|| tasks.into_iter().flatten().flatten().map(name).find(is_raw))
         };
-        let departed = || self.names.seals.departed.names().find(|it| plan.producer(it).is_some());
-        let remains = &self.names.rolls.remains;
-        let released = || {
-            let rolls = remains.among_outputs(plan).into_iter().filter_map(|it| remains.roll(it));
-            rolls.flat_map(|roll| roll.0).map(|it| it.0).find(|it| plan.producer(it).is_some())
-        };
-        taken.or_else(|| departed().or_else(released).map(String::from)).map_or(Ok(()), |name| {
+        let booked = || self.booked_outputs(plan, Part::Raw).into_iter().next();
+        taken.or_else(|| booked().map(|(name, _)| name.into())).map_or(Ok(()), |name| {
             Err(Refusal::Invalid(format!(
                 "{name} is raw data; a name is bound once, so give this plan's outputs new names"
             )))
@@ -145,41 +138,25 @@ impl NamesMut<'_> {
     pub fn review_own(&mut self, pack: &Manifest) {
         self.names.rolls.review(pack.id);
         // Of a name that left under disk format 1.2, only the keepers still know the hash.
-        let had = |item: &Item| self.names.seals.departed.had(&item.name, item.blob.hash);
-        if pack.raw().any(|item| had(item) == Some(EarlierBytes::Unknown)) {
+        let had = pack.raw().flat_map(|item| self.cx.book.raw(&item.name));
+        if Vec::from_iter(had).iter().any(|&(_, bytes)| bytes == Fingerprint::Unknown) {
             self.publish_roll(pack.id, Roll::of(pack), Audience::Fleet);
         }
     }
 
-    /// Takes a pack that has left the shelf.
-    pub fn keep_remains(&mut self, pack: &Manifest) {
-        let is_released = self.cx.ledger.pack(pack.id).is_some_and(|cell| cell.released);
-        // Raw data is released only once it has drained off the rovers.
-        if is_released
-            && self.cx.spec().role > Role::Rover
-            && let Some(remains) = Remains::of(pack)
-        {
-            self.cx.write(Write::Put(Record::Remains(pack.id, remains.clone())));
-            self.load_remains(pack.id, remains);
-        }
-    }
-
-    pub fn load_remains(&mut self, pack: PackId, remains: Remains) {
-        self.names.rolls.remains.insert(pack, remains, self.cx.now);
-    }
-
     /// Takes a dataset that has just been stored.
-    pub fn review_remains(&mut self, name: NameKey, place: Place) {
-        let bytes = Fingerprint::of(self.storage.shelf().item(place).blob.hash);
-        self.names.rolls.review_rivals(name, bytes);
+    pub fn review_booked_rivals(&mut self, place: Place) {
+        let item = self.storage.shelf().item(place);
+        let rivals = self.lookup().booked_rivals(&item.name, Fingerprint::of_blob(item.blob));
+        self.names.rolls.unreviewed.extend(rivals);
     }
 
     /// Takes a plan that has just become known.
-    pub fn review_remains_for(&mut self, plan: PlanId) {
+    pub fn review_booked_outputs(&mut self, plan: PlanId) {
         // Those that a start finds on its disk were reviewed before it.
         if self.cx.has_recovered() {
-            let packs = self.names.rolls.remains.among_outputs(&self.plans[&plan].plan);
-            self.names.rolls.unreviewed.extend(packs);
+            let entries = self.lookup().booked_outputs(&self.plans[&plan].plan, Part::Raw);
+            self.names.rolls.unreviewed.extend(entries.into_iter().map(|(_, pack)| pack));
         }
     }
 
@@ -187,19 +164,9 @@ impl NamesMut<'_> {
         self.cx.ledger.add(ShardKey::Roll(pack, audience), Shard::Roll(Shared::new(roll)));
     }
 
-    /// A node that keeps a pack which this one has forgotten, and has yet to say what is in it.
-    pub(super) fn owes_roll(&self) -> Option<NodeId> {
-        let packs = self.names.rolls.forgotten.iter().flat_map(|&s| self.cx.ledger.forgotten_in(s));
-        let unknown = packs
-            .filter(|&p| !self.names.rolls.public.contains(&p) && !self.storage.shelf().has(p));
-        let cells = unknown.filter_map(|pack| self.cx.ledger.pack(pack));
-        let mut keepers = cells.filter(|cell| cell.may_hold_raw()).flat_map(|cell| cell.keepers());
-        keepers.find(|&keeper| keeper != self.cx.me && !self.cx.is_retired(keeper))
-    }
-
     pub fn forgotten_changed(&mut self, series: SeriesId) {
         if series.start.node == self.cx.me {
-            self.names.rolls.forgotten.insert(series);
+            self.note_missing(self.cx.ledger.forgotten_in(series).collect());
         }
         self.names.rolls.unreviewed.extend(self.cx.ledger.forgotten_in(series));
     }
@@ -208,18 +175,19 @@ impl NamesMut<'_> {
         let Some(roll) = self.cx.ledger.roll(pack, audience).cloned() else { return };
         for (name, bytes) in &roll.0 {
             let key = NameKey::of(name);
-            if self.names.rolls.bindings(key).any(|(other, _)| other != *bytes) {
+            if self.names.rolls.bindings(key).any(|(other, _)| !other.matches(*bytes)) {
                 self.names.rolls.clashes.insert(name.clone());
             }
             self.names.rolls.bindings.insert((key, *bytes, pack.start.node));
-            self.names.rolls.review_rivals(key, *bytes);
+            let booked = self.lookup().booked_rivals(name, *bytes);
+            self.names.rolls.unreviewed.extend(booked);
             let copies = self
                 .storage
                 .shelf()
                 .copies(key)
                 .iter()
                 .map(|&place| self.storage.shelf().open(place));
-            let rivals = copies.filter(|(item, _)| Fingerprint::of(item.blob.hash) != *bytes);
+            let rivals = copies.filter(|(item, _)| !bytes.matches(Fingerprint::of_blob(item.blob)));
             for (task, pack) in Vec::from_iter(rivals.map(|(item, at)| (maker(item), at.pack))) {
                 match task {
                     Some(task) => self.cx.flag(task),
@@ -228,7 +196,7 @@ impl NamesMut<'_> {
             }
             for task in self.plans.producers(name) {
                 if self.cx.ledger.task(task).is_some_and(|cell| cell.skipped())
-                    || self.lookup().kept_print(task).is_some_and(|print| print.bytes != *bytes)
+                    || self.lookup().kept_print(task).is_some_and(|it| !it.bytes.matches(*bytes))
                 {
                     self.cx.flag(task);
                 }
@@ -264,7 +232,7 @@ impl NamesMut<'_> {
                 return self.cx.ledger.version() != version;
             };
             let Some(stored) = self.storage.shelf().get(pack).filter(|stored| !stored.open) else {
-                self.review_released(pack);
+                self.review_page(pack);
                 continue;
             };
             let manifest = stored.manifest.clone();
@@ -278,16 +246,27 @@ impl NamesMut<'_> {
         }
     }
 
-    fn review_released(&mut self, pack: PackId) {
-        let Some(roll) = self.names.rolls.remains.roll(pack) else { return };
+    fn review_page(&mut self, pack: PackId) {
+        let Some(page) = self.cx.book.page(pack) else { return };
+        let roll = Roll(page.raw().map(|(name, bytes)| (name.into(), bytes)).collect());
+        // What earlier formats kept of a node's own names is not a pack's whole roll.
+        if roll.0.is_empty() || roll.0.iter().any(|(_, bytes)| !bytes.may_travel()) {
+            return;
+        }
         self.add_stems(pack, roll.names());
         let clashes = |(name, bytes): &(Box<str>, Fingerprint)| {
-            let (name, shelf) = (NameKey::of(name), self.storage.shelf());
-            let here = shelf.usable(name).map(|it| Fingerprint::of(shelf.item(it).blob.hash));
-            here.chain(self.names.rolls.bindings(name).map(|it| it.0)).any(|it| it != *bytes)
+            let (key, shelf) = (NameKey::of(name), self.storage.shelf());
+            let here = shelf.usable(key).map(|it| Fingerprint::of_blob(shelf.item(it).blob));
+            let told = self.names.rolls.bindings(key).map(|it| it.0);
+            here.chain(told).any(|it| !it.matches(*bytes))
         };
         let is_made = |name| self.plans.producer_of(name).is_some();
-        if roll.0.iter().any(clashes) || roll.names().any(is_made) {
+        let is_left_out = |name| self.lookup().left_out(name).is_some();
+        if self.cx.ledger.is_forgotten(pack)
+            || roll.0.iter().any(clashes)
+            || roll.names().any(is_made)
+            || roll.names().any(is_left_out) && !self.lookup().is_lost_unsent(pack)
+        {
             self.publish_roll(pack, roll, Audience::Fleet);
         } else if roll.names().any(|name| self.may_be_shared(name, pack.start.node)) {
             self.publish_roll(pack, roll, Audience::Keepers);
@@ -300,11 +279,9 @@ impl NamesMut<'_> {
             return;
         }
         let is_under = |name: &str| prefixes.iter().any(|prefix| name.starts_with(&**prefix));
-        if self.names.stems.compares {
-            self.names
-                .rolls
-                .unreviewed
-                .extend(self.names.rolls.remains.with(|name, _| is_under(name)));
+        for prefix in &prefixes {
+            let booked = self.cx.book.under(Part::Raw, prefix, "");
+            self.names.rolls.unreviewed.extend(booked.map(|(_, pack)| pack));
         }
         let concerned = |item: &Item| is_under(&item.name);
         let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);

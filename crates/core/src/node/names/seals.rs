@@ -2,19 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::departed::{Departed, entry};
+use super::old::is_fading;
 use super::revival::Late;
+use crate::book::Part;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::io::{Refusal, Reply, Sealing};
 use crate::ledger::decrees::{SEALED_NAMES, Seal};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::{Lookup, NamesMut};
-use crate::pack::{Item, Manifest};
 use crate::plan::{Outline, Plan, check_name, check_prefix};
 
 #[derive(Debug, Default)]
@@ -23,7 +23,6 @@ pub struct Seals {
     prefixes: BTreeMap<Box<[u8]>, Shared<Seal>>,
     /// The lists that have been unpacked since the last chores, by their seals' digests.
     lists: RefCell<FxHashMap<u64, Option<FxHashSet<NameKey>>>>,
-    pub departed: Departed,
     pub late: Late,
 }
 
@@ -119,8 +118,8 @@ impl NamesMut<'_> {
             return refuse(format!("the task {task} has its output there"));
         } else if self.lookup().seals_over(&prefix).next().is_some() {
             return refuse("it lies under a prefix that is sealed".into());
-        } else if self.names.seals.departed.may_have_forgotten(&prefix) {
-            return refuse("its data left this node too long ago to be listed in full".into());
+        } else if !partial && self.cx.book.under(Part::Raw, &prefix, "").any(|it| is_fading(it.1)) {
+            return refuse("this node had forgotten some of its names before an upgrade".into());
         } else if let Some(cause) = self.doubt_of_own_names().filter(|_| !partial) {
             return Err(Refusal::Incomplete { prefix, cause });
         }
@@ -144,56 +143,30 @@ impl NamesMut<'_> {
         Ok(Reply::Sealed(names))
     }
 
-    /// Why this node may not know all that was put on it.
-    fn doubt_of_own_names(&self) -> Option<String> {
-        if !self.cx.caught_up() {
-            return Some(
-                "this node has met no other since it started, so its disk may be old".into(),
-            );
-        }
-        let keeper = self.owes_roll().filter(|&keeper| self.cx.fleet.contains(keeper))?;
-        let keeper = &self.cx.fleet.node(keeper).name;
-        Some(format!("this node's disk has lost data, and {keeper} has yet to tell it the names"))
-    }
-
-    /// The raw data under a prefix: what was put on this node, and its copies of the rest.
+    /// The raw data under a prefix: what was put on this node, and what it knows of the rest.
     fn raw_under(&self, prefix: &str) -> (BTreeSet<Box<str>>, BTreeSet<Box<str>>) {
-        let departed = self.names.seals.departed.names();
-        let mut own: BTreeSet<_> = departed.filter(|name| name.starts_with(prefix)).collect();
-        let mut others = BTreeSet::new();
-        let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
-        let stored = packs.flat_map(|pack| pack.raw().map(|item| (pack.id, &*item.name)));
-        let told = self
-            .lookup()
-            .public_rolls()
-            .flat_map(|(pack, roll)| roll.names().map(move |n| (pack, n)));
-        for (pack, name) in stored.chain(told).filter(|(_, name)| name.starts_with(prefix)) {
-            if pack.start.node == self.cx.me { &mut own } else { &mut others }.insert(name.into());
+        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
+        let mut add = |name: &str, birth: PackId| {
+            if name.starts_with(prefix) {
+                let is_own = birth.start.node == self.cx.me;
+                if is_own { &mut own } else { &mut others }.insert(Box::from(name));
+            }
+        };
+        let booked = self.cx.book.under(Part::Raw, prefix, "").map(|(_, pack)| pack);
+        // No reader should wait for what rotted before it left this node.
+        let is_lost = |pack| self.lookup().is_lost_unsent(pack);
+        for pack in BTreeSet::from_iter(booked).into_iter().filter(|&pack| !is_lost(pack)) {
+            let page = self.cx.book.page(pack).unwrap_or_default();
+            page.raw().for_each(|(name, _)| add(name, page.born(name).unwrap_or(pack)));
         }
-        let rescued = self.names.seals.departed.rescued_by(self.cx.me);
-        others.extend(rescued.filter(|name| own.remove(name)));
+        for pack in self.storage.shelf().packs().map(|stored| &stored.manifest) {
+            pack.raw().for_each(|item| add(&item.name, item.birth(pack.id)));
+        }
+        for (pack, roll) in self.lookup().public_rolls() {
+            let page = self.cx.book.page(pack).unwrap_or_default();
+            roll.names().for_each(|name| add(name, page.born(name).unwrap_or(pack)));
+        }
         (own, others)
-    }
-
-    pub fn note_departure(&mut self, pack: &Manifest) {
-        if pack.id.start.node == self.cx.me {
-            self.add_departed(pack.id, &pack.items);
-        }
-    }
-
-    /// Takes items that go on in a pack of this node's, which does not make them its own.
-    pub fn note_rescue(&mut self, pack: &Manifest, items: Range<usize>) {
-        if pack.id.start.node != self.cx.me {
-            self.add_departed(pack.id, &pack.items[items]);
-        }
-    }
-
-    fn add_departed(&mut self, pack: PackId, items: &[Item]) {
-        let raw = items.iter().filter(|item| item.is_raw());
-        let names: Vec<_> = raw.map(|item| entry(&item.name, item.blob.hash, pack)).collect();
-        if !names.is_empty() {
-            self.names.seals.departed.add(names, &mut self.cx.step.writes);
-        }
     }
 
     pub fn seal_heard(&mut self, prefix: NameKey) {
@@ -230,13 +203,5 @@ impl NamesMut<'_> {
 
     pub fn forget_lists(&mut self) {
         self.names.seals.lists.take();
-    }
-
-    pub fn load_departed(&mut self, number: u32, names: Vec<Box<str>>) {
-        self.names.seals.departed.load(number, names);
-    }
-
-    pub fn load_departed_bundle(&mut self, number: u32, count: u32, names: Vec<u8>) {
-        self.names.seals.departed.load_bundle(number, count, names);
     }
 }

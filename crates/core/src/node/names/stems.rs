@@ -9,6 +9,7 @@ use std::ops::Bound;
 
 use smallvec::SmallVec;
 
+use crate::book::Part;
 use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PackId};
 use crate::ledger::rolls::{Audience, Stems};
@@ -96,20 +97,24 @@ impl NamesMut<'_> {
                 && ledger.roll(pack, Audience::Fleet).is_none()
         };
         let mut packs = BTreeSet::new();
-        if first.is_empty() {
-            packs.extend(rolls.remains.with(is_neglected));
-        }
-        let mut entries = self.storage.shelf().stowed.vault.under("", &first);
-        for (name, pack) in entries.by_ref().take(self.cx.limits.turn_names) {
-            if ledger.pack(pack).is_none_or(|it| it.arrivals.is_empty())
-                && is_neglected(&name, pack)
-            {
-                packs.insert(pack);
+        // Each is followed up to the name where the slower stopped.
+        let stowed = self.storage.shelf().stowed.vault.under("", &first);
+        let booked = self.cx.book.under(Part::Raw, "", &first);
+        let sources: [Box<dyn Iterator<Item = _>>; 2] = [Box::new(stowed), Box::new(booked)];
+        let mut ends = Vec::new();
+        for mut entries in sources {
+            for (name, pack) in entries.by_ref().take(self.cx.limits.turn_names) {
+                if ledger.pack(pack).is_none_or(|it| it.arrivals.is_empty())
+                    && is_neglected(&name, pack)
+                {
+                    packs.insert(pack);
+                }
             }
+            ends.extend(entries.next().map(|(name, _)| name));
         }
         packs.into_iter().for_each(|pack| rolls.review(pack));
         let next = self.cx.now + TURN_GAP;
-        if let Some((name, _)) = entries.next() {
+        if let Some(name) = ends.into_iter().min() {
             self.names.stems.unchecked = Some((name, next));
             self.cx.wake_at(next);
         }

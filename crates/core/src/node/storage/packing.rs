@@ -9,7 +9,6 @@ use crate::ids::{NameKey, NodeId, PackId};
 use crate::io::{Effect, Refusal, Staged, Write};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::names::EarlierBytes;
 use crate::node::plans::check_priority;
 use crate::node::signals::Signal;
 use crate::pack::{Blob, Item, LISTED_BYTES, Label, Manifest, Origin};
@@ -100,17 +99,27 @@ pub struct Leftover {
 }
 
 impl Storage {
-    /// Whether this node is sure to have stored the item again since it made `pack`, and no known
-    /// release covers that copy. Starts have no order, and packs of two priorities fill side by side.
+    /// Whether the item is known to be due for deletion, here or in another pack that has held it.
+    pub fn dooms_item(&self, cx: &Context, item: &Item, pack: PackId) -> bool {
+        cx.book.packs_of(item, pack).any(|pack| self.releases.dooms(cx, &item.name, pack))
+    }
+
+    /// Whether the item is sure to have been put here again since it was born, and no known release
+    /// covers that copy. Starts have no order, and packs of two priorities fill side by side.
     pub fn has_made_since(&self, cx: &Context, item: &Item, pack: PackId) -> bool {
         let Some(old) = self.shelf.get(pack) else { return false };
+        let birth = item.birth(pack);
         self.shelf.usable(NameKey::of(&item.name)).any(|place| {
             let Manifest { id, label, .. } = &*self.shelf.pack_at(place).manifest;
-            let is_later = match id.start == pack.start {
-                true => id.seq > pack.seq && label.priority == old.manifest.label.priority,
-                false => id.start == cx.start,
+            let other = self.shelf.item(place);
+            let theirs = other.birth(*id);
+            let is_later = match theirs.start == birth.start {
+                true => theirs.seq > birth.seq && label.priority == old.manifest.label.priority,
+                false => theirs.start == cx.start,
             };
-            is_later && self.shelf.item(place) == item && !self.releases.dooms(cx, &item.name, *id)
+            is_later
+                && (other.blob, &other.origin) == (item.blob, &item.origin)
+                && !self.dooms_item(cx, other, *id)
         })
     }
 }
@@ -136,7 +145,7 @@ impl StorageMut<'_> {
             }
             return Ok(());
         };
-        let item = Item { name: name.into(), blob, origin };
+        let item = Item::new(name, blob, origin);
         let label = Label { to: Vec::new(), priority, due: None };
         if let Admission::StandBy(first) = admission {
             self.add_to_open(&Stream::Standby(first), item, label, bytes);
@@ -181,7 +190,9 @@ impl StorageMut<'_> {
         let raw = || self.unreleased_copies(name).filter(|(_, item)| item.is_raw());
         let unsaved = || raw().map(|(pack, _)| pack).filter(|&it| self.is_unsaved(it));
         let stands_for_it = |&(pack, item): &(PackId, &Item)| {
-            self.is_unsaved(pack)
+            // A release of the pack in which it was born would cover a moved item.
+            item.born.is_none()
+                && self.is_unsaved(pack)
                 && self.storage.packing.unshared.contains(pack)
                 && !self.storage.has_made_since(self.cx, item, pack)
         };
@@ -203,9 +214,7 @@ impl StorageMut<'_> {
             }
             Some(_) => {}
             None if self.plans.producer_of(name).is_some()
-                || self.names.rolls().contradict(key, blob.hash)
-                || self.names.seals().departed.had(name, blob.hash)
-                    == Some(EarlierBytes::Other) =>
+                || self.lookup().contradicts(name, blob) =>
             {
                 return Err(Refusal::NameTaken(name.into()));
             }
@@ -378,7 +387,8 @@ impl StorageMut<'_> {
     /// Makes a new pack of this node's own out of the bytes of one that has no record any more.
     pub(super) fn reissue(&mut self, old: Manifest) {
         let (from, id) = (old.id, self.new_pack_id(&old.label));
-        let manifest = Arc::new(Manifest { id, ..old });
+        let items = old.items.iter().map(|item| item.moved_from(from)).collect();
+        let manifest = Arc::new(Manifest { id, label: old.label, items });
         self.cx.write(Write::Rename { from, to: id });
         self.cx.write(Write::Put(Record::Pack(manifest.clone())));
         self.cx.signal(Signal::PackClosed(manifest.clone()));
@@ -393,8 +403,9 @@ impl StorageMut<'_> {
         let Some(manifest) = manifest.filter(|it| index < it.items.len()) else {
             return self.cx.effect(Effect::Discard(bytes));
         };
-        self.append(manifest.items[index].clone(), manifest.label.clone(), bytes);
-        self.cx.signal(Signal::Rescued(manifest, index..index + 1));
+        // A release of the new pack would cover a put that rested on the old.
+        self.storage.packing.unshared.remove(pack);
+        self.append(manifest.items[index].moved_from(pack), manifest.label.clone(), bytes);
     }
 
     fn close_if_open(&mut self, pack: PackId) {

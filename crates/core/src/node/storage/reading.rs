@@ -2,10 +2,12 @@
 //! add or delete one.
 
 use super::Storage;
+use super::eviction::TIME_TO_READ;
 use super::shelf::{NameChange, Place};
 use crate::ids::{NameKey, PackId};
 use crate::io::Notice;
 use crate::node::context::Context;
+use crate::time::Millis;
 
 impl Storage {
     pub fn next_name_change(&mut self) -> Option<NameChange> {
@@ -58,5 +60,11 @@ impl Storage {
             self.disk.untold.insert(pack);
         }
         cx.notice(notice);
+    }
+
+    /// Whether clients may yet come for a result in the pack that they were told of.
+    pub fn is_announced(&self, pack: PackId, now: Millis) -> bool {
+        let announced = self.shelf.in_memory(pack).and_then(|stored| stored.announced);
+        announced.is_some_and(|at| now < at + TIME_TO_READ)
     }
 }

@@ -366,7 +366,7 @@ mod tests {
     #[test]
     fn a_recount_finds_an_item_that_was_not_indexed_and_bytes_that_were_miscounted() {
         let blob = Blob { hash: Hash::VOID, size: 5, tree: false };
-        let item = Item { name: "a".into(), blob, origin: Origin::Raw { attributes: [].into() } };
+        let item = Item::new("a", blob, Origin::Raw { attributes: [].into() });
         let (id, label) = (PackId::default(), Label { to: Vec::new(), priority: 0, due: None });
         let mut shelf = Shelf::new(Arc::new(NoVault), 1);
         let usage = Usage { bytes: 5, ..Usage::default() };

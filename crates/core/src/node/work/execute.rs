@@ -361,7 +361,7 @@ impl WorkMut<'_> {
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
             (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
-        self.storage_mut().append(Item { name: name.into(), blob, origin }, label, bytes);
+        self.storage_mut().append(Item::new(name, blob, origin), label, bytes);
         self.review_duties(task.plan, task.alone());
         if !failed {
             self.measure_run(task, ran, size);

@@ -42,11 +42,6 @@ fn raw_data_is_compared_with_raw_data_that_has_been_released() {
             assert_eq!(read(&bench, node, "raw/1").is_err(), differs);
         }
         assert_eq!(read(&bench, 0, MAP).err(), differs.then_some(Unreadable::BuiltOnFlagged));
-        let has_remains =
-            |bench: &Bench| format!("{:?}", bench.hosts[0].disk.keys()).contains("Remains");
-        assert!(has_remains(&bench));
-        (0..3).for_each(|_| _ = bench.run_until(|_| false));
-        assert!(!has_remains(&bench));
     }
 }
 
@@ -237,7 +232,7 @@ mod known_issues {
         release_everywhere(&mut bench, &HOMES, MAP);
         for node in 0..NODES {
             let mut disk = bench.hosts[node].disk.clone();
-            disk.retain(|_, record| !matches!(record, Record::Prints(..)));
+            disk.retain(|_, record| !matches!(record, Record::Page(..)));
             bench.restart(node, disk);
         }
         bench.link_all();
@@ -245,21 +240,6 @@ mod known_issues {
         pass(&mut bench, 1);
         let is_flagged = bench.hosts[0].node.inspect(0).is_flagged(task(plans[0], 0));
         assert!(is_flagged, "the mismatch is hidden");
-    }
-
-    #[test]
-    #[should_panic(expected = "the name has had two contents")]
-    fn a_name_that_is_used_again_long_after_its_release_is_refused_or_flagged() {
-        let mut bench = Bench::new();
-        bench.link_all();
-        bench.put(2, "raw/1", "first");
-        pass(&mut bench, 1);
-        release(&mut bench, "raw/1", NODES);
-        (0..3).for_each(|_| _ = bench.run_until(|_| false));
-        let is_refused = bench.try_put(5, "raw/1", "second").is_err();
-        pass(&mut bench, 2);
-        let is_flagged = bench.hosts[0].node.inspect(0).has_flag("raw/1");
-        assert!(is_refused || is_flagged, "the name has had two contents");
     }
 
     #[test]

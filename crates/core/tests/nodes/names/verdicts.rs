@@ -50,12 +50,6 @@ fn a_duplicate_is_compared_with_a_result_that_has_been_released() {
             assert_eq!(bench.hosts[node].node.inspect(0).is_flagged(task(id, 0)), wrong);
             assert_eq!(read(&bench, node, MAP).is_ok(), !wrong);
         }
-        // Once every node has had time to bring its runs in, the fingerprints go.
-        let has_prints =
-            |bench: &Bench| format!("{:?}", bench.hosts[0].disk.keys()).contains("Prints");
-        assert!(has_prints(&bench));
-        (0..3).for_each(|_| _ = bench.run_until(|_| false));
-        assert!(!has_prints(&bench));
     }
 }
 

@@ -7,7 +7,7 @@ use corvid_core::ids::{NodeId, PackId};
 use corvid_core::io::gate::{Gate, StepNumber};
 use corvid_core::io::{Effect, Notice, Step, Write};
 use corvid_core::pack::Extent;
-use corvid_core::record::RecordKey;
+use corvid_core::record::{Record, RecordKey};
 use rand::Rng;
 
 use super::Stimulus;
@@ -189,6 +189,7 @@ impl World {
                 Write::Stow(pack) => {
                     self.hosts[id].disk.manifest(pack).into_iter().for_each(|pack| vault.add(pack))
                 }
+                Write::Put(Record::Page(pack, ref page)) => vault.add_page(pack, page),
                 Write::Delete(RecordKey::Pack(pack)) => vault.remove(pack),
                 _ => {}
             }

@@ -1,0 +1,79 @@
+//! What goes into the [book](crate::book), and what a plan's names find there.
+//!
+//! A node enters the raw data that was put on it, and a lander or archive all raw data, when the pack
+//! leaves. Accepted results are entered where they gather. An item that has been moved is entered
+//! wherever it arrives, so that its copies in different packs are known for one.
+
+use crate::book::{Fact, Line, Part};
+use crate::fleet::Role;
+use crate::ids::PackId;
+use crate::ledger::rolls::Fingerprint;
+use crate::node::access::{Lookup, NamesMut};
+use crate::pack::Manifest;
+use crate::plan::Plan;
+use crate::planted::Bug;
+use crate::vault::Entry;
+
+impl Lookup<'_> {
+    /// The names in that part of the book which the plan makes.
+    pub(super) fn booked_outputs(self, plan: &Plan, part: Part) -> Vec<Entry> {
+        let (book, count) = (&self.cx.book, plan.task_count() as usize);
+        if book.is_empty() {
+            return Vec::new();
+        }
+        // An outline may cut a name within a character.
+        let prefixes = plan.outputs_outline().prefixes();
+        let prefixes = prefixes.map(|it| it.utf8_chunks().next().map_or("", |text| text.valid()));
+        // Whichever is fewer: the names in the book to match, or the plan's to look up.
+        let near = prefixes.flat_map(|prefix| book.under(part, prefix, ""));
+        let mut found = Vec::from_iter(near.take(count + 1));
+        if found.len() <= count {
+            found.retain(|(name, _)| plan.producer(name).is_some());
+            return found;
+        }
+        found.clear();
+        let has_under = |prefix: &str| book.under(part, prefix, "").next().is_some();
+        for name in plan.tasks_among(has_under).into_iter().flatten().map(|task| plan.name(task)) {
+            let pages = book.pages_with(part, &name);
+            found.extend(pages.into_iter().map(|(pack, _)| (name.as_str().into(), pack)));
+        }
+        found
+    }
+}
+
+impl NamesMut<'_> {
+    /// Takes a pack that has left the shelf.
+    pub fn enter_departed(&mut self, pack: &Manifest) {
+        if Bug::ForgetNames.is_planted() {
+            return;
+        }
+        let (me, mut lines) = (self.cx.me, self.accepted_lines(pack));
+        let was_put_here = pack.raw().any(|item| item.birth(pack.id).start.node == me);
+        if was_put_here || pack.id.start.node == me || self.cx.spec().role > Role::Rover {
+            for item in pack.raw() {
+                let fact = Fact::Raw(Fingerprint::of_blob(item.blob));
+                lines.push(Line { name: item.name.clone(), fact });
+            }
+        }
+        self.post_deleted(pack, &lines);
+        lines.extend(births(pack));
+        self.enter(pack.id, lines);
+    }
+
+    /// Takes a pack that has come, or has been closed.
+    pub fn enter_births(&mut self, pack: PackId) {
+        let Some(stored) = self.storage.shelf().get(pack) else { return };
+        let lines = births(&stored.manifest).collect();
+        self.enter(pack, lines);
+    }
+
+    pub(super) fn enter(&mut self, pack: PackId, lines: Vec<Line>) {
+        self.cx.book.enter(pack, lines, &mut self.cx.step.writes);
+    }
+}
+
+fn births(pack: &Manifest) -> impl Iterator<Item = Line> {
+    pack.items
+        .iter()
+        .filter_map(|it| Some(Line { name: it.name.clone(), fact: Fact::Born(it.born?) }))
+}

@@ -1,0 +1,141 @@
+//! Knowing whether this node's disk has lost names of its own.
+//!
+//! Before a pack of its raw data is first offered to a peer, the driver notes the id in a place that
+//! outlives a wipe or a restore. A pack that is noted there, and is neither on the shelf nor in the
+//! book, is *missing*. So is one that a peer tells of. Its holders publish its [roll](super::rolls),
+//! and a seal waits for that. If no holder is known, the seal waits until sweeps show that there is
+//! none, but no longer than the fleet's `silence`.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{PackId, StartId};
+use crate::io::{Effect, Write};
+use crate::node::access::{Lookup, NamesMut};
+use crate::record::Record;
+use crate::sync::sweeps::Ticket;
+use crate::time::Millis;
+use crate::vault::PackSet;
+use crate::wire::Message;
+
+/// The missing packs, as they are stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Missing {
+    packs: Vec<(StartId, Range<u32>)>,
+    /// When the last was found to be missing, in mission time.
+    since: Millis,
+}
+
+#[derive(Debug, Default)]
+pub struct Sent {
+    packs: PackSet,
+    missing: PackSet,
+    since: Millis,
+    /// The same on the local clock, or 0 if that was before this start.
+    noticed_at: Millis,
+    /// For the sweeps that a seal has asked for since then.
+    ticket: Option<Ticket>,
+}
+
+impl Lookup<'_> {
+    /// Whether a pack of this node's has left the shelf without any other node having had it.
+    pub(super) fn is_lost_unsent(self, pack: PackId) -> bool {
+        let (me, cell) = (self.cx.me, self.cx.ledger.pack(pack));
+        pack.start.node == me
+            && !self.names.sent.packs.contains(pack)
+            && !self.storage.shelf().has(pack)
+            && cell.is_some_and(|it| !it.released && it.top.iter().all(|token| token.node == me))
+    }
+}
+
+impl NamesMut<'_> {
+    /// Call at the end of each step.
+    pub fn note_offers(&mut self) {
+        for effect in &self.cx.step.effects {
+            if let Effect::Send(_, Message::Consign { manifest, .. }) = effect
+                && let pack = manifest.pack()
+                && pack.start.node == self.cx.me
+                && self.storage.shelf().get(pack).is_some_and(|it| it.manifest.raw().count() > 0)
+                && self.names.sent.packs.insert(pack)
+            {
+                self.cx.step.writes.push(Write::Put(Record::Sent(pack, 1)));
+            }
+        }
+    }
+
+    pub fn load_sent(&mut self, PackId { start, seq }: PackId, count: u32) {
+        if start.node == self.cx.me && count > 0 {
+            self.names.sent.packs.insert_run(start, seq..seq.saturating_add(count));
+        }
+    }
+
+    pub fn load_missing(&mut self, Missing { packs, since }: Missing) {
+        for (start, seqs) in packs {
+            self.names.sent.missing.insert_run(start, seqs);
+        }
+        self.names.sent.since = since;
+    }
+
+    /// Call once a start has its shelf and its book.
+    pub fn find_missing(&mut self) {
+        self.note_missing(self.names.sent.packs.iter().collect());
+    }
+
+    /// Takes packs of this node's own.
+    pub(super) fn note_missing(&mut self, packs: Vec<PackId>) {
+        let (sent, mut has_news) = (&mut self.names.sent, false);
+        for pack in packs {
+            if !self.storage.shelf().has(pack) && !self.cx.book.has(pack) {
+                has_news |= sent.missing.insert(pack);
+            }
+        }
+        if has_news {
+            (sent.since, sent.noticed_at) = (self.cx.mission_time(), self.cx.now);
+            sent.ticket = None;
+            let missing = Missing { packs: sent.missing.runs().collect(), since: sent.since };
+            self.cx.write(Write::Put(Record::Missing(missing)));
+        }
+    }
+
+    /// Why this node may not know all that was put on it.
+    pub(super) fn doubt_of_own_names(&mut self) -> Option<String> {
+        let (cx, sent) = (&*self.cx, &self.names.sent);
+        if !cx.caught_up() {
+            return Some(
+                "this node has met no other since it started, so its disk may be old".into(),
+            );
+        }
+        let (mut untold, mut keeper) = (Vec::new(), None);
+        for pack in sent.missing.iter() {
+            let cell = cx.ledger.pack(pack);
+            let is_told = self.names.rolls.is_public(pack) || self.storage.shelf().has(pack);
+            if is_told || cell.is_some_and(|cell| !cell.may_hold_raw()) {
+                continue;
+            }
+            let mut keepers = cell.into_iter().flat_map(|cell| cell.keepers());
+            let may_tell = |&it: &_| it != cx.me && cx.fleet.contains(it) && !cx.is_retired(it);
+            keeper = keeper.or(keepers.find(may_tell));
+            untold.push(pack);
+        }
+        let waited = (cx.now - sent.noticed_at).max(cx.sure_time().saturating_sub(sent.since));
+        // Only a pack that was offered can have a holder of which nothing is known.
+        let may_be_held = untold.iter().any(|&pack| sent.packs.contains(pack));
+        // A pack whose tokens were no news, or have not come, has yet to be asked about.
+        self.cx.ledger.forget_packs(&untold);
+        self.cx.push_soon();
+        if let Some(keeper) = keeper {
+            let keeper = &self.cx.fleet.node(keeper).name;
+            return Some(format!(
+                "this node's disk has lost data, and {keeper} has yet to tell it the names"
+            ));
+        } else if !may_be_held || waited >= self.cx.fleet.silence {
+            return None;
+        }
+        let sweeps = &mut self.cx.sync.sweeps;
+        let ticket = *self.names.sent.ticket.get_or_insert_with(|| sweeps.ask());
+        let cause =
+            "this node's disk has lost data, and not every node has said whether it has some";
+        (!sweeps.has_passed(ticket)).then(|| cause.into())
+    }
+}

@@ -1,0 +1,313 @@
+//! The index of the book of names.
+//!
+//! The pages are records, so they share the commits, checksums and repairs of all others. The index
+//! only repeats them. It has a file of its own, which no commit waits for and no start has to check,
+//! and what it lacks is added from the pages.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use corvid_core::book::{Book, SharedPage};
+use corvid_core::ids::PackId;
+use corvid_core::record::{Record, RecordKey};
+use corvid_core::vault::Entry;
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags, OptionalExtension, params};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::directory::{self, BOOK, DATABASE, with_suffix};
+use crate::error::{At, Error, Result};
+use crate::salvage::is_damage;
+use crate::table::{self, Key, encode};
+use crate::vault::Lookups;
+
+/// A power cut may take the last transactions, and leaves the file sound.
+const SETUP: &str = "
+    PRAGMA journal_mode = wal;
+    PRAGMA synchronous = NORMAL;
+    PRAGMA cache_size = -512;
+    PRAGMA wal_autocheckpoint = 128;
+    PRAGMA journal_size_limit = 1048576;
+    CREATE TABLE IF NOT EXISTS line (key BLOB, pack BLOB, PRIMARY KEY (key, pack)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS page (pack BLOB PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;";
+const ADD_LINE: &str = "INSERT OR IGNORE INTO line VALUES (?1, ?2)";
+const ADD_PAGE: &str = "INSERT INTO page VALUES (?1, ?2)
+    ON CONFLICT (pack) DO UPDATE SET checksum = ?2 WHERE checksum IS NOT ?2";
+const HAS_PAGE: &str = "SELECT 1 FROM page WHERE pack = ?1 AND checksum = ?2";
+const FIND: &str = "SELECT key, pack FROM line WHERE key = ?1";
+const FROM: &str =
+    "SELECT key, pack FROM line WHERE (key, pack) > (?1, ?2) ORDER BY key, pack LIMIT 128";
+/// These two ask the records.
+const PAGES: &str = "SELECT key, checksum FROM entry WHERE key > ?1 AND key < ?2 ORDER BY key";
+const HAS_RECORD: &str = "SELECT 1 FROM entry WHERE key = ?1";
+
+const BATCH_LINES: usize = 20_000;
+/// One page is compared with the index in so many turns.
+const TURNS_A_SCRUB: u64 = 8;
+
+type Pages = BTreeMap<PackId, SharedPage>;
+
+fn key_of(pack: PackId) -> Key {
+    Key::Record(RecordKey::Page(pack))
+}
+
+/// What the keys of all pages begin with, and what comes after them.
+fn key_range() -> [Vec<u8>; 2] {
+    let mut first = encode(&key_of(PackId::default()));
+    first.truncate(first.len() - encode(&PackId::default()).len());
+    let end = [&first[..], &[0xff; 16]].concat();
+    [first, end]
+}
+
+fn pack_of(key: &[u8]) -> rusqlite::Result<PackId> {
+    match postcard::from_bytes(key).map_err(table::undecodable)? {
+        Key::Record(RecordKey::Page(pack)) => Ok(pack),
+        _ => Err(rusqlite::Error::InvalidQuery),
+    }
+}
+
+fn read_page(records: &Connection, pack: PackId) -> rusqlite::Result<Option<SharedPage>> {
+    let record = table::get(records, &key_of(pack)).optional()?;
+    Ok(if let Some(Record::Page(_, page)) = record { Some(page) } else { None })
+}
+
+/// The node's side.
+pub struct Reader {
+    path: PathBuf,
+    index: Lookups,
+    records: Lookups,
+    /// The pages that the index lacks, durable or not. The node keeps those in mind.
+    unindexed: Mutex<Pages>,
+    has_any: AtomicBool,
+}
+
+impl Reader {
+    pub fn note(&self, record: &Record) {
+        if let Record::Page(pack, page) = record {
+            self.unindexed.lock().insert(*pack, page.clone());
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.index.has_failed() || self.records.has_failed()
+    }
+
+    /// Fails if the node has been given a wrong answer.
+    pub fn check(&self) -> Result<()> {
+        self.index.check().inspect_err(|error| _ = self.drop_if_damaged(error))?;
+        self.records.check()
+    }
+
+    /// The next start then makes the index afresh.
+    fn drop_if_damaged(&self, error: &Error) -> bool {
+        let is_damaged = matches!(error, Error::Database { path, cause }
+            if *path == self.path && is_damage(cause));
+        for suffix in ["-wal", "-shm", ""].into_iter().filter(|_| is_damaged) {
+            _ = directory::remove_if_present(&with_suffix(&self.path, suffix));
+        }
+        is_damaged
+    }
+
+    fn may_have(&self, pack: PackId) -> bool {
+        !self.is_empty() && !self.unindexed.lock().contains_key(&pack)
+    }
+}
+
+impl std::fmt::Debug for Reader {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Book").field(&self.path).finish()
+    }
+}
+
+impl Book for Reader {
+    fn is_empty(&self) -> bool {
+        !self.has_any.load(Ordering::Acquire)
+    }
+
+    fn has(&self, pack: PackId) -> bool {
+        let exists =
+            |db: &Connection| db.prepare_cached(HAS_RECORD)?.exists([encode(&key_of(pack))]);
+        self.may_have(pack) && self.records.ask(exists) == Some(true)
+    }
+
+    fn page(&self, pack: PackId) -> Option<SharedPage> {
+        self.may_have(pack).then(|| self.records.ask(|db| read_page(db, pack)))??
+    }
+
+    fn find(&self, key: &str) -> Vec<PackId> {
+        self.index.entries(FIND, [key.as_bytes()]).into_iter().map(|(_, pack)| pack).collect()
+    }
+
+    fn entries(&self, (key, pack): (&str, Option<PackId>)) -> Vec<Entry> {
+        let pack = pack.as_ref().map(encode).unwrap_or_default();
+        self.index.entries(FROM, params![key.as_bytes(), pack])
+    }
+}
+
+/// The committer's side.
+pub struct Indexer {
+    reader: Arc<Reader>,
+    connection: Option<Connection>,
+    /// The durable pages that the index lacks.
+    waiting: Pages,
+    /// The key of the page that was scrubbed last.
+    scrubbed: Vec<u8>,
+    turns: u64,
+}
+
+impl Indexer {
+    /// Brings the index up to the records. Where the disk has no room for that, pages are left
+    /// [waiting](Self::waiting). `seed` picks where the scrub begins.
+    pub fn open(dir: &Path, records: &Connection, seed: u64) -> Result<Self> {
+        let (path, database) = (dir.join(BOOK), dir.join(DATABASE));
+        let reader = Arc::new(Reader {
+            index: Lookups::new(&path),
+            records: Lookups::new(&database),
+            path,
+            unindexed: Mutex::default(),
+            has_any: AtomicBool::new(false),
+        });
+        let fresh = |reader: &Arc<Reader>| {
+            let (connection, waiting, scrubbed, turns) = Default::default();
+            Self { reader: reader.clone(), connection, waiting, scrubbed, turns }
+        };
+        let mut indexer = fresh(&reader);
+        if indexer
+            .catch_up(records, seed)
+            .at(&database)?
+            .is_some_and(|it| reader.drop_if_damaged(&it))
+        {
+            indexer = fresh(&reader);
+            reader.has_any.store(false, Ordering::Release);
+            indexer.catch_up(records, seed).at(&database)?;
+        }
+        *reader.unindexed.lock() = indexer.waiting.clone();
+        Ok(indexer)
+    }
+
+    /// Fails if the records cannot be read. Gives the first error of the index.
+    fn catch_up(&mut self, records: &Connection, seed: u64) -> rusqlite::Result<Option<Error>> {
+        let mut statement = records.prepare(PAGES)?;
+        let mut rows = statement.query(key_range())?;
+        let (mut failure, mut lines, mut lowest) = (None, 0, u64::MAX);
+        while let Some(row) = rows.next()? {
+            let (key, checksum) = (row.get_ref(0)?.as_blob()?, row.get(1)?);
+            if let rank = xxh3_64_with_seed(key, seed)
+                && rank < lowest
+            {
+                (lowest, self.scrubbed) = (rank, key.into());
+            }
+            let pack = pack_of(key)?;
+            if failure.is_none() {
+                match self.has_indexed(pack, checksum) {
+                    Ok(true) => continue,
+                    outcome => failure = outcome.err(),
+                }
+            }
+            let Some(page) = read_page(records, pack)? else { continue };
+            lines += page.0.len();
+            self.waiting.insert(pack, page);
+            if lines >= BATCH_LINES && failure.is_none() {
+                (failure, lines) = (self.index_waiting().err(), 0);
+            }
+        }
+        Ok(failure.or_else(|| self.index_waiting().err()))
+    }
+
+    fn connect(&mut self) -> Result<&mut Connection> {
+        let path = &self.reader.path;
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
+                let connection = table::connect(path, flags)?;
+                connection.execute_batch(SETUP).at(path)?;
+                connection
+            }
+        };
+        Ok(self.connection.insert(connection))
+    }
+
+    fn has_indexed(&mut self, pack: PackId, checksum: i64) -> Result<bool> {
+        let values = params![encode(&pack), checksum];
+        let found = self.connect()?.prepare_cached(HAS_PAGE).and_then(|mut it| it.exists(values));
+        let found = found.at(&self.reader.path)?;
+        self.reader.has_any.fetch_or(found, Ordering::Release);
+        Ok(found)
+    }
+
+    pub fn reader(&self) -> Arc<Reader> {
+        self.reader.clone()
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = Record> {
+        self.waiting.iter().map(|(&pack, page)| Record::Page(pack, page.clone()))
+    }
+
+    /// Takes a record that has become durable.
+    pub fn note(&mut self, record: &Record) {
+        if let Record::Page(pack, page) = record {
+            self.waiting.insert(*pack, page.clone());
+        }
+    }
+
+    /// Indexes the pages that wait, and now and then another, in case the index has rotted. What
+    /// finds no room goes on waiting. After an error the store must be opened again.
+    pub fn take_turn(&mut self, records: &Connection) -> Result<()> {
+        self.turns += 1;
+        if self.turns.is_multiple_of(TURNS_A_SCRUB) && !self.reader.is_empty() {
+            self.scrub(records).at(&self.reader.path.with_file_name(DATABASE))?;
+        }
+        match self.index_waiting() {
+            Err(error) if self.reader.drop_if_damaged(&error) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn scrub(&mut self, records: &Connection) -> rusqlite::Result<()> {
+        let [first, end] = key_range();
+        let after = [std::mem::take(&mut self.scrubbed).max(first), end];
+        let next = records.prepare_cached(PAGES)?.query_row(after, |row| row.get(0)).optional()?;
+        let Some(key) = next else { return Ok(()) };
+        self.scrubbed = key;
+        let pack = pack_of(&self.scrubbed)?;
+        if let Some(page) = read_page(records, pack)? {
+            self.waiting.entry(pack).or_insert(page);
+        }
+        Ok(())
+    }
+
+    fn index_waiting(&mut self) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        let pages = self.waiting.clone();
+        write(self.connect()?, &pages).at(&self.reader.path)?;
+        self.waiting.clear();
+        self.reader.has_any.store(true, Ordering::Release);
+        let is_indexed = |pack: &PackId, page: &SharedPage| pages.get(pack) == Some(page);
+        self.reader.unindexed.lock().retain(|pack, page| !is_indexed(pack, page));
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let len = |suffix| with_suffix(&self.reader.path, suffix).metadata().map_or(0, |m| m.len());
+        len("") + len("-wal") + len("-shm")
+    }
+}
+
+fn write(connection: &mut Connection, pages: &Pages) -> rusqlite::Result<()> {
+    let transaction = connection.transaction()?;
+    for (&pack, page) in pages {
+        let (id, record) = (encode(&pack), Record::Page(pack, page.clone()));
+        let mut add_line = transaction.prepare_cached(ADD_LINE)?;
+        for line in &page.0 {
+            add_line.execute(params![line.key().as_bytes(), id])?;
+        }
+        let checksum = table::checksum(&encode(&key_of(pack)), &encode(&record));
+        transaction.prepare_cached(ADD_PAGE)?.execute(params![id, checksum])?;
+    }
+    transaction.commit()
+}

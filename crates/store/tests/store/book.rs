@@ -1,0 +1,150 @@
+//! The book's pages are kept like any record, and their index can be lost without harm.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use corvid_core::book::{Fact, Line, Page, Part, Register};
+use corvid_core::ids::Hash;
+use corvid_core::io::Write;
+use corvid_core::ledger::rolls::Fingerprint;
+use corvid_core::record::Record;
+use corvid_core::vault::Vault;
+
+use crate::support::{Disk, garble_record, id, overwrite};
+
+const PAGES: u32 = 40;
+const LINES: u32 = 50;
+
+fn name(seq: u32, k: u32) -> String {
+    format!("raw/{seq:02}/{k:02}")
+}
+
+fn bytes(name: &str) -> Fingerprint {
+    Fingerprint::File(Hash::of(name.as_bytes()))
+}
+
+fn page(seq: u32) -> Write {
+    let line = |name: String| Line { fact: Fact::Raw(bytes(&name)), name: name.into() };
+    let lines = (0..LINES).map(|k| line(name(seq, k))).collect();
+    Write::Put(Record::Page(id(seq), Arc::new(Page(lines))))
+}
+
+/// The last page is durable, and has yet to be indexed.
+fn stock(dir: &Path) {
+    let mut disk = Disk::open(dir);
+    disk.commit((0..PAGES - 1).map(page).collect());
+    assert!(disk.store.book().is_empty(), "no commit waits for the index");
+    disk.committer.catch_up().unwrap();
+    disk.store.apply(vec![page(PAGES - 1)]);
+    disk.committer.commit().unwrap();
+    assert_eq!(disk.store.book().page(id(PAGES - 1)), None);
+}
+
+/// The pages of which a node would not find every name.
+fn lost(disk: &Disk) -> Vec<u32> {
+    let mut book = Register::new(Arc::new(disk.store.clone()));
+    for record in &disk.records {
+        if let Record::Page(pack, page) = record {
+            book.load(*pack, page.clone());
+        }
+    }
+    let is_found = |seq| {
+        (0..LINES).map(|k| name(seq, k)).all(|it| book.raw(&it) == [(id(seq), bytes(&it))])
+            && book.under(Part::Raw, &format!("raw/{seq:02}/"), "").count() == LINES as usize
+    };
+    (0..PAGES).filter(|&seq| !is_found(seq)).collect()
+}
+
+fn open_whole(dir: &Path) -> Disk {
+    let disk = Disk::open(dir);
+    assert_eq!((lost(&disk), disk.records.len()), (vec![], 0));
+    disk
+}
+
+#[test]
+fn pages_are_found_by_name_but_not_loaded() {
+    let dir = tempfile::tempdir().unwrap();
+    stock(dir.path());
+    let disk = open_whole(dir.path());
+    assert_eq!(disk.damage, []);
+    let book = Register::new(Arc::new(disk.store.clone()));
+    assert_eq!(book.under(Part::Raw, "", "").count() as u32, PAGES * LINES);
+    assert!(book.has(id(0)) && !book.has(id(PAGES)) && book.raw("raw/00").is_empty());
+}
+
+#[test]
+fn a_lost_or_broken_index_is_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let remove = |suffix| _ = std::fs::remove_file(dir.path().join(format!("book.db{suffix}")));
+    stock(dir.path());
+    ["", "-wal", "-shm"].into_iter().for_each(remove);
+    drop(open_whole(dir.path()));
+    ["-wal", "-shm"].into_iter().for_each(remove);
+    overwrite(&dir.path().join("book.db"), 0, &[0x55; 4096]);
+    open_whole(dir.path());
+}
+
+#[test]
+fn pages_that_cannot_be_indexed_are_given_to_the_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let index = dir.path().join("book.db");
+    drop(Disk::open(dir.path()));
+    std::fs::create_dir(&index).unwrap();
+    let mut disk = Disk::open(dir.path());
+    disk.commit((0..PAGES).map(page).collect());
+    disk.committer.catch_up().unwrap();
+    drop(disk);
+    let mut disk = Disk::open(dir.path());
+    assert_eq!((lost(&disk), disk.records.len()), (vec![], PAGES as usize));
+    std::fs::remove_dir(index).unwrap();
+    disk.committer.catch_up().unwrap();
+    disk.records.clear();
+    assert_eq!(lost(&disk), []);
+}
+
+#[test]
+fn the_scrub_puts_back_what_the_index_has_lost_unnoticed() {
+    let dir = tempfile::tempdir().unwrap();
+    stock(dir.path());
+    let index = rusqlite::Connection::open(dir.path().join("book.db")).unwrap();
+    assert_eq!(index.execute("DELETE FROM line WHERE key = ?1", [name(7, 7).as_bytes()]), Ok(1));
+    let mut disk = Disk::open(dir.path());
+    assert_eq!(lost(&disk), [7]);
+    (0..10 * PAGES).for_each(|_| disk.committer.catch_up().unwrap());
+    assert_eq!(lost(&disk), []);
+}
+
+#[test]
+fn a_repair_of_the_records_loses_only_the_damaged_page() {
+    let dir = tempfile::tempdir().unwrap();
+    stock(dir.path());
+    drop(Disk::open(dir.path()));
+    garble_record(dir.path(), &name(7, 7));
+    let disk = Disk::open(dir.path());
+    assert!(!disk.damage.is_empty());
+    assert_eq!(lost(&disk), [7]);
+    assert!(!disk.store.book().has(id(7)), "the node must know to ask for it");
+}
+
+#[test]
+fn the_list_of_sent_packs_outlives_the_store() {
+    let keys = tempfile::tempdir().unwrap();
+    let list = keys.path().join("sent");
+    let send = |seqs: &[u32]| {
+        let dir = tempfile::tempdir().unwrap();
+        let mut disk = Disk::open(dir.path());
+        let sent = disk.committer.list_sent_in(&list).unwrap();
+        seqs.iter().for_each(|&seq| disk.commit(vec![Write::Put(Record::Sent(id(seq), 1))]));
+        let seqs = |record| match record {
+            Record::Sent(first, count) => first.seq..first.seq + count,
+            other => panic!("{other:?}"),
+        };
+        Vec::from_iter(sent.into_iter().flat_map(seqs))
+    };
+    assert_eq!(send(&[0, 1, 2, 4]), []);
+    assert_eq!(send(&[5, u32::MAX - 1]), [0, 1, 2, 4]);
+    assert_eq!(send(&[]), [0, 1, 2, 4, 5, u32::MAX - 1]);
+    assert_eq!(list.metadata().unwrap().len(), 4 * 32, "a run of packs takes one slot");
+    overwrite(&list, 40, &[0xff]);
+    assert_eq!(send(&[]), [0, 1, 2, 5, u32::MAX - 1]);
+}
