@@ -135,6 +135,11 @@ class ClientTest(unittest.TestCase):
                 self.node.call("GET", "nodes")["answer"][0]["slots"], slots
             )
 
+    def test_an_unpin_tells_which_names_had_a_pin(self):
+        self.assertEqual(self.node.pin(["tiles/1"])["changed"], 1)
+        unpinned = self.node.unpin(["tiles/1", "tiles/2"])
+        self.assertEqual((unpinned["changed"], unpinned["unchanged"]), (1, 1))
+
     def test_a_bad_forecast_or_retirement_is_refused(self):
         with self.assertRaisesRegex(Refused, "not a contact trace"):
             self.node.publish(__file__)

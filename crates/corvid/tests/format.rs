@@ -199,12 +199,15 @@ async fn put_frames(client: &Client, frames: std::ops::RangeInclusive<u32>) {
 
 async fn await_counts(client: &Client, plan: &str, is_it: impl Fn(Counts) -> bool) {
     let query = PlanQuery { plan: plan.into(), stale: true };
+    let counts = async || client.status(&query).await.unwrap().answer.counts;
     let reached = async {
-        while !is_it(client.status(&query).await.unwrap().answer.counts) {
+        while !is_it(counts().await) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), reached).await.expect("the plan is stuck");
+    if tokio::time::timeout(Duration::from_secs(60), reached).await.is_err() {
+        panic!("{plan} is stuck at {}", counts().await);
+    }
 }
 
 /// Copies the stores of nodes in a fleet that has been killed.
@@ -321,4 +324,131 @@ async fn a_standing_plan_that_was_taken_over_in_format_1_4_goes_on_without_its_f
     let amended = heir.tasks(&TasksQuery { plan: "sol-1".into(), ..Default::default() }).await;
     let priorities = amended.unwrap().answer.rows.into_iter().map(|task| task.priority);
     assert_eq!(Vec::from_iter(priorities), [9; 5]);
+}
+
+const ORDERED_PLAN: &str = r#"
+    name = "open"
+    [[tasks]]
+    name = "mesh/{i}"
+    each = { i = "1..8" }
+    kind = "mesh"
+    inputs = ["raw/{i}"]
+    runtime = "1s"
+    output_size = "100 B"
+    deadline = "10d""#;
+
+async fn pin(client: &Client, name: &str, keep: bool) {
+    let pin = Pin { names: vec![name.into()], node: Some("lander-1".into()), keep };
+    client.pin(&pin).await.unwrap();
+}
+
+async fn order(client: &Client, plan: &str, names: &[&str], action: Action) {
+    let tasks = match names {
+        [] => Selection::All,
+        _ => Selection::Names(names.iter().map(|&name| name.into()).collect()),
+    };
+    client.order(plan, &Order { tasks, action }).await.unwrap();
+}
+
+async fn is_pinned(client: &Client, name: &str) -> bool {
+    let why = client.why(&NameQuery { name: name.into(), stale: true }).await.unwrap();
+    format!("{why:?}").contains("pinned on")
+}
+
+/// Leaves four stores with every kind of order. `lander-4` has missed the later ones, and has given
+/// two of its own that no other node has heard of.
+async fn write_divided(program: &str, kept: &Path) {
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), program, "lander", 10.0).await;
+    let nodes = fleet.nodes();
+    let (home, away) = (nodes[0].client().await.unwrap(), nodes[3].client().await.unwrap());
+    for name in ["old/pinned", "old/lifted", "old/again", "old/free", "set/1", "set/2"] {
+        home.put(&NewDataset::named(name), false, name).await.unwrap();
+        home.flush().await.unwrap();
+    }
+    put_frames(&home, 1..=2).await;
+    home.seal(&Seal { prefix: "set/".into(), empty: false, partial: true }).await.unwrap();
+    for name in ["old/pinned", "old/lifted", "old/again"] {
+        pin(&home, name, true).await;
+    }
+    home.submit("plan.toml", ORDERED_PLAN).await.unwrap();
+    let standing = ORDERED_PLAN
+        .replace(r#""open""#, "\"sol\"\nrepeat = { every = \"1 sol\" }")
+        .replace("mesh/{i}", "map/{sol}/{i}")
+        .replace("raw/{i}", "scan/{sol}/{i}");
+    home.submit("plan.toml", standing).await.unwrap();
+    order(&home, "sol-0..3", &[], Action::Cancel).await;
+    order(&home, "open", &["mesh/3", "mesh/4", "mesh/5"], Action::Cancel).await;
+    await_counts(&away, "open", |counts| (counts.accepted, counts.cancelled) == (2, 3)).await;
+    nodes[3].kill();
+
+    pin(&home, "old/lifted", false).await;
+    pin(&home, "old/again", false).await;
+    pin(&home, "old/again", true).await;
+    home.release(&Release { prefixes: vec!["old/".into()], names: vec![] }).await.unwrap();
+    order(&home, "sol-0", &[], Action::Retry).await;
+    order(&home, "open", &["mesh/4", "mesh/5"], Action::Retry).await;
+    order(&home, "open", &["mesh/5", "mesh/6"], Action::Cancel).await;
+    order(&home, "open", &["mesh/7"], Action::Priority(9)).await;
+    order(&home, "open", &["mesh/8"], Action::Cancel).await;
+    for node in &nodes[1..3] {
+        await_counts(&node.client().await.unwrap(), "open", |counts| counts.cancelled == 4).await;
+    }
+    fleet.kill_all();
+
+    let away = nodes[3].start().await.unwrap();
+    pin(&away, "set/1", true).await;
+    order(&away, "open", &["mesh/8"], Action::Retry).await;
+    nodes[3].kill();
+    keep_stores(nodes, kept).await;
+}
+
+#[tokio::test]
+async fn a_divided_fleet_of_release_0_4_0_keeps_its_pins_releases_seals_and_orders() {
+    let (kept, writer) = kept("1.5-divided");
+    if let Some(program) = writer {
+        write_divided(&program, &kept).await;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = start(dir.path(), PROGRAM, "lander", 100.0).await;
+    fleet.kill_all();
+    restore_stores(fleet.nodes(), &kept);
+    // The first start converts the store, and the second reads what that wrote.
+    let mut clients = Vec::new();
+    for node in fleet.nodes() {
+        node.start().await.unwrap();
+        node.kill();
+    }
+    for node in fleet.nodes() {
+        clients.push(node.start().await.unwrap());
+    }
+    let home = &clients[0];
+    put_frames(home, 3..=8).await;
+    for client in &clients {
+        await_counts(client, "open", |counts| (counts.accepted, counts.cancelled) == (5, 3)).await;
+        await_counts(client, "sol-0", |counts| counts.cancelled == 0).await;
+        await_counts(client, "sol-1", |counts| counts.cancelled == 8).await;
+        // The cancel and the retry of `mesh/8` were given in one second, so the cancel held until now.
+        let status = client.status(&PlanQuery { plan: "open".into(), stale: true }).await.unwrap();
+        assert_eq!(status.answer.overridden, 1);
+        // `lander-4` had not heard of the unpin, and nothing shows which pin that ended.
+        for name in ["old/pinned", "old/again", "set/1", "old/lifted"] {
+            assert!(is_pinned(client, name).await, "{name}");
+        }
+        assert!(!is_pinned(client, "old/free").await);
+    }
+    pin(home, "old/lifted", false).await;
+    assert!(!is_pinned(home, "old/lifted").await);
+    for name in ["old/pinned", "old/again", "set/1", "set/2"] {
+        let bytes = home.get(&GetQuery::named(name)).await.unwrap().bytes().await.unwrap();
+        assert_eq!(bytes, name);
+    }
+    for name in ["mesh/1", "mesh/4", "mesh/7", "mesh/8"] {
+        let result = home.get(&GetQuery::named(name)).await.unwrap();
+        assert_eq!(result.bytes().await.unwrap().len(), 100);
+    }
+    let refusal = home.put(&NewDataset::named("set/3"), false, "late").await.unwrap_err();
+    assert!(refusal.to_string().contains("sealed"), "{refusal}");
+    let refusal = home.put(&NewDataset::named("old/free"), false, "other").await.unwrap_err();
+    assert!(refusal.to_string().contains("already bound"), "{refusal}");
 }

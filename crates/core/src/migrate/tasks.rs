@@ -55,7 +55,7 @@ fn orders(old: frozen::Orders) -> Orders {
         }
     };
     Orders {
-        stops: old.cancelled.map(|(at, is)| stop(at, is).stops()).unwrap_or_default(),
+        stops: old.cancelled.map(|(at, is)| stop(OF_TASKS, at, is).stops()).unwrap_or_default(),
         priority: old.priority,
         deadline: old.deadline,
         withdrawn,
@@ -66,7 +66,7 @@ fn orders(old: frozen::Orders) -> Orders {
 pub fn standing(old: Vec<frozen::StandingOrder>) -> StandingOrders {
     let order = |frozen::StandingOrder { revision, repeats, tasks, setting }| {
         let setting = match setting {
-            frozen::Setting::Cancelled(cancels) => stop(revision, cancels),
+            frozen::Setting::Cancelled(cancels) => stop(OF_REPEATS, revision, cancels),
             frozen::Setting::Priority(priority) => Setting::Priority(priority),
             frozen::Setting::Deadline(deadline) => Setting::Deadline(deadline),
         };
@@ -75,13 +75,41 @@ pub fn standing(old: Vec<frozen::StandingOrder>) -> StandingOrders {
     StandingOrders(old.into_iter().map(order).collect())
 }
 
-/// Old cancels and retries keep the order that their revisions gave them, as if one start had given
-/// them all. Of two with one revision, the cancel held.
-fn stop(revision: u32, cancels: bool) -> Setting {
-    let start = StartId { node: NodeId(0), nonce: [0; 6] };
+/// Old cancels and retries count as given by these two starts, with their revisions for numbers.
+const OF_TASKS: StartId = StartId { node: NodeId(0), nonce: [0; 6] };
+const OF_REPEATS: StartId = StartId { node: NodeId(1), nonce: [0; 6] };
+
+/// A cell kept only its last order, so a cancel there cannot show that it knew of a retry in another
+/// store, and does not undo it. A standing plan kept all of its orders, and those keep their order.
+fn stop(start: StartId, revision: u32, cancels: bool) -> Setting {
     let id = OrderId { start, number: revision.saturating_add(1) };
-    match cancels {
-        true => Setting::Cancel { id, retries: vec![id] },
-        false => Setting::Retry { id, cancels: vec![OrderId { start, number: revision }] },
+    if cancels {
+        return Setting::Cancel { id, retries: vec![OrderId { start: OF_REPEATS, ..id }] };
+    }
+    let earlier = [OF_TASKS, OF_REPEATS].map(|start| OrderId { start, number: revision });
+    Setting::Retry { id, cancels: earlier.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::runs::Lattice;
+
+    /// Whether a task is cancelled once these have met, and whether a cancel is overridden.
+    fn outcome(orders: [(StartId, u32, bool); 2]) -> (bool, bool) {
+        let [mut stops, other] =
+            orders.map(|(start, at, cancels)| stop(start, at, cancels).stops());
+        stops.join(&other);
+        (stops.is_cancelled(), stops.is_overridden())
+    }
+
+    #[test]
+    fn an_old_cancel_undoes_the_earlier_retries_of_repeats_and_no_other() {
+        for start in [OF_TASKS, OF_REPEATS] {
+            assert_eq!(outcome([(OF_REPEATS, 5, false), (start, 5, true)]), (true, false));
+            assert_eq!(outcome([(OF_REPEATS, 6, false), (start, 5, true)]), (false, false));
+            assert_eq!(outcome([(OF_TASKS, 6, false), (start, 5, true)]), (false, false));
+            assert_eq!(outcome([(OF_TASKS, 4, false), (start, 5, true)]), (false, true));
+        }
     }
 }

@@ -18,4 +18,5 @@ mod standing;
 mod support;
 mod terms;
 mod twins;
+mod undoing;
 mod writing;

@@ -30,6 +30,8 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let (lacking, lacks) = waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
         let unfinished = task.as_ref().filter(|task| task.stage.is_on_its_way());
         let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
+        let pinned_on = node.pinned_on(&name);
+        let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
         let predicate = match (&task, &datasets[..]) {
             (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
             (None, [dataset]) if dataset.flagged => {
@@ -40,7 +42,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 let released = if node.is_released(&name) { " and released" } else { "" };
                 format!("is {state}{released}, and {}", about_copy(node, dataset))
             }
-            (None, []) => about_absent(node, &name).ok_or_else(|| {
+            (None, []) => about_absent(node, &name).or_else(only_pinned).ok_or_else(|| {
                 let message =
                     format!("this node has no dataset {name:?}, and none of its plans mentions it");
                 refuse(Code::Unknown, message)
@@ -49,7 +51,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
                 format!("is flagged, because it is bound to {} different hashes", several.len())
             }
         };
-        let pinned = node.pinned_on(&name).into_iter().map(|id| view::node_name(node, id));
+        let pinned = pinned_on.iter().map(|&id| view::node_name(node, id));
         let pins = match pinned.len() {
             0 => String::new(),
             1..=NAMED_PINS => format!("; it is pinned on {}", list(pinned)),
