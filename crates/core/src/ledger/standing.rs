@@ -111,6 +111,7 @@ impl StandingOrders {
 
     /// A new order, as it must be to override all of these. Its revision is its date.
     pub fn overriding(&self, mut order: StandingOrder) -> StandingOrder {
+        crate::cover!("repeats get an order");
         let last = self.meeting(&order).rfind(|other| other.is_like(&order));
         order.revision = next_revision(last.map(|it| it.revision)).max(order.revision);
         let undone = self.undone_by(&order);

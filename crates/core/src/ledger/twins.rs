@@ -43,6 +43,7 @@ impl Ledger {
     }
 
     pub fn add_twins(&mut self, a: TaskId, b: TaskId) {
+        crate::cover!("two plans make equal results");
         self.add_pair(a.min(b), a.max(b));
     }
 

@@ -270,6 +270,7 @@ impl Interest {
     }
 
     fn cross_with_plan(&mut self, plan: PlanId) {
+        crate::cover!("a scope grows for a distant plan");
         self.take(plan);
         let crossing = self.scope.crossing.get_or_insert_default();
         self.steps.extend(crossing.plans.insert(plan).then_some(Step::Other));

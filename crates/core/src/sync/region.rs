@@ -42,6 +42,7 @@ impl Region {
     /// Only landers pass on all that is in their regions, so only they count as hops. `met` are
     /// the nodes that `me` has met.
     pub fn survey(&mut self, me: NodeId, met: &NodeSet, ledger: &Ledger) {
+        crate::cover!("a lander finds its region");
         let step_from = |nodes: &mut dyn Iterator<Item = NodeId>| {
             let expected = |node: NodeId| self.expected.get(node.index()).into_iter().flatten();
             let around = |node| expected(node).copied().chain(neighbours(ledger, node));

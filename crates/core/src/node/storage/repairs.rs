@@ -84,6 +84,7 @@ impl StorageMut<'_> {
 
     /// Stows the packs that are at rest again, and those that every peer in reach has passed over.
     fn make_way(&mut self) {
+        crate::cover!("repairs wait for memory");
         let moving: FxHashSet<_> =
             self.transport.peers().values().flat_map(|peer| peer.courier.workload()).collect();
         let among_rovers =

@@ -37,6 +37,7 @@ impl StorageMut<'_> {
     }
 
     pub fn inquiry_answered(&mut self, pack: PackId, cell: PackCell) {
+        crate::cover!("a put is repeated while its first copy is on its way");
         let Some(open) = self.storage.packing.inquiries.get_mut(&pack) else { return };
         self.cx.ledger.add_to_pack(pack, cell);
         *open -= 1;

@@ -38,6 +38,7 @@ impl Arrears {
     pub fn next(&mut self, limits: &Limits) -> Option<(PlanId, Range<u32>)> {
         let room = limits.step_tasks.checked_sub(self.reviewed).filter(|&room| room > 0)?;
         let Range { start, end } = self.waiting.first()?.clone();
+        crate::cover!("a review of tasks takes several steps");
         let tasks = start.index..end.index.min(start.index + room);
         self.waiting.remove(TaskId::range(start.plan, tasks.clone()));
         Some((start.plan, tasks))
