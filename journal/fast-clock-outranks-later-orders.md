@@ -1,5 +1,7 @@
 # fast-clock-outranks-later-orders
 
+**Closed** by [An undoing names what it undoes](undoing-names-what-it-undoes.md).
+
 **It is open, and no rule can close it.** A tester that is a model read it in the code.
 
 **How it shows.** A cut-off rover starts with its wall clock three hours fast, and takes a `cancel`. An hour later a lander takes a `retry`. When they meet, the task is cancelled.

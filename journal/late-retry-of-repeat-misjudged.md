@@ -1,5 +1,7 @@
 # A late retry was misjudged on a node that knew no later repeat
 
+**Closed** by [An undoing names what it undoes](undoing-names-what-it-undoes.md).
+
 **Found by** a tester that is a model, on real nodes. It is what was left of [a retry of past repeats](retry-of-past-repeats.md).
 
 **How it showed.** A cut-off rover confirmed the retry of a cancelled repeat whose period was over, and the home never made it. After `cancel daily-3..` and a long pause,

@@ -1,5 +1,7 @@
 # lifted-pin-revives-released-data
 
+**Closed** by [An undoing names what it undoes](undoing-names-what-it-undoes.md).
+
 **Found by** a tester that is a model, on real nodes with no fault, in a trial of the fix for [unpins-jam-thin-link-for-good](unpins-jam-thin-link-for-good.md), which caused it.
 
 **How it showed.** A dataset was pinned, unpinned, released and deleted while two rovers were away with a copy. When they came back, it returned to all nodes for good.

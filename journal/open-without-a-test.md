@@ -7,7 +7,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | Two full landers [keep released data](full-landers-deadlock-releases.md) whose packs are over about 4% of a disk, or if both keep many results for others | Read |
 | Retries [are sent again in each short contact](one-sided-level-jams-link-for-good.md) until their receiver is level | Read |
-| A node that has not heard of a repeat's cancel [confirms a retry that comes too late](late-retry-of-repeat-misjudged.md) | Read |
 | A node [does not start with no free inodes](no-inodes-stops-node.md) the third time, or the first time after 0.3.0 | Read |
 | `fsck` exits 2 on a full disk if the log is there without its index | Seen once |
 | A node with a damaged database does not start on a disk with no free inodes | Seen once |

@@ -1,5 +1,7 @@
 # unheard-old-pin-lost-in-upgrade
 
+**Closed** by [one migration](one-migration.md#what-an-old-store-cannot-prove).
+
 **It is open.** A tester that is a model found it on real nodes, in a trial of the fix for [pin-during-upgrade-lost](pin-during-upgrade-lost.md).
 
 **How it showed.** A name was pinned, and unpinned on an upgraded lander. A rover on 0.3.0 that had heard of neither then pinned it. The unpin won, and a release deleted the data.

@@ -1,5 +1,7 @@
 # wrong-clock-loses-pin
 
+**Closed** by [An undoing names what it undoes](undoing-names-what-it-undoes.md).
+
 **It is fixed for an unpin under a fast clock, and open for a pin under a wrong one.** A model found it, in reading
 [fast-clock-outranks-later-orders](fast-clock-outranks-later-orders.md) again.
 

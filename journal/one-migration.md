@@ -1,0 +1,44 @@
+# One table of shards, and one migration
+
+## The problem
+
+Each of four disk formats had been added in place. The ledger's enums had five variants that nothing wrote, a header had a field that nothing read, and four types were bent to
+"encode alike". A new kind of shard took eight edits, and four of those matches had a catch-all: one that was left out of `news_in` compiled, and never merged.
+This round changes tasks, pins, standing orders, profiles and names at once.
+
+## The table
+
+`ledger/kinds.rs` has one row for each kind. A macro makes both enums from it, and every match on them. Only a node's reaction to a change is written elsewhere, in a match with no catch-all.
+One trait with two implementations, a whole value and a run-length map, replaced 27 arms in each of `digest` and `news_in`.
+
+## Where to convert
+
+| Option | Why not |
+| --- | --- |
+| In the store, when it opens | Old pins need the start's id, and loose parts of plans need the fleet. The simulator's disk would not take that path |
+| On each read, leaving the rows | The keys of shards would have to keep their tags, and so the dead variants. Pins cannot be converted one row at a time |
+| A new key for every row | An archive has millions of rows of packs, which do not change |
+| **New variants of `Record` for shards, folds and news. The old tags read into frozen types, and a start's first commit replaces them** | Chosen. The store did not change, and a crash leaves all old rows or all new ones |
+
+Only the types that changed are frozen. The others are named in `frozen.rs` as they are, and the stored fixtures of every release fail if one of them drifts.
+The cost is one commit as large as the ledger.
+
+## What an old store cannot prove
+
+Two histories can leave one store, so no rule is right in both. One is safe in both.
+
+| Old fact | Becomes | Why |
+| --- | --- | --- |
+| A pin of 0.4.0 | A pin whose id follows from its date, so every node converts it alike | An unpin on an upgraded node then ends it on those that are upgraded later |
+| A pin of 0.3.0 | A new pin of the node that converts it | It has only a count, and [two pins can share one](unheard-old-pin-lost-in-upgrade.md) |
+| An unpin | Nothing | It overwrote its pin, so it cannot name it |
+| A task's cancel | A cancel that undoes no retry of that task in another store | The same |
+| An order for repeats | The same order, in its old place | A standing plan kept them all |
+
+So a pin or retry that some node has not seen undone comes back at its upgrade. That keeps data and runs work, and the planner can see it and undo it.
+
+**A wrong guess.** At first old cancels and retries kept their order by date, which is simpler. The new fixture of a divided fleet then stuck at 4 accepted of 5: its retry had lost
+to an earlier cancel of the same second. Treating all old cancels as blind would have been wrong too. Each node writes a standing plan's orders into its repeats again, so an old "go on" would have
+overridden every later cancel of a single task.
+
+**Turned down for pins of 0.4.0:** a new pin on each node that converts one. With 63 nodes that is 63 entries a name, and each later upgrade would undo an unpin. The chosen way costs one shard for each old `pin` command that is still in force.
