@@ -12,6 +12,7 @@ use corvid_link::{Authority, Credentials, KeyError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::places::{self, Places};
 use crate::settings::Timestamp;
 
 /// Starts each line of the [`Terms`].
@@ -48,6 +49,7 @@ pub struct Terms {
     /// The kinds without a hash for which the authority vouches that all nodes have the program.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub installed: BTreeMap<String, Installed>,
+    pub places: Option<Places>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub struct Installed {
 pub struct Notes {
     /// Stands in for [`Terms::founders`] in an unsigned file.
     pub founders: Option<usize>,
+    /// The same for [`Terms::places`].
+    pub places: Option<Places>,
     /// By kind. Only 0.4.0 wrote these.
     #[serde(skip_serializing)]
     pub programs: BTreeMap<String, Seen>,
@@ -105,6 +109,7 @@ impl Charter {
         let terms: Terms = read_marked(source, TERM)?;
         let notes: Notes = read_marked(source, NOTED)?;
         fleet.founders = terms.founders.or(notes.founders).unwrap_or(fleet.founders);
+        places::apply(notes.places.as_ref().or(terms.places.as_ref()), &mut fleet);
         Ok(Self {
             fleet,
             terms,

@@ -17,6 +17,7 @@ pub mod fleet_file;
 mod handle;
 mod holding;
 mod jobs;
+pub mod places;
 mod process;
 mod programs;
 mod putting;

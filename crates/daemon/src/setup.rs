@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use corvid_core::fleet::{Fleet, Forecast};
+use corvid_core::fleet::{Fleet, Forecast, Since};
 use corvid_core::ids::NodeId;
 use corvid_core::packed;
 use corvid_formats::{TraceOptions, read_trace};
@@ -12,6 +12,7 @@ use corvid_link::{Credentials, Revoked, Roster};
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, issued_path, read_latest};
+use crate::places::{self, Places};
 use crate::programs::Guard;
 use crate::settings::{ClockFault, Settings, SettingsError};
 use crate::vouches::Vouches;
@@ -60,9 +61,10 @@ impl Setup {
             if let Some(earlier) = held.iter().chain(&issued).find(knows) {
                 earlier
                     .check_roles_of(&charter.fleet)
+                    .and_then(|()| places::carry_over(&earlier.fleet, &mut charter.fleet))
                     .map_err(|cause| SettingsError::new(&settings.fleet, cause))?;
-                let founders = earlier.fleet.founders;
-                (charter.fleet.founders, charter.notes.founders) = (founders, Some(founders));
+                charter.notes.founders = Some(charter.fleet.founders);
+                charter.notes.places = Places::of(&charter.fleet);
             }
         }
         if let Some(held) = held
@@ -149,6 +151,12 @@ impl Setup {
             trace.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
             forecast.contacts = trace.contacts;
         }
+        // `init` does this for a fleet that it makes. In any other, only the nodes of a rehearsal
+        // are sure to have one forecast from first to last.
+        let was_made = charter.terms.at.is_some() || charter.notes.founders.is_some();
+        if settings.rehearsal.is_some() && !was_made && fleet.group_by(&forecast) {
+            fleet.escrow.since = Since::Founding;
+        }
         let clock_fault = settings.clock_fault()?;
         let (fleet, forecast) = (Arc::new(fleet), Arc::new(forecast));
         Ok(Self { settings, me, charter, is_signed, programs, fleet, forecast, links, clock_fault })
@@ -193,6 +201,7 @@ impl Setup {
             readable: settings.readable.clone(),
             ..corvid_runner::Settings::new(settings.data.join("work"))
         }
+        .for_slots(self.fleet.node(self.me).slots)
     }
 }
 

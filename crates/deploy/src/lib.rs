@@ -5,6 +5,7 @@
 //! credential, or a key that is not revoked, and never touches a node's data.
 
 mod hosts;
+mod places;
 mod programs;
 mod record;
 mod share;
@@ -14,12 +15,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use corvid_core::fleet::Fleet;
+use corvid_core::fleet::{Fleet, Forecast};
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::ledger::decrees::FILE_BYTES;
 use corvid_daemon::Settings;
 use corvid_daemon::charter::{Charter, Terms};
 use corvid_daemon::fleet_file::issued_path;
+use corvid_daemon::places::Places;
 use corvid_daemon::settings::{self, Timestamp};
 use corvid_formats::{Source, TraceOptions, parse_new_fleet, parse_trace};
 use corvid_link::{Authority, Credentials, KeyError, Revoked, write_private, write_program};
@@ -65,6 +67,8 @@ pub struct Summary {
     pub retired: Vec<String>,
     /// Whether this run signed a fleet file that running nodes have yet to get.
     pub amended: bool,
+    /// What this run decided about basins and teams.
+    pub grouping: Option<String>,
     pub warnings: Vec<String>,
 }
 
@@ -124,13 +128,16 @@ struct Deployment<'a> {
     /// The signed fleet file.
     charter: String,
     amended: bool,
+    /// No earlier run has made any of its nodes.
+    is_new: bool,
+    grouping: Option<String>,
     warnings: Vec<String>,
 }
 
 impl<'a> Deployment<'a> {
     fn check(fleet_file: &Path, dir: &'a Path, request: &'a Request) -> Result<Self, Error> {
         let fleet_source = Source::read(fleet_file)?;
-        let fleet = parse_new_fleet(&fleet_source)?;
+        let mut fleet = parse_new_fleet(&fleet_source)?;
         let (mut copies, mut warnings) = (Vec::new(), Vec::new());
         let programs = programs::gather(&fleet_source, &mut warnings)?;
         let (mut record, authority) = match read_if_there(&dir.join(RECORD))? {
@@ -143,6 +150,7 @@ impl<'a> Deployment<'a> {
             }
             None => (Record::new(request.mission_epoch), Authority::generate()?),
         };
+        let is_new = record.nodes.is_empty();
         record.update(&fleet, request).map_err(|cause| refusal(fleet_file, cause))?;
 
         let hosts_file = request.hosts.as_ref().map(Source::read).transpose()?;
@@ -154,9 +162,14 @@ impl<'a> Deployment<'a> {
         };
         copies.extend(hosts_file.map(|source| (HOSTS.into(), source)));
 
+        let mut grouping = None;
         if let Some(path) = &request.forecast {
             let source = Source::read(path)?;
-            warnings.extend(parse_trace(&source, &fleet, &TraceOptions::default())?.warnings());
+            let trace = parse_trace(&source, &fleet, &TraceOptions::default())?;
+            warnings.extend(trace.warnings());
+            if is_new {
+                grouping = places::found(&mut fleet, &Forecast { contacts: trace.contacts });
+            }
             let name = Path::new("forecast").with_extension(path.extension().unwrap_or_default());
             record.forecast = Some(name.clone());
             copies.push((name, source));
@@ -177,6 +190,8 @@ impl<'a> Deployment<'a> {
             new_keys,
             charter,
             amended,
+            is_new,
+            grouping,
             warnings,
         };
         deployment.retire()?;
@@ -231,6 +246,13 @@ impl<'a> Deployment<'a> {
     /// Signs anew only if something has changed, since every node restarts for a new charter.
     fn sign(&mut self, source: &Source, hosts: &Hosts) -> Result<(), Error> {
         let old = self.last_signed(source)?;
+        if let Some(old) = &old {
+            self.compare(old).map_err(|cause| refusal(source.path(), cause))?;
+        } else if !self.is_new {
+            let cause = "it is missing, so the change cannot be checked; copy it here from a node";
+            return Err(refusal(&self.dir.join(FLEET), cause));
+        }
+        self.warnings.extend(places::warning(&self.fleet));
         let founders = self.record.founders;
         let added = self.fleet.ids().skip(founders.unwrap_or_default());
         let dialled = added.filter(|&node| !self.record.radio && !self.is_retired(node));
@@ -239,6 +261,7 @@ impl<'a> Deployment<'a> {
         let mut terms = Terms {
             at: old.as_ref().and_then(|old| old.terms.at),
             founders,
+            places: Places::of(&self.fleet),
             revoked: self.revoked.entries().map(String::from).collect(),
             addresses: dialled.map(address).collect(),
             programs: self.programs.iter().map(hash).collect(),
@@ -258,7 +281,6 @@ impl<'a> Deployment<'a> {
         }
         if let Some(old) = old {
             self.amended = old.text() != text;
-            self.compare(&old).map_err(|cause| refusal(source.path(), cause))?;
             self.warnings.extend(programs::unvouched(&self.fleet, &terms, &old.fleet));
             // Releases before 0.4.0 recorded none.
             self.record.note_programs(&old.fleet, &old.terms.programs);
@@ -302,13 +324,16 @@ impl<'a> Deployment<'a> {
         Ok(old)
     }
 
-    fn compare(&self, old: &Charter) -> Result<(), String> {
+    fn compare(&mut self, old: &Charter) -> Result<(), String> {
         old.check_roles_of(&self.fleet)?;
         if self.fleet.name != old.fleet.name {
             return Err(format!(
                 "the fleet's name must stay {}, which is in every store",
                 old.fleet.name
             ));
+        }
+        if !self.is_new {
+            self.grouping = places::follow(old, &mut self.fleet)?;
         }
         Ok(())
     }
@@ -382,8 +407,8 @@ impl<'a> Deployment<'a> {
         let keyed = keyed?.into_iter().flatten().collect();
         let retired = record.nodes.iter().filter(|name| self.revoked.contains(name));
         let retired = retired.cloned().collect();
-        let Self { amended, warnings, .. } = self;
-        Ok(Summary { nodes: self.settings.len(), keyed, retired, amended, warnings })
+        let Self { amended, grouping, warnings, .. } = self;
+        Ok(Summary { nodes: self.settings.len(), keyed, retired, amended, grouping, warnings })
     }
 }
 

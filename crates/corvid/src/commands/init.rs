@@ -27,7 +27,7 @@ pub struct Args {
     /// A file with lines such as `rover-{1..20} 10.0.0.4`. The default is loopback for all.
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
-    /// The contacts that nodes should expect.
+    /// The contacts that nodes should expect. A new fleet without basins or teams takes them from it.
     #[arg(long, value_name = "FILE")]
     forecast: Option<PathBuf>,
     /// When the mission starts, such as 2027-03-01T00:00:00Z. The default is now.
@@ -91,6 +91,9 @@ pub fn run(args: Args) -> Outcome {
         summary.keyed.len(),
         folder.display()
     )?;
+    if let Some(grouping) = &summary.grouping {
+        writeln!(Stdout, "{grouping}")?;
+    }
     if !summary.retired.is_empty() {
         writeln!(Stdout, "Retired: {}", summary.retired.join(", "))?;
     }

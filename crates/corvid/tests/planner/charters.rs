@@ -430,3 +430,39 @@ fn a_node_that_cannot_know_the_first_witnesses_makes_no_plan_with_them() {
         .map(|node| fleet.until(node, "submit plan.toml --json", |_| true).json()["plan"].clone());
     assert!(ids[0].is_string() && ids[0] == ids[1], "{ids:?}");
 }
+
+#[test]
+fn a_running_fleet_gains_a_team_and_no_file_becomes_two_plans() {
+    let fleet = Deployed::of(4, 7);
+    let rest = "[[node]]\nname = 'r{5..7}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 2\n";
+    let kind = "[kind.cat]\ncommand = ['cat', '{inputs}']\n";
+    fleet.init("desk", 4, &format!("{rest}{kind}"));
+    let all = ["r1", "r2", "r3", "r4", "r5", "r6", "r7"];
+    all[4..].iter().for_each(|name| fleet.land("desk", name));
+    all.iter().for_each(|name| fleet.until_it_has(name, "desk"));
+    let submit = |home, name: &str| {
+        fleet.0.submit(home, name, &[(name, "cat", "inputs = ['raw/1']\nnear = 'r7'")])
+    };
+    let id = |node, name| {
+        fleet.until(node, &format!("status {name} --json --stale"), |_| true).json()["answer"]["plan"]
+            .clone()
+    };
+
+    fleet.0.isolate("r1");
+    submit("r1", "old").exits(0);
+    fleet.init("desk", 4, &format!("{rest}team = 'far'\n{kind}"));
+    fleet.copy("desk/fleet.toml", "r6");
+    all[1..].iter().for_each(|name| fleet.until_it_has(name, "desk"));
+    submit("r6", "old").exits(2).says("taking up its basins and teams");
+
+    fleet.0.fleet.rejoin("r1");
+    fleet.until_it_has("r1", "desk");
+    submit("r6", "new");
+    fleet.until("r6", "submit plan.toml", |_| true);
+    submit("r6", "old").exits(0);
+    assert!(id("r1", "old").is_string() && id("r6", "old") == id("r1", "old"));
+
+    fleet.split(&all[..4], &all[4..]);
+    fleet.0.put("r7", "raw/1", "frame");
+    fleet.until("r6", "status new --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
+}

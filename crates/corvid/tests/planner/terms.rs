@@ -50,6 +50,6 @@ fn a_cut_off_team_accepts_its_own_plan_and_the_lander_takes_the_file_for_that_pl
     basin.run("r5", "wait p --timeout 60s").exits(0);
     basin.until("r5", "status p --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
     basin.submit("base", "p", &blocks).exits(0);
-    let id = |node| basin.run(node, "status p --json").json()["answer"]["id"].clone();
+    let id = |node| basin.run(node, "status p --json").json()["answer"]["plan"].clone();
     assert!(id("r5").is_string() && id("base") == id("r5"));
 }
