@@ -232,10 +232,11 @@ fn a_node_whose_log_nobody_reads_still_saves_and_answers() {
     rustix::fs::fcntl_setfl(&log, flags | rustix::fs::OFlags::NONBLOCK).unwrap();
     while log.write(b"x").is_ok() {}
     rustix::fs::fcntl_setfl(&log, flags).unwrap();
-    let mut child = basin.command("node --log debug").arg(node.dir()).stderr(log).spawn().unwrap();
+    let mut command = tokio::process::Command::from(basin.command("node --log debug"));
+    let _runtime = basin.runtime.enter();
+    let _node = command.arg(node.dir()).stderr(log).kill_on_drop(true).spawn().unwrap();
     basin.write("frame", "a frame");
     basin.until("r1", "put raw frame --wait --timeout 5s", |ran| ran.code == 0);
-    child.kill().and_then(|()| child.wait()).unwrap();
 }
 
 #[test]
