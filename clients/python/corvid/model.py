@@ -301,6 +301,8 @@ class Usage(TypedDict):
     datasets: int
     bytes: int
     folders: list[FolderUsage]
+    reclaimable_bytes: int
+    awaited: list[str]
 
 
 class Forecast(TypedDict):

@@ -10,6 +10,7 @@ use crate::book::SharedPage;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
+use crate::ledger::decrees::ReleaseId;
 use crate::ledger::fold::FoldKey;
 use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
@@ -79,6 +80,8 @@ pub enum Record {
     /// So many packs of the node's own raw data from this one on have been offered to peers. The
     /// driver keeps these apart, where neither a wipe nor a restore reaches them.
     Sent(PackId, u32),
+    /// How many releases a keeper had heard of before this one, so that it deletes the oldest first.
+    ReleaseRank(ReleaseId, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -109,6 +112,7 @@ pub enum RecordKey {
     Page(PackId),
     Missing,
     Sent(PackId),
+    ReleaseRank(ReleaseId),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -143,6 +147,7 @@ impl Record {
             Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Waits(_) => RecordKey::Waits,
+            Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Gaps(_) => RecordKey::Gaps,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),

@@ -217,6 +217,19 @@ impl Simulation {
         self.world.keep_disk(id);
     }
 
+    /// For a moment, leaves each of these nodes no room for its reclaimable packs, until none is left.
+    pub fn squeeze(&mut self, nodes: &[NodeId]) -> Result<(), Error> {
+        let has_any = |this: &Self, id| {
+            this.is_awake(id)
+                && this.node(id).is_some_and(|it| it.inspect(0).reclaimable_bytes() > 0)
+        };
+        while let Some(&id) = nodes.iter().find(|&&id| has_any(self, id)) {
+            self.act(|world| world.squeeze(id));
+            self.run_until(self.now() + corvid_core::time::MINUTE)?;
+        }
+        Ok(())
+    }
+
     /// Tells the audit that the faults so far are repaired, so that it excuses them no longer.
     pub fn declare_repaired(&mut self) {
         self.act(|world| world.observe(NodeId::default(), Evidence::Repaired));

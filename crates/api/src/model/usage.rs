@@ -21,6 +21,13 @@ pub struct Usage {
     pub bytes: u64,
     /// The folders next below the prefix, largest first, and 10,000 at most.
     pub folders: Vec<FolderUsage>,
+    /// What is released and held by nothing, on the whole node. It counts as free room, and is deleted
+    /// when that is needed, or once every node has confirmed twice that it has no use for it.
+    #[serde(default)]
+    pub reclaimable_bytes: u64,
+    /// The nodes that have yet to confirm that.
+    #[serde(default)]
+    pub awaited: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -493,7 +493,7 @@ pub struct NodeStatus {
     /// Tasks that it last said it has yet to run.
     pub queue: Option<u32>,
     pub storage_bytes: u64,
-    /// What it last said that its datasets take.
+    /// What it last said that its datasets take, less the released ones that are reclaimable.
     pub used_bytes: Option<u64>,
     /// What its records and all else take. They count toward `storage_bytes` too.
     #[serde(default)]

@@ -89,10 +89,6 @@ impl Ledger {
         any_stands(self.pages_with(node, name))
     }
 
-    pub fn stays_pinned(&self, node: NodeId, name: NameKey) -> bool {
-        self.is_pinned(node, name)
-    }
-
     /// The names that are pinned on the node, in no particular order.
     pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
         let names = self.pins.get(&node).into_iter().flat_map(|index| &index.names);

@@ -38,6 +38,7 @@ impl Node {
                 Record::Patterns(patterns) => self.cx.absences = Absences::resume(patterns),
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
+                Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)

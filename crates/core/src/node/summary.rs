@@ -33,7 +33,7 @@ impl Summary<'_> {
         Gauges {
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
-            used_bytes: self.storage.shelf().used_bytes,
+            used_bytes: self.storage.used_bytes(),
             record_bytes: self.storage.record_bytes(),
         }
     }

@@ -20,8 +20,6 @@ pub struct Cargo<'a> {
     pub sound: bool,
     /// It is short of a copy, or drains from a full node, so it may take room that is kept for results.
     pub repair: bool,
-    /// It is released, and can be deleted once the peer keeps it. So it may take the room of results.
-    pub passing: bool,
     /// It is on its way to another peer, or is unsaved and about to go to its destination.
     pub leaving: bool,
     /// The neighbour that it was on its way to when a contact ended, and that may have a part of it.

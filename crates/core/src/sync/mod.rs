@@ -293,11 +293,15 @@ impl Sync {
         !self.unsent.is_empty() || self.pulls_lost || self.has_untold_sweeps
     }
 
+    pub fn has_sweeps_to_sign(&self) -> bool {
+        self.sessions.values().any(Session::may_sign)
+    }
+
     /// Signs the sweeps of the peers of which this node has everything, and moves its own on. It must
     /// have acted on all that it has heard.
     pub fn sign_sweeps(&mut self, fleet: &Fleet, ledger: &Ledger) {
         for session in self.sessions.values_mut() {
-            if !session.unsigned.is_empty() && session.level.is_some() && session.pulls.is_done() {
+            if session.may_sign() {
                 self.has_untold_sweeps |= self.sweeps.sign(std::mem::take(&mut session.unsigned));
             }
         }

@@ -126,6 +126,11 @@ impl Session {
         }
     }
 
+    /// Whether the peer has told of sweeps, and this node has all that came before them.
+    pub fn may_sign(&self) -> bool {
+        !self.unsigned.is_empty() && self.level.is_some() && self.pulls.is_done()
+    }
+
     /// Call only straight after a push, since the peer takes them to follow all that this node has.
     pub fn tell_sweeps(&mut self, known: &SweepSet, send: &mut impl FnMut(SyncMessage)) {
         let news = known.news_for(&self.swept);

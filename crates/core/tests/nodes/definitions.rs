@@ -10,7 +10,7 @@ use corvid_core::ledger::{Header, Shard};
 use corvid_core::migrate::frozen;
 use corvid_core::plan::{BlockDef, Draft, PlanDef};
 use corvid_core::record::Record;
-use corvid_core::time::MINUTE;
+use corvid_core::time::{HOUR, MINUTE};
 
 use crate::bench::{Bench, Disk, NODES};
 use crate::{block, plan};
@@ -69,7 +69,7 @@ fn with_a_release_held_back() -> Bench {
     bench.command(0, Command::Release { prefixes: Vec::new(), names: vec!["old".into()] }).unwrap();
     // The definition may yet come, and may read it.
     let until = bench.now + 60 * MINUTE;
-    bench.run_until(|bench| bench.now > until);
+    bench.run_until_full(|bench| bench.now > until);
     assert_eq!(copies(&bench), 2);
     bench
 }
@@ -78,7 +78,8 @@ fn with_a_release_held_back() -> Bench {
 fn a_plan_that_was_lost_with_its_home_holds_no_release_back() {
     let mut bench = with_a_release_held_back();
     bench.command(0, Command::Retire(NodeId(5))).unwrap();
-    assert!(bench.run_until(|bench| copies(bench) == 0));
+    let until = bench.now + 60 * MINUTE;
+    assert!(bench.run_until_full(|bench| copies(bench) == 0) && bench.now < until);
 }
 
 #[test]
@@ -88,9 +89,29 @@ fn a_release_waits_for_a_plan_that_a_wiped_home_has_passed_on() {
     bench.drain();
     bench.restart(5, Disk::new());
     bench.link(0, 5);
-    assert!(!bench.run_until(|bench| copies(bench) < 2));
+    let until = bench.now + bench.fleet.silence - 3 * HOUR;
+    bench.run_until_full(|bench| bench.now > until);
+    assert_eq!(copies(&bench), 2);
     bench.link(0, 4);
-    assert!(bench.run_until(|bench| copies(bench) == 0));
+    assert!(bench.run_until_full(|bench| copies(bench) == 0) && bench.now < until + HOUR);
+}
+
+#[test]
+fn a_plan_that_was_wiped_with_its_homes_disk_holds_no_release_back() {
+    let mut bench = with_a_release_held_back();
+    bench.restart(5, Disk::new());
+    bench.link_all();
+    let until = bench.now + HOUR;
+    assert!(bench.run_until(|bench| copies(bench) == 0) && bench.now < until);
+}
+
+#[test]
+fn while_a_node_is_away_it_holds_a_full_disk_for_one_silence() {
+    let mut bench = with_a_release_held_back();
+    bench.restart(5, Disk::new());
+    bench.link(0, 5);
+    let until = bench.now + bench.fleet.silence;
+    assert!(bench.run_until_full(|bench| copies(bench) == 0) && bench.now < until);
 }
 
 #[test]
@@ -181,19 +202,5 @@ fn a_plan_whose_results_no_node_could_hold_is_refused() {
         let wide = block("wide", tasks, &[&format!("raw/{{1..{inputs}}}")], false);
         let reply = bench.command(0, corvid_core::io::Command::Submit(plan(0..4, vec![wide])));
         assert_eq!(reply.is_ok(), fits, "{reply:?}");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the release waits for good")]
-    fn a_plan_that_was_wiped_with_its_homes_disk_holds_no_release_back() {
-        let mut bench = with_a_release_held_back();
-        bench.restart(5, Disk::new());
-        bench.link_all();
-        let is_deleted = (0..3).any(|_| bench.run_until(|bench| copies(bench) == 0));
-        assert!(is_deleted, "the release waits for good");
     }
 }

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test asks for the right behaviour, and is expected to fail.
 
 use corvid_core::ids::{Hash, TaskId};
-use corvid_core::io::{Command, Event, Order, Sealing, Staged};
+use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, Draft, Repeat};
 use corvid_core::time::{MINUTE, SOL};
@@ -96,42 +96,6 @@ fn the_result_of_a_very_wide_task_crosses_in_short_contacts() {
     assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()) && bench.finish(5, false));
     let longest = bench.messages_of_a_meeting(5, 0).into_iter().max().unwrap();
     assert!(longest < 90 * 250_000 / 8, "one message outlasts a contact");
-}
-
-#[test]
-#[should_panic(expected = "released data is back")]
-fn a_restored_disk_brings_no_released_data_back() {
-    let mut bench = Bench::new();
-    bench.put(5, "raw/1", "one");
-    let backup = bench.hosts[5].disk.clone();
-    bench.link_all();
-    bench.run_until(|_| false);
-    let is_gone =
-        |bench: &Bench| bench.hosts.iter().all(|host| host.node.locate("raw/1").is_none());
-    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
-    assert!(bench.run_until(is_gone));
-    bench.restart(5, backup);
-    bench.link_all();
-    assert!(bench.run_until(is_gone), "released data is back");
-}
-
-#[test]
-#[should_panic(expected = "it has escaped its release")]
-fn what_is_moved_out_of_a_rotten_pack_stays_released() {
-    let mut bench = Bench::new();
-    ["raw/1", "raw/2"].into_iter().for_each(|name| bench.put(5, name, name));
-    bench.link_all();
-    let plan = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw/1", "never"], false)]));
-    bench.run_until(|_| false);
-    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
-    let pack = bench.hosts[0].node.locate("raw/2").unwrap().1.pack;
-    bench.handle(0, Event::Salvaged { pack, index: 1, bytes: Staged(0) });
-    bench.handle(0, Event::Rotten(pack));
-    let tasks = std::iter::once(0..1).collect();
-    bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
-    let is_gone =
-        |bench: &Bench| bench.hosts.iter().all(|host| host.node.locate("raw/2").is_none());
-    assert!(bench.run_until(is_gone), "it has escaped its release");
 }
 
 #[test]

@@ -54,7 +54,9 @@ fn order(bench: &mut Bench, task: TaskId, order: Order) {
 fn release(bench: &mut Bench, name: &str, nodes: usize) {
     bench.command(0, Command::Release { prefixes: vec![], names: vec![name.into()] }).unwrap();
     assert!(
-        bench.run_until(|bench| (0..nodes).all(|it| bench.hosts[it].node.locate(name).is_none()))
+        bench.run_until_full(
+            |bench| (0..nodes).all(|it| bench.hosts[it].node.locate(name).is_none())
+        )
     );
     (0..nodes).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
     bench.link_among(0..nodes);

@@ -363,7 +363,7 @@ fn meet_a_plan_with_the_last_copy(is_full: bool) {
     assert!(bench.run_until(|bench| has(bench, 1)));
     bench.cut(0, 1);
     bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
-    assert!(bench.run_until(|bench| !has(bench, 0)));
+    assert!(bench.run_until_full(|bench| !has(bench, 0)));
 
     let mut reader = block("out/{name}", 1, &["raw/x", "never"], false);
     reader.each.push(("name".into(), Values::List(names(0..8_000))));
@@ -464,7 +464,7 @@ fn a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data() {
         bench
             .command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
             .unwrap();
-        bench.run_until(|_| false);
+        bench.run_until_full(|_| false);
         assert!(bench.hosts[0].node.locate("raw/1").is_none());
         bench.link(0, 5);
         for _ in 0..messages {
@@ -499,7 +499,7 @@ fn released_data_comes_back_only_for_a_pin_that_no_unpin_has_ended() {
         assert_eq!(bench.command(0, pin(false)), Ok(reply));
         let release = Command::Release { prefixes: vec!["raw/".into()], names: vec![] };
         bench.command(0, release).unwrap();
-        assert!(bench.run_until(|bench| bench.hosts[0].node.locate("raw/1").is_none()));
+        assert!(bench.run_until_full(|bench| bench.hosts[0].node.locate("raw/1").is_none()));
         bench.link_among(0..4);
         bench.run_until(|_| false);
         bench.link(0, 5);

@@ -1,5 +1,8 @@
 //! Who gets the last of the room.
 
+mod full;
+mod sweeps;
+
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Event};
 use corvid_core::plan::BlockDef;

@@ -392,7 +392,9 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
         give(&mut bench, Order::Cancel);
         let names = vec!["map/1".into()];
         bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
-        assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
+        assert!(
+            bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none()))
+        );
         assert!(bench.accepted.is_empty());
         if is_accepted_first {
             give(&mut bench, Order::Retry);
@@ -413,6 +415,22 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
     }
 }
 
+#[test]
+fn a_skipped_task_that_is_revived_runs_though_its_other_input_was_released() {
+    let mut bench = lose_a_frame_unnoticed();
+    bench.put(0, "pose/1", "pose");
+    let mesh = block("mesh", 1, &["raw/1", "pose/1"], false);
+    let mesh = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
+    seal(&mut bench).unwrap();
+    rest(&mut bench);
+    let prefixes = vec!["pose/".into()];
+    bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+    rest(&mut bench);
+    bench.link_all();
+    assert!(bench.run_until(|it| !it.hosts[0].node.ledger().task(mesh).unwrap().skipped()));
+    assert!(bench.run_until(|it| it.finals.contains(&mesh)), "its other input is gone");
+}
+
 mod known_issues {
     use corvid_core::record::Record;
 
@@ -428,7 +446,9 @@ mod known_issues {
         assert!(bench.run_until(|bench| bench.finals.contains(&task)));
         let prefixes = ["mesh/", "tile/", "map/"].map(String::from).into();
         bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
-        assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
+        assert!(
+            bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none()))
+        );
         for node in 0..NODES {
             let mut disk = bench.hosts[node].disk.clone();
             disk.retain(|_, record| !matches!(record, Record::Page(..)));
@@ -438,22 +458,5 @@ mod known_issues {
         rest(&mut bench);
         let cell = bench.hosts[0].node.ledger().task(task).unwrap();
         assert!(cell.is_short(), "nothing says that it is short");
-    }
-
-    #[test]
-    #[should_panic(expected = "its other input is gone")]
-    fn a_skipped_task_that_is_revived_runs_though_its_other_input_was_released() {
-        let mut bench = lose_a_frame_unnoticed();
-        bench.put(0, "pose/1", "pose");
-        let mesh = block("mesh", 1, &["raw/1", "pose/1"], false);
-        let mesh = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
-        seal(&mut bench).unwrap();
-        rest(&mut bench);
-        let prefixes = vec!["pose/".into()];
-        bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
-        rest(&mut bench);
-        bench.link_all();
-        assert!(bench.run_until(|it| !it.hosts[0].node.ledger().task(mesh).unwrap().skipped()));
-        assert!(bench.run_until(|it| it.finals.contains(&mesh)), "its other input is gone");
     }
 }

@@ -40,7 +40,7 @@ fn a_release_costs_about_the_same_beside_standing_plans_as_beside_plain_ones() {
             let prefixes = vec!["raw/".into()];
             bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
             let is_gone = |it: &Bench, k| it.hosts[0].node.locate(&frame(k)).is_none();
-            assert!(bench.run_until(|it| (0..FRAMES).all(|k| is_gone(it, k))));
+            assert!(bench.run_until_full(|it| (0..FRAMES).all(|k| is_gone(it, k))));
         })
     });
     assert!(repeating < 5 * plain, "{repeating} ns against {plain}");
@@ -51,7 +51,7 @@ fn a_release_beside_many_standing_plans_is_judged_in_turns() {
     const FRAMES: usize = 8_000;
     let frame = |k: usize| format!("raw/sol-3/{k}");
     let mut bench = Bench::new();
-    bench.link(0, 1);
+    bench.link_all();
     (0..FRAMES).for_each(|k| bench.put(0, &frame(k), "frame"));
     for name in (0..100).map(|k| format!("plan-{k}")) {
         let reader = block(&format!("{name}/{{sol}}"), 1, &["raw/sol-{sol}/0"], false);
@@ -63,14 +63,17 @@ fn a_release_beside_many_standing_plans_is_judged_in_turns() {
         bench.drain();
     }
     bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
-    let mut left = FRAMES;
-    for _ in 0..30 {
-        bench.wait(SECOND);
+    let (mut left, mut unjudged) = (FRAMES, FRAMES);
+    while left > 0 {
+        assert!(bench.now < SOL / 20, "{left} frames are left");
+        bench.wait(5 * SECOND);
         let now = (0..FRAMES).filter(|&k| bench.hosts[0].node.locate(&frame(k)).is_some()).count();
-        assert!(left - now < FRAMES / 2, "{} frames were judged in one step", left - now);
-        left = now;
+        assert!(left - now < FRAMES / 2, "{} frames were deleted in one step", left - now);
+        let still = now - bench.reclaimable_bytes(0) as usize / 1000;
+        assert!(unjudged - still < FRAMES / 2, "{} were judged in one step", unjudged - still);
+        (left, unjudged) = (now, still);
+        bench.drain();
     }
-    assert_eq!(left, 0);
 }
 
 #[test]

@@ -1,8 +1,10 @@
-use corvid_api::UsageQuery;
+use corvid_api::{Usage, UsageQuery};
 use corvid_formats::values::show_size;
 
 use crate::exit::Outcome;
 use crate::planner::{Connection, Freshness};
+
+const MOST_NAMED: usize = 5;
 
 /// Add up the datasets on a node, by folder
 #[derive(clap::Args)]
@@ -31,6 +33,23 @@ pub fn run(args: Args) -> Outcome {
             {
                 text.row([prefix, &datasets.to_string(), &show_size(bytes)]);
             }
+            if usage.reclaimable_bytes > 0 {
+                text.line(reclaimable(usage));
+            }
         })
     })
+}
+
+fn reclaimable(Usage { reclaimable_bytes, awaited, .. }: &Usage) -> String {
+    let size = show_size(*reclaimable_bytes);
+    let line = format!("{size} on this node is released and reclaimable, and counts as free");
+    let (named, more) = awaited.split_at(awaited.len().min(MOST_NAMED));
+    let more = if more.is_empty() { String::new() } else { format!(" and {} more", more.len()) };
+    match named.is_empty() {
+        true => line,
+        false => format!(
+            "{line}; it stays until its room is needed or word comes from {}{more}",
+            named.join(", ")
+        ),
+    }
 }

@@ -108,7 +108,9 @@ fn released_data_leaves_every_disk_and_stays_gone() {
     basin.run("l1", "release raw/old/0 ../up").exits(2);
     assert_eq!(basin.run("l1", "release --prefix raw/old/ --json").exits(0).json()["datasets"], 2);
     for node in ["l1", "l2"] {
-        has(node, &["raw/new"]);
+        let usage = basin.until(node, "usage", |ran| ran.mentions("18 B on this node is released"));
+        usage.says("r1");
+        has(node, &["raw/new", "raw/old/0", "raw/old/1"]);
     }
     basin.restart("l2");
     basin.fleet.rejoin("r1");

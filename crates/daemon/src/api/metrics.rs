@@ -54,8 +54,13 @@ fn of_node(node: &Inspector) -> Page {
     );
     page.gauge(
         "used_bytes",
-        "The size of the datasets on the node.",
+        "The size of the datasets on the node, less those that are reclaimable.",
         report.used_bytes.unwrap_or(0),
+    );
+    page.gauge(
+        "reclaimable_bytes",
+        "The size of the released datasets that the node deletes when it needs their room.",
+        node.reclaimable_bytes(),
     );
     page.gauge(
         "datasets_in_memory",

@@ -18,8 +18,14 @@ const EXAMPLES: usize = 10;
 #[utoipa::path(get, path = "/v1/usage", params(UsageQuery), responses((status = 200, body = View<Usage>)))]
 pub async fn usage(State(api): State<Api>, Query(query): Query<UsageQuery>) -> Answer<Usage> {
     let _turn = api.bulk_turn().await;
-    let add_up = move |catalog: Catalog, _: &_| {
-        let (mut usage, mut folders) = (Usage::default(), BTreeMap::<String, (u64, u64)>::new());
+    let take = |node: &Inspector| {
+        let awaited =
+            node.awaited_signers().into_iter().map(|it| node.fleet().node(it).name.clone());
+        let (reclaimable_bytes, awaited) = (node.reclaimable_bytes(), awaited.collect());
+        Ok((node.catalog(), Usage { reclaimable_bytes, awaited, ..Usage::default() }))
+    };
+    let add_up = move |(catalog, mut usage): (Catalog, Usage), _: &_| {
+        let mut folders = BTreeMap::<String, (u64, u64)>::new();
         let depth = query.prefix.len();
         catalog.visit(&BTreeSet::new(), &[query.prefix], |item, is_first| {
             let count = u64::from(is_first);
@@ -35,7 +41,7 @@ pub async fn usage(State(api): State<Api>, Query(query): Query<UsageQuery>) -> A
         usage.folders.truncate(limits::ITEMS);
         usage
     };
-    Ok(Json(api.study(query.stale, |node| Ok(node.catalog()), add_up).await?))
+    Ok(Json(api.study(query.stale, take, add_up).await?))
 }
 
 /// Tell what a release would cover on this node, and change nothing

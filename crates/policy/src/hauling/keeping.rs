@@ -47,7 +47,7 @@ pub enum Duty {
 
 /// The room by which the peer will judge this pack, if it is asked to keep it.
 pub fn room(load: &Load, cargo: &Cargo<'_>) -> u64 {
-    if cargo.label.is_results() || cargo.passing {
+    if cargo.label.is_results() {
         load.result_room_bytes
     } else if cargo.repair {
         load.room_bytes + load.repair_room_bytes

@@ -10,6 +10,7 @@ mod minute;
 mod outlooks;
 mod process;
 mod sessions;
+mod squeezing;
 mod transfers;
 mod watch;
 

@@ -184,13 +184,16 @@ fn a_release_waits_for_a_far_plan_that_needs_the_data_and_for_no_other() -> Outc
     let release = Command::Release { prefixes: vec!["old/".into()], names: Vec::new() };
     chain.world.command(chain.landers[0], release)?;
     chain.world.run_for(HOUR)?;
+    chain.world.squeeze(&chain.landers)?;
     let lander = chain.landers[0];
     let has = |world: &Simulation, name| world.node(lander).unwrap().locate(name).is_some();
     assert!(has(&chain.world, "old/used") && !has(&chain.world, "old/idle"));
 
     chain.world.put_now(last, "raw/b", MB)?;
     chain.finishes("u")?;
-    assert!(chain.world.wait_for(HOUR, |world| !has(world, "old/used"))?);
+    chain.world.run_for(HOUR)?;
+    chain.world.squeeze(&chain.landers)?;
+    assert!(!has(&chain.world, "old/used"));
     Ok(())
 }
 

@@ -173,7 +173,9 @@ fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flag
     world.cut(absent, lander);
     world.inject(absent, FaultKind::WrongResults { lasting: 20 * SOL, share: 1.0 });
     world.put_now(absent, "raw/unseen", 40 * MB)?;
-    world.run_for(20 * SOL)?;
+    world.run_for(11 * SOL)?;
+    world.squeeze(&world.ids(STAYING))?;
+    world.run_for(9 * SOL)?;
     let frames: BTreeSet<_> =
         (0..20).flat_map(|i| world.audit().packs_of(&format!("raw/3/{i}"))).collect();
     let holders = |world: &Simulation| -> BTreeSet<_> {

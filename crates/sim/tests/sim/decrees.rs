@@ -60,6 +60,8 @@ fn a_release_frees_every_disk_and_an_old_copy_does_not_come_back() -> Outcome {
     world.cut_all(&nodes);
     world.connect_all(&[b, first, second], FAST);
     world.run_until(3 * HOUR)?;
+    assert_eq!(holders(&world, "raw/old/0"), [a, first, second]);
+    world.squeeze(&[first, second])?;
     assert_eq!(holders(&world, "raw/old/0"), [a]);
 
     // Both think that a copy is owed: one finds the landers silent, and one has an old disk.
@@ -108,12 +110,12 @@ fn a_later_release_records_only_what_is_new_and_covers_no_more() -> Outcome {
 #[test]
 fn a_rover_keeps_released_raw_data_until_two_others_have_stored_it() -> Outcome {
     let mut world = basin().with(&release_at("1h", "raw/")).start();
-    let [a, _, first, second] = world.ids(BASIN);
+    let [a, b, first, second] = world.ids(BASIN);
     world.put_now(a, "raw/0", 40 * MB)?;
     world.connect(a, first, FAST);
     world.run_until(10 * HOUR)?;
     assert_eq!(holders(&world, "raw/0"), [a, first]);
-    world.connect(first, second, FAST);
+    world.connect_all(&[b, first, second], FAST);
     world.run_for(2 * HOUR)?;
     assert_eq!(holders(&world, "raw/0"), []);
     audited(world);
@@ -133,7 +135,11 @@ fn a_keeper_stores_a_released_pack_before_it_deletes_it() -> Outcome {
     // Another release makes it look at the pack in the very step that is to record it.
     assert!(!holders(&world, "raw/0").contains(&second));
     world.command(second, Command::Release { prefixes: vec!["old/".into()], names: vec![] })?;
+    // So does a put for which it has no room.
+    assert!(world.put_now(second, "huge", u64::MAX / 4).is_err());
+    assert_eq!(look(&world, second).reclaimable_bytes(), 0);
     world.run_for(2 * HOUR)?;
+    world.squeeze(&[second, first])?;
     assert_eq!(holders(&world, "raw/0"), []);
     audited(world);
     Ok(())

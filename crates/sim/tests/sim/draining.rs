@@ -332,7 +332,6 @@ fn pinned_data_does_not_stand_in_its_way() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "the landers wait for each other")]
 fn nor_does_data_that_was_put_on_the_landers() {
     let left = left_on_landers_that_filled_up_apart(0, true).unwrap();
     assert_eq!(left, 0, "the landers wait for each other");

@@ -55,6 +55,7 @@ fn drained_and_cut_off(blocks: &str) -> Setup<3> {
 fn a_put_after_a_release_that_its_node_has_not_heard_of_is_kept() -> Outcome {
     let (mut world, nodes @ [rover, ..]) = drained_and_cut_off(&release("1h", "lander-1", "raw/"))?;
     world.run_until(2 * HOUR)?;
+    world.squeeze(&nodes)?;
     assert_eq!(holders(&world, "raw/0"), 1);
     for _retry in 0..3 {
         world.put_now(rover, "raw/0", 200 * MB)?;
@@ -88,6 +89,7 @@ fn a_pin_that_the_keepers_hear_of_too_late_gets_keepers_again() -> Outcome {
         let ([node], names) = (world.ids([pinned_on]), vec!["raw/0".into()]);
         world.command(rover, Command::Pin { node, names, keep: true })?;
         world.run_until(2 * HOUR)?;
+        world.squeeze(&nodes)?;
         assert_eq!(holders(&world, "raw/0"), 1);
         world.connect_all(&nodes, FAST);
         world.run_for(HOUR)?;
@@ -310,7 +312,10 @@ fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>
     world.cut_all(&nodes);
     world.connect(first, second, FAST);
     world.run_until(2 * HOUR)?;
-    assert_eq!(holders(&world, "raw/0"), usize::from(holder != first));
+    if holder != first {
+        world.squeeze(&nodes)?;
+    }
+    assert_eq!(holders(&world, "raw/0"), if holder == first { 2 } else { 1 });
     world.connect(home, first, FAST);
     world.run_for(MINUTE)?;
     world.connect_all(&nodes, FAST);
@@ -324,6 +329,12 @@ fn plan_after_a_release(holder: &str) -> Result<bool, Box<dyn std::error::Error>
 #[test]
 fn a_plan_that_the_keepers_hear_of_too_late_gets_any_copy_that_is_left() -> Outcome {
     assert!(plan_after_a_release("rover-2")?);
+    Ok(())
+}
+
+#[test]
+fn a_plan_that_the_keepers_hear_of_too_late_runs_though_they_had_the_only_copies() -> Outcome {
+    assert!(plan_after_a_release("lander-1")?, "its input is gone");
     Ok(())
 }
 
@@ -377,11 +388,5 @@ mod known_issues {
     fn no_copy_is_deleted_on_the_word_of_a_node_that_has_lost_its_disk() {
         let (world, _) = super::evicted_on_a_lost_copy().unwrap();
         assert_eq!(super::holders(&world, "raw/0"), 2, "one copy is left");
-    }
-
-    #[test]
-    #[should_panic(expected = "its input is gone")]
-    fn a_plan_that_the_keepers_hear_of_too_late_runs_though_they_had_the_only_copies() {
-        assert!(super::plan_after_a_release("lander-1").unwrap(), "its input is gone");
     }
 }

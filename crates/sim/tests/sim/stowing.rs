@@ -101,6 +101,8 @@ fn stowed_packs_repair_a_wiped_archive_and_go_when_released() -> Outcome {
     world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
     world.run_until(SOL - MINUTE)?;
     world.declare_repaired();
+    let [away] = world.ids(["rover-2"]);
+    world.connect(away, home, FAST);
     assert_eq!((list(&world, wiped, "").len(), in_memory(&world, wiped)), (2 * FRAMES, 0));
 
     world.run_for(10 * MINUTE)?;

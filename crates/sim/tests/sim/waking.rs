@@ -54,7 +54,7 @@ fn archived(script: Script) -> Result<Simulation, Box<dyn Error>> {
 #[test]
 fn a_release_wakes_nothing_while_it_waits_for_the_keepers_or_for_a_pin() -> Outcome {
     let mut world = archived(Script::new().with(RELEASE))?;
-    let all @ [maker, _, near, far] = world.ids(NODES);
+    let all @ [maker, rover, near, far] = world.ids(NODES);
     let pin = |keep| Command::Pin { node: maker, names: vec!["raw/7".into()], keep };
     world.command(maker, pin(true))?;
     world.run_for(MINUTE)?;
@@ -63,6 +63,9 @@ fn a_release_wakes_nothing_while_it_waits_for_the_keepers_or_for_a_pin() -> Outc
     assert_eq!(stored(&world, maker), ITEMS);
 
     world.connect_all(&[maker, near, far], FAST);
+    assert_eq!(peaks(&mut world, HOUR)?, [0; 4]);
+    assert_eq!(stored(&world, near), ITEMS);
+    world.connect(rover, maker, FAST);
     assert_eq!(peaks(&mut world, HOUR)?, [0; 4]);
     let pinned = stored(&world, near);
     assert!((1..=512).contains(&pinned) && stored(&world, maker) == pinned, "{pinned}");

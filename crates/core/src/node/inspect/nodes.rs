@@ -78,6 +78,18 @@ impl Inspector<'_> {
         troubles.filter(|trouble| trouble.to_blame).map(|trouble| trouble.kind.clone()).collect()
     }
 
+    /// The size of the released packs here that nothing holds. No report counts them as used.
+    pub fn reclaimable_bytes(&self) -> u64 {
+        self.node.storage.reclaimable_bytes()
+    }
+
+    /// The nodes from which this one waits for word, before it deletes those without need.
+    pub fn awaited_signers(&self) -> Vec<NodeId> {
+        let mut nodes = self.node.cx.sync.sweeps.unsigned(self.fleet().nodes.len());
+        nodes.retain(|&node| !self.is_retired(node) && self.reclaimable_bytes() > 0);
+        nodes
+    }
+
     /// The node must be in the fleet.
     pub fn report(&self, node: NodeId) -> NodeReport {
         let told = match node == self.node.cx.me {

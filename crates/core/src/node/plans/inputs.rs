@@ -47,6 +47,9 @@ impl PlansMut<'_> {
         let (mut sharers, made_by) = (0, item.lineage().map(|lineage| lineage.task.plan));
         let uses = self.plans.uses_of(&item.name, only);
         let readers = uses.iter().map(|(_, tasks, _)| tasks.len() as u64).sum();
+        if readers > 0 {
+            self.storage.doubt_reclaimable(extent.pack);
+        }
         for (plan, tasks, position) in uses {
             let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
             let is_lead = known.count_input(tasks.clone(), position, true);

@@ -55,6 +55,10 @@ impl Custody {
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
     }
 
+    pub fn highest_role(&self) -> Role {
+        self.final_roles[0]
+    }
+
     pub fn count_out(&mut self, stored: &Stored) {
         self.count(stored, u64::saturating_sub);
     }
@@ -90,7 +94,6 @@ impl StorageMut<'_> {
     pub fn shelve(&mut self, manifest: SharedManifest, take_token: bool) {
         let (pack, items) = (manifest.id, manifest.items.len());
         let bytes = self.cx.full_size(manifest.size());
-        self.storage.releases.consider(&manifest);
         self.storage.loans.note_shelved(pack);
         self.cx.signal(Signal::PackShelved(pack));
         if self.is_bound_here(&manifest) {
@@ -131,6 +134,8 @@ impl StorageMut<'_> {
         self.storage.custody.count_out(&stored);
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
+        self.storage.releases.reclaimable.remove(pack);
+        self.storage.stowing.forget(pack);
         if stored.open {
             self.storage.packing.abandon(pack);
             self.delete_open_items(pack, 0..stored.manifest.items.len() as u32);
@@ -153,6 +158,13 @@ impl StorageMut<'_> {
 
         let makes_way = cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx);
 
+        let is_written_off = self.storage.is_written_off(self.cx, pack, &cell);
+        let releases = &mut self.storage.releases;
+        if !cell.kept_by(self.cx.me) {
+            // It may now be spare, and its room must not count twice.
+            releases.reclaimable.remove(pack);
+        }
+
         let (me, custody) = (self.cx.me, &mut self.storage.custody);
         let drained = custody.is_drained(&self.cx.fleet, &cell);
         let role = self.cx.fleet.role(me);
@@ -167,9 +179,14 @@ impl StorageMut<'_> {
         let token = cell.top.iter().find(|token| token.node == me).map(|token| token.number);
         let new_token = token.filter(|&number| stored.token.replace(number) != Some(number));
 
-        if cell.released {
+        if cell.released
+            || releases.reclaimable.contains(pack)
+            || new_token.is_some() && releases.rank_of_pack(self.cx, &manifest).is_some()
+        {
+            releases.judge_soon(pack);
+        }
+        if cell.released || is_written_off {
             custody.outbound.remove(&pack);
-            self.storage.releases.doom(pack);
         } else if stored.undrained
             || !drained
             || awaited

@@ -1,6 +1,7 @@
 //! Which copies are deleted to make room, and in what order.
 
 use super::holds::Hold;
+use super::reclaimable::Class;
 use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
@@ -68,6 +69,9 @@ impl StorageMut<'_> {
             (Reach::Announced, ample / 16),
         ] {
             let short = |this: &Self| this.taken_bytes() + free > file_system_bytes;
+            if reach == Reach::Needed {
+                self.reclaim_while(Class::Undrained, short);
+            }
             if short(self) {
                 self.evict_while(reach, short);
             }
@@ -89,6 +93,10 @@ impl StorageMut<'_> {
         if bytes > self.storage.room_for(self.cx, tenant) {
             self.free_stowed_room(bytes);
         }
+        if tenant == Tenant::Instrument && bytes > self.storage.room_for(self.cx, tenant) {
+            // Raw data cannot wait for the turn that follows a release or a start.
+            self.take_turn();
+        }
         let most = self.storage.room_for(self.cx, tenant);
         if bytes > most {
             return Err(most.saturating_sub(margin));
@@ -101,7 +109,7 @@ impl StorageMut<'_> {
         }
         if short(self, bytes) {
             let ample = bytes + self.storage.capacity(self.cx) / EXTRA_SHARE;
-            self.evict_while(Reach::Cached, |this| short(this, ample));
+            self.evict_cache_while(|this| short(this, ample), |this| short(this, bytes));
         }
         if short(self, bytes) {
             self.drop_partials_while(|_, _| true, |this| short(this, bytes));
@@ -133,10 +141,34 @@ impl StorageMut<'_> {
         }
     }
 
+    /// Deletes idle cache while that is `welcome`, and released packs only while it is `needed`. Those
+    /// may have a hold that has yet to be heard of, so the cache goes first, down to a working share.
+    fn evict_cache_while(
+        &mut self,
+        welcome: impl Fn(&Self) -> bool + Copy,
+        needed: impl Fn(&Self) -> bool + Copy,
+    ) {
+        if self.storage.reclaimable_bytes() == 0 {
+            self.evict_while(Reach::Cached, welcome);
+            return;
+        }
+        self.free_stowed_room(0);
+        let is_ample = |this: &Self| this.storage.custody.spare_bytes > this.room_margin();
+        if is_ample(self) {
+            self.evict_while(Reach::Cached, |this| welcome(this) && is_ample(this));
+        }
+        self.reclaim_while(Class::Done(u32::MAX), needed);
+        if needed(self) {
+            self.evict_while(Reach::Cached, welcome);
+            self.reclaim_while(Class::Undrained, needed);
+        }
+    }
+
     /// What would be free if the copies that the tenant may displace right now were deleted.
     pub(super) fn freeable_bytes(&self, tenant: Tenant) -> u64 {
         let within = self.spares(tenant.reach()).filter(|it| self.is_within(tenant.reach(), it));
         let freed: u64 = within.map(|stored| stored.usage.bytes).sum();
+        let freed = freed + self.storage.reclaimable_bytes();
         self.storage.capacity_for(self.cx, tenant).saturating_sub(self.taken_bytes() - freed)
     }
 
@@ -168,7 +200,7 @@ impl StorageMut<'_> {
         for reach in [Needed, Pinned, Announced, Told, InUse, Stranded] {
             match reach {
                 Needed => self.abandon_fetches_while(|it| it.is_cache, short),
-                Announced => self.delete_lingering_while(short),
+                Announced => self.reclaim_while(Class::Announced, short),
                 InUse => self.abandon_fetches_while(|_| true, short),
                 _ => {}
             }
@@ -189,7 +221,10 @@ impl StorageMut<'_> {
                 .packs()
                 .all(|stored| !stored.spare || this.holds(Hold::PinHere, &stored.manifest))
         };
-        for reach in [Reach::Cached, Reach::Needed, Reach::Pinned] {
+        if over(self) {
+            self.evict_cache_while(over, over);
+        }
+        for reach in [Reach::Needed, Reach::Pinned] {
             if over(self) && (reach < Reach::Pinned || only_pins(self)) {
                 self.evict_while(reach, over);
             }
@@ -326,6 +361,11 @@ impl StorageMut<'_> {
         {
             self.clear_file_system();
         }
+        // Released packs fill the disk to the brim, so the records must be able to push them out.
+        let over = |this: &Self| this.taken_bytes() > this.storage.capacity(this.cx);
+        if self.storage.reclaimable_bytes() > 0 && over(self) {
+            self.evict_cache_while(over, over);
+        }
     }
 
     /// Frees `bytes` for the tenant, or gives the most that could be freed.
@@ -337,10 +377,9 @@ impl StorageMut<'_> {
     /// Brings room on offer to guests up to the margin and `bytes` more, as far as stowed packs
     /// that may be deleted allow. What is only cached goes. What is needed stays, evictable.
     pub(super) fn free_stowed_room(&mut self, bytes: u64) {
-        let short = |this: &Self| {
-            this.storage.room_for(this.cx, Tenant::Guest) < this.room_margin().saturating_add(bytes)
-        };
-        if self.storage.shelf.stowed.inventory.packs.is_empty() || !short(self) {
+        if self.storage.stowing.cached.is_empty()
+            || self.room_beside_released() >= self.room_margin().saturating_add(bytes)
+        {
             return;
         }
         // A pack's number is the best sign of its age that is at hand.
@@ -353,7 +392,7 @@ impl StorageMut<'_> {
         let ample = |awaited| self.room_margin() / 4 * if awaited { 1 } else { 5 };
         let ample = [false, true].map(|awaited| ample(awaited).saturating_add(bytes));
         for (awaited, _, pack) in packs {
-            if self.storage.room_for(self.cx, Tenant::Guest) >= ample[usize::from(awaited)] {
+            if self.room_beside_released() >= ample[usize::from(awaited)] {
                 break;
             }
             self.review_pack(pack, false);

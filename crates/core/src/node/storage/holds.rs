@@ -8,6 +8,7 @@ use crate::node::access::StorageMut;
 use crate::node::inspect::{Case, Chances};
 use crate::pack::{Item, Lineage, Manifest};
 use crate::plan::Plan;
+use crate::planted::Bug;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
@@ -59,6 +60,8 @@ impl StorageMut<'_> {
             Hold::Delivery => any_addressee(&|node| awaits(node) && !self.cx.is_retired(node)),
             Hold::Verdict => (pack.items.iter().filter_map(Item::task))
                 .any(|task| self.cx.ledger.task(task).is_none_or(|cell| may_run(cell))),
+            Hold::Pin if Bug::IgnorePins.is_planted() => false,
+            Hold::Reader if Bug::IgnoreInputs.is_planted() => false,
             Hold::Pin => {
                 let nodes = self.pinning_nodes();
                 names
@@ -75,7 +78,7 @@ impl StorageMut<'_> {
         let is_marked = |place| {
             self.cx.ledger.pack(shelf.pack_at(place).manifest.id).is_some_and(|it| it.released)
         };
-        (self.pinning_nodes().into_iter().any(|node| self.cx.ledger.stays_pinned(node, name))
+        (self.pinning_nodes().into_iter().any(|node| self.cx.ledger.is_pinned(node, name))
             || self.is_open_input(&item.name, |plan| self.cx.sync.takes_plan(plan)))
             && shelf.usable(name).all(is_marked)
     }

@@ -91,11 +91,12 @@ impl StorageMut<'_> {
             return;
         } else if busy || released || !well_formed {
             return self.send_receipt(peer, pack);
+        } else if self.would_churn(&manifest) {
+            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
         }
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
         let tenant = match self.tenant(&manifest, custody) {
-            Tenant::Guest if self.would_let_go_of(&manifest) => Tenant::GuestResult,
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };

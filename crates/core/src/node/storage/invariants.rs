@@ -24,6 +24,13 @@ impl Storage {
         if let Some(peer) = self.incoming.values().filter_map(|it| it.from).find(is_unlinked) {
             return Err(format!("is fetching from {peer:?}, to which it has no link"));
         }
+        self.releases.reclaimable.check_invariants()?;
+        for (_, pack) in self.releases.reclaimable.packs() {
+            let is_spare = self.shelf.in_memory(pack).is_some_and(|it| it.spare || it.stranded);
+            if is_spare || !self.shelf.has(pack) {
+                return Err(format!("counts pack {pack} as reclaimable, which it does not keep"));
+            }
+        }
         self.check_custody(cx)
     }
 

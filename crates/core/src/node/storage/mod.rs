@@ -10,6 +10,8 @@ mod loans;
 mod packing;
 mod partials;
 mod reading;
+mod reclaimable;
+mod reclaiming;
 mod relayed;
 mod released;
 mod releases;

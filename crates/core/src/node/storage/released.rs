@@ -9,7 +9,9 @@ use crate::ids::{NameKey, NodeId, PackId};
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Ledger, Shard};
+use crate::node::context::Context;
 use crate::node::work::logged_task;
+use crate::pack::{Item, Manifest};
 use crate::planted::Bug;
 
 /// A release builds on an earlier one if that leaves at most one in this many of its horizon's starts.
@@ -24,12 +26,16 @@ pub struct Released {
     /// The releases with a whole horizon.
     bases: BTreeMap<ReleaseId, Shared<ExactRelease>>,
     /// Releases that came before their base.
-    early: Vec<Shared<ExactRelease>>,
+    early: Vec<(u32, Shared<ExactRelease>)>,
+    /// The order in which this node heard of them, over all its starts.
+    ranks: BTreeMap<ReleaseId, u32>,
+    next_rank: u32,
 }
 
 /// A release, and the one that it builds on.
 #[derive(Clone, Debug)]
 pub struct Entry {
+    rank: u32,
     own: Shared<ExactRelease>,
     base: Option<Shared<ExactRelease>>,
 }
@@ -76,12 +82,15 @@ impl Released {
         if exact.base.is_none() {
             self.bases.insert(id, exact.clone());
         }
-        self.early.push(exact.clone());
+        let rank = self.ranks.get(&id).copied().unwrap_or(self.next_rank);
+        self.set_rank(id, rank);
+        self.early.push((rank, exact.clone()));
         let bases = &self.bases;
         let whole =
-            self.early.extract_if(.., |it| it.base.is_none_or(|id| bases.contains_key(&id)));
-        let entries: Vec<_> =
-            whole.map(|own| Entry { base: own.base.map(|id| bases[&id].clone()), own }).collect();
+            self.early.extract_if(.., |(_, it)| it.base.is_none_or(|id| bases.contains_key(&id)));
+        let entries: Vec<_> = whole
+            .map(|(rank, own)| Entry { rank, base: own.base.map(|id| bases[&id].clone()), own })
+            .collect();
         for entry in &entries {
             for prefix in &entry.release().prefixes {
                 self.prefixes.insert(prefix.clone());
@@ -93,6 +102,36 @@ impl Released {
             }
         }
         entries
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ranks.is_empty()
+    }
+
+    pub fn rank(&self, id: ReleaseId) -> Option<u32> {
+        self.ranks.get(&id).copied()
+    }
+
+    pub fn set_rank(&mut self, id: ReleaseId, rank: u32) {
+        self.ranks.insert(id, rank);
+        self.next_rank = self.next_rank.max(rank.saturating_add(1));
+    }
+
+    /// The rank of the first release of just this prefix, or else the highest.
+    pub fn rank_of_prefix(&self, prefix: &str) -> u32 {
+        let entries = self.by_prefix.get(prefix).into_iter().flatten();
+        entries.map(|entry| entry.rank).min().unwrap_or(u32::MAX)
+    }
+
+    /// The rank of the release after which all of the pack was released, if it is.
+    pub fn rank_of_pack(&self, cx: &Context, pack: &Manifest) -> Option<u32> {
+        pack.items.iter().try_fold(0, |rank, item| Some(self.rank_of(cx, item, pack.id)?.max(rank)))
+    }
+
+    /// The rank of the first release that covers the item, in this pack or in one that it came from.
+    fn rank_of(&self, cx: &Context, item: &Item, pack: PackId) -> Option<u32> {
+        let covers = |entry: &&Entry| cx.book.packs_of(item, pack).any(|pack| entry.covers(pack));
+        self.of(&item.name).filter(covers).map(|entry| entry.rank).min()
     }
 
     /// The shard for a new release. It builds on the nearest known one, if that is much smaller.
@@ -117,12 +156,13 @@ impl Released {
         self.of(name).next().is_some()
     }
 
-    /// A failed run's log goes with its task.
     pub fn covers(&self, name: &str, pack: PackId) -> bool {
-        self.of(logged_task(name).unwrap_or(name)).any(|entry| entry.covers(pack))
+        self.of(name).any(|entry| entry.covers(pack))
     }
 
+    /// A failed run's log goes with its task.
     fn of(&self, name: &str) -> impl Iterator<Item = &Entry> {
+        let name = logged_task(name).unwrap_or(name);
         let prefixes = self.prefix_lengths.iter().filter_map(|&length| name.get(..length));
         let by_prefix = prefixes.filter_map(|prefix| self.by_prefix.get(prefix));
         by_prefix.chain(self.by_name.get(&NameKey::of(name))).flatten()

@@ -1,29 +1,28 @@
-//! Letting go of data that planners no longer need.
+//! Taking releases, and finding the stored packs that they concern, a bounded number in each turn.
 //!
-//! A release names datasets, but copy tokens belong to packs. So a keeper that finds all of a
-//! pack released, and nothing that still needs it, says so in the pack's tokens. That fact
-//! overrides every other about the pack, so no copy that turns up later is ever kept again.
+//! A release names datasets, but copy tokens belong to packs. [`super::reclaiming`] judges each pack.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeSet;
 
 use super::Storage;
-use super::eviction::TIME_TO_READ;
-use super::holds::Hold;
+use super::reclaimable::Reclaimable;
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
-use crate::fleet::Role;
-use crate::ids::{NameKey, NodeId, PackId};
-use crate::io::Refusal;
-use crate::ledger::copies::PackCell;
+use crate::ids::{NameKey, PackId, PlanId};
+use crate::io::{Refusal, Write};
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
-use crate::node::signals::Signal;
 use crate::node::work::LOGS;
-use crate::pack::{Item, Manifest, Origin};
+use crate::pack::{Item, Manifest};
 use crate::plan::{Plan, check_name, check_prefix};
+use crate::record::Record;
+use crate::sync::sweeps::Ticket;
 use crate::time::{Millis, SECOND};
 use crate::vault::PackSet;
 
@@ -31,38 +30,44 @@ use crate::vault::PackSet;
 const SHARD_NAMES: usize = 2_000;
 /// Releases come in bursts, and each search of the shelf serves all that came before it.
 const GATHERING: Millis = 5 * SECOND;
-/// Stowed packs are judged where they lie, this many items a turn. Each item that goes rewrites a
-/// page of the index, and no commit should be long.
-const TURN_ITEMS: usize = 500;
-/// A turn also reads this many names from the index.
-const TURN_NAMES: usize = 5_000;
-/// Each item is put to every standing plan. A turn at the packs in memory asks about this many such questions.
-const TURN_QUESTIONS: usize = 250_000;
+/// The work of one turn. Putting an item to one standing plan counts as 1.
+const TURN_WORK: usize = 250_000;
+/// What an item counts for besides, if its pack is in memory, and if it has to be read from the disk.
+const ITEM_IN_MEMORY: usize = 2;
+const ITEM_STOWED: usize = 50;
+/// The same, if it goes or is only looked at once more. Each stowed item that goes rewrites a page of
+/// the index, and no commit should be long.
+const ITEM_STOWED_SLOWLY: usize = 500;
 
 #[derive(Debug, Default)]
 pub struct Releases {
     pub known: Released,
     /// Those that this start's own clients gave, who are then done with reading.
     given_here: Released,
-    /// A release came since the shelf was last searched.
+    pub(super) reclaimable: Reclaimable,
+    /// A release came since the packs in memory were last searched.
     stale: bool,
-    /// Packs in memory of which every item is released.
-    pending: BTreeSet<PackId>,
-    /// The one at which the next turn begins, and how many are left of the round that is under way.
-    next_pending: PackId,
-    round_left: usize,
-    /// Those of them that are here only for clients to read what was announced.
-    lingering: BTreeSet<PackId>,
-    /// The kept packs that, at their last turn, waited only to reach a second lander.
-    passing: BTreeSet<PackId>,
-    /// The prefixes under which to look for stowed packs, each with the name to go on from.
-    unsearched: BTreeMap<String, Box<str>>,
-    /// Stowed packs that wait for their turn, and those that could not go when it came.
+    /// The prefixes under which to look for stowed packs, those of the oldest releases first, each
+    /// with the name to go on from.
+    unsearched: BTreeMap<(u32, String), Box<str>>,
+    /// The packs that wait for their turn, and those that came too early for this one.
     unjudged: PackSet,
+    unstored: PackSet,
+    /// The packs that were held at their last turn, and those of them that are to have another.
     held_back: PackSet,
-    /// When, on the local clock, to act on news. All else waits for the chores.
+    retried: PackSet,
+    /// For each plan, the cancelled and skipped tasks that would hold these reclaimable packs if they came back.
+    revivable: BTreeMap<PlanId, (RangeSet<u32>, PackSet)>,
+    /// The ledger's version when its pins were last held against those packs.
+    pins_seen: u64,
+    /// How many standing plans and orders for them there were when the packs were judged.
+    standing: (usize, usize),
+    /// The plans whose definitions are missing, each since when, and with a ticket once a pack waits for it.
+    undefined: BTreeMap<PlanId, (Millis, Option<Ticket>)>,
+    /// One of those may yet turn out to need any pack.
+    pub(super) is_blind: bool,
+    /// When, on the local clock, to take the next turn.
     due: Option<Millis>,
-    has_news: bool,
     /// A pack that has arrived since then is not yet in a step that the driver has.
     last_poll: Millis,
 }
@@ -79,76 +84,54 @@ impl Releases {
         self.known.covers(name, pack) || cx.ledger.pack(pack).is_some_and(|cell| cell.released)
     }
 
-    pub(super) fn lingering(&self) -> impl Iterator<Item = PackId> {
-        self.lingering.iter().copied()
+    /// The rank of the release after which all of the pack was released, if it is.
+    pub(super) fn rank_of_pack(&self, cx: &Context, manifest: &Manifest) -> Option<u32> {
+        self.known.rank_of_pack(cx, manifest)
     }
 
-    fn covers_all(&self, manifest: &Manifest) -> bool {
-        manifest.items.iter().all(|item| self.known.covers(&item.name, manifest.id))
+    pub(super) fn was_given_here(&self, cx: &Context, manifest: &Manifest) -> bool {
+        self.given_here.rank_of_pack(cx, manifest).is_some()
     }
 
-    /// Notes a stored pack if all of it is released.
-    pub fn consider(&mut self, manifest: &Manifest) {
-        if self.covers_all(manifest) {
-            self.pending.insert(manifest.id);
-        }
+    pub(super) fn was_stored(&self, stored: &Stored) -> bool {
+        stored.usage.arrived < self.last_poll
     }
 
-    /// The same, to be acted on without waiting for the chores.
-    pub fn consider_soon(&mut self, manifest: &Manifest) {
-        self.consider(manifest);
-        self.has_news |= self.pending.contains(&manifest.id);
+    /// Whether there may be released packs that it has yet to find.
+    pub(super) fn is_searching(&self) -> bool {
+        self.stale || !self.unsearched.is_empty()
     }
 
     /// The search of the shelf that is due would no longer find the pack.
-    pub fn note_stowed(&mut self, pack: PackId) {
-        if self.pending.remove(&pack) || self.stale {
-            self.held_back.insert(pack);
+    pub(super) fn note_stowed(&mut self, pack: PackId) {
+        if self.stale {
+            self.unjudged.insert(pack);
         }
     }
 
-    pub fn judge_stowed(&mut self, pack: PackId) {
+    pub(super) fn judge_soon(&mut self, pack: PackId) {
         self.unjudged.insert(pack);
     }
 
-    /// Gives the stowed packs that were held back another turn, once all others have had theirs.
-    pub fn retry_stowed(&mut self) {
-        if self.unjudged.is_empty() {
-            self.unjudged = std::mem::take(&mut self.held_back);
-        }
+    pub(super) fn judge_next_turn(&mut self, pack: PackId) {
+        self.unstored.insert(pack);
     }
 
-    /// Notes a stored pack whose tokens say that it is released.
-    pub fn doom(&mut self, pack: PackId) {
-        self.pending.insert(pack);
-        self.has_news = true;
+    pub(super) fn judge_later(&mut self, pack: PackId) {
+        self.held_back.insert(pack);
     }
 }
 
 impl Storage {
-    /// Whether the pack goes to that node only to be let go of. Raw data must reach two landers for
-    /// that, so full ones would each wait for the other's room if it needed that of a guest.
-    pub fn is_passing(&self, cx: &Context, pack: PackId, cell: &PackCell, to: NodeId) -> bool {
-        self.releases.passing.contains(&pack) && is_second_lander(cx, cell, to)
+    /// Something may have come to hold the pack.
+    pub fn doubt_reclaimable(&mut self, pack: PackId) {
+        if self.releases.reclaimable.contains(pack) {
+            self.releases.judge_soon(pack);
+        }
     }
-}
-
-/// A first copy on a lander would stay, however released it is.
-fn is_second_lander(cx: &Context, cell: &PackCell, node: NodeId) -> bool {
-    let is_above = |node| cx.fleet.role(node) > Role::Rover;
-    is_above(node) && cell.keepers().any(|it| it != node && is_above(it))
 }
 
 impl StorageMut<'_> {
-    /// Whether this node could let go of a pack as soon as it kept it.
-    pub(super) fn would_let_go_of(&self, pack: &Manifest) -> bool {
-        self.cx.ledger.pack(pack.id).is_some_and(|cell| {
-            is_second_lander(self.cx, cell, self.cx.me)
-                && self.storage.releases.covers_all(pack)
-                && self.is_unwanted(pack)
-        })
-    }
-
     /// Cuts a planner's release into shards, which are to be published in turn.
     pub fn draft_release(
         &mut self,
@@ -183,223 +166,240 @@ impl StorageMut<'_> {
         let shelf = &self.storage.shelf;
         let copies = shelf.usable(NameKey::of(name));
         let copies = copies.map(|place| (shelf.pack_at(place).manifest.id, shelf.item(place)));
-        copies.filter(|&(pack, item)| !self.storage.releases.dooms(self.cx, &item.name, pack))
+        copies.filter(|&(pack, item)| !self.storage.dooms_item(self.cx, item, pack))
     }
 
     pub fn release_heard(&mut self, id: ReleaseId) {
         let Some(shard) = self.cx.ledger.shard(ShardKey::Release(id)) else { return };
         let (index, stowed) = (&mut self.storage.releases, &self.storage.shelf.stowed);
+        let was_ranked = index.known.rank(id).is_some();
         for entry in index.known.hear(id, &shard) {
-            (index.stale, index.has_news) = (true, true);
-            if !stowed.inventory.packs.is_empty() {
-                let Release { prefixes, names, .. } = entry.release();
-                let prefixes = prefixes.iter().map(String::as_str).chain([LOGS]);
-                index.unsearched.extend(prefixes.map(|prefix| (prefix.into(), "".into())));
-                index.unjudged.extend(names.iter().flat_map(|&name| stowed.packs_with(name)));
+            index.stale = true;
+            if stowed.inventory.packs.is_empty() {
+                continue;
+            }
+            let Release { prefixes, names, .. } = entry.release();
+            for prefix in prefixes.iter().map(String::as_str).chain([LOGS]) {
+                index
+                    .unsearched
+                    .insert((index.known.rank_of_prefix(prefix), prefix.into()), "".into());
+            }
+            index.unjudged.extend(names.iter().flat_map(|&name| stowed.packs_with(name)));
+        }
+        if let Some(rank) = index.known.rank(id).filter(|_| !was_ranked)
+            && self.is_sweeper()
+        {
+            self.cx.write(Write::Put(Record::ReleaseRank(id, rank)));
+        }
+    }
+
+    /// Call before the releases are heard.
+    pub fn load_release_rank(&mut self, id: ReleaseId, rank: u32) {
+        self.storage.releases.known.set_rank(id, rank);
+    }
+
+    /// Has the reclaimable packs judged again of which a name was pinned since last time.
+    fn review_pins(&mut self) {
+        let (ledger, releases) = (&self.cx.ledger, &mut self.storage.releases);
+        let since = std::mem::replace(&mut releases.pins_seen, ledger.version());
+        if releases.reclaimable.is_empty() {
+            return;
+        }
+        for (key, _) in ledger.changed_among(since, |key, _| matches!(key, ShardKey::PinPage(..))) {
+            let ShardKey::PinPage(node, page) = key else { continue };
+            for name in ledger.pin_page(node, page).filter(|&name| ledger.is_pinned(node, name)) {
+                let shelf = &self.storage.shelf;
+                let mut packs = shelf.stowed.packs_with(name);
+                let in_memory = shelf.copies_in_memory(name).iter();
+                packs.extend(in_memory.map(|&place| shelf.pack_at(place).manifest.id));
+                for pack in packs {
+                    self.storage.doubt_reclaimable(pack);
+                }
             }
         }
     }
 
+    /// Takes a turn if one is due.
     pub fn let_go_in_time(&mut self) {
-        if self.storage.releases.due.is_some_and(|due| due <= self.cx.now) {
-            self.storage.releases.due = None;
-            self.let_go();
-            self.search_stowed();
-            self.let_go_of_stowed();
-        }
-        let Releases { has_news, round_left, unsearched, unjudged, due, .. } =
-            &mut self.storage.releases;
-        let has_news = std::mem::take(has_news);
-        if has_news || *round_left > 0 || !unsearched.is_empty() || !unjudged.is_empty() {
-            due.get_or_insert(self.cx.now + GATHERING);
-        }
-        if has_news {
-            // The next turn begins a whole round.
-            *round_left = 0;
-        }
-        if let Some(due) = *due {
-            self.cx.wake_at(due);
+        self.review_definitions();
+        if self.storage.releases.due.take_if(|due| *due <= self.cx.now).is_some() {
+            self.take_turn();
         }
         self.storage.releases.last_poll = self.cx.now;
+        self.schedule_turn();
     }
 
-    /// Takes a turn at the packs in memory: marks those that may go, and deletes those that are marked.
-    pub fn let_go(&mut self) {
-        if std::mem::take(&mut self.storage.releases.stale) {
-            let closed = self.storage.shelf.packs().filter(|stored| !stored.open);
-            closed.for_each(|stored| self.storage.releases.consider(&stored.manifest));
-        }
-        self.storage.releases.pending.retain(|&pack| self.storage.shelf.has(pack));
-        self.storage.releases.passing.retain(|&pack| self.storage.shelf.has(pack));
-        let packs = self.next_turn();
-        let Releases { pending, lingering, .. } = &mut self.storage.releases;
-        lingering.retain(|pack| pending.contains(pack) && !packs.contains(pack));
-        for pack in packs {
-            self.let_go_of(pack);
-        }
-    }
-
-    /// The pending packs whose turn it is. They go round, so that those which stay hold up no others.
-    fn next_turn(&mut self) -> BTreeSet<PackId> {
-        let Releases { pending, next_pending, round_left, .. } = &mut self.storage.releases;
-        if !(1..=pending.len()).contains(round_left) {
-            *round_left = pending.len();
-        }
-        let standing = self.plans.standing().chains().count();
-        let (mut packs, mut questions) = (BTreeSet::new(), 0);
-        for &pack in pending.range(*next_pending..).chain(pending.range(..*next_pending)) {
-            if questions >= TURN_QUESTIONS {
-                *next_pending = pack;
-                break;
-            }
-            let stored = self.storage.shelf.in_memory(pack);
-            questions += standing * stored.map_or(0, |it| it.manifest.items.len());
-            packs.insert(pack);
-        }
-        *round_left = round_left.saturating_sub(packs.len());
-        packs
-    }
-
-    /// Takes a turn at finding the stowed packs under released prefixes.
-    fn search_stowed(&mut self) {
-        let (vault, index) = (&self.storage.shelf.stowed.vault, &mut self.storage.releases);
-        let mut names = TURN_NAMES;
-        while names > 0
-            && let Some((prefix, first)) = index.unsearched.pop_first()
+    /// Has the driver come back for the next turn, if there is work for one.
+    fn schedule_turn(&mut self) {
+        let Releases { unjudged, retried, reclaimable, .. } = &self.storage.releases;
+        if self.storage.releases.is_searching()
+            || !unjudged.is_empty()
+            || !retried.is_empty()
+            || self.next_swept().is_some()
+            // Sweeps are signed later in this step, and one may then end.
+            || !reclaimable.is_empty() && self.cx.sync.has_sweeps_to_sign()
         {
-            let mut entries = vault.under(&prefix, &first);
-            for (name, pack) in entries.by_ref().take(names) {
-                names -= 1;
-                if !index.unjudged.contains(pack) && index.known.covers(&name, pack) {
-                    index.unjudged.insert(pack);
-                }
-            }
-            index.unsearched.extend(entries.next().map(|(name, _)| (prefix.clone(), name)));
+            let due = *self.storage.releases.due.get_or_insert(self.cx.now + GATHERING);
+            self.cx.wake_at(due);
         }
     }
 
-    /// Takes a turn at the stowed packs. One that this node only caches waits for a keeper's mark.
-    fn let_go_of_stowed(&mut self) {
-        if self.storage.releases.unjudged.is_empty() {
-            return;
+    /// The chores of releases: holds end, and come back, without a word to storage.
+    pub(super) fn review_holds(&mut self) {
+        self.review_pins();
+        let (releases, ledger) = (&mut self.storage.releases, &self.cx.ledger);
+        if releases.retried.is_empty() {
+            releases.retried = std::mem::take(&mut releases.held_back);
         }
-        let mut items = 0;
-        while items < TURN_ITEMS
-            && let Some(pack) = self.storage.releases.unjudged.take_from(PackId::default())
-        {
-            let ours =
-                self.cx.ledger.pack(pack).filter(|cell| cell.released || cell.kept_by(self.cx.me));
-            let Some(cell) = ours else { continue };
-            let Some(Stored { manifest, .. }) = self.storage.shelf.get(pack) else { continue };
-            items += manifest.items.len();
-            if cell.released || self.storage.releases.covers_all(manifest) {
-                self.let_go_of(pack);
-                self.storage
-                    .releases
-                    .held_back
-                    .extend(self.storage.shelf.has(pack).then_some(pack));
-            }
-        }
-    }
-
-    fn let_go_of(&mut self, pack: PackId) {
-        let (Some(stored), Some(cell)) = (self.storage.shelf.get(pack), self.cx.ledger.pack(pack))
-        else {
-            return;
-        };
-        let (manifest, mut cell) = (stored.manifest.clone(), PackCell::clone(cell));
-        let is_done = |item: &Item| self.storage.releases.given_here.covers(&item.name, pack);
-        let is_fresh = stored.announced.is_some_and(|at| self.cx.now < at + TIME_TO_READ)
-            && !manifest.items.iter().all(is_done);
-        // This node's token will say for good that it had the pack, so its disk must have had it.
-        let was_stored = stored.usage.arrived < self.storage.releases.last_poll;
-        self.storage.releases.passing.remove(&pack);
-        if !cell.released && cell.kept_by(self.cx.me) && was_stored {
-            self.take_plans_of(&manifest);
-            let is_unwanted = || self.is_unwanted(&manifest);
-            let has_landed = cell.keepers().any(|it| self.cx.fleet.role(it) > Role::Rover);
-            if self.has_drained(&manifest, &cell) {
-                if is_unwanted() {
-                    cell = cell.release();
-                    self.cx.ledger.add_to_pack(pack, cell.clone());
-                }
-            } else if has_landed && is_unwanted() {
-                self.storage.releases.passing.insert(pack);
-            }
-        }
-        if !cell.released || self.work.slots().reads(pack) {
-            return;
-        }
-        if manifest.items.iter().any(|item| self.is_wanted_after_all(item)) {
-            // Either the marking node had not heard of the need, or this one has yet to hear of its
-            // end. A released pack is never sent or kept again, so the bytes go on as a new one.
-            if self.cx.sync.is_level() {
-                self.forget_pack(pack);
-                self.reissue(Manifest::clone(&manifest));
-                self.cx.signal(Signal::Rescued(manifest.clone(), 0..manifest.items.len()));
-            }
-        } else if self.may_delete_released(&manifest, &cell) && !self.awaits_a_definition() {
-            match is_fresh {
-                true => _ = self.storage.releases.lingering.insert(pack),
-                false => self.unshelve(pack),
-            }
-        }
-    }
-
-    /// Deletes the released packs that linger, for the sake of raw data.
-    pub(super) fn delete_lingering_while(&mut self, pressed: impl Fn(&Self) -> bool) {
-        while pressed(self)
-            && let Some(pack) = self.storage.releases.lingering.pop_first()
-        {
-            self.let_go_of(pack);
-            if self.storage.releases.lingering.remove(&pack) {
-                self.unshelve(pack);
-            }
-        }
-    }
-
-    /// Only its tokens can tell when a distant plan is done with a pack that it made or uses.
-    fn take_plans_of(&mut self, pack: &Manifest) {
-        for item in &pack.items {
-            let maker = item.lineage().map(|made| made.task.plan);
-            let readers = self.plans.uses_of(&item.name, None).into_iter().map(|(plan, ..)| plan);
-            for plan in
-                maker.filter(|plan| self.plans.contains_key(plan)).into_iter().chain(readers)
+        releases.revivable.retain(|&plan, (tasks, packs)| {
+            while let Some(gone) =
+                { packs.iter().next() }.filter(|&it| !releases.reclaimable.contains(it))
             {
-                self.cx.sync.take_plan(plan);
+                packs.remove(gone);
+            }
+            let mut cells = tasks.iter().flat_map(|tasks| ledger.tasks(plan, tasks.clone()));
+            let is_back = cells.any(|(_, cell)| !cell.is_over() && !cell.cancelled());
+            if is_back {
+                releases.unjudged.extend(packs.iter());
+            }
+            !is_back && !packs.is_empty()
+        });
+        let chains = || self.plans.standing().chains();
+        let orders = chains().map(|it| ledger.standing_orders(it.latest.1.standing).0.len()).sum();
+        let standing = (chains().count(), orders);
+        if std::mem::replace(&mut releases.standing, standing) != standing {
+            releases.unjudged.extend(releases.reclaimable.packs().map(|(_, pack)| pack));
+        }
+        self.take_turn();
+    }
+
+    /// Deletes what the sweeps have let go, and then judges packs, the newly found ones first.
+    pub(super) fn take_turn(&mut self) {
+        self.review_definitions();
+        self.search_memory();
+        self.search_stowed();
+        let mut work = 0;
+        while work < TURN_WORK / 2
+            && let Some(pack) = self.next_swept()
+        {
+            work += self.work_of(pack, ITEM_STOWED_SLOWLY) / 2;
+            self.delete_swept(pack);
+        }
+        let mut work = 0;
+        while work < TURN_WORK {
+            let Releases { unjudged, retried, .. } = &mut self.storage.releases;
+            let fresh = unjudged.take_from(PackId::default());
+            let Some(pack) = fresh.or_else(|| retried.take_from(PackId::default())) else { break };
+            // One that this node only caches waits for a keeper's mark, and need not be read.
+            let cell = self.cx.ledger.pack(pack);
+            if cell.is_some_and(|it| it.released || it.kept_by(self.cx.me))
+                || self.storage.releases.reclaimable.contains(pack)
+            {
+                let [quick, slow] =
+                    [ITEM_STOWED, ITEM_STOWED_SLOWLY].map(|it| self.work_of(pack, it));
+                work += if self.judge(pack) || fresh.is_none() { slow } else { quick };
+            }
+        }
+        let Releases { unjudged, unstored, .. } = &mut self.storage.releases;
+        unjudged.extend(std::mem::take(unstored).iter());
+    }
+
+    fn work_of(&self, pack: PackId, if_stowed: usize) -> usize {
+        let each = if self.storage.shelf.stowed.has(pack) { if_stowed } else { ITEM_IN_MEMORY };
+        let items = self.storage.shelf.get(pack).map_or(0, |stored| stored.manifest.items.len());
+        items * (each + self.storage.releases.standing.0)
+    }
+
+    fn search_memory(&mut self) {
+        let releases = &mut self.storage.releases;
+        if std::mem::take(&mut releases.stale) {
+            for Stored { manifest, .. } in self.storage.shelf.packs() {
+                let is_settled =
+                    releases.reclaimable.get(manifest.id).is_some_and(|it| it.awaits_only_sweeps);
+                if !is_settled && releases.rank_of_pack(self.cx, manifest).is_some() {
+                    releases.unjudged.insert(manifest.id);
+                }
             }
         }
     }
 
-    /// Such a plan may need a pack, though another node has marked it. A definition that was lost
-    /// with its homes will never come.
-    fn awaits_a_definition(&self) -> bool {
-        self.plans.undefined().any(|plan| {
-            self.plans.homes_of(self.cx, plan).iter().any(|&it| !self.cx.suspects.is_gone(it))
-        })
+    /// Goes on finding the stowed packs under released prefixes, once those that it found have been judged.
+    fn search_stowed(&mut self) {
+        let (stowed, index) = (&self.storage.shelf.stowed, &mut self.storage.releases);
+        if index.unjudged.iter().nth(self.cx.limits.backlog_packs).is_some() {
+            return;
+        }
+        let mut names = self.cx.limits.turn_names;
+        while names > 0
+            && let Some(((rank, prefix), first)) = index.unsearched.pop_first()
+        {
+            let mut entries = stowed.vault.under(&prefix, &first);
+            let mut last = None;
+            // A name can be in several packs, and the search goes on from a name.
+            let next = entries.find(|(name, pack)| {
+                if names == 0 && last.as_ref() != Some(name) {
+                    return true;
+                }
+                names = names.saturating_sub(1);
+                let is_known = index.unjudged.contains(*pack) || index.reclaimable.contains(*pack);
+                if !is_known && index.known.matches(name) {
+                    index.unjudged.insert(*pack);
+                }
+                last = Some(name.clone());
+                false
+            });
+            if let Some((name, _)) = next {
+                index.unsearched.insert((rank, prefix.clone()), name);
+            }
+        }
     }
 
-    /// Raw data must first have drained off the rovers. The two tokens then stay with the pack
-    /// for good, as the acknowledgments on which any rover deletes its copy.
-    fn has_drained(&self, pack: &Manifest, cell: &PackCell) -> bool {
-        let on_rover = cell.keepers().any(|keeper| self.cx.fleet.role(keeper) == Role::Rover);
-        cell.saved() && !(on_rover && has_raw(pack))
+    /// The tasks that made or read an item of the pack.
+    pub(super) fn tasks_around(&self, pack: &Manifest) -> Vec<(PlanId, Range<u32>)> {
+        let mut around = Vec::new();
+        for item in &pack.items {
+            if let Some(task) = item.task().filter(|task| self.plans.contains_key(&task.plan)) {
+                around.push((task.plan, task.alone()));
+            }
+            let uses = self.plans.uses_of(&item.name, None);
+            around.extend(uses.into_iter().map(|(plan, tasks, _)| (plan, tasks)));
+        }
+        around
     }
 
-    /// A plan that this node cannot read yet, or an old disk, could hide a need for the pack.
-    fn is_unwanted(&self, pack: &Manifest) -> bool {
-        self.cx.caught_up()
-            && !self.awaits_a_definition()
-            && !self.is_held(pack, &Hold::OF_THE_DATA)
+    pub(super) fn note_revivable_tasks(&mut self, pack: &Manifest) {
+        for (plan, tasks) in self.tasks_around(pack) {
+            if !self.cx.ledger.all_tasks(plan, tasks.clone(), |cell| cell.closed) {
+                let (all, packs) = self.storage.releases.revivable.entry(plan).or_default();
+                all.insert(tasks);
+                packs.insert(pack.id);
+            }
+        }
     }
 
-    /// Promise 2 holds for released data too.
-    fn may_delete_released(&self, pack: &Manifest, cell: &PackCell) -> bool {
-        let bound = self.cx.spec().role == Role::Rover && has_raw(pack);
-        !bound || cell.acknowledgments(self.cx.me, |_| false).is_some()
+    /// A plan that this node cannot read may need any pack. Its definition is waited for until two
+    /// sweeps show that no node has it, its homes are gone, or the fleet's `silence` is over.
+    pub(super) fn review_definitions(&mut self) {
+        let releases = &self.storage.releases;
+        if releases.undefined.is_empty() && self.plans.undefined().next().is_none() {
+            return;
+        }
+        let asks = !releases.reclaimable.is_empty() && self.is_sweeper();
+        let (releases, cx) = (&mut self.storage.releases, &mut *self.cx);
+        let missing = BTreeSet::from_iter(self.plans.undefined());
+        releases.undefined.retain(|plan, _| missing.contains(plan));
+        releases.is_blind = false;
+        for plan in missing {
+            let (since, ticket) = releases.undefined.entry(plan).or_insert((cx.now, None));
+            if ticket.is_none() && asks {
+                *ticket = Some(cx.sync.sweeps.ask());
+            }
+            // One that is here can be unreadable until a new fleet file takes effect.
+            let is_nowhere = ticket.is_some_and(|it| cx.sync.sweeps.has_passed(it))
+                && cx.ledger.definitions(plan).next().is_none();
+            let has_a_home =
+                self.plans.homes_of(cx, plan).iter().any(|&it| !cx.suspects.is_gone(it));
+            releases.is_blind |= has_a_home && !is_nowhere && !cx.is_due(*since + cx.fleet.silence);
+        }
     }
-}
-
-fn has_raw(pack: &Manifest) -> bool {
-    pack.items.iter().any(|item| matches!(item.origin, Origin::Raw { .. }))
 }

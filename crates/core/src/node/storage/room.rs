@@ -142,17 +142,17 @@ impl Storage {
     }
 
     /// A quick answer for the usual lander, which is far from full.
-    fn is_roomy(&self, cx: &Context) -> bool {
+    pub(super) fn is_roomy(&self, cx: &Context) -> bool {
         self.shelf.used_bytes + self.reserve(cx) < self.capacity(cx) / 4
     }
 
     /// What a tenant can have if everything that may be deleted is.
     pub fn room_for(&self, cx: &Context, tenant: Tenant) -> u64 {
         let (mut stuck, mut caching) = (self.shelf.used_bytes - self.custody.spare_bytes, 0);
+        stuck = stuck.saturating_sub(self.reclaimable_bytes());
         if tenant == Tenant::Instrument {
-            let lingering = self.releases.lingering().filter_map(|pack| self.shelf.in_memory(pack));
-            let kept = lingering.filter(|stored| !stored.spare && !stored.stranded);
-            stuck -= self.custody.stranded_bytes + kept.map(|it| it.usage.bytes).sum::<u64>();
+            stuck =
+                stuck.saturating_sub(self.custody.stranded_bytes + self.reclaimable().announced);
         }
         // Whatever is arriving is still on its sender, so it makes way for raw data.
         let arriving = self.incoming.values().filter(|incoming| incoming.from.is_some());
@@ -184,7 +184,7 @@ impl Storage {
         &self,
         cx: &'a Context,
     ) -> impl Iterator<Item = (PackId, &'a PackCell)> {
-        let packs = self.shelf.stowed.inventory.packs.iter();
+        let packs = self.stowing.cached.iter().filter(|&pack| self.shelf.stowed.has(pack));
         let cells = packs.filter_map(|pack| Some((pack, &**cx.ledger.pack(pack)?)));
         cells.filter(|(_, cell)| cx.suspects.acknowledgments(cell, cx.me).is_some())
     }
@@ -194,6 +194,10 @@ impl Storage {
     pub fn room_for_raw(&self, cx: &Context, wanted: u64) -> u64 {
         let (mut room, mut spares) =
             (self.room_for(cx, Tenant::Instrument), self.stowed_spares(cx));
+        if self.releases.is_searching() {
+            // Only the put itself can tell how much has been released.
+            room = room.max(wanted.min(self.capacity(cx)));
+        }
         let most = room.saturating_add(self.shelf.stowed.bytes());
         if wanted > most {
             return if spares.next().is_some() { most } else { room };
@@ -244,6 +248,12 @@ impl StorageMut<'_> {
         self.storage.is_roomy(self.cx)
             || self.storage.room_for(self.cx, Tenant::Guest)
                 > spare.map_or(0, |stored| stored.usage.bytes)
+    }
+
+    /// The room for guests that costs no released pack.
+    pub(super) fn room_beside_released(&self) -> u64 {
+        let room = self.storage.room_for(self.cx, Tenant::Guest);
+        room.saturating_sub(self.storage.reclaimable_bytes())
     }
 
     pub(super) fn taken_bytes(&self) -> u64 {

@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
@@ -36,16 +35,28 @@ pub struct Stowing {
     idle: Vec<PackId>,
     /// Stowed packs that have yet to drain. It may hold others too.
     backlog: PackSet,
+    /// Stowed packs that this node does not keep. It may hold others too.
+    pub(super) cached: PackSet,
     /// For each archive since the last search, where in the backlog to go on, if any is left.
     next_for: BTreeMap<NodeId, Option<PackId>>,
+}
+
+impl Stowing {
+    /// The pack need drain no further.
+    pub(super) fn write_off(&mut self, pack: PackId) {
+        self.backlog.remove(pack);
+    }
+
+    pub(super) fn forget(&mut self, pack: PackId) {
+        self.cached.remove(pack);
+    }
 }
 
 impl StorageMut<'_> {
     /// Finds the packs to stow, and lets go of those that the driver has indexed since last time.
     fn stow_idle_packs(&mut self) {
         self.storage.stowing.last_search = self.cx.now;
-        let mut room =
-            self.storage.room_for(self.cx, Tenant::Guest).saturating_sub(self.room_margin() / 2);
+        let mut room = self.room_beside_released().saturating_sub(self.room_margin() / 2);
         let fits = |stored: &&Stored| {
             let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
             left.map(|left| room = left).is_some()
@@ -82,9 +93,12 @@ impl StorageMut<'_> {
         let delivered = |cell: &PackCell| {
             self.storage.bound_for(self.cx, manifest).iter().all(|&node| !cell.awaited_by(node))
         };
+        let has_settled = |cell: &PackCell| {
+            self.storage.is_written_off(self.cx, manifest.id, cell)
+                || self.is_at_rest(cell) && self.may_wait(cell) && delivered(cell)
+        };
         usage.arrived.max(usage.last_read) + unused_for < self.cx.now
-            && (self.cx.ledger.pack(manifest.id))
-                .is_some_and(|cell| self.is_at_rest(cell) && self.may_wait(cell) && delivered(cell))
+            && (self.cx.ledger.pack(manifest.id)).is_some_and(|cell| has_settled(cell))
             && self.is_done_with(stored)
     }
 
@@ -153,10 +167,19 @@ impl StorageMut<'_> {
         self.sort_stowed(Vec::from_iter(self.storage.shelf.stowed.inventory.packs.iter()));
     }
 
-    fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
+    pub(super) fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
         for pack in packs {
-            match self.cx.ledger.pack(pack) {
-                Some(cell) if cell.released => self.storage.releases.judge_stowed(pack),
+            let cell = self.cx.ledger.pack(pack);
+            if cell.is_some_and(|cell| self.storage.is_written_off(self.cx, pack, cell)) {
+                continue;
+            }
+            self.storage.doubt_reclaimable(pack);
+            match cell.is_some_and(|cell| cell.kept_by(self.cx.me)) {
+                true => self.storage.stowing.cached.remove(pack),
+                false => self.storage.stowing.cached.insert(pack),
+            };
+            match cell {
+                Some(cell) if cell.released => self.storage.releases.judge_soon(pack),
                 Some(cell) if self.is_at_rest(cell) => {
                     self.storage.repairs.cancel(pack);
                     match self.storage.custody.is_drained(&self.cx.fleet, cell) {
@@ -231,9 +254,7 @@ impl StorageMut<'_> {
             }
             let Some(stored) = self.storage.shelf.get(pack) else { continue };
             items += stored.manifest.items.len();
-            if stirred.is_some() {
-                self.storage.releases.consider_soon(&stored.manifest);
-            } else if self.may_stow(stored) {
+            if stirred.is_none() && self.may_stow(stored) {
                 self.cx.write(Write::Stow(pack));
             }
         }

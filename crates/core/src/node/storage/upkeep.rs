@@ -92,8 +92,7 @@ impl StorageMut<'_> {
         self.forget_stale_offers();
         self.count_awaited_results();
         self.shed_tokens();
-        self.let_go();
-        self.storage.releases.retry_stowed();
+        self.review_holds();
         self.drop_relayed();
         self.trim();
     }

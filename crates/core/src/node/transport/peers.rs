@@ -239,7 +239,7 @@ impl TransportMut<'_> {
             neighbours: self.transport.contacts.waits(self.cx.now).map(minutes).collect(),
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
-            disk: DiskUse::of(self.storage.shelf().used_bytes, self.storage.record_bytes()),
+            disk: DiskUse::of(self.storage.used_bytes(), self.storage.record_bytes()),
             written_min: (self.cx.mission_time() / MINUTE) as u32,
         };
         let revision = next_revision(published.map(|profile| profile.revision));

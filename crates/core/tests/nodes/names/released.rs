@@ -137,7 +137,9 @@ fn a_home_that_has_lost_its_disk_has_a_duplicate_compared_with_a_released_result
             bench.cut(0, 1);
             let names = vec![MAP.into()];
             bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
-            assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate(MAP).is_none())));
+            assert!(
+                bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate(MAP).is_none()))
+            );
         }
         bench.link_among(0..5);
         pass(&mut bench, 2);
@@ -185,7 +187,7 @@ fn release_everywhere(bench: &mut Bench, homes: &[usize], name: &str) {
         let release = Command::Release { prefixes: vec![], names: vec![name.into()] };
         bench.command(home, release).unwrap();
     }
-    assert!(bench.run_until(|it| it.hosts.iter().all(|it| it.node.locate(name).is_none())));
+    assert!(bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate(name).is_none())));
 }
 
 #[test]

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::fleet::Role;
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::copies::PackCell;
 use crate::node::context::Context;
@@ -60,7 +61,11 @@ impl Storage {
     pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
         let Losses { packs, restored: (bytes, count) } = &self.repairs.losses;
         let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
-        let awaited = packs.iter().filter(|&(&keeper, _)| !cx.suspects.is_silent(keeper));
+        // A full lander leaves released packs to their rovers, and their tokens then read like losses.
+        let may_be_released =
+            |keeper| cx.fleet.role(keeper) == Role::Rover && !self.releases.known.is_empty();
+        let awaited =
+            packs.iter().filter(|&(&it, _)| !cx.suspects.is_silent(it) && !may_be_released(it));
         let held = awaited.map(|(&keeper, (_, count))| {
             count.saturating_mul(each).min(most_on(cx, transport, keeper))
         });

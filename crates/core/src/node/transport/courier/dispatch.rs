@@ -204,7 +204,6 @@ impl TransportMut<'_> {
             cell,
             sound: self.cx.suspects.is_sound(cell),
             repair: self.goes_before_results(to, stored, cell),
-            passing: self.storage.is_passing(self.cx, pack, cell, to),
             leaving: leaving_until.is_some(),
             begun_by: self.transport.shipping.sweeps.begun_by(pack),
             lately_cached: peer.courier.lately_cached(pack),

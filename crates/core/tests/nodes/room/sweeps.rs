@@ -1,0 +1,264 @@
+//! Released data stays until every node has had its say, or its room is needed.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::{Command, Order};
+use corvid_core::plan::Values;
+use corvid_core::time::{HOUR, MINUTE, Millis};
+
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+const AWAY: usize = 5;
+
+fn has(bench: &Bench, node: usize, name: &str) -> bool {
+    bench.hosts[node].node.locate(name).is_some()
+}
+
+fn copies(bench: &Bench, name: &str) -> usize {
+    (0..NODES).filter(|&node| has(bench, node, name)).count()
+}
+
+fn pass(bench: &mut Bench, span: Millis) {
+    let until = bench.now + span;
+    bench.run_until(|bench| bench.now >= until);
+}
+
+fn release(bench: &mut Bench, name: &str) {
+    bench.command(0, Command::Release { prefixes: vec![], names: vec![name.into()] }).unwrap();
+}
+
+fn pin(bench: &mut Bench, at: usize, name: &str) {
+    bench
+        .command(at, Command::Pin { node: NodeId(1), names: vec![name.into()], keep: true })
+        .unwrap();
+}
+
+/// The landers keep each name in a pack of its own, and all but one rover are in touch.
+fn landed(mut bench: Bench, names: &[&str]) -> Bench {
+    bench.link(0, 1);
+    for name in names {
+        bench.put(0, name, name);
+        bench.command(0, Command::Flush).unwrap();
+    }
+    pass(&mut bench, HOUR);
+    bench.link_among(0..AWAY);
+    bench
+}
+
+fn meet(bench: &mut Bench, a: usize, b: usize) {
+    bench.link(a, b);
+    pass(bench, 10 * MINUTE);
+    bench.cut(a, b);
+}
+
+#[test]
+fn released_data_waits_for_an_absent_node_and_goes_once_it_is_back() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    release(&mut bench, "a");
+    assert!(!bench.run_until(|bench| copies(bench, "a") < 2));
+    let lander = bench.hosts[0].node.inspect(bench.now);
+    assert_eq!((lander.reclaimable_bytes(), lander.report(NodeId(0)).used_bytes), (1000, Some(0)));
+    assert_eq!(lander.awaited_signers(), [NodeId(AWAY as u16)]);
+    bench.link(4, AWAY);
+    pass(&mut bench, 15 * MINUTE);
+    assert_eq!((copies(&bench, "a"), bench.reclaimable_bytes(0)), (0, 0));
+}
+
+#[test]
+fn or_once_it_is_retired() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    bench.command(2, Command::Retire(NodeId(AWAY as u16))).unwrap();
+    pass(&mut bench, 30 * MINUTE);
+    assert_eq!(copies(&bench, "a"), 0);
+}
+
+#[test]
+fn signatures_are_carried_by_a_rover_that_is_never_linked_to_both() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    (0..4).for_each(|peer| bench.cut(peer, 4));
+    release(&mut bench, "a");
+    for left in [2, 2, 0] {
+        meet(&mut bench, 0, 4);
+        pass(&mut bench, 10 * MINUTE);
+        assert_eq!(copies(&bench, "a"), left);
+        meet(&mut bench, 4, AWAY);
+    }
+}
+
+/// The pin is the last of many, and the plan's definition has to be pulled.
+#[test]
+fn no_signature_gets_ahead_of_a_hold_wherever_contacts_are_cut() {
+    let many = Vec::from_iter(
+        (0..8_000_u32).map(|k| corvid_core::ids::Hash::of(&k.to_le_bytes()).to_string()),
+    );
+    for messages in 1..14 {
+        let mut bench = landed(Bench::new(), &["pinned", "read", "idle"]);
+        pin(&mut bench, AWAY, "pinned");
+        let mut reader = block("out/{name}", 1, &["read", "never"], false);
+        reader.each.push(("name".into(), Values::List(many.clone())));
+        bench.submit(AWAY, &plan(0..4, vec![reader]));
+        ["pinned", "read", "idle"].into_iter().for_each(|name| release(&mut bench, name));
+        for _ in 0..3 {
+            pass(&mut bench, 10 * MINUTE);
+            bench.link(4, AWAY);
+            for _ in 0..messages {
+                while bench.deliver(4, AWAY) {}
+                bench.deliver(AWAY, 4);
+            }
+            bench.cut(4, AWAY);
+        }
+        pass(&mut bench, 10 * MINUTE);
+        bench.link(4, AWAY);
+        assert!(bench.run_until(|bench| copies(bench, "idle") == 0));
+        for name in ["pinned", "read"] {
+            assert!(has(&bench, 0, name) && has(&bench, 1, name), "{name}, {messages}");
+        }
+    }
+}
+
+#[test]
+fn a_pin_outlasts_the_loss_of_the_disk_on_which_it_was_given() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    // Node 4 has signed the first sweep. It hears of the pin, and its giver then signs without it.
+    (0..4).for_each(|peer| bench.cut(peer, 4));
+    pin(&mut bench, AWAY, "a");
+    meet(&mut bench, 4, AWAY);
+    bench.restart(AWAY, Disk::new());
+    bench.link(0, AWAY);
+    pass(&mut bench, HOUR);
+    bench.link_all();
+    assert!(!bench.run_until(|bench| copies(bench, "a") < 2));
+}
+
+/// The release is old when the cancel lets the data go, so the sweeps must begin after that.
+#[test]
+fn an_unheard_pin_holds_data_that_a_cancel_lets_go() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    bench.link_all();
+    let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &["a", "never"], false)]));
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    (0..AWAY).for_each(|peer| bench.cut(peer, AWAY));
+    pin(&mut bench, AWAY, "a");
+    let tasks = vec![TaskId { plan, index: 0 }.alone()];
+    bench.command(0, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+    pass(&mut bench, HOUR);
+    assert_eq!(bench.reclaimable_bytes(0), 1000);
+    bench.link_all();
+    assert!(!bench.run_until(|bench| !has(bench, 0, "a") || !has(bench, 1, "a")));
+}
+
+#[test]
+fn what_comes_to_be_held_no_longer_counts_as_room() {
+    let mut bench = landed(Bench::new(), &["pinned", "read", "retried", "idle"]);
+    let old = bench.submit(0, &plan(0..4, vec![block("old", 1, &["retried", "never"], false)]));
+    let give = |bench: &mut Bench, order| {
+        let tasks = vec![TaskId { plan: old, index: 0 }.alone()];
+        bench.command(2, Command::Order { plan: old, tasks, order }).unwrap();
+    };
+    bench.drain();
+    give(&mut bench, Order::Cancel);
+    ["pinned", "read", "retried", "idle"].into_iter().for_each(|name| release(&mut bench, name));
+    pass(&mut bench, HOUR);
+    assert_eq!(bench.reclaimable_bytes(0), 4000);
+    pin(&mut bench, 2, "pinned");
+    bench.submit(2, &plan(0..4, vec![block("new", 1, &["read", "never"], false)]));
+    give(&mut bench, Order::Retry);
+    pass(&mut bench, 20 * MINUTE);
+    assert_eq!(bench.reclaimable_bytes(0), 1000);
+}
+
+#[test]
+fn a_put_takes_no_pack_that_was_pinned_a_moment_ago() {
+    let mut bench = landed(Bench::new(), &["a", "b"]);
+    ["a", "b"].into_iter().for_each(|name| release(&mut bench, name));
+    pass(&mut bench, HOUR);
+    bench.limit_room(0, 2000);
+    pin(&mut bench, 0, "a");
+    bench.put(0, "new", "new");
+    assert_eq!(["a", "b"].map(|name| has(&bench, 0, name)), [true, false]);
+    assert!(bench.try_put(0, "newer", "newer").is_err());
+}
+
+#[test]
+fn a_full_keeper_deletes_the_oldest_release_first_and_only_what_it_must() {
+    let names = ["e", "b", "g", "a", "f", "c", "h", "d"];
+    for restarts in [false, true] {
+        let mut sorted = names;
+        sorted.sort_unstable();
+        let mut bench = landed(Bench::new(), &sorted);
+        for name in names {
+            release(&mut bench, name);
+            pass(&mut bench, 10 * MINUTE);
+        }
+        if restarts {
+            // It meets nobody after that, and the put comes before its first turn.
+            bench.restart(0, bench.hosts[0].disk.clone());
+            bench.wait(1);
+        }
+        bench.limit_room(0, 8000);
+        for taken in 1..=names.len() {
+            bench.put(0, &format!("new/{taken}"), "new");
+            let left = Vec::from_iter(names.into_iter().filter(|name| has(&bench, 0, name)));
+            assert_eq!(left, names[taken..], "{restarts}");
+        }
+        assert!(bench.try_put(0, "one-too-many", "new").is_err());
+    }
+}
+
+#[test]
+fn the_keeper_that_has_room_saves_what_the_full_one_deleted() {
+    let mut bench = landed(Bench::new(), &["a"]);
+    pin(&mut bench, AWAY, "a");
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    bench.squeeze(0);
+    assert!(!bench.run_until(|bench| !has(bench, 1, "a")));
+    assert!(!has(&bench, 0, "a"));
+    bench.link(4, AWAY);
+    assert!(bench.run_until(|bench| has(bench, 0, "a") && has(bench, 1, "a")));
+}
+
+#[test]
+fn a_rover_deletes_no_raw_data_that_only_a_full_lander_had() {
+    let mut bench = Bench::new();
+    bench.link(0, 2);
+    bench.put(2, "a", "a");
+    pass(&mut bench, HOUR);
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    bench.limit_room(0, 1000);
+    bench.put(0, "new", "new");
+    bench.link(2, 3);
+    pass(&mut bench, 6 * HOUR);
+    // Nor does it hand the data to another rover, which could never delete it either.
+    assert_eq!([0, 2, 3].map(|node| has(&bench, node, "a")), [false, true, false]);
+    bench.limit_room(0, 1_000_000_000 * 9);
+    bench.link_all();
+    assert!(bench.run_until(|bench| copies(bench, "a") == 0));
+}
+
+/// The lander's mark names only itself, so the rover can never have two acknowledgments of that pack.
+#[test]
+fn a_rover_that_had_yet_to_acknowledge_a_deleted_pack_is_not_left_with_it() {
+    let mut bench = Bench::new();
+    bench.put(0, "a", "a");
+    bench.link(0, 2);
+    while !has(&bench, 2, "a") {
+        assert!(bench.deliver(0, 2) | bench.deliver(2, 0) || bench.transfer(0, 2));
+    }
+    bench.cut(0, 2);
+    release(&mut bench, "a");
+    assert!(bench.run_until_full(|bench| !has(bench, 0, "a")));
+    bench.link(0, 2);
+    pass(&mut bench, HOUR);
+    assert!(has(&bench, 2, "a"));
+    bench.link_all();
+    pass(&mut bench, HOUR);
+    release(&mut bench, "a");
+    assert!(bench.run_until(|bench| copies(bench, "a") == 0));
+}
