@@ -132,7 +132,10 @@ impl Auditor {
                 self.holds.lift(at, hold);
             }
             Evidence::ReleaseAnswered => self.releases.end_asking(at, node),
-            Evidence::Produced { name, hash } => self.tasks.produced(at, node, &name, hash),
+            Evidence::Produced { name, hash } => {
+                self.releases.note_put(at, node, &name);
+                self.tasks.produced(at, node, &name, hash);
+            }
             Evidence::Refused => self.refusals.entry(node).or_default().add(at),
             Evidence::Submitted { submission, plan } => {
                 self.tasks.submitted(at, node, submission, plan);

@@ -1,9 +1,10 @@
 //! The packs that planners have let the fleet delete: those that were whole before a release of
-//! each of their items was answered.
+//! each of their items was answered. An item that was moved dates from the first whole pack that had
+//! its name, bytes and birth.
 
 use std::ops::Range;
 
-use corvid_core::ids::{NodeId, PackId};
+use corvid_core::ids::{Hash, NameKey, NodeId, PackId};
 use corvid_core::node::logged_task;
 use corvid_core::pack::{Item, Manifest};
 use corvid_core::time::Millis;
@@ -23,8 +24,31 @@ pub struct Releases {
     spans: Vec<SmallVec<[Range<Millis>; 1]>>,
     /// The releases that a node has been asked for, and has yet to answer, by place in `spans`.
     asked: Vec<(NodeId, u32, usize)>,
-    /// The packs of which every item has such a prefix, with when each was first whole.
-    packs: FxHashMap<PackId, (Millis, Vec<Matches>)>,
+    /// The packs of which every item has such a prefix, with what each item dates from.
+    packs: FxHashMap<PackId, Vec<(Millis, Matches)>>,
+    names: FxHashMap<NameKey, History>,
+}
+
+/// Of a name that has such a prefix.
+#[derive(Debug, Default)]
+struct History {
+    /// Each with its bytes, and when a pack with it was first whole.
+    births: SmallVec<[(PackId, Hash, Millis); 1]>,
+    puts: SmallVec<[(NodeId, Millis); 1]>,
+}
+
+impl History {
+    /// A manifest's word on a birth is not taken alone. If the pack's maker has answered more puts
+    /// than it has births to show for, the item may be the last of them.
+    fn date(&self, item: &Item, pack: PackId, now: Millis) -> Millis {
+        let Some(born) = item.born else { return now };
+        let first = self.births.iter().find(|it| (it.0, it.1) == (born, item.blob.hash));
+        let maker = pack.start.node;
+        let puts = || self.puts.iter().filter(|it| it.0 == maker).map(|it| it.1);
+        let births = self.births.iter().filter(|it| it.0.start.node == maker).count();
+        let unexplained = puts().max().filter(|_| puts().count() > births);
+        first.map_or(now, |it| it.2).max(unexplained.unwrap_or(0))
+    }
 }
 
 impl Releases {
@@ -74,28 +98,41 @@ impl Releases {
         }
     }
 
+    pub fn note_put(&mut self, at: Millis, node: NodeId, name: &str) {
+        if self.matching(name).next().is_some() {
+            self.names.entry(NameKey::of(name)).or_default().puts.push((node, at));
+        }
+    }
+
     pub fn learn(&mut self, at: Millis, manifest: &Manifest) {
-        let matches = |item: &Item| {
+        let mut matches = Vec::new();
+        for item in &manifest.items {
             let name = logged_task(&item.name).unwrap_or(&item.name);
             let places: Matches = self.matching(name).map(|(_, &place)| place).collect();
-            (!places.is_empty()).then_some(places)
-        };
-        if let Some(mut items) = manifest.items.iter().map(matches).collect::<Option<Vec<_>>>() {
+            if !places.is_empty() {
+                let births = &mut self.names.entry(NameKey::of(&item.name)).or_default().births;
+                let (birth, hash) = (item.birth(manifest.id), item.blob.hash);
+                if !births.iter().any(|it| (it.0, it.1) == (birth, hash)) {
+                    births.push((birth, hash, at));
+                }
+                matches.push(places);
+            }
+        }
+        if matches.len() == manifest.items.len() {
+            let date = |it: &Item| self.names[&NameKey::of(&it.name)].date(it, manifest.id, at);
+            let mut items = Vec::from_iter(manifest.items.iter().map(date).zip(matches));
             items.dedup();
             items.shrink_to_fit();
-            self.packs.insert(manifest.id, (at, items));
+            self.packs.insert(manifest.id, items);
         }
     }
 
     /// `slack` is the largest error in the evidence's times.
     pub fn covers(&self, pack: PackId, slack: Millis) -> bool {
-        self.packs.get(&pack).is_some_and(|(whole_at, items)| {
-            let came_after = |&place: &u32| {
-                self.spans[place as usize]
-                    .iter()
-                    .any(|it| *whole_at <= it.end.saturating_add(slack))
-            };
-            items.iter().all(|places| places.iter().any(came_after))
-        })
+        let is_covered = |(since, places): &(Millis, Matches)| {
+            let mut spans = places.iter().flat_map(|&place| &self.spans[place as usize]);
+            spans.any(|it| *since <= it.end.saturating_add(slack))
+        };
+        self.packs.get(&pack).is_some_and(|items| items.iter().all(is_covered))
     }
 }

@@ -4,9 +4,9 @@ mod support;
 
 use corvid_audit::evidence::{Evidence, Run};
 use corvid_audit::report::Violations;
-use corvid_core::ids::{Hash, NodeId};
+use corvid_core::ids::{Hash, NodeId, PackId};
 use corvid_core::io::Notice;
-use corvid_core::pack::{Origin, SharedManifest};
+use corvid_core::pack::{Manifest, Origin, SharedManifest};
 use corvid_core::time::{HOUR, MINUTE};
 use support::*;
 
@@ -51,6 +51,26 @@ fn a_release_excuses_only_what_was_stored_before_it_and_deleted_after_it() {
         play("[]", story.concat()).saved
     };
     assert_eq!([broken(1, 2, 3), broken(2, 1, 3), broken(1, 3, 2)], [0, 1, 1]);
+}
+
+#[test]
+fn a_release_excuses_a_moved_item_only_if_it_is_the_put_that_was_stored_before() {
+    let first = old_raw();
+    let broken = |bytes: &str, born: Option<PackId>, puts: &[u64]| {
+        let mut moved = Manifest::clone(&pack(0, "old/raw", bytes, first.items[0].origin.clone()));
+        (moved.id.seq, moved.items[0].born) = (1, born);
+        let put = Evidence::Produced { name: "old/raw".into(), hash: first.items[0].blob.hash };
+        let puts = puts.iter().map(|minute| (minute * MINUTE, 0, put.clone())).collect();
+        let moved = &moved.into();
+        let later = [saved_at(4, moved), dropped_at(5, &[3], moved)].concat();
+        play("[]", [puts, saved_at(1, &first), released_at(2), later].concat()).saved
+    };
+    let (born, elsewhere) = (Some(first.id), Some(PackId { seq: 7, ..first.id }));
+    assert_eq!(broken("raw", born, &[0]), 0);
+    assert_eq!(broken("raw", None, &[0]), 1);
+    assert_eq!(broken("raw", elsewhere, &[0]), 1);
+    assert_eq!(broken("other", born, &[0]), 1);
+    assert_eq!(broken("raw", born, &[0, 3]), 1, "a put after the release is passed off as moved");
 }
 
 #[test]
