@@ -136,9 +136,15 @@ class Client:
         timeout: float | None = 30,
         withdrawn: bool = False,
         hash: str | None = None,
+        provisional: bool = False,
     ) -> Content:
-        """Reads a dataset into memory, after fetching it if it is on another node."""
+        """Reads a dataset into memory, after fetching it if it is on another node.
+
+        With `provisional`, the node's own run will do while it is not yet compared with the accepted one.
+        """
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
+        if provisional:
+            query["provisional"] = True
         node = self._within(timeout)
         for _ in _attempts(timeout, f"{name} has not reached this node"):
             try:

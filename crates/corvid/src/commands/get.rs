@@ -41,8 +41,9 @@ pub struct Args {
     /// Write the datasets on this node whose names start with this; with --plan, only such results
     #[arg(long, conflicts_with = "name", requires = "out")]
     prefix: Option<String>,
-    /// With --plan or --prefix: also results that are not yet accepted, as NAME.provisional
-    #[arg(long, conflicts_with = "name")]
+    /// With --plan or --prefix: also results that are not yet accepted, as NAME.provisional.
+    /// With a name: this node's run, though another was accepted and the two are not yet compared
+    #[arg(long)]
     provisional: bool,
     /// Choose one side of a flagged name, by its hash or the start of it
     #[arg(long, conflicts_with_all = ["plan", "prefix"])]
@@ -82,7 +83,7 @@ pub fn run(mut args: Args) -> Outcome {
 impl Args {
     fn query(&self, name: &str) -> GetQuery {
         let (hash, withdrawn, stale) = (self.hash.clone(), self.withdrawn, self.freshness.stale);
-        GetQuery { name: name.to_owned(), hash, withdrawn, stale }
+        GetQuery { name: name.to_owned(), hash, provisional: self.provisional, withdrawn, stale }
     }
 }
 

@@ -74,8 +74,8 @@ pub async fn read_batch(
     for names in names.chunks(ROWS_A_TURN).map(<[_]>::to_vec) {
         let handle = api.handle.clone();
         let turn = api.inspect(move |node| {
-            let open = |name| {
-                let query = GetQuery { name, hash: None, withdrawn, stale };
+            let open = |name: String| {
+                let query = GetQuery { withdrawn, stale, ..GetQuery::named(name) };
                 let note_read = || note_read(&handle, node, &query.name);
                 let (content, extent) = admit(node, &query).inspect_err(|_| note_read())?;
                 let too_large =
@@ -118,7 +118,10 @@ fn note_read(handle: &Handle, node: &Inspector, name: &str) {
 
 /// Decides whether this reader may have the dataset.
 fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
-    let chosen = choose(node, &query.name, query.hash.as_deref());
+    let chosen = choose(node, &query.name, query.hash.as_deref()).or_else(|refused| {
+        let may_settle = query.provisional && query.hash.is_none();
+        may_settle.then(|| node.choose_provisional(&query.name).ok()).flatten().ok_or(refused)
+    });
     // Raw data is final however old the disk. Even an accepted result may have been withdrawn since.
     let is_final = chosen.as_ref().is_ok_and(|dataset| dataset.item.lineage().is_none());
     if !(is_final || query.stale || node.caught_up()) {
@@ -153,6 +156,13 @@ pub fn choose<'a>(node: &Inspector<'a>, name: &str, hash: Option<&str>) -> Resul
         (Unreadable::Absent, Some(hash)) => {
             refuse(Code::NotHere, format!("this node has no copy of {name} with the hash {hash}"))
         }
+        (Unreadable::Superseded, _) if node.choose_provisional(name).is_ok() => refuse(
+            Code::NotHere,
+            format!(
+                "{name} is not on this node, apart from a run that has yet to be compared with the \
+                 accepted one; --provisional reads that"
+            ),
+        ),
         (Unreadable::Superseded, _) => refuse(
             Code::NotHere,
             format!("{name} is not on this node, apart from a result that was not accepted"),

@@ -143,7 +143,7 @@ async fn read_back(client: &Client, results: &[Announced]) -> Vec<Option<Hash>> 
 
 async fn read_one(client: &Client, result: &Announced) -> Option<Hash> {
     let hash = (!result.is_final).then(|| result.hash.to_string());
-    let query = GetQuery { name: result.name.clone(), hash, withdrawn: true, stale: true };
+    let query = GetQuery { hash, withdrawn: true, stale: true, ..GetQuery::named(&result.name) };
     let mut download = client.get(&query).await.ok()?;
     let mut hasher = blake3::Hasher::new();
     while let Some(chunk) = download.chunk().await.ok()? {
