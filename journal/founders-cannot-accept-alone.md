@@ -1,5 +1,7 @@
 # founders-cannot-accept-alone
 
+Closed by [escrow of the right to accept](escrow-of-acceptance.md#the-founders).
+
 **Found by** a tester that is a model, on real nodes, in a trial of the fix for [a small fleet that grew](growing-fleet-splits-plan.md), which caused it.
 
 **How it showed.** The two founders of a grown fleet were cut off, and named themselves as witnesses. Their result waited for the others, and `submit` had not warned.

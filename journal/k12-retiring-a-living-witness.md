@@ -1,4 +1,6 @@
-# K12: retiring a living one of three witnesses can undo an acceptance (open)
+# K12: retiring a living one of three witnesses can undo an acceptance
+
+Closed by [a retirement is not a loss](a-retirement-is-not-a-loss.md).
 
 **Found by** reading. The manual states it.
 

@@ -1,5 +1,7 @@
 # K8: acceptance waits for absent witnesses (open)
 
+Closed for teams by [escrow of the right to accept](escrow-of-acceptance.md).
+
 **Found by** simulation, in [acceptance-by-terms.md](acceptance-by-terms.md).
 
 **Why some waiting is the price of promise 3.** Take a fleet that is cut in two, with a run of one task on each side. Neither side can tell the cut from the other's death. If both could accept, the task could have

@@ -1,5 +1,7 @@
 # rover-chain-drops-plan
 
+What was still open is closed by [escrow of the right to accept](escrow-of-acceptance.md#a-chain-of-rovers).
+
 [The manual's limits](limits-of-the-manual.md#rover-chain-drops-plan) has who found it and how it showed.
 
 **Cause.** A rover took a token only if it or a neighbour held it. So no token passed a rover that was two hops from its holder, and only landers took more.
