@@ -24,6 +24,7 @@ use super::task::TaskCell;
 use super::terms::{Answer, PanelId, Terms};
 use super::throttles::Throttles;
 use super::twins::Twins;
+use super::unmet::Unmet;
 use crate::ids::{NameKey, NodeId, PackId, PlanId};
 use crate::plan::StandingId;
 
@@ -217,6 +218,9 @@ shard_kinds! {
     ];
     Handover(handover: Shared<Handover>), SMALL_BYTES + handover.most_bytes(), [
         Handover => Reach::All, Rank::Ordinary,
+    ];
+    Unmet(unmet: Shared<Latest<Unmet>>), SMALL_BYTES, [
+        Unmet(node: NodeId, page: PageId) => Reach::CarriersAndAround(node), Rank::Ordinary,
     ];
 }
 

@@ -32,6 +32,7 @@ pub mod terms;
 pub mod throttles;
 pub mod twins;
 pub mod undoing;
+pub mod unmet;
 pub mod voting;
 mod withdrawal;
 mod writing;

@@ -44,6 +44,16 @@ pub(crate) fn migrate(records: Vec<Record>, me: StartId, fleet: &Fleet) -> Migra
     for record in records {
         let key = record.key();
         match record {
+            // These are most of a ledger's bytes, and are never changed or deleted. So they stay as they
+            // lie, and the commit fits in the room that a full disk has left.
+            Record::OldShard(
+                key @ (frozen::ShardKey::Part(..) | frozen::ShardKey::File(..)),
+                part,
+            ) => {
+                let part = convert(key, *part).map(|(key, part)| Record::Shard(key, part));
+                migrated.records.extend(part);
+                continue;
+            }
             Record::OldShard(key, shard) => gathered.take(key, *shard),
             Record::OldFold(key, runs) => migrated.put(Record::Fold(key, runs_of(*runs))),
             Record::OldNews(number, news) => {

@@ -139,9 +139,13 @@ impl Node {
             ShardKey::Terms(panel) => self.acceptance_mut().terms_changed(panel),
             ShardKey::Answer(panel, by) => self.acceptance_mut().answer_heard(panel, by),
             ShardKey::Wants(node) => self.names_mut().wants_changed(node),
-            ShardKey::PinPage(node, page) if node == self.cx.me => {
-                self.names_mut().pins_changed(page)
+            ShardKey::PinPage(node, page) => {
+                if node == self.cx.me {
+                    self.names_mut().pins_changed(page);
+                }
+                self.names_mut().unmet_changed(node, page);
             }
+            ShardKey::Unmet(node, page) => self.names_mut().unmet_changed(node, page),
             ShardKey::Estimates => {
                 self.work_mut().estimates_changed();
                 self.set_tempo();
@@ -163,7 +167,7 @@ impl Node {
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),
-            ShardKey::PinPage(..) | ShardKey::Profile(_) | ShardKey::Troubles(_) => {}
+            ShardKey::Profile(_) | ShardKey::Troubles(_) => {}
         }
     }
 

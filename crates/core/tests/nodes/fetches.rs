@@ -119,15 +119,32 @@ fn every_pin_has_its_turn_on_a_node_that_restarts_often() {
     assert!(has_all(&bench, &maps));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn data_that_exists_is_pinned_within_minutes_among_pins_of_data_to_come() {
+    let (mut bench, maps) = with_unmet_pins(10_000);
+    pin(&mut bench, maps.clone());
+    stay_linked(&mut bench, 5);
+    assert!(has_all(&bench, &maps), "the pins wait their turn");
+    let later = ["later/0", "later/5000", "later/9999"].map(String::from);
+    later.iter().for_each(|name| bench.put(0, name, name));
+    stay_linked(&mut bench, 10);
+    assert!(has_all(&bench, &later));
+}
 
-    #[test]
-    #[should_panic(expected = "the pins wait their turn")]
-    fn data_that_exists_is_pinned_within_an_hour_among_pins_of_data_to_come() {
-        let (mut bench, maps) = with_unmet_pins(10_000);
-        pin(&mut bench, maps.clone());
-        stay_linked(&mut bench, 60);
-        assert!(has_all(&bench, &maps), "the pins wait their turn");
-    }
+#[test]
+fn a_pin_is_met_though_its_page_has_grown_and_its_node_has_not_heard_of_that() {
+    let (mut bench, _) = with_unmet_pins(0);
+    let on_rover =
+        |name: &str| Command::Pin { node: NodeId(5), names: vec![name.into()], keep: true };
+    bench.command(0, on_rover("first")).unwrap();
+    stay_linked(&mut bench, 5);
+    bench.cut(0, 5);
+    bench.command(0, on_rover("second")).unwrap();
+    let names = ["first", "second"].map(String::from);
+    names.iter().for_each(|name| bench.put(0, name, name));
+    bench.wait(10 * MINUTE);
+    bench.drain();
+    bench.restart(0, bench.hosts[0].disk.clone());
+    stay_linked(&mut bench, 5);
+    assert!(has_all(&bench, &names));
 }

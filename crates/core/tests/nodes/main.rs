@@ -22,6 +22,7 @@ mod room;
 mod seals;
 mod standing;
 mod unsure;
+mod upgrades;
 mod urgency;
 mod withdrawals;
 

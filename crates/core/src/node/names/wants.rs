@@ -3,6 +3,7 @@
 mod displaced;
 mod fetches;
 mod missing;
+mod pinned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,9 +28,9 @@ use crate::node::storage::Place;
 use crate::node::work::Work;
 use crate::time::{HOUR, Millis};
 
-/// The most names that a node asks for at once: 6 kB to gossip. Each brings a whole pack.
+/// The most names that a node asks for at once, besides its pins: 6 kB to gossip. Each brings a whole pack.
 const WANTS: usize = 512;
-/// Inputs go first, then fetches, then pins, but each kind is sure of this many.
+/// Inputs go first, but fetches are sure of this many.
 const SURE_WANTS: usize = WANTS / 4;
 pub const REQUEST_LIFE: Millis = 24 * HOUR;
 /// When there are too many names to ask for at once, each share is asked for this many beats.
@@ -42,10 +43,25 @@ const FEW_WANTS: usize = 8;
 
 type Nodes = SmallVec<[NodeId; 2]>;
 
+/// One list of the names that a node asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Asker {
+    node: NodeId,
+    list: List,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum List {
+    Wants,
+    Pins(PageId),
+}
+
 #[derive(Debug, Default)]
 pub struct Requests {
     fetches: Fetches,
     pinned: FxHashSet<NameKey>,
+    /// This node's own.
+    pin_pages: BTreeSet<PageId>,
     missing: Missing,
     displaced: Displaced,
     /// An input has been made elsewhere since the wants were published.
@@ -56,8 +72,8 @@ pub struct Requests {
     stale: bool,
 
     /// Every node's wants as last seen, and indexed by name and by the local pack that has it.
-    seen: BTreeMap<NodeId, (Shared<Wants>, BTreeSet<PackId>)>,
-    by_name: FxHashMap<NameKey, Nodes>,
+    seen: BTreeMap<Asker, (Vec<NameKey>, BTreeSet<PackId>)>,
+    by_name: FxHashMap<NameKey, SmallVec<[Asker; 1]>>,
     by_pack: BTreeMap<PackId, Nodes>,
     newly_wanted: Vec<PackId>,
 }
@@ -77,7 +93,7 @@ impl Requests {
     }
 
     pub fn is_wanted(&self, name: NameKey, by: NodeId) -> bool {
-        self.by_name.get(&name).is_some_and(|nodes| nodes.contains(&by))
+        self.by_name.get(&name).is_some_and(|askers| askers.iter().any(|it| it.node == by))
     }
 
     /// Until when this node is asked to fetch the name, as opposed to needing it for a task or a pin.
@@ -102,32 +118,38 @@ impl Requests {
     pub fn arrived(&mut self, name: NameKey, pack: PackId) {
         self.too_large.remove(&name);
         self.displaced.arrived(name);
-        for node in self.by_name.get(&name).cloned().unwrap_or_default() {
+        for asker in self.by_name.get(&name).cloned().unwrap_or_default() {
             self.stale = true;
-            self.link(node, pack);
+            self.link(asker, pack);
         }
     }
 
-    fn link(&mut self, node: NodeId, pack: PackId) {
-        if self.seen.get_mut(&node).is_some_and(|(_, packs)| packs.insert(pack)) {
-            self.by_pack.entry(pack).or_default().push(node);
+    fn link(&mut self, asker: Asker, pack: PackId) {
+        if self.seen.get_mut(&asker).is_some_and(|(_, packs)| packs.insert(pack)) {
+            let nodes = self.by_pack.entry(pack).or_default();
+            if !nodes.contains(&asker.node) {
+                nodes.push(asker.node);
+            }
             self.newly_wanted.push(pack);
         }
     }
 
-    fn unlink(&mut self, node: NodeId) {
-        let Some((wants, packs)) = self.seen.remove(&node) else { return };
-        let without = |nodes: &mut Nodes| {
-            nodes.retain(|other| *other != node);
-            nodes.is_empty()
-        };
-        for name in &wants.value {
-            if self.by_name.get_mut(name).is_some_and(without) {
-                self.by_name.remove(name);
+    fn unlink(&mut self, asker: Asker) {
+        let Some((names, packs)) = self.seen.remove(&asker) else { return };
+        for name in names {
+            let Some(askers) = self.by_name.get_mut(&name) else { continue };
+            askers.retain(|other| *other != asker);
+            if askers.is_empty() {
+                self.by_name.remove(&name);
             }
         }
+        let lists = self.seen.range(Asker { list: List::Wants, ..asker }..);
+        let lists = lists.take_while(|(other, _)| other.node == asker.node);
         for pack in packs {
-            if self.by_pack.get_mut(&pack).is_some_and(without) {
+            let is_still_wanted = lists.clone().any(|(_, (_, packs))| packs.contains(&pack));
+            let Some(nodes) = self.by_pack.get_mut(&pack) else { continue };
+            nodes.retain(|node| *node != asker.node || is_still_wanted);
+            if nodes.is_empty() {
                 self.by_pack.remove(&pack);
             }
         }
@@ -201,26 +223,21 @@ impl NamesMut<'_> {
         self.names.requests.stale = true;
     }
 
-    /// One of this node's own pages has changed.
-    pub fn pins_changed(&mut self, page: PageId) {
-        for name in self.cx.ledger.pin_page(self.cx.me, page) {
-            match self.cx.ledger.is_pinned(self.cx.me, name) {
-                true => self.names.requests.pinned.insert(name),
-                false => self.names.requests.pinned.remove(&name),
-            };
+    pub fn wants_changed(&mut self, node: NodeId) {
+        if let Some(wants) = self.cx.ledger.wants(node) {
+            self.note_asked(Asker { node, list: List::Wants }, wants.value.clone());
         }
-        self.names.requests.stale = true;
     }
 
-    pub fn wants_changed(&mut self, node: NodeId) {
-        let Some(wants) = self.cx.ledger.wants(node).cloned() else { return };
-        self.names.requests.unlink(node);
-        self.names.requests.seen.insert(node, (wants.clone(), BTreeSet::new()));
-        self.names.requests.stale |= node == self.cx.me;
-        for &name in &wants.value {
-            self.names.requests.by_name.entry(name).or_default().push(node);
+    /// Replaces one of a node's lists.
+    fn note_asked(&mut self, asker: Asker, names: Vec<NameKey>) {
+        self.names.requests.unlink(asker);
+        self.names.requests.seen.insert(asker, (names.clone(), BTreeSet::new()));
+        self.names.requests.stale |= asker.node == self.cx.me;
+        for name in names {
+            self.names.requests.by_name.entry(name).or_default().push(asker);
             for place in self.lookup().best_copies(name) {
-                self.names.requests.link(node, self.storage.shelf().pack_at(place).manifest.id);
+                self.names.requests.link(asker, self.storage.shelf().pack_at(place).manifest.id);
             }
         }
     }
@@ -241,7 +258,9 @@ impl NamesMut<'_> {
         (self.names.requests.stale, self.names.requests.newly_made) = (false, false);
         self.cx.pace.wants.spend(self.cx.now);
         let value = self.current_wants();
-        self.names.requests.too_large.retain(|name, _| value.binary_search(name).is_ok());
+        let Requests { too_large, pinned, .. } = &mut self.names.requests;
+        too_large.retain(|name, _| value.binary_search(name).is_ok() || pinned.contains(name));
+        self.publish_unmet_pins();
         let published = self.cx.ledger.wants(self.cx.me);
         if published.map_or(&[][..], |wants| &wants.value) != value {
             let revision = next_revision(published.map(|wants| wants.revision));
@@ -257,11 +276,9 @@ impl NamesMut<'_> {
         self.names.requests.fetches.expire(self.cx);
         // By mission time, so that a restart does not begin the round again.
         let turn = self.cx.mission_time() / (TURN_BEATS * self.cx.pace.tempo());
-        let Requests { fetches, pinned, .. } = &self.names.requests;
         let is_unmet = |&name: &NameKey| !self.lookup().has_final_copies(name);
-        let fetches = Vec::from_iter(fetches.names().filter(is_unmet));
-        let pins = Vec::from_iter(pinned.iter().copied().filter(is_unmet));
-        let most_inputs = WANTS - fetches.len().min(SURE_WANTS) - pins.len().min(SURE_WANTS);
+        let fetches = Vec::from_iter(self.names.requests.fetches.names().filter(is_unmet));
+        let most_inputs = WANTS - fetches.len().min(SURE_WANTS);
         let recalled = self.recall_displaced();
         let mut missing = std::mem::take(&mut self.names.requests.missing);
         let inputs = missing.pick(most_inputs, turn, |name, reader| {
@@ -272,8 +289,7 @@ impl NamesMut<'_> {
         });
         self.names.requests.missing = missing;
         let mut names = inputs;
-        names.extend(take_turn(fetches, WANTS - names.len() - pins.len().min(SURE_WANTS), turn));
-        names.extend(take_turn(pins, WANTS - names.len(), turn));
+        names.extend(take_turn(fetches, WANTS - names.len(), turn));
         names.sort_unstable();
         names.dedup();
         names
