@@ -1,6 +1,6 @@
 //! The sizes at which a node cuts its work and its messages into parts.
 
-/// No promise rests on these. A real node always has [`Limits::default`], and the swarm shrinks
+/// No promise rests on these. A real node always has [`Limits::REAL`], and the swarm shrinks
 /// them, so that a small fleet reaches the code that is there for a large one.
 ///
 /// Each is at least 1, and all nodes of a fleet have the same.
@@ -8,6 +8,14 @@
 pub struct Limits {
     /// A fleet of up to this many nodes counts as one basin.
     pub basin_nodes: usize,
+    /// A cut loses the message that it interrupts, but a longer message spreads its cells over more
+    /// runs. A parcel of this many bytes takes 5 s at 250 kbit/s.
+    pub parcel_bytes: usize,
+    /// A list of shards is cut into messages of this many, or about 160 kB.
+    pub message_keys: usize,
+    /// Up to a second's worth of definitions goes with the tokens, so that a short contact leaves
+    /// no node with tokens of a plan that it cannot read.
+    pub unasked_bytes: usize,
     /// With more items than this in memory, as when a repair pours in, packs are stowed in haste.
     pub crowd_items: usize,
     /// No more packs are woken for repair while those awake hold this many items: about 13 MB.
@@ -22,16 +30,23 @@ pub struct Limits {
     pub step_tasks: u32,
 }
 
+impl Limits {
+    pub const REAL: Self = Self {
+        basin_nodes: 128,
+        parcel_bytes: 160_000,
+        message_keys: 8_000,
+        unasked_bytes: 32_000,
+        crowd_items: 50_000,
+        awake_items: 20_000,
+        turn_items: 2_000,
+        turn_names: 5_000,
+        backlog_packs: 256,
+        step_tasks: 50_000,
+    };
+}
+
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            basin_nodes: 128,
-            crowd_items: 50_000,
-            awake_items: 20_000,
-            turn_items: 2_000,
-            turn_names: 5_000,
-            backlog_packs: 256,
-            step_tasks: 50_000,
-        }
+        Self::REAL
     }
 }

@@ -9,14 +9,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::MESSAGE_KEYS;
 use super::scope::Scope;
 use super::withheld::is_pins;
+use crate::io::Limits;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 /// A list must cross whole, so it grows by no more than this. Pins and releases, which can be large,
 /// are listed first.
-const MOST_RELISTED: usize = 2 * MESSAGE_KEYS;
+const MOST_RELISTED: usize = 2 * Limits::REAL.message_keys;
 
 /// What a peer had when some session began. By default, nothing.
 #[derive(Clone, Debug, Default)]

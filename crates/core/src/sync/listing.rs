@@ -6,7 +6,7 @@ use std::iter::successors;
 use serde::{Deserialize, Serialize};
 
 use super::withheld::{comes_last, is_pins};
-use super::{MESSAGE_KEYS, SyncMessage, progress};
+use super::{SyncMessage, progress};
 use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ pub fn summarise(
 }
 
 /// Sends a summary of any length, in messages that a peer can take.
-pub fn send_summary(summary: &[Listing], send: &mut impl FnMut(SyncMessage)) {
-    let mut parts = summary.chunks(MESSAGE_KEYS).map(<[_]>::to_vec);
+pub fn send_summary(summary: &[Listing], message_keys: usize, send: &mut impl FnMut(SyncMessage)) {
+    let mut parts = summary.chunks(message_keys).map(<[_]>::to_vec);
     let last = parts.next_back().unwrap_or_default();
     parts.for_each(|part| send(SyncMessage::SummaryPart(part)));
     send(SyncMessage::Summary(last));

@@ -50,10 +50,8 @@ use self::session::{Session, send_facts};
 use self::sweeps::{Sweep, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
+use crate::io::Limits;
 use crate::ledger::{Change, Ledger, Shard, ShardKey};
-
-/// A list of shards is cut into messages of this many, or about 160 kB.
-const MESSAGE_KEYS: usize = 8_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SyncMessage {
@@ -95,6 +93,7 @@ pub enum SyncMessage {
 #[derive(Debug)]
 pub struct Sync {
     me: StartId,
+    limits: Limits,
     /// `None` on a node that takes everything.
     interest: Option<Interest>,
     sessions: BTreeMap<NodeId, Session>,
@@ -124,6 +123,7 @@ impl Sync {
     pub fn new(me: StartId, scoped: bool) -> Self {
         Self {
             me,
+            limits: Limits::REAL,
             interest: scoped.then(|| Interest::new(me.node)),
             sessions: BTreeMap::new(),
             cursors: BTreeMap::new(),
@@ -133,6 +133,10 @@ impl Sync {
             sweeps: Sweeps::new(me),
             has_untold_sweeps: false,
         }
+    }
+
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
     }
 
     /// Tells a lander or archive whom to expect where, from which it finds its region.
@@ -145,7 +149,7 @@ impl Sync {
     pub fn open(&mut self, peer: NodeId) -> SyncMessage {
         self.interest.iter_mut().for_each(|interest| interest.meet(peer));
         let growth = self.growth();
-        self.sessions.insert(peer, Session::new(peer, growth));
+        self.sessions.insert(peer, Session::new(peer, growth, self.limits));
         let cursor = self.cursors.get(&peer);
         let gained = self.interest.as_ref().zip(cursor).map(|(it, then)| it.since(then.growth));
         SyncMessage::Open {
@@ -278,7 +282,9 @@ impl Sync {
     ) {
         let Some(session) = self.sessions.get(&peer) else { return };
         let taken = facts.iter().filter(|(key, shard)| session.takes(*key, shard));
-        send_facts(taken.cloned().collect(), None, &mut |message| send(peer, message));
+        send_facts(taken.cloned().collect(), None, &self.limits, &mut |message| {
+            send(peer, message)
+        });
     }
 
     /// Queues a change for the next push.

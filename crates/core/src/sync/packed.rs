@@ -11,14 +11,15 @@ use rustc_hash::FxHashMap;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::parcel::{PARCEL_BYTES, Parcel};
+use super::parcel::Parcel;
+use crate::io::Limits;
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::{Lattice, Runs, Shared};
 use crate::ledger::task::TaskCell;
 use crate::ledger::{Shard, ShardKey};
 
 /// More than a full parcel and one more shard can have.
-const MOST_RUNS: usize = 4 * PARCEL_BYTES;
+const MOST_RUNS: usize = 4 * Limits::REAL.parcel_bytes;
 
 /// A code's high three bits are a rank among the recent cells, or one of the next three.
 const RECENT: usize = 5;

@@ -2,13 +2,10 @@
 
 use rustc_hash::FxHashSet;
 
+use crate::io::Limits;
 use crate::ledger::runs::{Lattice, Runs};
 use crate::ledger::shard::CELL_BYTES;
 use crate::ledger::{Shard, ShardKey};
-
-/// A cut loses the message that it interrupts, but a longer message spreads its cells over more
-/// runs. This many bytes take 5 s at 250 kbit/s.
-pub(super) const PARCEL_BYTES: usize = 160_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Parcel(pub(super) Vec<(ShardKey, Shard)>);
@@ -16,10 +13,15 @@ pub struct Parcel(pub(super) Vec<(ShardKey, Shard)>);
 impl Parcel {
     /// Cuts shards, each of which fits its key, into parcels.
     pub fn cut(shards: Vec<(ShardKey, Shard)>) -> impl Iterator<Item = Self> {
-        let few = shards.iter().map(|(_, shard)| shard.most_bytes()).sum::<usize>() <= PARCEL_BYTES;
+        Self::cut_at(shards, Limits::REAL.parcel_bytes)
+    }
+
+    /// The same, with about this many bytes in each.
+    pub fn cut_at(shards: Vec<(ShardKey, Shard)>, size: usize) -> impl Iterator<Item = Self> {
+        let few = shards.iter().map(|(_, shard)| shard.most_bytes()).sum::<usize>() <= size;
         let mut rest = shards;
         std::iter::from_fn(move || {
-            let count = if few { rest.len() } else { count_that_fit(&rest) };
+            let count = if few { rest.len() } else { count_that_fit(&rest, size) };
             let after = rest.split_off(count);
             (count > 0).then(|| Self(std::mem::replace(&mut rest, after)))
         })
@@ -30,7 +32,7 @@ impl Parcel {
     }
 }
 
-fn count_that_fit(shards: &[(ShardKey, Shard)]) -> usize {
+fn count_that_fit(shards: &[(ShardKey, Shard)], size: usize) -> usize {
     fn shared<C: Lattice>(runs: &Runs<C>, seen: &mut FxHashSet<u64>) -> usize {
         runs.iter().filter(|(_, cell)| !seen.insert(cell.digest())).count()
     }
@@ -42,7 +44,7 @@ fn count_that_fit(shards: &[(ShardKey, Shard)]) -> usize {
             _ => 0,
         };
         bytes += shard.most_bytes() - repeats * CELL_BYTES;
-        bytes >= PARCEL_BYTES
+        bytes >= size
     };
     shards.iter().position(fills).map_or(shards.len(), |last| last + 1)
 }

@@ -8,13 +8,9 @@ use crate::ledger::{Ledger, Shard, ShardKey};
 /// Parts on their way from one peer: 16 s of a link of 250 kbit/s.
 pub const WINDOW: usize = 8;
 
-/// Up to a second's worth goes with the tokens, so that a short contact leaves no node with tokens
-/// of a plan that it cannot read.
-const UNASKED_BYTES: usize = 32_000;
-
 /// Takes out the parts that should wait to be pulled, and names them. The smallest definitions
 /// stay, each whole, so that a large one does not hold them back.
-pub fn withhold_bulky(shards: &mut Vec<(ShardKey, Shard)>) -> Vec<ShardKey> {
+pub fn withhold_bulky(shards: &mut Vec<(ShardKey, Shard)>, unasked_bytes: usize) -> Vec<ShardKey> {
     let whole = |key| match key {
         ShardKey::Part(definition, _) => ShardKey::Part(definition, 0),
         ShardKey::Forecast(edition, _) => ShardKey::Forecast(edition, 0),
@@ -32,7 +28,7 @@ pub fn withhold_bulky(shards: &mut Vec<(ShardKey, Shard)>) -> Vec<ShardKey> {
     let mut total = 0;
     let fitting = smallest_first.into_iter().take_while(|(_, bytes)| {
         total += bytes;
-        total <= UNASKED_BYTES
+        total <= unasked_bytes
     });
     let small: BTreeSet<_> = fitting.map(|(key, _)| key).collect();
     let is_bulky = |(key, shard): &mut (_, Shard)| {

@@ -12,13 +12,15 @@ use super::retries::retries_in;
 use super::scope::Scope;
 use super::sweeps::SweepSet;
 use super::withheld::{Withheld, is_pins};
-use super::{MESSAGE_KEYS, Parcel, SyncMessage};
+use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
+use crate::io::Limits;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 #[derive(Debug)]
 pub struct Session {
     peer: NodeId,
+    limits: Limits,
     /// The peer's, once it has opened its side.
     pub start: Option<StartId>,
     stage: Stage,
@@ -61,10 +63,11 @@ enum Stage {
 }
 
 impl Session {
-    pub fn new(peer: NodeId, growth: usize) -> Self {
+    pub fn new(peer: NodeId, growth: usize, limits: Limits) -> Self {
         let (stage, pulls) = (Stage::AwaitingOpen, Pulls::default());
         Self {
             peer,
+            limits,
             start: None,
             stage,
             scope: None,
@@ -122,7 +125,7 @@ impl Session {
             self.withheld.defer(&mut news);
         }
         if !news.is_empty() {
-            send_facts(news, self.is_pushing().then_some(version), send);
+            send_facts(news, self.is_pushing().then_some(version), &self.limits, send);
         }
     }
 
@@ -170,7 +173,7 @@ impl Session {
                         _ => mine,
                     };
                     let summary = summarise(ledger, &listed, |key| self.known.version_of(key) == 0);
-                    send_summary(&summary, send);
+                    send_summary(&summary, self.limits.message_keys, send);
                     Stage::AwaitingChoices(summary)
                 } else {
                     Stage::AwaitingSummary(mine, Vec::new())
@@ -203,14 +206,14 @@ impl Session {
                 if !is_level {
                     self.send_retries(ledger, send);
                 }
-                send_facts(answer, None, send);
+                send_facts(answer, None, &self.limits, send);
                 self.merge(ledger, &parcel);
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
                 let shards = self.known.news(ledger, owed).into_iter().chain(last).collect();
                 self.send_retries(ledger, send);
-                send_facts(shards, Some(self.listed), send);
+                send_facts(shards, Some(self.listed), &self.limits, send);
                 self.stage = Stage::Pushing;
             }
             (SyncMessage::Facts { parcel, level }, _) => {
@@ -231,7 +234,7 @@ impl Session {
                 let added =
                     ledger.changed_among(0, |key, shard| !named(key) && wider.covers(key, shard));
                 let keys: Vec<_> = added.into_iter().map(|(key, _)| key).collect();
-                send_facts(shards_of(ledger, &keys), None, send);
+                send_facts(shards_of(ledger, &keys), None, &self.limits, send);
                 send(SyncMessage::Widened);
                 self.scope = Some(wider);
             }
@@ -269,10 +272,10 @@ impl Session {
             }
         }
         let holds = Vec::from_iter(owed.extract_if(.., |key| holds_data_back(*key)));
-        send_facts(self.known.news(ledger, &holds), None, send);
+        send_facts(self.known.news(ledger, &holds), None, &self.limits, send);
         self.send_retries(ledger, send);
-        send_facts(self.withheld.take_deferred(), None, send);
-        Parcel::cut(self.known.news(ledger, &compared))
+        send_facts(self.withheld.take_deferred(), None, &self.limits, send);
+        Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes)
             .for_each(|parcel| send(SyncMessage::Compare(parcel)));
         send(SyncMessage::Compared);
         self.stage = Stage::Answering(owed);
@@ -304,15 +307,16 @@ fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
 pub fn send_facts(
     mut shards: Vec<(ShardKey, Shard)>,
     level: Option<u64>,
+    limits: &Limits,
     send: &mut impl FnMut(SyncMessage),
 ) {
-    let stock = parts::withhold_bulky(&mut shards);
-    stock.chunks(MESSAGE_KEYS).for_each(|keys| send(SyncMessage::Stock(keys.into())));
+    let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);
+    stock.chunks(limits.message_keys).for_each(|keys| send(SyncMessage::Stock(keys.into())));
     // A contact that is cut between parcels must not leave tokens without their definition, nor
     // what lets data go without what holds it back, nor findings without their tasks.
     shards.sort_by_key(|(key, _)| key.rank());
     let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
-    let mut parcels: Vec<_> = Parcel::cut(shards).collect();
+    let mut parcels: Vec<_> = Parcel::cut_at(shards, limits.parcel_bytes).collect();
     if parcels.len() > 1 {
         parcels.splice(..0, Parcel::cut(retries));
     }

@@ -240,6 +240,9 @@ impl Case {
 fn small_limits(dice: &mut Dice) -> Limits {
     Limits {
         basin_nodes: dice.pick(&[6, 8]),
+        parcel_bytes: dice.pick(&[100, 2_000]),
+        message_keys: dice.pick(&[3, 30]),
+        unasked_bytes: dice.pick(&[10, 1_000]),
         crowd_items: dice.pick(&[5, 50]),
         awake_items: dice.pick(&[3, 30]),
         turn_items: dice.pick(&[1, 10]),

@@ -71,7 +71,8 @@ impl Context {
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
             absences: Absences::default(),
             suspects: Suspects::default(),
-            sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits)),
+            sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))
+                .with_limits(boot.limits),
             pace: Pace::default(),
             fleet: boot.fleet,
             forecast: boot.forecast,
