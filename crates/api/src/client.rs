@@ -181,9 +181,8 @@ impl Client {
     }
 
     /// Replaces the fleet's forecast. `file` is cited in errors.
-    pub async fn publish(&self, file: &str, text: impl Into<Body>) -> Result<Published> {
-        let query = PublishQuery { file: file.to_owned() };
-        json(self.request(Method::POST, &["forecast"]).query(&query).body(text)).await
+    pub async fn publish(&self, query: &PublishQuery, text: impl Into<Body>) -> Result<Published> {
+        json(self.request(Method::POST, &["forecast"]).query(query).body(text)).await
     }
 
     pub async fn forecast(&self, query: &ViewQuery) -> Result<View<Forecast>> {

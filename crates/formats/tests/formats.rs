@@ -48,7 +48,7 @@ fn trace(source: &Source) -> Result<Trace, Error> {
     parse_trace(
         source,
         &fleet(),
-        &TraceOptions { ids, default_rate_bps: Some(500), epoch_s: None, end: 1_000_000 },
+        &TraceOptions { ids, default_rate_bps: Some(500), end: 1_000_000, ..Default::default() },
     )
 }
 
@@ -148,6 +148,12 @@ fn ion_deletes_contacts_that_are_no_links_and_needs_some_confidence() {
         listing(&Source::new("t", plan)),
         ["1: only registers a node", "4: zero confidence", "5: zero confidence"]
     );
+}
+
+#[test]
+fn an_ion_contact_may_have_no_end_or_no_start() {
+    let plan = "a contact +5 -1 2 3 1\na contact +5 -1 3 2 1\na contact 0 +9 2 3 1";
+    assert_eq!(listing(&Source::new("t", plan)), ["1-2 5..1000 8/8 5ms", "3: hypothetical"]);
 }
 
 #[test]
@@ -388,6 +394,9 @@ fn an_ion_contact_follows_its_ranges() {
     assert_eq!(with(changing).unwrap(), [[10, 20, 1], [20, 50, 9], [50, 100, 2]]);
     let slower_back = "a range +0 +100 2 3 1\na range +40 +60 3 2 7";
     assert_eq!(with(slower_back).unwrap(), [[10, 40, 1], [40, 60, 7], [60, 100, 1]]);
+    let both = "a range +0 +5 2 3 1\na range +6 +100 2 3 2\na range +6 +100 3 2 7";
+    assert_eq!(with(&format!("{both}\nd range +6 2 3")).unwrap(), [[10, 100, 1]]);
+    assert_eq!(with(&format!("{both}\nd range +6 3 2")).unwrap(), [[10, 100, 2]]);
     let gaps = "a range +30 +40 2 3 4\na range +70 +80 2 3 5";
     assert_eq!(with(gaps).unwrap(), [[10, 70, 4], [70, 100, 5]]);
     assert_eq!(with("a range +0 +5 2 3 6").unwrap(), [[10, 100, 6]]);

@@ -42,7 +42,8 @@ fn huge_numbers_in_small_files_take_little_memory() {
         inflate(name, |source| parse_plan(source, &fleet).is_ok());
     }
     let ids = [("1".to_owned(), NodeId(0))].into();
-    let options = TraceOptions { ids, default_rate_bps: Some(500), epoch_s: None, end: 1_000_000 };
+    let options =
+        TraceOptions { ids, default_rate_bps: Some(500), end: 1_000_000, ..Default::default() };
     for name in ["contacts.csv", "ccsds.csv", "plan.ionrc", "hdtn.json", "one.txt"] {
         inflate(name, |source| parse_trace(source, &fleet, &options).is_ok());
     }

@@ -53,6 +53,8 @@ pub struct Sealed {
 pub struct PublishQuery {
     /// The name of the forecast's file, which errors cite.
     pub file: String,
+    /// A JSON object from the trace's labels or numbers to the names of nodes, where they differ.
+    pub ids: Option<String>,
 }
 
 /// The forecast that a node uses.

@@ -1,6 +1,7 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use corvid_api::{Forecast, ViewQuery, words};
+use corvid_api::{Forecast, PublishQuery, ViewQuery, words};
 
 use crate::exit::Outcome;
 use crate::planner::output::Table;
@@ -13,11 +14,15 @@ use crate::planner::{self, Connection, Freshness};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid forecast
-  corvid forecast --publish contacts-sol-4.csv")]
+  corvid forecast --publish contacts-sol-4.csv
+  corvid forecast --publish plan.ionrc --id 1=lander-1 --id 2=rover-1")]
 pub struct Args {
-    /// A contact trace, with times from the mission's start
+    /// A contact trace. Its times are from the mission's start, but ION's `+SECONDS` are from now
     #[arg(long, value_name = "FILE")]
     publish: Option<PathBuf>,
+    /// The node that a label or number of the trace stands for; repeatable
+    #[arg(long = "id", value_name = "LABEL=NODE", requires = "publish", value_parser = planner::attribute)]
+    ids: Vec<(String, String)>,
     #[command(flatten)]
     freshness: Freshness,
     #[command(flatten)]
@@ -30,7 +35,9 @@ pub fn run(args: Args) -> Outcome {
             let query = ViewQuery { stale: args.freshness.stale };
             return output.view(&client.forecast(&query).await?, describe);
         };
-        let published = client.publish(&path.to_string_lossy(), planner::read_text(path)?).await?;
+        let ids = serde_json::to_string(&BTreeMap::from_iter(args.ids))?;
+        let query = PublishQuery { file: path.to_string_lossy().into(), ids: Some(ids) };
+        let published = client.publish(&query, planner::read_text(path)?).await?;
         published.warnings.iter().for_each(|warning| output.note(format!("warning: {warning}")));
         output.show(&published, |text| describe(text, &published.forecast))
     })

@@ -82,6 +82,18 @@ fn a_published_forecast_reaches_a_cut_off_node_and_outlasts_a_restart() {
 }
 
 #[test]
+fn an_ion_plan_is_mapped_to_nodes_and_counts_from_its_publication() {
+    let basin = Basin::of(2);
+    basin.write("past.csv", "start,end,a,b,rate\n0,2,r1,r2,1000\n");
+    basin.until("r1", "forecast --publish past.csv", |ran| ran.mentions("contacts are over"));
+    basin.write("plan.ionrc", "a contact +0 +600 7 8 100\na contact +0 +600 8 7 100\n");
+    basin.run("r1", "forecast --publish plan.ionrc").exits(2).says("--id");
+    basin.run("r1", "forecast --publish plan.ionrc --id 7=r1 --id 8=r9").exits(2).says("r9");
+    let ran = basin.run("r1", "forecast --publish plan.ionrc --id 7=r1 --id 8=r2 --json").exits(0);
+    assert!(ran.json()["forecast"]["until_s"].as_f64().unwrap() >= 602.0, "{}", ran.out);
+}
+
+#[test]
 fn nodes_with_an_old_fleet_file_carry_a_new_node_and_its_new_kind() {
     let basin = Basin::of(4);
     // r1 and r2 go back to the file from before r4 and the kind `sort` were added.

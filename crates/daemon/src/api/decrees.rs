@@ -1,6 +1,6 @@
 //! Releasing data, sealing prefixes, publishing forecasts and retiring nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -11,7 +11,8 @@ use corvid_api::{
     self as model, Code, Done, NewDataset, PublishQuery, Published, Release, Released, Retire,
     Seal, Sealed, View, ViewQuery, limits,
 };
-use corvid_core::fleet::Forecast;
+use corvid_core::fleet::{Fleet, Forecast};
+use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Reply, Sealing};
 use corvid_core::ledger::decrees;
 use corvid_core::node::inspect::Inspector;
@@ -102,22 +103,38 @@ pub async fn seal(
 )]
 pub async fn publish(
     State(api): State<Api>,
-    Query(PublishQuery { file }): Query<PublishQuery>,
+    Query(PublishQuery { file, ids }): Query<PublishQuery>,
     body: Body,
 ) -> Result<Json<Published>> {
     let _turn = api.bulk_turn().await;
     let text = extract::collect(body, limits::PLAN_BYTES).await?;
     let fleet = api.handle.fleet().clone();
     let epoch_s = Some(api.handle.settings().mission_epoch.as_second());
-    let options = TraceOptions { epoch_s, ..TraceOptions::default() };
+    let ids = trace_ids(&fleet, ids.as_deref().unwrap_or("{}"))?;
+    let now = api.handle.peek(|node, now| node.inspect(now).mission_time()).await?;
+    let options = TraceOptions { ids, epoch_s, now, ..TraceOptions::default() };
     let parse = move || parse_trace(&Source::from_bytes(file, &text)?, &fleet, &options);
     let trace = on_disk(u64::MAX, parse).await.map_err(invalid)?;
-    let warnings = trace.warnings();
+    let mut warnings = trace.warnings();
+    if trace.contacts.iter().map(|contact| contact.end).max().is_some_and(|end| end <= now) {
+        let age = model::words::span(view::seconds(now));
+        warnings.push(format!("all of its contacts are over: the mission began {age} ago"));
+    }
     let command = Command::Publish(Arc::new(Forecast { contacts: trace.contacts }));
     let published = api
         .handle
         .change(|node, now| node.command(now, command).map(|_| describe(&node.inspect(now))));
     Ok(Json(Published { forecast: published.await??, warnings }))
+}
+
+fn trace_ids(fleet: &Fleet, text: &str) -> Result<BTreeMap<String, NodeId>> {
+    let names: BTreeMap<String, String> =
+        serde_json::from_str(text).map_err(|cause| invalid(format!("ids: {cause}")))?;
+    let find = |(label, name): (String, String)| match fleet.find(&name) {
+        Some(node) => Ok((label, node)),
+        None => Err(invalid(format!("{label} is mapped to {name:?}, which is no node's name"))),
+    };
+    names.into_iter().map(find).collect()
 }
 
 /// Tell which forecast this node uses

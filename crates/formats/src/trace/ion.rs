@@ -27,6 +27,7 @@ struct Range {
 /// What the commands so far have set up. Times are seconds from the mission's start.
 struct Ion {
     epoch_s: i64,
+    loaded_s: f64,
     reference_s: f64,
     contacts: BTreeMap<(NodeId, NodeId), Vec<Span>>,
     ranges: BTreeMap<(NodeId, NodeId), Vec<Range>>,
@@ -38,8 +39,9 @@ pub(super) fn read(
     links: &mut Links,
 ) -> Result<(), Error> {
     let epoch_s = options.epoch_s.unwrap_or_else(|| implied_epoch(source));
-    let mut ion =
-        Ion { epoch_s, reference_s: 0.0, contacts: BTreeMap::new(), ranges: BTreeMap::new() };
+    let (loaded_s, contacts, ranges) =
+        (options.now as f64 / 1_000.0, BTreeMap::new(), BTreeMap::new());
+    let mut ion = Ion { epoch_s, loaded_s, reference_s: loaded_s, contacts, ranges };
     for (line, words) in commands(source) {
         ion.apply(line, &words, links).map_err(|cause| source.error(line, cause))?;
     }
@@ -81,10 +83,13 @@ impl Ion {
     fn apply(&mut self, line: usize, words: &[&str], links: &mut Links) -> Result<(), String> {
         let pair = |from, to| Ok::<_, String>((links.labels.node(from)?, links.labels.node(to)?));
         match *words {
-            ["@", "0"] => self.reference_s = 0.0,
+            ["@", "0"] => self.reference_s = self.loaded_s,
             ["@", time] => self.reference_s = self.time(time)?,
             ["a", "contact", "-1", ..] => links.skip(line, "only registers a node"),
-            ["a", "contact", _, "0", _, _, _, ..] => links.skip(line, "hypothetical"),
+            // The manual gives the zero as the stop, and the program reads it as the start.
+            ["a", "contact", "0", _, _, _, _, ..] | ["a", "contact", _, "0", _, _, _, ..] => {
+                links.skip(line, "hypothetical");
+            }
             ["a", "contact", start, stop, from, to, rate, ref confidence @ ..] => {
                 if is_ruled_out(confidence)? {
                     links.skip(line, "zero confidence");
@@ -97,7 +102,7 @@ impl Ion {
                     to,
                     two_way: false,
                     start_s: self.time(start)?,
-                    end_s: self.time(stop)?,
+                    end_s: if stop == "-1" { f64::INFINITY } else { self.time(stop)? },
                     rate_bps: number(rate)? * 8.0,
                     delay_s: DEFAULT_DELAY_S,
                     loss: 0.0,
@@ -121,15 +126,15 @@ impl Ion {
             ["d", what @ ("contact" | "range"), start, from, to] => {
                 let start_s = (start != "*").then(|| self.time(start)).transpose()?;
                 let stays = |other_s| start_s.is_some_and(|start_s| start_s != other_s);
-                match what {
-                    "contact" => self
-                        .contacts
-                        .entry(pair(from, to)?)
-                        .or_default()
-                        .retain(|c| stays(c.start_s)),
-                    _ => {
-                        self.ranges.entry(pair(from, to)?).or_default().retain(|r| stays(r.start_s))
-                    }
+                let (a, b) = pair(from, to)?;
+                if what == "contact" {
+                    self.contacts.entry((a, b)).or_default().retain(|c| stays(c.start_s));
+                    return Ok(());
+                }
+                self.ranges.entry((a, b)).or_default().retain(|r| stays(r.start_s));
+                // From the lower number, it stands for both directions.
+                if matches!((from.parse::<u64>(), to.parse()), (Ok(from), Ok(to)) if from < to) {
+                    self.ranges.entry((b, a)).or_default().retain(|r| stays(r.start_s));
                 }
             }
             ["a", "range", start, stop, from, to, seconds] => {

@@ -59,6 +59,6 @@ impl<'f> Labels<'f> {
                 }
             }
         };
-        Err(format!("{problem}; a scenario's [trace_ids] table can map it"))
+        Err(format!("{problem}; write the node's name, or map it with --id or [trace_ids]"))
     }
 }

@@ -30,13 +30,21 @@ pub struct TraceOptions {
     pub default_rate_bps: Option<u64>,
     /// The mission's start in Unix seconds, for traces that have dates or Unix times.
     pub epoch_s: Option<i64>,
+    /// When the trace is loaded, from which ION counts.
+    pub now: Millis,
     /// Where contacts are cut off, including those that never end.
     pub end: Millis,
 }
 
 impl Default for TraceOptions {
     fn default() -> Self {
-        Self { ids: BTreeMap::new(), default_rate_bps: None, epoch_s: None, end: 3_650 * 24 * HOUR }
+        Self {
+            ids: BTreeMap::new(),
+            default_rate_bps: None,
+            epoch_s: None,
+            now: 0,
+            end: 3_650 * 24 * HOUR,
+        }
     }
 }
 

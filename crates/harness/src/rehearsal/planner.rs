@@ -67,8 +67,14 @@ pub async fn play(stage: Arc<Stage>, requests: Vec<usize>) -> Result<()> {
             Ask::Release { prefixes } => release(&stage, node, prefixes).await,
             Ask::Publish(forecast) => {
                 let csv = &forecast_csv(&stage.scenario.fleet, &forecast);
-                let publish =
-                    |client: Client| async move { client.publish(FORECAST, csv.clone()).await };
+                let publish = |client: Client| async move {
+                    client
+                        .publish(
+                            &corvid_api::PublishQuery { file: FORECAST.into(), ids: None },
+                            csv.clone(),
+                        )
+                        .await
+                };
                 stage.ask(node, publish).await.map(drop)
             }
             Ask::Seal { prefix } => seal(&stage, node, prefix).await,
