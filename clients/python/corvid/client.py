@@ -343,10 +343,16 @@ class Client:
         span = {"lasting_s": lasting_s, "after_s": after_s}
         self.call("POST", "throttle", body={"slots": slots, "node": node, **span})
 
-    def publish(self, forecast: str | Path) -> Published:
-        """Replaces the fleet's forecast with the contact trace in this file."""
+    def publish(
+        self, forecast: str | Path, *, ids: Mapping[str, str] | None = None
+    ) -> Published:
+        """Replaces the fleet's forecast with the contact trace in this file.
+
+        `ids` gives the node that a label or number of the trace stands for.
+        """
         file, text = Path(forecast).name, Path(forecast).read_bytes()
-        return cast(Published, self._json("POST", "forecast", {"file": file}, text))
+        query = {"file": file, "ids": json.dumps(dict(ids)) if ids else None}
+        return cast(Published, self._json("POST", "forecast", query, text))
 
     def retire(self, node: str, *, linked: bool = False, destroyed: bool = False) -> None:
         """Gives up on a lost node for good. With `linked`, even if it is in contact.

@@ -218,6 +218,7 @@ fn the_feed_gives_each_final_result_and_metrics_count_them() {
     let names = follow();
     let metrics = basin.http("GET /metrics", Some(&basin.credential("r1")), b"").1;
     assert!(metrics.contains("name=\"sol\",state=\"accepted\"} 5\n"), "{metrics}");
+    assert!(metrics.contains("\ncorvid_commit_seconds_total ") && !metrics.contains("microsec"));
     basin.restart("r1");
     assert_eq!(follow(), names);
 }

@@ -23,9 +23,14 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
     add_plans(&mut page, &api.all_plans(true).await?.answer);
     for (name, kind, help, value) in api.handle.counters().all() {
-        let name = if kind == "counter" { &format!("{name}_total") } else { name };
-        page.family(name, kind, help);
-        page.sample(name, &[], value);
+        // Prometheus asks for base units.
+        let (name, value) = match name.strip_suffix("_microseconds") {
+            Some(stem) => (format!("{stem}_seconds"), value as f64 / 1e6),
+            None => (name.to_owned(), value as f64),
+        };
+        let name = if kind == "counter" { format!("{name}_total") } else { name };
+        page.family(&name, kind, help);
+        page.sample(&name, &[], value);
     }
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0))
 }

@@ -22,7 +22,14 @@ use crate::handle::{Handle, on_disk};
 /// The `corvid-*` headers describe it. If its bytes prove damaged midway, the body is cut short.
 #[utoipa::path(
     get, path = "/v1/data", params(GetQuery),
-    responses((status = 200, body = inline(Binary), content_type = "application/octet-stream")),
+    responses((status = 200, body = inline(Binary), content_type = "application/octet-stream", headers(
+        ("corvid-hash" = String, description = "The BLAKE3 hash of the bytes, in hexadecimal"),
+        ("corvid-state" = String, description = "The dataset's state, as a listing gives it"),
+        ("corvid-provisional" = bool, description = "Whether it is a result that is not yet accepted"),
+        ("corvid-tree" = bool, description = "Whether the bytes are the archive of a folder"),
+        ("corvid-withdrawn" = bool, description = "Whether it, or what it was built on, was withdrawn"),
+        ("corvid-flagged" = bool, description = "Whether its name has a flag"),
+    ))),
 )]
 pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Result<Response> {
     let is_hex =
