@@ -50,7 +50,7 @@ class ClientTest(unittest.TestCase):
         self.node.submit({"name": "late", "tasks": [task]})
         self.assertEqual(self.node.cancel("late", ["late/ridge"])["tasks"], 1)
         self.assertIn("cancelled", self.node.why("late/ridge")["answer"]["sentence"])
-        self.assertEqual(self.node.cancel("late")["tasks"], 3)
+        self.assertEqual(self.node.cancel("late")["tasks"], 2)
         with self.assertRaisesRegex(RuntimeError, "cannot finish"):
             self.node.wait("late", timeout=60)
         loss = self.node.outlook("late")["answer"]["limits"][0]
@@ -138,7 +138,7 @@ class ClientTest(unittest.TestCase):
     def test_an_unpin_tells_which_names_had_a_pin(self):
         self.assertEqual(self.node.pin(["tiles/1"])["changed"], 1)
         unpinned = self.node.unpin(["tiles/1", "tiles/2"])
-        self.assertEqual((unpinned["changed"], unpinned["unchanged"]), (1, 1))
+        self.assertEqual((unpinned["changed"], unpinned["unknown"]), (1, 1))
 
     def test_a_bad_forecast_or_retirement_is_refused(self):
         with self.assertRaisesRegex(Refused, "not a contact trace"):

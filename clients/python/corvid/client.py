@@ -312,7 +312,7 @@ class Client:
         return cast(Pinned, self.call("POST", "pins", body=body))
 
     def unpin(self, names: Sequence[str], *, node: str | None = None) -> Pinned:
-        """Ends the pins that this node has heard of. `unchanged` names had none."""
+        """Ends the pins that this node has heard of. `unknown` names never had one."""
         body = {"names": names, "node": node, "keep": False}
         return cast(Pinned, self.call("POST", "pins", body=body))
 

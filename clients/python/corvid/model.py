@@ -54,6 +54,7 @@ class Submitted(TypedDict):
 class Pinned(TypedDict):
     changed: int
     unchanged: int
+    unknown: int
     released: int
 
 

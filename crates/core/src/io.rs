@@ -222,11 +222,12 @@ pub enum Reply {
     },
     /// The names under the prefix, sorted.
     Sealed(Vec<String>),
-    /// How many names a pin or unpin changed, how many were so already, and how many names of a pin
-    /// a release matches.
+    /// How many names a pin or unpin changed, and how many were so already. Of an unpin's, some may
+    /// never have had a pin here. Of a pin's, a release may match some.
     Pinned {
         changed: u32,
         unchanged: u32,
+        unknown: u32,
         released: u32,
     },
     /// A retry does not make these repeats, since their periods are over. It holds for the rest.

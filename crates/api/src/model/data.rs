@@ -161,6 +161,8 @@ pub struct Pinned {
     pub changed: u32,
     /// How many were so already. An unpin does not end a pin of them that has yet to come here.
     pub unchanged: u32,
+    /// How many more names of an unpin have never had a pin, as far as this node knows.
+    pub unknown: u32,
     /// How many names of a pin a release matches, so that their data may be gone.
     pub released: u32,
 }

@@ -89,6 +89,10 @@ impl Ledger {
         any_stands(self.pages_with(node, name))
     }
 
+    pub fn was_ever_pinned(&self, node: NodeId, name: NameKey) -> bool {
+        !self.pages_with(node, name).is_empty()
+    }
+
     /// The names that are pinned on the node, in no particular order.
     pub fn pins(&self, node: NodeId) -> impl Iterator<Item = NameKey> {
         let names = self.pins.get(&node).into_iter().flat_map(|index| &index.names);

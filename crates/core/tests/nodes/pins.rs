@@ -53,10 +53,13 @@ fn an_unpin_says_that_it_found_no_pin_and_ends_it_once_its_node_has_heard_of_it(
     let mut bench = Bench::new();
     assert!(order(&mut bench, 0, 0..3_000, true));
     let unpin = || Command::Pin { node: ON, names: names(0..1), keep: false };
-    let reply = |changed, unchanged| Ok(Reply::Pinned { changed, unchanged, released: 0 });
-    assert_eq!(bench.command(1, unpin()), reply(0, 1));
+    let reply = |changed, unchanged, unknown| {
+        Ok(Reply::Pinned { changed, unchanged, unknown, released: 0 })
+    };
+    assert_eq!(bench.command(1, unpin()), reply(0, 0, 1));
     assert_eq!(is_pinned_in_the_end(&mut bench), [true; NODES]);
-    assert_eq!(bench.command(1, unpin()), reply(1, 0));
+    assert_eq!(bench.command(1, unpin()), reply(1, 0, 0));
+    assert_eq!(bench.command(1, unpin()), reply(0, 1, 0));
     assert_eq!(is_pinned_in_the_end(&mut bench), [false; NODES]);
 }
 
@@ -495,7 +498,7 @@ fn released_data_comes_back_only_for_a_pin_that_no_unpin_has_ended() {
         bench.command(giver, pin(true)).unwrap();
         bench.wait(MINUTE);
         let changed = if giver == 0 { 900 } else { 0 };
-        let reply = Reply::Pinned { changed, unchanged: 900 - changed, released: 0 };
+        let reply = Reply::Pinned { changed, unchanged: 0, unknown: 900 - changed, released: 0 };
         assert_eq!(bench.command(0, pin(false)), Ok(reply));
         let release = Command::Release { prefixes: vec!["raw/".into()], names: vec![] };
         bench.command(0, release).unwrap();
@@ -603,4 +606,38 @@ mod known_issues {
     fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
         assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
     }
+}
+
+#[test]
+fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_ends() {
+    // The pins on the second node take several messages, and the one that matters is in the last.
+    let pin = |node, names, keep| Command::Pin { node: NodeId(node), names, keep };
+    let item = || vec!["raw/1".to_owned()];
+    let mut was_overtaken = false;
+    for messages in 1..20 {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.command(5, pin(0, item(), true)).unwrap();
+        bench
+            .command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
+            .unwrap();
+        bench.run_until(|_| false);
+        (0..5).for_each(|peer| bench.cut(5, peer));
+        for command in [pin(1, names(0..20_000), true), pin(1, item(), true), pin(0, item(), false)]
+        {
+            bench.command(5, command).unwrap();
+        }
+        bench.link(0, 5);
+        for _ in 0..messages {
+            while bench.deliver(0, 5) {}
+            bench.deliver(5, 0);
+        }
+        bench.cut(0, 5);
+        was_overtaken |= bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1").is_empty();
+        bench.run_until(|_| false);
+        let is_kept = bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some());
+        assert!(is_kept, "{messages} messages");
+    }
+    assert!(was_overtaken, "no contact ended between the unpin and the pin");
 }

@@ -53,13 +53,14 @@ impl Pins {
                 let message = format!("the fleet has no node {node:?}");
                 return Err(corvid_api::Problem::new(corvid_api::Code::Invalid, message).into());
             }
-            let Pinned { changed, unchanged, released } = send(client, &names, &nodes, keep).await?;
+            let Pinned { changed, unchanged, unknown, released } = send(client, &names, &nodes, keep).await?;
             let (datasets, on) = (words::count(names.len(), "dataset"), words::list(&nodes));
             let json = serde_json::json!({
                 "names": names, "nodes": nodes, "keep": keep,
-                "changed": changed, "unchanged": unchanged, "released": released,
+                "changed": changed, "unchanged": unchanged, "unknown": unknown,
+                "released": released,
             });
-            output.show(&json, |text| match (keep, unchanged) {
+            output.show(&json, |text| match (keep, unchanged + unknown) {
                 (true, _) => text.line(format!("pinned {datasets} on {on}")),
                 (false, 0) => text.line(format!("unpinned {datasets} on {on}")),
                 (false, _) => text.line(format!("ended {} on {on}", words::count(changed, "pin"))),
@@ -71,15 +72,16 @@ impl Pins {
                     released
                 ));
             }
-            if keep || unchanged == 0 {
+            if keep || unchanged + unknown == 0 {
                 return Ok(Exit::Done);
             }
             output.note(format!(
                 "This node knows of no pin for {}. If one was given on another node, unpin there, \
                  or here once `corvid why NAME` shows it.",
-                if changed == 0 { "any of them".into() } else { format!("{unchanged} more") }
+                if changed == 0 { "any of them".into() } else { format!("{} more", unchanged + unknown) }
             ));
-            Ok(if changed == 0 { Exit::NotYet } else { Exit::Done })
+            // An unpin that is given again, as after a timeout, is done.
+            Ok(if changed + unchanged == 0 { Exit::NotYet } else { Exit::Done })
         })
     }
 }
@@ -110,6 +112,7 @@ async fn send(
                     let part = done?;
                     all.changed += part.changed;
                     all.unchanged += part.unchanged;
+                    all.unknown += part.unknown;
                     all.released += part.released;
                 }
             }

@@ -11,6 +11,7 @@ fn an_unpin_exits_3_until_its_node_has_heard_of_the_pin() {
     basin.fleet.rejoin("r2");
     basin.until("r1", "why maps/dem", |ran| ran.mentions("pinned on r1"));
     basin.run("r1", "unpin maps/dem maps/other").exits(0).says("ended 1 pin").says("1 more");
+    basin.run("r1", "unpin maps/dem").exits(0).says("knows of no pin");
     basin.until("r2", "why maps/dem", |ran| !ran.mentions("pinned"));
 }
 

@@ -178,8 +178,8 @@ pub async fn pin(State(api): State<Api>, Posted(pin): Posted<Pin>) -> Result<Jso
             .ok_or_else(|| invalid(format!("the fleet has no node {name:?}")))?,
     };
     match api.handle.command(Command::Pin { node, names: pin.names, keep: pin.keep }).await?? {
-        Reply::Pinned { changed, unchanged, released } => {
-            Ok(Json(Pinned { changed, unchanged, released }))
+        Reply::Pinned { changed, unchanged, unknown, released } => {
+            Ok(Json(Pinned { changed, unchanged, unknown, released }))
         }
         other => unreachable!("a pin was answered with {other:?}"),
     }

@@ -21,7 +21,10 @@ impl NamesMut<'_> {
         let unpinned = keys.len() as u32 - pinned;
         if !keep {
             ledger.unpin(node, &keys);
-            return Ok(Reply::Pinned { changed: pinned, unchanged: unpinned, released: 0 });
+            let unknown =
+                keys.iter().filter(|&&it| !ledger.was_ever_pinned(node, it)).count() as u32;
+            let unchanged = unpinned - unknown;
+            return Ok(Reply::Pinned { changed: pinned, unchanged, unknown, released: 0 });
         }
         if unpinned > 0 && ledger.pins(node).count() + unpinned as usize > PINS {
             return Err(Refusal::Invalid(format!("a node can have at most {PINS} pins")));
@@ -29,6 +32,6 @@ impl NamesMut<'_> {
         ledger.pin(node, self.cx.start, &keys);
         let releases = &self.storage.releases().known;
         let released = names.iter().filter(|name| releases.matches(name)).count() as u32;
-        Ok(Reply::Pinned { changed: unpinned, unchanged: pinned, released })
+        Ok(Reply::Pinned { changed: unpinned, unchanged: pinned, unknown: 0, released })
     }
 }
