@@ -165,7 +165,8 @@ impl Runner {
             return Ok(Some(Doubt::NoSandbox));
         }
         let mut probe = Command::new(protocol::OWN_EXECUTABLE);
-        let answer = probe.arg(protocol::PROBE).arg(&self.settings.machine).output();
+        let answer =
+            probe.arg(protocol::PROBE).args([&self.settings.dir, &self.settings.machine]).output();
         answer.and_then(|it| protocol::decode(&it.stdout)).map_err(Error::Warden)
     }
 
@@ -265,7 +266,7 @@ pub fn intercept() -> Option<ExitCode> {
     let (role, folder) = (args.next()?, PathBuf::from(args.next()?));
     let served = match role.to_str()? {
         protocol::SUBCOMMAND => warden::serve(folder),
-        protocol::PROBE => warden::probe(&folder).and_then(|doubt| {
+        protocol::PROBE => warden::probe(&folder, args.next()?.as_ref()).and_then(|doubt| {
             let answer = postcard::to_extend(&doubt, Vec::new()).map_err(io::Error::other)?;
             io::stdout().write_all(&answer).and_then(|()| io::stdout().flush())
         }),

@@ -99,9 +99,9 @@ struct Warden {
 }
 
 /// What would leave every run of a program unsure, under the sandbox. Call it in a process of its own.
-pub fn probe(machine: &Path) -> io::Result<Option<Doubt>> {
+pub fn probe(folder: &Path, machine: &Path) -> io::Result<Option<Doubt>> {
     sys::become_warden()?;
-    Ok(find_doubt(namespaces::enter_for_mounts(), machine))
+    Ok(find_doubt(namespaces::enter_for_mounts(folder), machine))
 }
 
 fn find_doubt(has_mounts: bool, machine: &Path) -> Option<Doubt> {
@@ -196,7 +196,7 @@ impl Warden {
         // The synthetic program is one process, which dies with its parent and checks its writes.
         let is_command = matches!(order.program, Program::Command(_));
         if is_command && !self.has_keeper {
-            if order.access.is_some() && namespaces::enter_for_mounts() {
+            if order.access.is_some() && namespaces::enter_for_mounts(self.folder.root()) {
                 self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
             }
             keeper::stand_by(self.folder.has_mounts())?;

@@ -11,7 +11,7 @@ use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
-use super::{shared, sys};
+use super::sys;
 
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 /// A bound that a task could reach would fail its writes unseen. With none at all, the kernel would
@@ -21,17 +21,17 @@ const OUT_OF_REACH: &str = "size=1024t,nr_inodes=1g";
 const INODE_BYTES: u64 = 1 << 10;
 
 /// Whether this process now has mounts of its own. Root needs only the mount namespace. Anyone else
-/// gets one inside a user namespace.
-pub fn enter_for_mounts() -> bool {
+/// gets one inside a user namespace. `folder` is where the mounts will be.
+pub fn enter_for_mounts(folder: &Path) -> bool {
     let ways = [UnshareFlags::NEWNS, UnshareFlags::NEWNS | UnshareFlags::NEWUSER];
     let rehearse = |flags| {
         unshare(flags)?;
         sys::set_read_only(Path::new("/"), true)?;
-        let folder = Path::new(shared::SHARED_MEMORY);
-        mount_memory(folder)?;
         mount::mount_bind_recursive(folder, folder)?;
         sys::set_read_only(folder, false)?;
+        mount_memory(folder)?;
         fs::write(folder.join("probe"), "probe")?;
+        mount::mount_bind(folder.join("probe"), folder.join("probe"))?;
         let is_counted = used_bytes(folder)? > INODE_BYTES;
         unmount(folder).map(|()| is_counted)
     };

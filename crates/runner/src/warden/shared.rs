@@ -18,9 +18,8 @@ use rustix::mount::mount_bind_recursive;
 
 use super::{folder, namespaces};
 
-pub const SHARED_MEMORY: &str = "/dev/shm";
 /// Each folder, and one that is on every machine and closed to tasks, over which it can be set aside.
-const FOLDERS: [(&str, &str); 2] = [(SHARED_MEMORY, "/sys/module"), ("/tmp", "/sys/firmware")];
+const FOLDERS: [(&str, &str); 2] = [("/dev/shm", "/sys/module"), ("/tmp", "/sys/firmware")];
 /// The path of a socket has 107 bytes at most, and Python adds 32 to that of the temporary folder.
 const SHORT_PATH_BYTES: usize = 75;
 
@@ -151,9 +150,8 @@ impl Cover {
         if !self.links.is_empty() && !self.set_aside() {
             return Ok(());
         }
-        namespaces::mount_memory(self.folder)?;
-        self.is_mounted = true;
-        self.link()
+        self.is_mounted = namespaces::mount_memory(self.folder).is_ok();
+        if self.is_mounted { self.link() } else { Ok(()) }
     }
 
     fn link(&self) -> io::Result<()> {
