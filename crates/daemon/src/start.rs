@@ -113,7 +113,9 @@ fn publish_address(path: &Path, address: &str) -> Result<(), SettingsError> {
     if std::fs::read_to_string(path).is_ok_and(|written| written == address) {
         return Ok(());
     }
-    replace_file(path, address).map_err(|cause| SettingsError::new(path, cause))
+    // A disk without a free inode has no room for a draft, and the node must start all the same.
+    let written = replace_file(path, address).or_else(|_| std::fs::write(path, address));
+    written.map_err(|cause| SettingsError::new(path, cause))
 }
 
 fn join<T>(thread: thread::JoinHandle<T>) -> T {

@@ -223,7 +223,10 @@ impl Indexer {
             None => {
                 let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
                 let connection = table::connect(path, flags)?;
-                connection.execute_batch(SETUP).at(path)?;
+                connection
+                    .execute_batch(SETUP)
+                    .and_then(|()| table::keep_log(&connection))
+                    .at(path)?;
                 connection
             }
         };

@@ -1,9 +1,11 @@
 //! What can go wrong with a store.
 
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use corvid_core::ids::PackId;
+use rusqlite::ffi::{SQLITE_CANTOPEN, SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE};
 use rustix::io::Errno;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -85,6 +87,19 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
+fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether a new file beside this one, of a few of SQLite's pages, is refused for lack of room.
+fn has_no_room_beside(path: &Path) -> bool {
+    let write = || {
+        let folder = std::path::absolute(path)?.with_file_name("");
+        tempfile::tempfile_in(folder)?.write_all_at(&[1; 16 << 10], 0)
+    };
+    write().is_err_and(|error| is_lack_of_room(&error))
+}
+
 /// Names the file in an error.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;
@@ -92,9 +107,9 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
-        self.map_err(|cause| match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.into()),
-            _ => Error::Io { path: path.into(), cause },
+        self.map_err(|cause| match is_lack_of_room(&cause) {
+            true => Error::Full(path.into()),
+            false => Error::Io { path: path.into(), cause },
         })
     }
 }
@@ -110,7 +125,9 @@ impl<T> At<T> for rusqlite::Result<T> {
         self.map_err(|cause| match cause.sqlite_error().map(|error| error.extended_code.get()) {
             // SQLite grows its shared-memory file by writing to it, and has a code of its own for
             // a failure there. A failed fsync is never taken for a full disk: it cannot be retried.
-            Some(rusqlite::ffi::SQLITE_FULL | rusqlite::ffi::SQLITE_IOERR_SHMSIZE) => {
+            Some(SQLITE_FULL | SQLITE_IOERR_SHMSIZE) => Error::Full(path.into()),
+            // It knows neither a quota nor a lack of inodes, and does not tell the system's error.
+            Some(SQLITE_IOERR_WRITE | SQLITE_CANTOPEN) if has_no_room_beside(path) => {
                 Error::Full(path.into())
             }
             _ => Error::Database { path: path.into(), cause },

@@ -21,7 +21,7 @@ use crate::reserve::Reserve;
 use crate::restore::{Restored, claim, missing_packs, restore_packs};
 use crate::store::{Pack, Shared, State, Store};
 use crate::survey::{self, Survey};
-use crate::table::{Changes, Contents, Table, undecodable};
+use crate::table::{self, Changes, Contents, Table, undecodable};
 use crate::tally::{self, Tally};
 use crate::vault::Lookups;
 use crate::{log, rebuild, salvage};
@@ -64,7 +64,6 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     }
     directory::drop_spares(dir);
     let mut reserve = Reserve::open(&directory::small_file(dir, RESERVE), options.reserve_bytes)?;
-    reserve.free_inodes();
     reserve.spend_on(|| directory::create(&heap_dir))?;
     let files = heap::list(&heap_dir)?;
 
@@ -115,6 +114,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         again.damage.pop().map_or(Ok(table), |harm| Err(undecodable(harm))).at(&database)?
     };
     table.limit_log(options.log_bytes)?;
+    table::keep_log(table.connection()).at(&database)?;
     if contents.commits == 0 && !files.is_empty() {
         // Formats before 1.5 have no count, so any older database of theirs would pass for this one.
         contents.commits = 1;
@@ -145,11 +145,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let book = indexer.reader();
     let store =
         Store(Arc::new(Shared { heap, state, lookups, book, failed_sync, on_rot, _lock: lock }));
-    reserve.hold_inodes();
-    match reserve.refill() {
-        Ok(()) | Err(Error::Full(_)) => {}
-        Err(error) => return Err(error),
-    }
+    reserve.refill()?;
     let committer = Committer::new(store.clone(), table, reserve, tally, indexer);
     Ok(Opened { store, committer, records: contents.records, damage, salvaged })
 }

@@ -13,21 +13,23 @@ use crate::directory::{self, RESERVE};
 use crate::error::{At, Error, Result};
 
 const SLICE_BYTES: u64 = 128 << 10;
-/// A clean stop deletes SQLite's log and its index, and a start must create both. These last for two.
-const INODES: usize = 4;
+/// An ordinary start creates no file. These are for one that repairs or upgrades the store.
+const INODES: usize = 8;
 
 pub struct Reserve {
     path: PathBuf,
     file: File,
     held: u64,
     wanted: u64,
+    /// Whether all of the empty files are known to be there.
+    has_inodes: bool,
 }
 
 impl Reserve {
     pub fn open(path: &Path, wanted: u64) -> Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
         let held = file.metadata().at(path)?.len();
-        Ok(Self { path: path.into(), file, held, wanted })
+        Ok(Self { path: path.into(), file, held, wanted, has_inodes: false })
     }
 
     /// Empty files, for a file system that has bytes left and no inodes.
@@ -35,14 +37,16 @@ impl Reserve {
         (0..INODES).map(|k| self.path.with_file_name(format!("{RESERVE}.{k}")))
     }
 
-    /// A file that stays only keeps its inode.
-    pub fn free_inodes(&self) {
-        self.inodes().for_each(|path| drop(fs::remove_file(path)));
+    /// Whether it had any. A file that stays only keeps its inode.
+    fn free_inodes(&mut self) -> bool {
+        self.has_inodes = false;
+        self.inodes().filter(|path| fs::remove_file(path).is_ok()).count() > 0
     }
 
     /// Takes as many as there are.
-    pub fn hold_inodes(&self) {
-        self.inodes().for_each(|path| drop(File::create_new(path)));
+    fn hold_inodes(&mut self) {
+        let hold = |path: PathBuf| path.exists() || File::create_new(path).is_ok();
+        self.has_inodes = self.has_inodes || self.inodes().all(hold);
     }
 
     pub fn held(&self) -> u64 {
@@ -54,6 +58,8 @@ impl Reserve {
         let mut slice = SLICE_BYTES;
         loop {
             match attempt() {
+                // They cost the least to give up, and an error does not tell which is lacking.
+                Err(Error::Full(_)) if self.free_inodes() => {}
                 Err(Error::Full(_)) if self.held > 0 => {
                     self.held = self.held.saturating_sub(slice);
                     self.file.set_len(self.held).at(&self.path)?;
@@ -66,6 +72,7 @@ impl Reserve {
 
     /// Takes back what was spent, as far as the file system has room.
     pub fn refill(&mut self) -> Result<()> {
+        self.hold_inodes();
         if self.held >= self.wanted {
             return Ok(());
         }
@@ -74,13 +81,17 @@ impl Reserve {
         if more == 0 {
             return Ok(());
         }
-        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), self.held, more) {
-            Err(rustix::io::Errno::OPNOTSUPP) => {
-                self.file.write_all_at(&vec![0; more as usize], self.held).at(&self.path)?;
-            }
-            other => other.at(&self.path)?,
+        let taken =
+            match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), self.held, more) {
+                Err(rustix::io::Errno::OPNOTSUPP) => {
+                    self.file.write_all_at(&vec![0; more as usize], self.held).at(&self.path)
+                }
+                other => other.at(&self.path),
+            };
+        match taken {
+            // What is free does not show a quota. The part that it took would be all that is left.
+            Err(Error::Full(_)) => self.file.set_len(self.held).at(&self.path),
+            other => other.map(|()| self.held += more),
         }
-        self.held += more;
-        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use corvid_core::ids::PackId;
 use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::PackSet;
 use rusqlite::types::Value;
-use rusqlite::{Connection, OpenFlags, Row, params};
+use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Row, params};
 use rustix::fs::Access;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -221,6 +221,12 @@ pub fn connect(path: &Path, flags: OpenFlags) -> Result<Connection> {
     Connection::open_with_flags(absolute, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX).at(path)
 }
 
+/// Leaves the log and its index in place when the connection closes, so that the next needs no free
+/// inode. A log that has a size limit is emptied then, so the database is still whole by itself.
+pub fn keep_log(connection: &Connection) -> rusqlite::Result<()> {
+    connection.file_control(Some(MAIN_DB), FileControl::PersistWal(&mut 1))
+}
+
 /// Opens a store's database for reading, also in a directory where SQLite cannot create the log and
 /// its index. A running node has both, so if one is missing there, nothing needs locking.
 pub fn connect_to_inspect(dir: &Path) -> Result<Connection> {
@@ -231,7 +237,7 @@ pub fn connect_to_inspect(dir: &Path) -> Result<Connection> {
     let has_log = with_suffix(path, "-wal").metadata().map_or(has_log, |log| log.len() > 0);
     if may_lock {
         let connection = connect(path, flags)?;
-        if has_log || !finds_no_room(&connection) {
+        if !finds_no_room(&connection) {
             return Ok(connection);
         }
     }

@@ -3,6 +3,8 @@
 use corvid_core::io::Write;
 use corvid_core::record::{Record, RecordKey};
 use corvid_store::{Error, Inspection};
+use rustix::io::Errno;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use crate::support::*;
 use crate::tmpfs::{Tmpfs, in_own_namespace};
@@ -54,13 +56,80 @@ fn a_store_with_no_inode_left_starts_and_commits() {
     let (tmpfs, dir) = (Tmpfs::mount_with(mount.path(), FEW_INODES), mount.path().join("data"));
     let sample = |seq| Sample::new(seq, &[KB]);
     let mut disk = Disk::open(&dir);
-    (0..3).for_each(|seq| disk.put(&sample(seq)));
+    (0..=20).for_each(|seq| disk.put(&sample(seq)));
     drop(disk);
-    for seq in 0..2 {
+    for seq in 0..20 {
         take_inodes(&tmpfs);
         let mut disk = Disk::open(&dir);
-        assert!(disk.read(id(2)).unwrap() == sample(2).bytes);
+        assert!(disk.read(id(20)).unwrap() == sample(20).bytes);
         disk.commit(deleting(id(seq)));
+    }
+}
+
+#[test]
+fn a_damaged_store_with_no_inode_left_is_repaired() {
+    if !in_own_namespace() {
+        return;
+    }
+    let mount = tempfile::tempdir().unwrap();
+    let (tmpfs, dir) = (Tmpfs::mount_with(mount.path(), FEW_INODES), mount.path().join("data"));
+    let sample = Sample::new(0, &[KB]);
+    Disk::open(&dir).put(&sample);
+    for _ in 0..3 {
+        std::fs::write(dir.join("records.db"), [1; 8192]).unwrap();
+        take_inodes(&tmpfs);
+        let disk = Disk::open(&dir);
+        assert!(!disk.damage.is_empty() && disk.read(id(0)).unwrap() == sample.bytes);
+    }
+}
+
+#[test]
+fn a_stopped_stores_database_is_whole_without_its_log() {
+    let dir = tempfile::tempdir().unwrap();
+    Disk::open(dir.path()).put(&Sample::new(0, &[KB]));
+    assert_eq!(std::fs::metadata(dir.path().join("records.db-wal")).unwrap().len(), 0);
+    std::fs::remove_file(dir.path().join("records.db-wal")).unwrap();
+    let disk = Disk::open(dir.path());
+    assert_eq!((disk.packs().len(), disk.damage), (1, vec![]));
+}
+
+#[test]
+fn a_log_without_its_index_can_be_inspected_on_a_full_disk() {
+    if !in_own_namespace() {
+        return;
+    }
+    for fill in [Tmpfs::fill, take_inodes] {
+        let mount = tempfile::tempdir().unwrap();
+        let tmpfs = Tmpfs::mount_with(mount.path(), FEW_INODES);
+        let (running, dir) = (mount.path().join("running"), mount.path().join("data"));
+        let mut disk = Disk::open(&running);
+        disk.put(&Sample::new(0, &[KB]));
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-r").args([&running, &dir]).status().unwrap().success());
+        std::fs::remove_file(dir.join("records.db-shm")).unwrap();
+        fill(&tmpfs);
+        let found = Inspection::open(&dir).unwrap();
+        assert_eq!((found.packs().count(), found.damage), (1, vec![]));
+    }
+}
+
+/// Only root can set a quota, so a filter on one thread refuses its writes as one would.
+#[test]
+fn a_spent_quota_is_a_full_disk_and_a_failed_write_is_not() {
+    for (errno, is_full) in [(Errno::DQUOT, true), (Errno::IO, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut disk = Disk::open(dir.path());
+        disk.store.apply(vec![Write::Put(Record::Partial(Sample::new(0, &[KB]).manifest))]);
+        let commit = || {
+            let refusal = SeccompAction::Errno(errno.raw_os_error() as u32);
+            let calls = [(libc::SYS_pwrite64, Vec::new())].into();
+            let arch = std::env::consts::ARCH.try_into().unwrap();
+            let filter = SeccompFilter::new(calls, SeccompAction::Allow, refusal, arch).unwrap();
+            seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+            disk.committer.commit().unwrap_err()
+        };
+        let error = std::thread::scope(|scope| scope.spawn(commit).join().unwrap());
+        assert_eq!(matches!(error, Error::Full(_)), is_full, "{error}");
     }
 }
 
