@@ -232,3 +232,12 @@ impl Committer {
         Ok(Usage { metadata_bytes, free_bytes, staged_bytes, partial_bytes })
     }
 }
+
+impl Drop for Committer {
+    fn drop(&mut self) {
+        if !self.poisoned {
+            // After a failure the log stays, and the next start reads it.
+            let _ = self.table.empty_log();
+        }
+    }
+}

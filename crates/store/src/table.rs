@@ -193,6 +193,11 @@ impl Table {
         }
     }
 
+    /// Leaves the database whole by itself. Closing does that only if no reader is still connected.
+    pub fn empty_log(&self) -> Result<()> {
+        self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").at(&self.path)
+    }
+
     /// The size of the database, its log and the index of that.
     pub fn bytes(&self) -> u64 {
         let len = |suffix| with_suffix(&self.path, suffix).metadata().map_or(0, |m| m.len());

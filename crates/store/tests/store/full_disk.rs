@@ -86,7 +86,15 @@ fn a_damaged_store_with_no_inode_left_is_repaired() {
 #[test]
 fn a_stopped_stores_database_is_whole_without_its_log() {
     let dir = tempfile::tempdir().unwrap();
-    Disk::open(dir.path()).put(&Sample::new(0, &[KB]));
+    let mut disk = Disk::open(dir.path());
+    disk.put(&Sample::new(0, &[KB]));
+    // A lookup's connection can outlast the one that writes.
+    let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+    let reader =
+        rusqlite::Connection::open_with_flags(dir.path().join("records.db"), flags).unwrap();
+    reader.execute_batch("SELECT count(*) FROM entry").unwrap();
+    drop(disk);
+    drop(reader);
     assert_eq!(std::fs::metadata(dir.path().join("records.db-wal")).unwrap().len(), 0);
     std::fs::remove_file(dir.path().join("records.db-wal")).unwrap();
     let disk = Disk::open(dir.path());
