@@ -37,9 +37,11 @@ impl Node {
                 self.storage_mut().review_loans();
             }
             Command::Order { plan, tasks, order } => {
+                self.storage_mut().check_order(plan, &tasks, &order)?;
                 self.plans_mut().order(plan, &tasks, &order)?
             }
             Command::BeginOrder { plan, tasks, order } => {
+                self.storage_mut().check_order(plan, &tasks, &order)?;
                 self.plans_mut().begin_order(plan, tasks, order)?
             }
             Command::EndOrder => self.plans_mut().end_order(),

@@ -383,13 +383,15 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
         let map = BlockDef { gather: true, ..block("map", 1, &["raw/{1..4}"], false) };
         let plan = bench.submit(0, &plan(2..6, vec![map]));
         let map = TaskId { plan, index: 0 };
-        let give = |bench: &mut Bench, order| {
-            bench.command(0, Command::Order { plan, tasks: vec![map.alone()], order }).unwrap();
+        // A node that knows of the deletion would refuse the retry.
+        bench.messages_of_a_meeting(0, 2);
+        let give = |bench: &mut Bench, at, order| {
+            bench.command(at, Command::Order { plan, tasks: vec![map.alone()], order }).unwrap();
         };
         // Too few of its witnesses are in reach for a verdict.
         (0..NODES).for_each(|peer| [2, 3].into_iter().for_each(|it| bench.cut(it, peer)));
         assert!(bench.run_until(|bench| bench.hosts[1].node.locate("map/1").is_some()));
-        give(&mut bench, Order::Cancel);
+        give(&mut bench, 0, Order::Cancel);
         let names = vec!["map/1".into()];
         bench.command(0, Command::Release { prefixes: vec![], names }).unwrap();
         assert!(
@@ -397,13 +399,13 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
         );
         assert!(bench.accepted.is_empty());
         if is_accepted_first {
-            give(&mut bench, Order::Retry);
+            give(&mut bench, 2, Order::Retry);
             bench.link_among(0..4);
             assert!(bench.run_until(|bench| bench.accepted.contains_key(&map)));
         }
         bench.link(0, 4);
         rest(&mut bench);
-        give(&mut bench, Order::Retry);
+        give(&mut bench, 0, Order::Retry);
         bench.link_all();
         rest(&mut bench);
         for node in 0..NODES {

@@ -1,12 +1,12 @@
 //! What the repeats that a standing plan has yet to make hold back from a release.
 
-use corvid_core::io::Command;
+use corvid_core::io::{Command, Order};
 use corvid_core::plan::{BlockDef, Draft, Plan, Repeat, Values};
 use corvid_core::time::{SECOND, SOL};
 
-use crate::bench::Bench;
-use crate::block;
+use crate::bench::{Bench, NODES};
 use crate::seals::cost::{least_times, time_of};
+use crate::{block, plan};
 
 /// Its first repeat is that of sol 12.
 fn standing(bench: &Bench, name: &str, blocks: impl Iterator<Item = BlockDef>) -> Plan {
@@ -102,4 +102,36 @@ fn a_name_is_read_later_exactly_if_a_repeat_that_is_to_come_has_it_as_an_input()
         }
     }
     assert!(read > 1_000 && unread > 1_000);
+}
+
+#[test]
+fn the_input_of_a_replaced_repeat_is_released_though_the_plan_was_once_paused() {
+    let is_deleted = |orders: &[Order]| {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/3", "frame");
+        let repeat = Repeat { variable: "sol".into(), first: 0, period: SOL, ..Repeat::default() };
+        let daily = Draft::from_iter([block("out/{sol}", 1, &["raw/{sol}"], false)]);
+        let daily = daily.into_standing("daily".into(), vec![], repeat, &bench.fleet).unwrap();
+        let daily = bench.submit(5, daily.def());
+        for order in orders {
+            let (tasks, orders) = (Vec::from_iter(Some(0..1)), vec![order.clone()]);
+            let numbers = 0..=u32::MAX;
+            bench
+                .command(5, Command::OrderRepeats { plan: daily, numbers, tasks, orders })
+                .unwrap();
+        }
+        bench.submit(5, &plan(0..4, vec![block("out/3", 1, &["raw/3"], false)]));
+        for _ in 0..6 * 24 {
+            bench.wait(SOL / 24);
+            bench.drain();
+            while (0..NODES).any(|node| bench.finish(node, false)) {}
+        }
+        let release = Command::Release { prefixes: vec![], names: vec!["raw/3".into()] };
+        bench.command(0, release).unwrap();
+        bench.run_until(|bench| bench.hosts[0].node.locate("raw/3").is_none())
+    };
+    assert!(is_deleted(&[]));
+    let was_paused = [Order::Cancel, Order::Retry];
+    assert!(is_deleted(&was_paused), "it is kept for a repeat that will never be made");
 }

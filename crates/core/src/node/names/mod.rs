@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 pub use self::lookup::{Unreadable, maker};
 pub use self::old::{Prints, PrintsKey, Remains};
+pub use self::prints::MOST_READS;
 use self::rolls::Rolls;
 use self::seals::Seals;
 pub use self::sent::Missing;

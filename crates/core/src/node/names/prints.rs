@@ -19,7 +19,7 @@ use crate::node::access::{Lookup, NamesMut};
 use crate::pack::{Item, Lineage, Manifest, Provisional};
 
 /// The most inputs that are posted of one run. They stay in every ledger.
-const MOST_READS: usize = 64;
+pub const MOST_READS: usize = 64;
 
 /// The positions of the inputs that a run did without.
 fn voids_of(made: &Lineage) -> Vec<Range<u32>> {

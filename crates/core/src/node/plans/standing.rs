@@ -233,6 +233,7 @@ impl PlansMut<'_> {
             for standing in Vec::from_iter(self.plans.standing.chains.keys().copied()) {
                 self.stay_home(standing);
                 next = next.min(self.make_repeats(standing).unwrap_or(Millis::MAX));
+                self.leave_out_replaced(standing);
             }
         }
         let (now, sure) = (self.cx.mission_time(), self.cx.sure_time());
@@ -288,6 +289,24 @@ impl PlansMut<'_> {
             self.plans.standing.chains.get_mut(&standing)?.deal_with(number);
         }
         Some(self.cx.mission_time() + MINUTE)
+    }
+
+    /// Gives up on the old repeats whose names another plan makes, so that they hold no data. A home
+    /// tells nobody that it left one out. If it made one unawares, that arrives before any sweep ends.
+    fn leave_out_replaced(&mut self, standing: StandingId) {
+        let mut from = 0;
+        for _ in 0..MOST_AHEAD {
+            let Some(chain) = self.plans.standing.chain(standing) else { return };
+            let is_old = |&number: &u32| number < chain.first_open(self.cx.mission_time());
+            let Some(number) = chain.next_to_make(self.cx, from).filter(is_old) else { return };
+            let latest = self.plans.get(&chain.latest.0);
+            let plan = latest.and_then(|known| known.plan.repeated(number, &self.cx.fleet)?.ok());
+            if plan.is_some_and(|plan| self.lookup().check_names(&plan, &BTreeSet::new()).is_err())
+            {
+                self.plans.standing.chains.entry(standing).and_modify(|it| it.deal_with(number));
+            }
+            from = number + 1;
+        }
     }
 
     /// A home that only stood in is left out, so that a standing plan goes back to its own.

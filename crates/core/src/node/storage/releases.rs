@@ -12,12 +12,15 @@ use super::reclaimable::Reclaimable;
 use super::released::{Released, of_known_packs};
 use super::shelf::Stored;
 use crate::ids::{NameKey, PackId, PlanId};
-use crate::io::{Refusal, Write};
+use crate::io::{Order, Refusal, Write};
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
+use crate::ledger::task::Marks;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::node::names::MOST_READS;
+use crate::node::plans::Known;
 use crate::node::work::LOGS;
 use crate::pack::{Item, Manifest};
 use crate::plan::{Plan, check_name, check_prefix};
@@ -159,6 +162,45 @@ impl StorageMut<'_> {
         self.storage.releases.given_here.hear(whole.digest().to_le_bytes(), &whole);
         let shard = self.storage.releases.known.shard_for(exact);
         self.cx.ledger.add(ShardKey::Release(shard.digest().to_le_bytes()), shard);
+    }
+
+    /// Refuses a retry that could not bring a task's result back, since a release has deleted it.
+    pub fn check_order(
+        &self,
+        id: PlanId,
+        tasks: &[Range<u32>],
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let (Order::Retry, Some(Known { plan, .. })) = (order, self.plans.get(&id)) else {
+            return Ok(());
+        };
+        // Only the first inputs of a deleted run can still be shown to have lost, and so free its votes.
+        let reads_afar = |task| {
+            let is_foreign = |name: &String| {
+                plan.producer(name).is_none() && self.plans.producer_of(name).is_some()
+            };
+            plan.inputs(task).iter().skip(MOST_READS).any(is_foreign)
+        };
+        let all = tasks.iter().map(|it| it.start..it.end.min(plan.task_count()));
+        for (range, cell) in all.flat_map(|tasks| self.cx.ledger.tasks(id, tasks)) {
+            let is_stopped = cell.cancelled() && !cell.closed && cell.withdrawn().is_none();
+            for run in cell.runs.iter().filter(|run| is_stopped && run.is_deleted()) {
+                if cell.marked(run.id, Marks::REFUSED) {
+                    continue;
+                }
+                let stands = |&task: &u32| match cell.marked(run.id, Marks::GROUNDED) {
+                    true => cell.suffices(run, plan.block(task).verify),
+                    false => reads_afar(task),
+                };
+                if let Some(task) = range.clone().find(stands) {
+                    let name = plan.name(task);
+                    return Err(Refusal::Invalid(format!(
+                        "the result of {name} was released and deleted, and a retry would not make it again; `redo` it"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The copies of the name that are here, and that no known release covers.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::fleet::{Fleet, NodeSpec, Role};
+use corvid_core::ids::TaskId;
 use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::node::inspect::{Stage, Unreadable};
 use corvid_core::plan::BlockDef;
@@ -243,59 +244,6 @@ mod known_issues {
         let is_flagged = bench.hosts[0].node.inspect(0).is_flagged(task(plans[0], 0));
         assert!(is_flagged, "the mismatch is hidden");
     }
-
-    #[test]
-    #[should_panic(expected = "it is accepted, and has no bytes")]
-    fn a_retry_makes_a_result_again_that_was_released_before_it_was_accepted() {
-        let mut bench = Bench::new();
-        let map = task(bench.submit(0, &plan(2..6, vec![near(0, map(""))])), 0);
-        assert!(bench.finish(0, false));
-        order(&mut bench, map, Order::Cancel);
-        bench.link(0, 1);
-        pass(&mut bench, 1);
-        release(&mut bench, MAP, 2);
-        order(&mut bench, map, Order::Retry);
-        bench.link_all();
-        assert!(bench.run_until(|bench| stage(bench, map) == Stage::Accepted));
-        pass(&mut bench, 1);
-        assert!(read(&bench, 0, MAP).is_ok(), "it is accepted, and has no bytes");
-    }
-
-    #[test]
-    #[should_panic(expected = "it stays saved with 65 inputs")]
-    fn a_retried_task_finishes_though_the_last_of_many_inputs_from_another_plan_lost() {
-        for inputs in [64, 65] {
-            let mut bench = Bench::new();
-            let maps = near(0, block("map", u64::from(inputs), &[], true));
-            let maps = bench.submit(0, &plan(0..4, vec![maps]));
-            let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
-            let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
-            let give = |bench: &mut Bench, order: Order| {
-                for (plan, tasks) in [(maps, 0..inputs), (route.plan, 0..1)] {
-                    bench
-                        .command(
-                            0,
-                            Command::Order { plan, tasks: vec![tasks], order: order.clone() },
-                        )
-                        .unwrap();
-                }
-            };
-            while let Some(job) = bench.hosts[0].jobs.first() {
-                bench.finish(0, job.task == task(maps, inputs - 1));
-            }
-            assert!(bench.hosts[0].node.locate("route/1").is_some());
-            give(&mut bench, Order::Cancel);
-            bench.link_all();
-            pass(&mut bench, 1);
-            let all_maps = Command::Release { prefixes: vec!["map/".into()], names: vec![] };
-            bench.command(0, all_maps).unwrap();
-            release(&mut bench, "route/1", NODES);
-            give(&mut bench, Order::Retry);
-            let is_final = bench.run_until(|bench| bench.finals.contains(&route));
-            assert!(is_final || stage(&bench, route) == Stage::Saved);
-            assert!(is_final, "it stays saved with {inputs} inputs");
-        }
-    }
 }
 
 #[test]
@@ -439,6 +387,9 @@ fn a_retry_does_not_hold_up_a_released_result_whose_input_is_gone_too() {
     bench.put(0, "raw/1", "frame");
     let blocks = vec![near(0, block("map", 1, &["raw/1"], false))];
     let map = task(bench.submit(0, &plan(2..6, blocks)), 0);
+    // This node later gives the retry, and has not heard of the deletion by then.
+    bench.messages_of_a_meeting(0, 5);
+    bench.cut(0, 5);
     assert!(bench.finish(0, false));
     order(&mut bench, map, Order::Cancel);
     bench.link(0, 1);
@@ -446,7 +397,69 @@ fn a_retry_does_not_hold_up_a_released_result_whose_input_is_gone_too() {
     ["raw/1", MAP].into_iter().for_each(|name| release(&mut bench, name, 2));
     // It is not stopped, so the answer to a retry does not count it.
     assert_eq!(stage(&bench, map), Stage::Waiting);
-    order(&mut bench, map, Order::Retry);
+    retry(&mut bench, 5, map).unwrap();
     bench.link_all();
     assert!(bench.run_until(|bench| stage(bench, map) == Stage::Accepted));
+}
+
+fn retry(bench: &mut Bench, at: usize, task: TaskId) -> Result<(), String> {
+    let order = Command::Order { plan: task.plan, tasks: vec![task.alone()], order: Order::Retry };
+    bench.command(at, order).map(drop).map_err(|refusal| refusal.to_string())
+}
+
+#[test]
+fn a_retry_keeps_a_released_result_or_else_says_that_it_is_gone() {
+    for is_deleted in [false, true] {
+        let mut bench = Bench::new();
+        let map = task(bench.submit(0, &plan(2..6, vec![near(0, map(""))])), 0);
+        assert!(bench.finish(0, false));
+        order(&mut bench, map, Order::Cancel);
+        bench.link(0, 1);
+        pass(&mut bench, 1);
+        if is_deleted {
+            release(&mut bench, MAP, 2);
+            assert!(retry(&mut bench, 0, map).unwrap_err().contains("`redo` it"));
+            continue;
+        }
+        bench.command(1, Command::Release { prefixes: vec![], names: vec![MAP.into()] }).unwrap();
+        pass(&mut bench, 1);
+        retry(&mut bench, 0, map).unwrap();
+        bench.link_all();
+        assert!(bench.run_until(|bench| bench.finals.contains(&map)));
+        assert!(read(&bench, 0, MAP).is_ok(), "it is accepted, and has no bytes");
+    }
+}
+
+#[test]
+fn a_retried_task_with_many_inputs_from_another_plan_finishes_unless_the_retry_is_refused() {
+    for (inputs, is_deleted) in [(64, true), (65, true), (65, false)] {
+        let mut bench = Bench::new();
+        let maps = near(0, block("map", u64::from(inputs), &[], true));
+        let maps = bench.submit(0, &plan(0..4, vec![maps]));
+        let route = near(0, block("route", 1, &[&format!("map/{{1..{inputs}}}")], false));
+        let route = task(bench.submit(0, &plan(0..4, vec![route])), 0);
+        let give = |bench: &mut Bench, order: Order| {
+            let tasks = Vec::from_iter(Some(0..inputs));
+            bench.command(0, Command::Order { plan: maps, tasks, order }).unwrap();
+        };
+        while let Some(job) = bench.hosts[0].jobs.first() {
+            bench.finish(0, job.task == task(maps, inputs - 1));
+        }
+        assert!(bench.hosts[0].node.locate("route/1").is_some());
+        give(&mut bench, Order::Cancel);
+        order(&mut bench, route, Order::Cancel);
+        bench.link_among(0..5);
+        pass(&mut bench, 1);
+        let prefixes = vec!["map/".into(), "route/".into()];
+        bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+        match is_deleted {
+            true => release(&mut bench, "route/1", 5),
+            false => pass(&mut bench, 1),
+        }
+        give(&mut bench, Order::Retry);
+        let answer = retry(&mut bench, 0, route);
+        assert_eq!(answer.is_err(), (inputs, is_deleted) == (65, true), "{answer:?}");
+        bench.link_all();
+        assert!(answer.is_err() || bench.run_until(|it| it.finals.contains(&route)), "{inputs}");
+    }
 }
