@@ -383,8 +383,10 @@ fn a_short_gather_that_was_released_before_its_verdict_is_not_taken_for_whole() 
         let map = BlockDef { gather: true, ..block("map", 1, &["raw/{1..4}"], false) };
         let plan = bench.submit(0, &plan(2..6, vec![map]));
         let map = TaskId { plan, index: 0 };
-        // A node that knows of the deletion would refuse the retry.
-        bench.messages_of_a_meeting(0, 2);
+        if is_accepted_first {
+            // This node gives the retry, which one that knows of the deletion would refuse.
+            bench.messages_of_a_meeting(0, 2);
+        }
         let give = |bench: &mut Bench, at, order| {
             bench.command(at, Command::Order { plan, tasks: vec![map.alone()], order }).unwrap();
         };
