@@ -31,6 +31,7 @@ impl Node {
         if self.cx.absences.is_review_due(&self.cx.fleet, self.cx.now) {
             self.review_absences();
             self.acceptance_mut().ask_for_prints();
+            self.acceptance_mut().review_doubts();
         }
         self.work_mut().claim_orphans();
         self.storage_mut().tidy();

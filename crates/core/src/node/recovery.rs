@@ -10,6 +10,7 @@ impl Node {
     pub(super) fn recover(&mut self, records: Vec<Record>) {
         let Migrated { mut records, writes, has_lost_names } =
             migrate(records, self.cx.start, &self.cx.fleet);
+        let is_converted = !writes.is_empty();
         writes.into_iter().for_each(|write| self.cx.write(write));
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
@@ -75,6 +76,9 @@ impl Node {
         // A put may come before the first poll, and must not delete on the word of a lost keeper.
         self.review_absences();
         self.storage_mut().resume_waits(waits);
+        if is_converted {
+            self.acceptance_mut().search_old_plans();
+        }
         self.settle();
     }
 }

@@ -6,6 +6,7 @@ use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Event, Order, Refusal, Reply, Sealing, Staged};
 use corvid_core::node::inspect::Unreadable;
 use corvid_core::plan::BlockDef;
+use corvid_core::record::Record;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -435,32 +436,23 @@ fn a_skipped_task_that_is_revived_runs_though_its_other_input_was_released() {
     assert!(bench.run_until(|it| it.finals.contains(&mesh)), "its other input is gone");
 }
 
-mod known_issues {
-    use corvid_core::record::Record;
-
-    use super::*;
-
-    /// Disk format 1.4 kept nothing of a deleted result.
-    #[test]
-    #[should_panic(expected = "nothing says that it is short")]
-    fn a_short_gather_that_was_deleted_before_an_upgrade_is_known_to_be_short() {
-        let mut bench = lose_a_frame_unnoticed();
-        let task = TaskId { plan: submit_survey(&mut bench), index: MAP };
-        seal(&mut bench).unwrap();
-        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
-        let prefixes = ["mesh/", "tile/", "map/"].map(String::from).into();
-        bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
-        assert!(
-            bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none()))
-        );
-        for node in 0..NODES {
-            let mut disk = bench.hosts[node].disk.clone();
-            disk.retain(|_, record| !matches!(record, Record::Page(..)));
-            bench.restart(node, disk);
-        }
-        bench.link_all();
-        rest(&mut bench);
-        let cell = bench.hosts[0].node.ledger().task(task).unwrap();
-        assert!(cell.is_short(), "nothing says that it is short");
+/// Disk format 1.4 kept nothing of a deleted result.
+#[test]
+fn a_short_gather_that_was_deleted_before_an_upgrade_is_known_to_be_short() {
+    let mut bench = lose_a_frame_unnoticed();
+    let task = TaskId { plan: submit_survey(&mut bench), index: MAP };
+    seal(&mut bench).unwrap();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    let prefixes = ["mesh/", "tile/", "map/"].map(String::from).into();
+    bench.command(0, Command::Release { prefixes, names: vec![] }).unwrap();
+    assert!(bench.run_until_full(|it| it.hosts.iter().all(|it| it.node.locate("map/1").is_none())));
+    for node in 0..NODES {
+        let mut disk = bench.hosts[node].disk.clone();
+        disk.retain(|_, record| !matches!(record, Record::Page(..)));
+        bench.restart(node, disk);
     }
+    bench.link_all();
+    rest(&mut bench);
+    let cell = bench.hosts[0].node.ledger().task(task).unwrap();
+    assert!(cell.is_short(), "nothing says that it is short");
 }

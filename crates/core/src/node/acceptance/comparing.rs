@@ -144,7 +144,10 @@ impl AcceptanceMut<'_> {
                 self.cx.signal(Signal::DidWithoutInput);
             }
             self.compare(name, task);
-            let Some(accepted) = self.lookup().accepted_print(name, task) else { continue };
+            let Some(accepted) = self.lookup().accepted_print(name, task) else {
+                self.await_print(task);
+                continue;
+            };
             for (run, print) in Vec::from_iter(self.cx.ledger.deleted_runs(task)) {
                 self.compare_with_accepted(task, accepted, (run, print));
                 if !print.bytes.matches(accepted.bytes) {

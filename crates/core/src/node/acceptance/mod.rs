@@ -1,6 +1,7 @@
 //! Acceptance: judging the results that are here, voting on them, and the terms that give the right to.
 
 mod comparing;
+mod doubts;
 mod following;
 mod handing_over;
 mod invariants;
@@ -12,6 +13,7 @@ mod witness;
 
 use std::collections::BTreeSet;
 
+use self::doubts::Doubts;
 use self::panels::Panels;
 use self::results::Watch;
 pub use self::selection::Choice;
@@ -25,5 +27,6 @@ pub struct Acceptance {
     undelivered: BTreeSet<TaskId>,
     /// Questions about fingerprints, and answers, that are posted together at the end of the step.
     unposted: BTreeSet<(TaskId, Post)>,
+    doubts: Doubts,
     panels: Panels,
 }

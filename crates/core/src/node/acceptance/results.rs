@@ -412,6 +412,7 @@ impl AcceptanceMut<'_> {
         // Those that a start finds on its disk were posted before it.
         if self.cx.has_recovered() {
             self.cx.ledger.post(self.lookup().prints_of_twins(id));
+            self.search_later(id);
         }
         let plan = &self.plans[&id].plan;
         let rivals = self.plans.makers_under(plan.outputs_outline().prefixes());

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use crate::ids::{Hash, NameKey, PlanId, RunId, TaskId};
 use crate::ledger::decrees::Seal;
+use crate::ledger::posts::Post;
 use crate::ledger::rolls::Roll;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Marks, Skip, TaskCell};
@@ -77,6 +78,18 @@ impl Lookup<'_> {
         let Some(known) = self.plans.plan_of(run.task) else { return false };
         let mut inputs = known.plan.inputs(run.task.index).into_iter().zip(&run.inputs);
         inputs.any(|(name, hash)| *hash == Hash::VOID && !self.is_void(run.task.plan, &name))
+    }
+
+    /// The accepted run of a gather that has a late input, unless it is known to be short.
+    pub fn doubtful_gather(self, task: TaskId) -> Option<RunId> {
+        let (plan, late) = (&self.plans.plan_of(task)?.plan, &self.names.seals.late);
+        let cell = self.cx.ledger.task(task).filter(|cell| !cell.is_short())?;
+        let run = *cell.accepted.first().filter(|_| plan.block(task.index).gather)?;
+        let is_late = |name: &String| {
+            (late.names.contains(&**name) || late.outputs.contains(&**name))
+                && !self.is_void(task.plan, name)
+        };
+        (late.has_any() && plan.inputs(task.index).iter().any(is_late)).then_some(run)
     }
 
     fn is_void(self, plan: PlanId, name: &str) -> bool {
@@ -230,10 +243,25 @@ impl NamesMut<'_> {
             self.cx.ledger.add_to_task(task, TaskCell::run(run, 0, Marks::SHORT));
             self.cx.flag(task);
         }
+        self.ask_if_deleted(task);
         let known = &self.plans[&task.plan];
         self.cx.ledger.task(task).is_none_or(|cell| !cell.is_over())
             && (known.is_void(task.index, position)
                 || !known.open_batches.contains(&BatchId::of(task).number))
+    }
+
+    /// A node that has a gather's fingerprint knows what it lacked. There may be no such node.
+    fn ask_if_deleted(&mut self, task: TaskId) {
+        let plan = &self.plans[&task.plan].plan;
+        let cell = self.cx.ledger.task(task).filter(|_| plan.block(task.index).gather);
+        if cell.is_some_and(|cell| !cell.accepted.is_empty() && !cell.is_short()) {
+            let name = plan.name(task.index);
+            if self.storage.releases().known.matches(&name)
+                && self.lookup().accepted_print(NameKey::of(&name), task).is_none()
+            {
+                self.cx.ledger.post([(task, Post::Asked)]);
+            }
+        }
     }
 
     /// The runs that did without this input, among those that are here or posted, and the one that was accepted.

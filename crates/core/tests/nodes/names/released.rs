@@ -7,6 +7,7 @@ use corvid_core::ids::TaskId;
 use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::node::inspect::{Stage, Unreadable};
 use corvid_core::plan::BlockDef;
+use corvid_core::record::Record;
 use corvid_core::time::{MINUTE, SOL};
 
 use super::verdicts::run_on_both_sides;
@@ -223,27 +224,51 @@ fn twins_are_compared_though_their_plans_met_before_both_were_released() {
     assert!(plans.iter().all(|&id| bench.hosts[0].node.inspect(0).is_flagged(task(id, 0))));
 }
 
-mod known_issues {
-    use corvid_core::record::Record;
+/// Restarts the node without its book, as earlier releases left it.
+fn forget_prints(bench: &mut Bench, node: usize) {
+    let mut disk = bench.hosts[node].disk.clone();
+    disk.retain(|_, record| !matches!(record, Record::Page(..)));
+    bench.restart(node, disk);
+}
 
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the mismatch is hidden")]
-    fn twins_that_differ_are_flagged_though_both_were_deleted_before_an_upgrade() {
+#[test]
+fn twins_that_differ_are_flagged_though_both_were_deleted_before_an_upgrade() {
+    for have_met in [false, true] {
         let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("new")]);
         release_everywhere(&mut bench, &HOMES, MAP);
-        for node in 0..NODES {
+        (0..NODES).for_each(|node| forget_prints(&mut bench, node));
+        bench.link_all();
+        bench.drain();
+        let flags =
+            |bench: &Bench| plans.map(|id| bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)));
+        for node in (0..NODES).filter(|_| have_met) {
+            assert_eq!(flags(&bench), [false; 2]);
+            // Any old record makes the next start an upgrade.
+            let old = Record::OldLoss(0);
             let mut disk = bench.hosts[node].disk.clone();
-            disk.retain(|_, record| !matches!(record, Record::Page(..)));
+            disk.insert(old.key(), old);
             bench.restart(node, disk);
         }
         bench.link_all();
-        bench.drain();
         pass(&mut bench, 1);
-        let is_flagged = bench.hosts[0].node.inspect(0).is_flagged(task(plans[0], 0));
-        assert!(is_flagged, "the mismatch is hidden");
+        assert_eq!(flags(&bench), [true; 2], "the mismatch is hidden");
     }
+}
+
+#[test]
+fn equal_twins_are_not_flagged_while_the_one_node_with_a_fingerprint_is_away() {
+    let (mut bench, plans) = split_fleet(vec![map("old")], vec![map("old")]);
+    release_everywhere(&mut bench, &HOMES, MAP);
+    (0..NODES).filter(|it| !HOMES.contains(it)).for_each(|node| forget_prints(&mut bench, node));
+    let (away, [a, b]) = (HOMES[1], plans.map(|id| task(id, 0)));
+    bench.link_all();
+    (0..NODES).filter(|&it| it != away).for_each(|peer| bench.cut(away, peer));
+    pass(&mut bench, 30);
+    assert!(bench.hosts[0].node.ledger().is_print_asked_for(b));
+    bench.link_all();
+    pass(&mut bench, 1);
+    let node = &bench.hosts[0].node;
+    assert!(node.ledger().are_twins(a, b) && !node.inspect(0).is_flagged(b));
 }
 
 #[test]
