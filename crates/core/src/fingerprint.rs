@@ -28,7 +28,7 @@ impl Fingerprint {
     }
 
     pub fn of_blob(blob: Blob) -> Self {
-        Self::Whole(blob.hash)
+        if blob.tree { Self::Folder(blob.hash) } else { Self::File(blob.hash) }
     }
 
     pub fn short(hash: Hash) -> Self {

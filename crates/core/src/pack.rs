@@ -33,8 +33,9 @@ pub struct Blob {
 }
 
 impl Blob {
+    /// A folder and a file that holds its archive have one hash, and are not the same.
     pub fn has_content_of(self, other: Self) -> bool {
-        self.hash == other.hash
+        (self.hash, self.tree) == (other.hash, other.tree)
     }
 }
 

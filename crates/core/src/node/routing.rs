@@ -77,7 +77,6 @@ impl Node {
             }
             Signal::PackChanged(pack) => self.transport_mut().reconsider(pack),
             Signal::PackLeft(manifest) => self.names_mut().enter_departed(&manifest),
-            Signal::Rescued(..) => {}
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
                 self.names_mut().review_booked_rivals(place);

@@ -23,9 +23,6 @@ pub enum Signal {
     /// Some peer may now need the pack.
     PackChanged(PackId),
     PackLeft(SharedManifest),
-    /// These items of the pack go on in one that this node makes.
-    #[expect(dead_code, reason = "each item tells its own birth")]
-    Rescued(SharedManifest, Range<usize>),
     ItemArrived(NameKey, Place),
     /// There was no room for a name that this node wants.
     TurnedAway(NameKey, TooLarge),

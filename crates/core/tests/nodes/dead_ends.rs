@@ -5,12 +5,12 @@ use std::sync::Arc;
 use corvid_core::ids::{Hash, NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Event, Order, Staged};
 use corvid_core::needs::Needs;
-use corvid_core::node::inspect::{DeadEnd, Firmness, Stage, Wait};
+use corvid_core::node::inspect::{DeadEnd, Firmness, Stage, Unreadable, Wait};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef};
 use corvid_core::time::MINUTE;
 
-use crate::bench::{Bench, Host, KIND, NODES};
+use crate::bench::{Bench, KIND, NODES};
 use crate::{block, plan};
 
 fn stages(bench: &Bench, plan: PlanId) -> Vec<Stage> {
@@ -450,6 +450,50 @@ fn accepted_beside_a_duplicate(
 }
 
 #[test]
+fn a_team_reads_its_duplicate_of_a_result_that_was_accepted_elsewhere_until_they_are_compared() {
+    for wrong in [false, true] {
+        let can_read = |bench: &Bench, is_asked: bool| {
+            let mut views = bench.hosts[3..].iter().map(|host| host.node.inspect(bench.now));
+            views.any(|view| match is_asked {
+                true => view.choose_provisional("mesh/1").is_ok_and(|it| it.provisional()),
+                false => view.choose("mesh/1", None).is_ok(),
+            })
+        };
+        let mut bench = accepted_beside_a_duplicate(wrong, &[], |it| assert!(can_read(it, false)));
+        bench.run_until(|_| false);
+        assert_eq!([false, true].map(|is_asked| can_read(&bench, is_asked)), [false, true]);
+        bench.link_all();
+        bench.run_until(|_| false);
+        assert!(!can_read(&bench, true) && (wrong || can_read(&bench, false)));
+    }
+}
+
+#[test]
+fn a_delivered_run_is_read_for_ten_minutes_though_another_was_accepted() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    let (near, deliver) = (Some("node-3".into()), vec!["node-3".into()]);
+    let blocks = vec![BlockDef { near, deliver, ..block("mesh", 1, &["raw/go"], false) }];
+    let mesh = TaskId { plan: bench.submit(0, &plan(0..3, blocks)), index: 0 };
+    bench.run_until(|_| false);
+    (0..NODES).for_each(|peer| [3, 4].into_iter().for_each(|node| bench.cut(node, peer)));
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.finals.contains(&mesh)));
+    // Node 4 carries the news of that, and no bytes.
+    bench.messages_of_a_meeting(4, 0);
+    bench.cut(4, 0);
+    bench.put(3, "raw/go", "go");
+    assert!(bench.finish(3, false));
+    bench.messages_of_a_meeting(4, 3);
+    assert!(bench.hosts[3].node.ledger().task(mesh).unwrap().closed);
+    let read = |minutes| {
+        let view = bench.hosts[3].node.inspect(bench.now + minutes * MINUTE);
+        view.choose("mesh/1", None).map(|it| it.provisional())
+    };
+    assert_eq!([read(9), read(10)], [Ok(true), Err(Unreadable::Superseded)]);
+}
+
+#[test]
 fn a_delivered_duplicate_is_judged_in_a_contact_that_is_too_short_for_the_accepted_bytes() {
     for wrong in [false, true] {
         let read = |bench: &Bench| {
@@ -480,21 +524,6 @@ mod known_issues {
         bench.link_all();
         assert!(bench.run_until(|bench| bench.finals.contains(&reader)));
         assert_ne!(stage, Stage::Failed, "it was reported as failed, and then finished");
-    }
-
-    #[test]
-    #[should_panic(expected = "it waits for the accepted bytes")]
-    fn a_team_reads_its_sound_duplicate_of_a_result_that_was_accepted_elsewhere() {
-        let can_read = |bench: &Bench| {
-            let reads = |host: &Host| host.node.inspect(bench.now).choose("mesh/1", None).is_ok();
-            bench.hosts[3..].iter().any(reads)
-        };
-        let mut bench = accepted_beside_a_duplicate(false, &[], |bench| assert!(can_read(bench)));
-        bench.run_until(|_| false);
-        let is_read_in_the_cut = can_read(&bench);
-        bench.link_all();
-        assert!(bench.run_until(can_read));
-        assert!(is_read_in_the_cut, "it waits for the accepted bytes");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Names that get a second source while nodes are out of touch.
 
+mod book;
 mod growth;
 mod released;
 mod sources;
@@ -106,7 +107,9 @@ fn a_node_that_hears_of_a_second_acceptance_serves_the_name_again_once_both_agre
     let hash = bench.accepted[&task(plans[0], 0)].hash;
     bench.link(0, 5);
     while bench.deliver(0, 5) | bench.deliver(5, 0) {}
-    assert_eq!(read(&bench, 5, MAP), Err(Unreadable::Uncompared));
+    assert_eq!(read(&bench, 5, MAP), Ok(hash), "clients have just been told that it is final");
+    let later = bench.hosts[5].node.inspect(bench.now + 10 * MINUTE).choose(MAP, None).err();
+    assert_eq!(later, Some(Unreadable::Uncompared));
     assert!(bench.run_until(|bench| HOMES.iter().all(|&home| read(bench, home, MAP) == Ok(hash))));
     assert!(!bench.hosts[5].node.inspect(0).is_flagged(task(plans[1], 0)));
 }

@@ -30,6 +30,23 @@ fn a_wiped_rover_says_not_yet_and_then_seals_the_frames_that_it_lost() {
 }
 
 #[test]
+fn it_does_so_too_if_no_node_in_reach_has_heard_of_them() {
+    let basin = Basin::of(3);
+    basin.isolate("r3");
+    basin.exec("r1", &["put", "raw/1", "-", "--wait"], b"one").exits(0);
+    basin.fleet.node("r2").kill();
+    basin.fleet.node("r1").wipe().unwrap();
+    basin.restart("r1");
+    basin.fleet.rejoin("r3");
+    basin.exec("r1", &["put", "raw/2", "-", "--wait"], b"two").exits(0);
+    let sealed = basin.until("r1", "seal raw/", |ran| !ran.mentions("met no other"));
+    sealed.exits(3).says("has lost data");
+    basin.restart("r2");
+    basin.until("r1", "seal raw/", |ran| ran.code != 3).exits(0);
+    assert_eq!(basin.run("r1", "get raw/.sealed").out, "raw/1\nraw/2\n");
+}
+
+#[test]
 fn an_accepted_result_that_was_gathered_from_a_short_list_is_read_by_hash_only() {
     let basin = Basin::of(5);
     let others = ["r1", "r2", "r3", "r4"];

@@ -145,9 +145,7 @@ impl<'a> Inspector<'a> {
     /// What a reader gets for a bare name, or for a name and the start of a hash in hex.
     pub fn choose(&self, name: &str, hash: Option<&str>) -> Result<Dataset<'a>, Unreadable> {
         let chosen = self.choose_side(name, hash).or_else(|unreadable| {
-            self.uncompared(name, unreadable)
-                .find(|it| it.provisional() && self.is_announced(it))
-                .ok_or(unreadable)
+            self.uncompared(name, unreadable).find(|it| self.is_announced(it)).ok_or(unreadable)
         });
         self.check_inputs(chosen?, hash)
     }

@@ -42,10 +42,14 @@ impl Lookup<'_> {
     /// Whether a pack of this node's has left the shelf without any other node having had it.
     pub(super) fn is_lost_unsent(self, pack: PackId) -> bool {
         let (me, cell) = (self.cx.me, self.cx.ledger.pack(pack));
+        // One that was still open has no tokens.
+        let had_no_keeper = cell.map_or(pack.start == self.cx.start, |cell| {
+            !cell.released && cell.top.iter().all(|token| token.node == me)
+        });
         pack.start.node == me
             && !self.names.sent.packs.contains(pack)
             && !self.storage.shelf().has(pack)
-            && cell.is_some_and(|it| !it.released && it.top.iter().all(|token| token.node == me))
+            && had_no_keeper
     }
 }
 

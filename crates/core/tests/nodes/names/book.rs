@@ -1,0 +1,360 @@
+//! No name is forgotten, and a put is the same put in whichever pack it lies.
+
+use corvid_core::ids::{Hash, PackId};
+use corvid_core::io::{Command, Event, Order, Refusal, Reply, Sealing, Staged};
+use corvid_core::ledger::posts::Print;
+use corvid_core::ledger::runs::digest_of;
+use corvid_core::pack::Blob;
+use corvid_core::record::{Record, RecordKey};
+use corvid_core::time::{HOUR, SOL};
+
+use super::verdicts::run_on_both_sides;
+use super::{MAP, order, pass, read, release, task};
+use crate::bench::{Bench, Disk, NODES};
+use crate::{block, plan};
+
+const ROVER: usize = 5;
+
+/// Restarts the rover on this disk, and with what it has kept beside its keys.
+fn replace_disk(bench: &mut Bench, mut disk: Disk) {
+    let old = bench.hosts[ROVER].disk.clone();
+    disk.extend(old.into_iter().filter(|(key, _)| matches!(key, RecordKey::Sent(_))));
+    bench.restart(ROVER, disk);
+}
+
+fn rest(bench: &mut Bench) {
+    bench.run_until(|_| false);
+}
+
+fn seal(bench: &mut Bench, prefix: &str) -> Result<Vec<String>, Refusal> {
+    let seal = Sealing { prefix: prefix.into(), empty: false, partial: false };
+    bench.command(ROVER, Command::Seal(seal)).map(|reply| match reply {
+        Reply::Sealed(names) => names,
+        other => panic!("{other:?}"),
+    })
+}
+
+fn waits(bench: &mut Bench) -> bool {
+    matches!(seal(bench, "raw/"), Err(Refusal::Incomplete { .. }))
+}
+
+fn is_gone(name: &str) -> impl Fn(&Bench) -> bool {
+    move |bench| bench.hosts.iter().all(|host| host.node.locate(name).is_none())
+}
+
+fn release_raw(bench: &mut Bench) {
+    bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
+}
+
+/// Makes the rover delete all that it may.
+fn evict(bench: &mut Bench) {
+    for free_bytes in [0, 10_000_000_000] {
+        bench.handle(ROVER, Event::Disk { metadata_bytes: 0, free_bytes });
+    }
+}
+
+#[test]
+fn a_seal_lists_a_name_however_many_have_left_since() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/0", "zero");
+    bench.command(ROVER, Command::Flush).unwrap();
+    for k in 0..42_000 {
+        bench.put(ROVER, &format!("other/{k}"), "text");
+    }
+    for (a, b) in [(0, 1), (0, ROVER)] {
+        bench.link(a, b);
+    }
+    pass(&mut bench, 2);
+    evict(&mut bench);
+    assert!(["raw/0", "other/41999"].iter().all(|it| bench.hosts[ROVER].node.locate(it).is_none()));
+    assert!(matches!(bench.try_put(ROVER, "raw/0", "other"), Err(Refusal::NameTaken(_))));
+    bench.put(ROVER, "raw/1", "one");
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/0", "raw/1"]);
+}
+
+#[test]
+fn a_name_that_is_used_again_long_after_its_release_is_flagged() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(2, "raw/1", "first");
+    pass(&mut bench, 1);
+    release(&mut bench, "raw/1", NODES);
+    (0..3).for_each(|_| rest(&mut bench));
+    assert!(bench.try_put(0, "raw/1", "second").is_err());
+    bench.put(ROVER, "raw/1", "second");
+    pass(&mut bench, 2);
+    assert!(bench.hosts.iter().all(|host| host.node.inspect(0).has_flag("raw/1")));
+}
+
+#[test]
+fn a_folder_and_its_own_archive_under_one_name_are_flagged() {
+    for (tree, is_released) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut bench = Bench::new();
+        let blob = Blob { hash: Hash::of(b"archive"), size: 1000, tree };
+        let (name, attributes) = ("raw/1".into(), Vec::new());
+        let put = Command::Put { name, bytes: Staged(0), blob, priority: 5, attributes };
+        bench.command(2, put).unwrap();
+        bench.link_all();
+        if is_released {
+            pass(&mut bench, 1);
+            release(&mut bench, "raw/1", NODES);
+        }
+        bench.put(ROVER, "raw/1", "archive");
+        let is_flagged = |it: &Bench| it.hosts[0].node.inspect(it.now).has_flag("raw/1");
+        assert_eq!(bench.run_until(is_flagged), tree, "released: {is_released}");
+    }
+}
+
+/// The rover has offered `raw/1` to node 4, which has stored it or not. It then meets the others with
+/// this disk, and takes `raw/2`.
+fn lose_a_frame(is_stored: bool, is_restored: bool) -> Bench {
+    let mut bench = Bench::new();
+    let backup = if is_restored { bench.hosts[ROVER].disk.clone() } else { Disk::new() };
+    bench.put(ROVER, "raw/1", "one");
+    bench.command(ROVER, Command::Flush).unwrap();
+    bench.messages_of_a_meeting(ROVER, 4);
+    assert!(!is_stored || bench.transfer(ROVER, 4));
+    replace_disk(&mut bench, backup);
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    pass(&mut bench, 1);
+    bench
+}
+
+#[test]
+fn a_seal_after_a_wipe_or_restore_lists_what_only_an_absent_node_has() {
+    for is_restored in [false, true] {
+        let mut bench = lose_a_frame(true, is_restored);
+        assert!(waits(&mut bench), "the list is short");
+        pass(&mut bench, 40);
+        assert!(waits(&mut bench), "the list is short");
+        bench.link(4, 0);
+        pass(&mut bench, 1);
+        assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/1", "raw/2"]);
+    }
+}
+
+#[test]
+fn a_seal_waits_no_longer_once_every_node_has_shown_that_it_lacks_the_lost_pack() {
+    let mut bench = lose_a_frame(false, false);
+    assert!(waits(&mut bench));
+    bench.link(4, 0);
+    pass(&mut bench, 2);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"]);
+}
+
+#[test]
+fn a_seal_waits_for_an_absent_node_for_one_silence_however_often_its_own_restarts() {
+    let mut bench = lose_a_frame(true, false);
+    let lost_at = bench.now - HOUR;
+    while bench.now + 10 * HOUR < lost_at + bench.fleet.silence {
+        bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+        bench.link(0, ROVER);
+        pass(&mut bench, 10);
+        assert!(waits(&mut bench));
+    }
+    pass(&mut bench, 10);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"]);
+}
+
+#[test]
+fn a_seal_after_a_restart_waits_for_no_absent_node() {
+    let mut bench = Bench::new();
+    bench.link_among(0..4);
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/1", "one");
+    pass(&mut bench, 1);
+    evict(&mut bench);
+    bench.put(ROVER, "raw/2", "two");
+    bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+    bench.messages_of_a_meeting(ROVER, 0);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/1", "raw/2"]);
+}
+
+#[test]
+fn a_page_that_damage_took_is_asked_for() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(ROVER, "raw/1", "one");
+    pass(&mut bench, 1);
+    evict(&mut bench);
+    let mut disk = bench.hosts[ROVER].disk.clone();
+    assert_eq!(disk.extract_if(.., |key, _| matches!(key, RecordKey::Page(_))).count(), 1);
+    bench.restart(ROVER, disk);
+    bench.link_all();
+    bench.put(ROVER, "raw/2", "two");
+    bench.drain();
+    assert!(waits(&mut bench));
+    pass(&mut bench, 1);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/1", "raw/2"]);
+}
+
+#[test]
+fn a_released_name_that_a_wiped_node_leaves_out_of_its_seal_is_flagged() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(ROVER, "raw/1", "one");
+    pass(&mut bench, 1);
+    release(&mut bench, "raw/1", NODES);
+    bench.wait(30 * SOL);
+    replace_disk(&mut bench, Disk::new());
+    bench.link_all();
+    bench.put(ROVER, "raw/2", "two");
+    pass(&mut bench, 1);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"]);
+    assert!(bench.run_until(|it| it.hosts[ROVER].node.inspect(0).has_flag("raw/.sealed")));
+}
+
+#[test]
+fn a_seal_leaves_out_a_frame_that_rotted_before_it_left() {
+    let mut bench = Bench::new();
+    for name in ["raw/1", "raw/2"] {
+        bench.put(ROVER, name, name);
+        bench.command(ROVER, Command::Flush).unwrap();
+    }
+    let rot = |bench: &mut Bench, name| {
+        let pack = bench.hosts[ROVER].node.locate(name).unwrap().1.pack;
+        bench.handle(ROVER, Event::Rotten(pack));
+    };
+    rot(&mut bench, "raw/1");
+    bench.link_all();
+    rest(&mut bench);
+    rot(&mut bench, "raw/2");
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"], "a gather would wait for it");
+    pass(&mut bench, 1);
+    assert!(!bench.hosts[ROVER].node.inspect(0).has_flag("raw/.sealed"));
+}
+
+/// `raw/1` is backed up in an open pack, and then released. If the rover `restarts` in between, no
+/// other node ever hears of that pack.
+fn restored_after_a_release(restarts: bool) -> Bench {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    let backup = bench.hosts[ROVER].disk.clone();
+    if restarts {
+        bench.put(ROVER, "raw/2", "two");
+        bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+    }
+    bench.link_all();
+    pass(&mut bench, 1);
+    release_raw(&mut bench);
+    assert!(bench.run_until(is_gone("raw/1")));
+    replace_disk(&mut bench, backup);
+    bench
+}
+
+#[test]
+fn a_restored_disk_brings_no_released_data_back() {
+    for restarts in [false, true] {
+        let mut bench = restored_after_a_release(restarts);
+        bench.link_all();
+        assert!(bench.run_until(is_gone("raw/1")), "released data is back");
+    }
+}
+
+#[test]
+fn a_put_after_the_restore_outlives_that_release() {
+    for restarts in [false, true] {
+        let mut bench = restored_after_a_release(restarts);
+        bench.put(ROVER, "raw/1", "one");
+        bench.link_all();
+        rest(&mut bench);
+        let copies = bench.hosts[0].node.inspect(0).copies("raw/1");
+        assert!(matches!(&copies[..], [it] if !it.released && !it.unsaved), "{copies:?}");
+    }
+}
+
+#[test]
+fn what_a_later_backup_has_besides_is_not_released_with_it() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    let earlier = bench.hosts[ROVER].disk.clone();
+    bench.put(ROVER, "raw/2", "two");
+    let later = bench.hosts[ROVER].disk.clone();
+    replace_disk(&mut bench, earlier);
+    bench.link_all();
+    pass(&mut bench, 1);
+    release_raw(&mut bench);
+    assert!(bench.run_until(is_gone("raw/1")));
+    replace_disk(&mut bench, later);
+    bench.link_all();
+    assert!(!bench.run_until(is_gone("raw/2")));
+}
+
+#[test]
+fn what_is_moved_out_of_a_rotten_pack_stays_released() {
+    let mut bench = Bench::new();
+    ["raw/1", "raw/2"].into_iter().for_each(|name| bench.put(ROVER, name, name));
+    bench.link_all();
+    let plan = bench.submit(0, &plan(0..4, vec![block("t", 1, &["raw/1", "never"], false)]));
+    rest(&mut bench);
+    release_raw(&mut bench);
+    let pack = bench.hosts[0].node.locate("raw/2").unwrap().1.pack;
+    bench.handle(0, Event::Salvaged { pack, index: 1, bytes: Staged(0) });
+    bench.handle(0, Event::Rotten(pack));
+    order(&mut bench, task(plan, 0), Order::Cancel);
+    assert!(bench.run_until(is_gone("raw/2")), "it has escaped its release");
+}
+
+/// A value of a type whose fields are private, from the same fields in a tuple.
+fn recast<T: serde::de::DeserializeOwned>(fields: impl serde::Serialize) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
+}
+
+/// Restarts the node with these records of disk format 1.5 in place of its book, and then again.
+fn upgrade(bench: &mut Bench, node: usize, old: Vec<Record>) {
+    let mut disk = bench.hosts[node].disk.clone();
+    disk.retain(|key, _| !matches!(key, RecordKey::Page(_)));
+    disk.extend(old.iter().map(|record| (record.key(), record.clone())));
+    bench.restart(node, disk);
+    assert!(old.iter().all(|record| !bench.hosts[node].disk.contains_key(&record.key())));
+    bench.restart(node, bench.hosts[node].disk.clone());
+}
+
+#[test]
+fn the_names_that_an_earlier_format_kept_of_a_node_s_own_data_go_into_the_book() {
+    for first in [0, 7] {
+        let mut bench = Bench::new();
+        let start = &Hash::of(b"text").to_string()[..8];
+        let entries =
+            ["raw/1.2".into(), format!("raw/1.4\0{start}"), format!("raw/1.5\0{start}\x005 a 3")];
+        upgrade(&mut bench, ROVER, vec![Record::Departed(first, entries.map(Box::from).into())]);
+        bench.messages_of_a_meeting(ROVER, 0);
+        for name in ["raw/1.4", "raw/1.5"] {
+            assert!(bench.try_put(ROVER, name, "other").is_err(), "{name}");
+        }
+        // Earlier numbers were of names that had been forgotten.
+        let all = ["raw/1.2", "raw/1.4", "raw/1.5"].map(String::from).to_vec();
+        assert_eq!(seal(&mut bench, "raw/").ok(), (first == 0).then_some(all));
+        bench.put(ROVER, "raw/1.5", "text");
+    }
+}
+
+#[test]
+fn so_do_the_short_fingerprints_of_what_was_released() {
+    for differs in [false, true] {
+        let mut bench = Bench::new();
+        bench.put(ROVER, "raw/1", if differs { "other" } else { "one" });
+        let id = run_on_both_sides(&mut bench, differs);
+        let map = task(id, 0);
+        let (item, at) = bench.hosts[0].node.locate(MAP).unwrap();
+        let (made, short) = (item.lineage().unwrap(), |hash| digest_of(&hash).to_le_bytes());
+        let print = (short(item.blob.hash), Print::of(item.blob.hash, made).inputs);
+        let prints = recast((0_u64, vec![(0_u32, print)], Vec::<()>::new()));
+        let remains = recast(("raw/1", vec![short(Hash::of(b"one"))]));
+        let old = vec![
+            Record::Prints((made.run.start, id, at.pack), prints),
+            Record::Remains(PackId::default(), remains),
+        ];
+        release(&mut bench, MAP, ROVER);
+        for node in 0..ROVER {
+            upgrade(&mut bench, node, if node < 2 { old.clone() } else { Vec::new() });
+        }
+        bench.link_all();
+        pass(&mut bench, 2);
+        let view = bench.hosts[0].node.inspect(0);
+        assert_eq!([view.is_flagged(map), view.has_flag("raw/1")], [differs; 2]);
+        assert_eq!(read(&bench, ROVER, MAP).is_ok(), !differs);
+    }
+}
