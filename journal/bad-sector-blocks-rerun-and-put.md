@@ -1,5 +1,7 @@
 # A bad sector under a last copy blocked its task and a repeated put for good
 
+What was open here is closed by [births](a-put-keeps-its-id.md).
+
 **Found by.** A tester that is a model (u2), on real nodes, with a loop device that gave `EIO`.
 
 **How it showed.** A result that was not yet saved stayed `local`, and its node never ran the task again. A user who

@@ -1,4 +1,6 @@
-# A delivered result could not be read once a duplicate was accepted (half open)
+# A delivered result could not be read once a duplicate was accepted
+
+What was open here is closed by [a rule for announced results](announced-results-stay-readable.md).
 
 **Found by** a tester that is a model, on real nodes. The swarm's seed 880526 shows the part that is open.
 

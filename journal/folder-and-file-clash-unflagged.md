@@ -1,5 +1,7 @@
 # folder-and-file-clash-unflagged
 
+Closed by [the book of names](book-of-names.md).
+
 **It is open.** A tester that is a model found it on real nodes, at 19d43c4.
 
 **How it shows.** A folder is put on one rover. Its own archive, as `get NAME | put NAME -` gives it, is put under the same name on a

@@ -1,4 +1,6 @@
-# K24: a seal after a wipe or rollback can be short (open)
+# K24: a seal after a wipe or rollback can be short
+
+Closed by [the book of names](book-of-names.md).
 
 **Found by** reading. The manual states it.
 

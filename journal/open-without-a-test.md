@@ -12,5 +12,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A node with a damaged database does not start on a disk with no free inodes | Seen once |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | Java [has no `/tmp`](runtimes-need-closed-paths.md) on a node whose data lies under `/tmp` | Seen |
-| A name that two plans make answers `not_here` for a moment after its `final` event | Seen in several recorded runs |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |

@@ -1,5 +1,7 @@
 # raw-clash-hidden-by-release
 
+Closed by [the book of names](book-of-names.md).
+
 **Found by** a model that [read the manual's limits](limits-of-the-manual.md) against the code, and shown on real nodes. It is in 0.3.0 too.
 
 **How it showed.** Two rovers put other bytes under one name while they were apart. A task read the first, which was released before the second came in.

@@ -1,5 +1,7 @@
 # A restore revives released data
 
+What was open here is closed by [births](a-put-keeps-its-id.md).
+
 Found by a tester, a model that attacked custody. **It is open.** A fix was designed, and not built.
 
 **How it showed.** A rover was backed up while a dataset lay in an open pack. The dataset drained, and was released and deleted. After a restore it spread to both landers again.

@@ -1,4 +1,6 @@
-# rot-undoes-release (open)
+# rot-undoes-release
+
+What was open here is closed by [births](a-put-keeps-its-id.md).
 
 **Found by** a tester that is a model, on real nodes, from a lead in the list of known bugs.
 

@@ -1,5 +1,7 @@
 # seal-lists-rotted-frame
 
+Closed, for a frame that never left its node, by [the book of names](book-of-names.md).
+
 **It is open.** A tester that is a model found it on real nodes.
 
 **How it showed.** A frame rotted on a cut-off rover before it was saved. A later seal listed it, and the gather on that prefix waited for good.
