@@ -35,6 +35,7 @@ use self::inputs::Inputs;
 use self::log::Log;
 pub use self::program::find as find_program;
 use self::read_only::ReadOnly;
+use self::room::{Counter, Room};
 use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
 use self::shared::SharedFolders;
@@ -91,6 +92,7 @@ struct Warden {
     read_only: ReadOnly,
     null: File,
     openings: LazyCell<Option<BpfProgram>>,
+    counter: Option<Counter>,
     kills: Kills,
     events: Option<OwnedFd>,
     has_keeper: bool,
@@ -128,6 +130,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         read_only: ReadOnly::default(),
         null: File::open("/dev/null")?,
         openings: LazyCell::new(openings::filter),
+        counter: None,
         kills: Kills::default(),
         events: None,
         has_keeper: false,
@@ -334,8 +337,13 @@ impl Warden {
         let unwatched = || io::Error::other("this user has no inotify instance or watch left");
         let filter = stdout.as_ref().filter(|it| it.is_shared());
         let filter = filter.map(|_| self.openings.as_deref().ok_or_else(unwatched)).transpose()?;
+        let (root, mut room) = (self.folder.root(), None);
         if order.limits.patrol {
             self.kills.note(&order.machine);
+            if !self.folder.is_in_memory() {
+                let counter = self.counter.get_or_insert_with(|| Counter::find(root));
+                room = Some(Room::measure(root, *counter));
+            }
         }
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
@@ -355,6 +363,7 @@ impl Warden {
             printed,
             stdout,
             listener,
+            room,
             folder: &self.folder,
             inputs: &self.inputs,
             kills: &self.kills,

@@ -16,9 +16,10 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 use super::folder::Folder;
 use super::inputs::Inputs;
 use super::log::Log;
+use super::room::Room;
 use super::shared::SharedFolders;
 use super::stdout::{Stdout, Terms};
-use super::{Fault, family, folder, memory, open, openings, room};
+use super::{Fault, family, folder, memory, open, openings};
 use crate::machine::Kills;
 use crate::protocol::{Limits, RESUME, SUSPEND};
 
@@ -49,6 +50,8 @@ pub struct Watch<'a> {
     pub stdout: Option<Stdout<'a>>,
     /// Where the task's openings arrive, if they are held up.
     pub listener: Option<OwnedFd>,
+    /// `None` if the task is in memory, or is not patrolled.
+    pub room: Option<Room<'a>>,
     pub folder: &'a Folder,
     pub inputs: &'a Inputs,
     pub kills: &'a Kills,
@@ -76,7 +79,7 @@ impl Watch<'_> {
         self.check_folder(&[])?;
         self.check_memory(self.shared.used_bytes()?)?;
         if self.limits.patrol {
-            self.check_machine()?;
+            self.check_machine(&[])?;
         }
         // A shell passes the signal on in its exit status.
         let is_foreign = status.signal() == Some(SIGSYS) || status.code() == Some(128 + SIGSYS);
@@ -164,7 +167,9 @@ impl Watch<'_> {
                 self.check_folder(&family::descendants()?).map(|()| PATROL_GAP)
             })?;
             // A walk of many files is spaced out, and this must not be.
-            when_due(started, &mut machine_at, || self.check_machine().map(|()| PATROL_GAP))?;
+            when_due(started, &mut machine_at, || {
+                self.check_machine(&family::descendants()?).map(|()| PATROL_GAP)
+            })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
         }
     }
@@ -248,18 +253,18 @@ impl Watch<'_> {
         refuse_if(is_exceeded, || format!("exceeded the output limit of {most} bytes"))
     }
 
-    /// Gives the run up if the kernel may have killed a part of it, or its disk is full.
-    fn check_machine(&self) -> Result<(), Fault> {
+    /// Gives the run up if the kernel may have killed a part of it, or its disk may have been full.
+    fn check_machine(&mut self, family: &[family::Process]) -> Result<(), Fault> {
         if self.kills.have_risen(self.machine) {
             if self.folder.bytes_in_memory()? > HEAVY_FILE_BYTES {
                 return Err(Fault::Outgrown);
             }
             return Err(io::Error::new(ErrorKind::OutOfMemory, OUT_OF_MEMORY).into());
         }
-        if !self.folder.is_in_memory() && room::is_full(self.folder.root()) {
-            return Err(io::Error::new(ErrorKind::StorageFull, "the disk is full").into());
-        }
-        Ok(())
+        Ok(self
+            .room
+            .as_mut()
+            .map_or(Ok(()), |room| room.check(family, self.limits.output_bytes))?)
     }
 }
 

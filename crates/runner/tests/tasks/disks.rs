@@ -52,23 +52,24 @@ pub async fn a_run_on_a_full_disk_gives_no_result() {
 
 pub async fn full(disk: &Path) {
     let (rig, flood) = (Rig::on_disk(disk), "head -c 9000000 /dev/zero");
+    let scratch = "head -c 2500000 /dev/zero > f";
     for outcome in [
         rig.run(&bash(&format!("{flood}; true")), &[]).await,
         rig.sh(&format!("{flood} > $0; true")).await,
         rig.sh(&format!("{flood} > $0")).await,
+        // A second run would be cut alike.
+        rig.run(&bash(&format!("{scratch}; cat f; rm f")), &[]).await,
+        rig.sh(&format!("{scratch}; cat f > $0; rm f")).await,
     ] {
         assert!(is_given_up(&outcome), "{outcome:?}");
     }
-    let outcome = rig.sh("head -c 2500000 /dev/zero > f; cat f > $0; rm f").await;
-    assert!(is_given_up(&outcome) || doubt(&outcome) == Some(Doubt::OnDisk), "{outcome:?}");
-    drop(outcome);
     let outcome = rig.sh("mkdir $0; head -c 2500000 /dev/zero > $0/mesh").await;
     assert!(matches!(outcome, Outcome::Aborted(Error::NoRoom(2_500_000))), "{outcome:?}");
 }
 
 /// A large write that fails on ext4 can leave this much free.
 pub async fn nearly_full(disk: &Path) {
-    let outcome = Rig::on_disk(disk).sh("head -c 62M /dev/zero > f; echo cut > $0").await;
+    let outcome = Rig::on_disk(disk).sh("head -c 62M /dev/zero > f; rm f; echo cut > $0").await;
     assert!(is_given_up(&outcome), "{outcome:?}");
 }
 
@@ -229,18 +230,23 @@ async fn patrols_pass(warden: &Path, disk: &Path) {
 
 pub async fn writes_that_take_no_room_are_not_taken_for_a_full_disk() {
     on_a_small_disk("traffic", 64);
+    // Unlike `/tmp`, this is never a tmpfs, on which Linux counts all writes together.
+    let disk = tempfile::tempdir_in("/var/tmp").unwrap();
+    assert_eq!(text(Rig::on_disk(disk.path()).run(&sender(), &[]).await), "sent\n");
+}
+
+pub async fn traffic(rig: &Rig) {
+    assert_eq!(sure(rig.run(&sender(), &[]).await), b"sent\n");
 }
 
 /// Writes a petabyte to `/dev/null`, and may keep more than any disk holds.
-pub async fn traffic(disk: &Path) {
+fn sender() -> Kind {
     let code = "import mmap, os
 null, block = os.open('/dev/null', os.O_WRONLY), mmap.mmap(-1, 1 << 30)
 for _ in range(1 << 20): os.write(null, block)
 print('sent')";
     let limits = Limits { output_bytes: Some(1 << 60), ..Limits::default() };
-    let program = Kind { limits, ..kind(&["python3", "-c", code]) };
-    assert_eq!(sure(Rig::working_in(disk).run(&program, &[]).await), b"sent\n");
-    assert_eq!(text(Rig::on_disk(disk).run(&program, &[]).await), "sent\n");
+    Kind { limits, ..kind(&["python3", "-c", code]) }
 }
 
 fn runs(disk: &Path, name: &str) -> bool {

@@ -51,7 +51,7 @@ fn intercept() -> Option<ExitCode> {
             "full-of-files" => disks::full_of_files(&folder).await,
             "out-of-inodes" => disks::out_of_inodes(&rig, &folder).await,
             "uncounted" => disks::uncounted(&folder).await,
-            "traffic" => disks::traffic(&folder).await,
+            "traffic" => disks::traffic(&rig).await,
             "no-namespace" => doubts::no_namespace(&rig).await,
             "limited" => doubts::under_limits(&folder).await,
             "masked" => views::masked(&folder).await,
