@@ -212,8 +212,8 @@ class Client:
     ) -> PlanStatus:
         """Returns once every task is that far, or is skipped.
 
-        Raises `TimeoutError`, or `RuntimeError` when the only tasks left have failed
-        or been cancelled, or depend on one that has.
+        Raises `TimeoutError`, or `RuntimeError` when the only tasks left are failed,
+        disputed or cancelled, or depend on one that is.
         """
         node = self._within(timeout)
         before = None
@@ -225,7 +225,7 @@ class Client:
                 left = status["tasks"] - counts["accepted"] - counts["skipped"] - saved
                 if left == 0:
                     break
-                stopped = counts["failed"] + counts["cancelled"]
+                stopped = counts["failed"] + counts["disputed"] + counts["cancelled"]
                 # The failure of another plan's task changes no count of this one.
                 is_still, before = counts == before and not counts["unknown"], counts
                 if stopped or is_still:

@@ -7,7 +7,16 @@ T = TypeVar("T")
 
 State = Literal["local", "saved", "accepted"]
 TaskState = Literal[
-    "waiting", "local", "saved", "accepted", "failed", "cancelled", "skipped", "unknown"
+    "waiting",
+    "local",
+    "saved",
+    "accepted",
+    "failing",
+    "disputed",
+    "failed",
+    "cancelled",
+    "skipped",
+    "unknown",
 ]
 
 
@@ -71,6 +80,8 @@ class Counts(TypedDict):
     local: int
     saved: int
     accepted: int
+    failing: int
+    disputed: int
     failed: int
     cancelled: int
     skipped: int
@@ -187,6 +198,7 @@ class Task(TypedDict):
     name: str
     kind: str
     state: TaskState
+    final: bool
     priority: int
     due_in_s: float
     holder: Peer | None

@@ -61,11 +61,13 @@ impl Withdrawal {
 }
 
 impl TaskState {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Accepted,
         Self::Saved,
         Self::Local,
         Self::Waiting,
+        Self::Failing,
+        Self::Disputed,
         Self::Failed,
         Self::Cancelled,
         Self::Skipped,
@@ -78,6 +80,8 @@ impl TaskState {
             Self::Local => "local",
             Self::Saved => "saved",
             Self::Accepted => "accepted",
+            Self::Failing => "failing",
+            Self::Disputed => "disputed",
             Self::Failed => "failed",
             Self::Cancelled => "cancelled",
             Self::Skipped => "skipped",
@@ -93,6 +97,8 @@ impl Counts {
             TaskState::Local => self.local,
             TaskState::Saved => self.saved,
             TaskState::Accepted => self.accepted,
+            TaskState::Failing => self.failing,
+            TaskState::Disputed => self.disputed,
             TaskState::Failed => self.failed,
             TaskState::Cancelled => self.cancelled,
             TaskState::Skipped => self.skipped,

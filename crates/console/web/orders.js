@@ -3,17 +3,17 @@
 import { h, patch } from "./dom.js";
 import { previewLines } from "./outlook.js";
 import { act, named } from "./parts.js";
-import { count, digits, sum } from "./words.js";
+import { RETRIABLE, count, digits, sum } from "./words.js";
 
 const ORDERS = {
   cancel: {
     verb: "Cancel",
-    states: ["waiting", "local", "saved", "failed", "skipped"],
+    states: ["waiting", "local", "saved", "failing", "disputed", "failed", "skipped"],
     effect: "Runs stop as the order reaches each node. Accepted results stay, and Retry undoes it.",
   },
   retry: {
     verb: "Retry",
-    states: ["failed", "cancelled"],
+    states: RETRIABLE,
     effect:
       "Cancelled tasks run again, and those whose runs failed get a fresh set of attempts. " +
       "A task whose runs never agreed stays failed: use corvid redo for it.",

@@ -2,6 +2,7 @@
 
 import { named } from "./parts.js";
 import { currentRoute } from "./route.js";
+import { RETRIABLE } from "./words.js";
 
 export function filterOf({ id, prefix, state, holder }) {
   return { plan: id, prefix, holder, ...stateFilter(state || undefined) };
@@ -40,10 +41,10 @@ async function selectFor(source, filter, action) {
       ? source.view("selection", { ...filter, state })
       : { counts: {}, ranges: [] };
   if (action === "retry") {
-    const [failed, cancelled] = await Promise.all(["failed", "cancelled"].map(inState));
+    const found = await Promise.all(RETRIABLE.map(inState));
     return {
-      counts: { failed: failed.counts.failed, cancelled: cancelled.counts.cancelled },
-      ranges: [...failed.ranges, ...cancelled.ranges].sort(([a], [b]) => a - b),
+      counts: Object.fromEntries(RETRIABLE.map((state, at) => [state, found[at].counts[state]])),
+      ranges: found.flatMap(({ ranges }) => ranges).sort(([a], [b]) => a - b),
     };
   }
   // Other tasks move on between two requests, so they cannot be chosen state by state.

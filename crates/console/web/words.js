@@ -6,11 +6,16 @@ export const STATES = {
   saved: "on two nodes, not yet final",
   local: "on one node only",
   waiting: "no result is known",
+  failing: "its witnesses have yet to give up",
+  disputed: "stopped, but may yet be settled",
   failed: "gave up until retried",
   cancelled: "runs only if retried",
   skipped: "its input will never exist",
   unknown: "not followed by this node",
 };
+
+/** The states that a retry can change. */
+export const RETRIABLE = ["failing", "disputed", "failed", "cancelled"];
 
 /** The waiting tasks that the console tells apart from the rest. */
 export const STUCK = "waits behind a failed or cancelled task";

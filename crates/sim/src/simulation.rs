@@ -263,11 +263,6 @@ impl Simulation {
         self.world.hosts[id].process.as_ref().is_some_and(|p| p.sessions.contains_key(&peer))
     }
 
-    /// When the node last said that it fails tasks of this kind which others finish.
-    pub fn last_unfit(&self, id: NodeId, kind: &str) -> Option<Millis> {
-        self.world.hosts[id].tally.last_unfit.get(kind).copied()
-    }
-
     pub fn disk(&self, id: NodeId) -> &Disk {
         &self.world.hosts[id].disk
     }

@@ -174,8 +174,13 @@ pub enum TaskState {
     /// It has a result on two nodes, which is not yet final.
     Saved,
     Accepted,
-    /// It used up its attempts, or no two of its runs agree.
+    /// It seems unable to finish, and its witnesses have yet to vote on that.
+    Failing,
+    /// It seems unable to finish, but a result has votes, so it may yet be accepted.
+    Disputed,
+    /// Its witnesses have given up on it. It is never accepted without a retry.
     Failed,
+    /// It gets no further run. One that was under way may still be accepted.
     Cancelled,
     /// It will never run, because a seal shows that an input will never exist.
     Skipped,
@@ -190,6 +195,10 @@ pub struct Counts {
     pub local: u32,
     pub saved: u32,
     pub accepted: u32,
+    #[serde(default)]
+    pub failing: u32,
+    #[serde(default)]
+    pub disputed: u32,
     pub failed: u32,
     pub cancelled: u32,
     pub skipped: u32,
@@ -267,6 +276,9 @@ pub struct Task {
     pub name: String,
     pub kind: String,
     pub state: TaskState,
+    /// It is `accepted` or `failed`. In any other state it may still be accepted with no retry.
+    #[serde(default, rename = "final")]
+    pub is_final: bool,
     pub priority: u8,
     /// Negative once the deadline has passed.
     pub due_in_s: f64,

@@ -102,7 +102,7 @@ function lateTile({ late, counts, due_in_s }) {
 
 /** How many of the plan's tasks are stuck, and the names of all such on this page. */
 async function findStuck(source, { counts }, filter, after) {
-  if (!counts.waiting || !(counts.failed + counts.cancelled)) return NONE_STUCK;
+  if (!counts.waiting || !(counts.failed + counts.disputed + counts.cancelled)) return NONE_STUCK;
   const [{ stuck }, { rows }] = await Promise.all([
     source.view("stuck", { plan: filter.plan }),
     fullPage(source, "tasks", { ...filter, stuck: "true", after }),

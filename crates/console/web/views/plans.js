@@ -15,7 +15,7 @@ import {
   tile,
 } from "../parts.js";
 import { href } from "../route.js";
-import { count, digits, due, heard, size, sum, undetected } from "../words.js";
+import { RETRIABLE, count, digits, due, heard, size, sum, undetected } from "../words.js";
 
 export async function plansView(source, { after }) {
   const [plans, nodes, unsaved, flags] = await Promise.all([
@@ -69,7 +69,7 @@ export async function plansView(source, { after }) {
 }
 
 export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged }) {
-  const stopped = ["failed", "cancelled", "skipped", "unknown"].filter((state) => counts[state]);
+  const stopped = [...RETRIABLE, "skipped", "unknown"].filter((state) => counts[state]);
   const notes = stopped.map((state) => `${digits(counts[state])} ${state}`);
   if (due_in_s !== null) notes.unshift(due(due_in_s));
   if (!notes.length)
@@ -77,7 +77,7 @@ export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged }) {
   const caveats = Object.entries({ "after the deadline": late, withdrawn, flagged })
     .filter(([, number]) => number)
     .map(([words, number]) => `${digits(number)} ${words}`);
-  const worrying = due_in_s < 0 || counts.failed || caveats.length;
+  const worrying = due_in_s < 0 || counts.failing || counts.disputed || counts.failed || caveats.length;
   return h(worrying ? "span.warning" : "span", [...notes, ...caveats].join(", "));
 }
 

@@ -18,7 +18,7 @@ import {
   table,
 } from "../parts.js";
 import { href } from "../route.js";
-import { count, due, size, span } from "../words.js";
+import { RETRIABLE, count, due, size, span } from "../words.js";
 
 const SHOWN_INPUTS = 12;
 const SHOWN_LOGS = 8;
@@ -47,7 +47,7 @@ export async function taskView(source, { name, plan }) {
   });
   const target = { plan: task?.plan, choose, what: "task", name };
   const orderable = source.live && task && !["accepted", "skipped", "unknown"].includes(task.state);
-  const action = ["failed", "cancelled"].includes(task?.state) ? "retry" : "cancel";
+  const action = RETRIABLE.includes(task?.state) ? "retry" : "cancel";
   return [
     heading(
       named(name),

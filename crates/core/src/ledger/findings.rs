@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Ledger;
 use super::runs::{Lattice, Runs, Shared, join_sorted};
-use super::task::TaskCell;
+use super::task::{Motion, TaskCell};
 use crate::ids::{PlanId, RunId, TaskId};
 
 /// What is found of one task.
@@ -16,7 +16,7 @@ use crate::ids::{PlanId, RunId, TaskId};
 pub struct Finding {
     /// It has an accepted result.
     pub closed: bool,
-    /// The runs that got a vote. Any of them may have been accepted by a node that has forgotten.
+    /// The runs that got a vote, giving up among them. Any may have been carried on a node that has forgotten.
     pub suspects: SmallVec<[RunId; 1]>,
 }
 
@@ -33,7 +33,7 @@ impl Lattice for Finding {
 impl Finding {
     pub fn of(cell: &TaskCell) -> Self {
         let mut suspects: SmallVec<_> = cell.votes.iter().map(|vote| vote.run).collect();
-        suspects.retain(|_| !cell.closed);
+        suspects.retain(|run| !cell.closed && !matches!(Motion::from(*run), Motion::SeeDeadEnd(_)));
         suspects.sort_unstable();
         suspects.dedup();
         Self { closed: cell.closed, suspects }

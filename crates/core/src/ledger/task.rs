@@ -1,6 +1,7 @@
 //! Everything that the fleet knows about one task: its run token, its runs and its votes.
 
 mod confirming;
+mod giving_up;
 mod marks;
 
 use std::thread::LocalKey;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use thin_vec::ThinVec;
 
+pub use self::giving_up::{Motion, Round, is_result};
 pub use self::marks::{Cause, Failure, Marks, MarksByte};
 use super::late::Timing;
 use super::recurring::Recurring;
@@ -136,6 +138,7 @@ pub struct Orders {
     pub deadline: Option<(u32, Millis)>,
     pub withdrawn: Option<Withdrawal>,
     pub skip: Skip,
+    pub round: Round,
 }
 
 /// How often a task has been skipped, because an input will never exist, or revived, because it
@@ -192,6 +195,10 @@ impl Lattice for TaskCell {
             mine.deadline = mine.deadline.max(theirs.deadline);
             mine.withdrawn = mine.withdrawn.take().max(theirs.withdrawn.clone());
             mine.skip = mine.skip.max(theirs.skip);
+            mine.round = mine.round.max(theirs.round);
+        }
+        if self.round() != Round::default() {
+            self.drop_votes_of_past_rounds();
         }
         self.closing.abridged |= other.closing.abridged;
         if self.closing.abridged {
@@ -362,7 +369,7 @@ impl TaskCell {
 
     /// Whether the holder should run it, given that it may fail `attempts` times.
     pub fn needs_run(&self, verify: bool, attempts: usize) -> bool {
-        !(self.is_over() || self.cancelled() || self.failures().count() >= attempts)
+        !(self.is_over() || self.cancelled() || self.is_given_up() || self.is_spent(attempts))
             && self.lacks_result(verify)
     }
 

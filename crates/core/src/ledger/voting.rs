@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::findings::Finding;
-use super::task::{Marks, TaskCell, Vote};
+use super::task::{Marks, Motion, TaskCell, Vote, is_result};
 use super::terms::{Term, TermId};
 use crate::ids::{NodeId, RunId};
 use crate::planted::Bug;
@@ -20,8 +20,22 @@ pub struct Voter {
 }
 
 impl TaskCell {
-    fn standing_votes(&self) -> impl Iterator<Item = &Vote> {
-        self.votes.iter().filter(|vote| !self.marked(vote.run, Marks::REFUSED))
+    /// Whether a vote for this keeps its member from casting another.
+    pub(super) fn binds(&self, run: RunId) -> bool {
+        match Motion::from(run) {
+            Motion::Accept(run) => !self.marked(run, Marks::REFUSED),
+            Motion::SeeDeadEnd(_) => false,
+            Motion::GiveUp(round) => round >= self.round().number(),
+        }
+    }
+
+    pub fn standing_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().filter(|vote| self.binds(vote.run))
+    }
+
+    pub(super) fn has_voted(&self, Voter { node, term }: Voter) -> bool {
+        // A vote of a forgotten higher term can have replaced this start's vote for the same run.
+        self.standing_votes().any(|vote| vote.voter == node && vote.term >= term)
     }
 
     /// The vote that this member should now cast. It backs one result of a task in each term.
@@ -30,10 +44,8 @@ impl TaskCell {
     /// base. The `finding` of the highest base that it knows only keeps it from wasting the vote.
     pub fn vote(&self, voter: Voter, finding: Option<&Finding>, verify: bool) -> Option<Vote> {
         let Voter { node, term } = voter;
-        // A vote of a forgotten higher term can have replaced this start's vote for the same run.
-        let has_voted = self.standing_votes().any(|vote| vote.voter == node && vote.term >= term);
-        let run = match has_voted {
-            _ if self.closed => None,
+        let run = match self.has_voted(voter) {
+            _ if self.closed || self.is_given_up() => None,
             _ if Bug::VoteTwice.is_planted() => self.unbacked_by(voter),
             true => self.stand_in(voter),
             false => self.choice(term, finding, verify),
@@ -68,17 +80,17 @@ impl TaskCell {
             let votes = || self.standing_votes().filter(|vote| equals.contains(&vote.run));
             (votes().filter(|vote| vote.term == term).count(), votes().count())
         };
-        (self.standing_votes().map(|vote| vote.run).chain(self.saved_runs()))
+        (self.standing_votes().map(|vote| vote.run).filter(is_result).chain(self.saved_runs()))
             .filter(|&run| self.is_trusted(run, verify))
             .filter(|&run| self.respects(run, finding) && !self.awaits_saving(run))
             .max_by_key(|&run| (support(run), run))
     }
 
-    /// Whether this run is the same as any that an earlier term may have accepted.
+    /// Whether this is the same as anything that an earlier term may have carried.
     pub fn respects(&self, run: RunId, finding: Option<&Finding>) -> bool {
         finding.is_none_or(|Finding { closed, suspects }| {
             let equals = self.equals_of(run);
-            let is_harmless = |it: &RunId| equals.contains(it) || self.marked(*it, Marks::REFUSED);
+            let is_harmless = |it: &RunId| equals.contains(it) || !self.binds(*it);
             !closed && suspects.iter().all(is_harmless)
         })
     }
@@ -96,7 +108,7 @@ impl TaskCell {
         term: &Term,
         finding: Option<&Finding>,
     ) -> bool {
-        let binds = |run: &RunId| is_rival(run) && !self.marked(*run, Marks::REFUSED);
+        let binds = |run: &RunId| is_rival(run) && self.binds(*run);
         let rivals = || self.votes.iter().filter(|vote| vote.term == term.id && binds(&vote.run));
         finding.is_some_and(|finding| finding.suspects.iter().any(binds))
             || !term.has_majority(|seat| rivals().all(|vote| vote.voter != seat.node))

@@ -5,7 +5,7 @@ use crate::ids::{NodeId, StartId};
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
-use crate::ledger::task::{Closing, MarksByte, Orders, Run, Skip, TaskCell, Withdrawal};
+use crate::ledger::task::{Closing, MarksByte, Orders, Round, Run, Skip, TaskCell, Withdrawal};
 use crate::ledger::undoing::OrderId;
 
 pub fn runs(old: frozen::Tasks) -> Runs<TaskCell> {
@@ -60,6 +60,7 @@ fn orders(old: frozen::Orders) -> Orders {
         deadline: old.deadline,
         withdrawn,
         skip: (0..old.skip).fold(Skip::NEVER, |skip, _| skip.reversed()),
+        round: Round::default(),
     }
 }
 

@@ -34,6 +34,7 @@ impl Node {
             self.acceptance_mut().review_doubts();
         }
         self.work_mut().claim_orphans();
+        self.acceptance_mut().review_dead_ends();
         self.storage_mut().tidy();
         self.work_mut().excuse_cramped();
         self.plans_mut().expire_loans();

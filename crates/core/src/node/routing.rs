@@ -180,7 +180,6 @@ impl Node {
         self.plans_mut().review_bids(plan, tasks.clone());
         self.plans_mut().note_stranded(plan, tasks.clone());
         self.work_mut().weigh_failures(plan, tasks.clone());
-        self.work_mut().pardon_failures(plan, tasks.clone());
         self.work_mut().review_duties(plan, tasks);
     }
 }

@@ -70,6 +70,11 @@ fn a_task_fails_once_all_nodes_that_are_not_retired_disagree() {
     let retired: Vec<usize> = (1..NODES).rev().filter(idle).take(NODES - 2).collect();
     for node in retired {
         bench.command(0, Command::Retire(NodeId(node as u16))).unwrap();
+        // Those that are left take over its seat.
+        for _ in 0..10 {
+            bench.wait(MINUTE);
+            bench.drain();
+        }
     }
     disagree(&mut bench);
     assert_eq!(stages(&bench, id), [Stage::Failed], "it has not failed");
@@ -120,6 +125,9 @@ fn a_task_fails_once_the_fleet_no_longer_has_its_version() {
     upgrade(&mut bench, 0);
     assert_eq!(stages(&bench, id), [Stage::Waiting], "its peers can still run it");
     (1..NODES).for_each(|node| upgrade(&mut bench, node));
+    assert!(stages(&bench, id)[0].is_ailing());
+    bench.wait(10 * MINUTE);
+    bench.drain();
     assert_eq!(stages(&bench, id), [Stage::Failed]);
     let wait = bench.hosts[0].node.inspect(bench.now).wait(TaskId { plan: id, index: 0 });
     assert_eq!(wait, Wait::Replacement(DeadEnd::Version));
@@ -139,9 +147,9 @@ fn a_task_fails_if_all_nodes_but_one_fail_to_verify_it() {
 }
 
 #[test]
-fn a_task_whose_votes_are_split_for_good_has_failed() {
+fn a_task_whose_votes_are_split_for_good_is_disputed() {
     let (bench, task) = crate::known_issues::split_votes();
-    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    assert_eq!(stages(&bench, task.plan), [Stage::Disputed]);
     let wait = bench.hosts[0].node.inspect(bench.now).wait(task);
     assert_eq!(wait, Wait::Replacement(DeadEnd::SplitVotes));
 }
@@ -231,6 +239,29 @@ fn a_task_of_a_newer_version_has_not_failed_where_a_peer_has_only_its_fleet_file
     bench.link(0, 1);
     bench.run_until(|_| false);
     assert_eq!(stages(&bench, id), [Stage::Waiting]);
+}
+
+#[test]
+fn witnesses_whose_fleet_file_is_older_than_a_task_do_not_give_up_on_it() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.run_until(|_| false);
+    set_version(&mut bench, "2", false);
+    bench.restart(5, bench.hosts[5].disk.clone());
+    bench.link_all();
+    let newer = BlockDef { kind_version: "2".into(), ..block("t", 1, &["go"], false) };
+    let newer = BlockDef { near: Some("node-5".into()), ..newer };
+    let task = TaskId { plan: bench.submit(5, &plan(0..4, vec![newer])), index: 0 };
+    bench.drain();
+    (0..5).for_each(|node| bench.cut(node, 5));
+    for _ in 0..6 {
+        bench.wait(10 * MINUTE);
+        bench.drain();
+    }
+    assert_eq!(stages(&bench, task.plan), [Stage::Failing]);
+    bench.put(5, "go", "go");
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
 }
 
 /// What a node's records take, and what its file system has free.
@@ -355,7 +386,7 @@ fn a_task_has_not_failed_while_the_input_that_it_failed_on_may_lose() {
 }
 
 #[test]
-fn it_has_failed_once_that_input_is_accepted() {
+fn it_has_failed_once_it_fails_on_the_accepted_input_too() {
     let mut bench = Bench::new();
     bench.link_all();
     bench.slow_jobs = true;
@@ -364,16 +395,23 @@ fn it_has_failed_once_that_input_is_accepted() {
     assert!((0..NODES).any(|node| bench.finish(node, false)));
     let task = failed_reader(&mut bench, "mesh/1");
     assert_eq!(stages(&bench, task.plan), [Stage::Waiting]);
-    bench.slow_jobs = false;
-    assert!(!bench.run_until(|bench| bench.finals.contains(&task)));
-    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    let mut failures = 0;
+    for _ in 0..60 {
+        for node in 0..NODES {
+            match bench.hosts[node].jobs.first() {
+                Some(job) if job.task == task => failures += u32::from(fail(&mut bench, node)),
+                _ => _ = bench.finish(node, false),
+            }
+        }
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    assert_eq!((failures, stages(&bench, task.plan)), (1, vec![Stage::Failed]));
 }
 
 #[test]
-fn it_has_failed_or_is_stuck_once_that_input_can_get_no_verdict() {
-    for (input, stage, stuck) in
-        [("mesh/1", Stage::Failed, &[][..]), ("hazard/1", Stage::Waiting, &[0])]
-    {
+fn it_is_stuck_once_that_input_can_get_no_verdict() {
+    for input in ["mesh/1", "hazard/1"] {
         let (mut bench, maker) = half_verified(vec![block("hazard", 1, &["mesh/1"], false)]);
         let runs_hazard = |bench: &Bench, node: usize| {
             bench.hosts[node].jobs.first().is_some_and(|job| job.name == "hazard/1")
@@ -385,7 +423,10 @@ fn it_has_failed_or_is_stuck_once_that_input_can_get_no_verdict() {
         bench.command(0, Command::Order { plan: maker, tasks, order: Order::Cancel }).unwrap();
         let view = bench.hosts[0].node.inspect(bench.now);
         let state = view.with_suppliers(view.plan_state(task.plan).unwrap());
-        assert_eq!((stages(&bench, task.plan), state.stuck_tasks()), (vec![stage], stuck.into()));
+        assert_eq!(
+            (stages(&bench, task.plan), state.stuck_tasks()),
+            (vec![Stage::Waiting], vec![0])
+        );
     }
 }
 
@@ -508,48 +549,106 @@ fn a_delivered_duplicate_is_judged_in_a_contact_that_is_too_short_for_the_accept
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_task_has_not_failed_while_the_run_that_it_read_is_uncompared() {
+    let mut reader = None;
+    let mut bench = accepted_beside_a_duplicate(true, &[], |bench| {
+        reader = Some(failed_reader_of(bench, 3, "mesh/1"));
+    });
+    let reader = reader.unwrap();
+    assert_eq!(bench.hosts[3].node.inspect(bench.now).task(reader).unwrap().stage, Stage::Waiting);
+    bench.slow_jobs = false;
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&reader)));
+}
 
-    #[test]
-    #[should_panic(expected = "it was reported as failed, and then finished")]
-    fn a_task_has_not_failed_while_the_run_that_it_read_is_uncompared() {
-        let mut reader = None;
-        let mut bench = accepted_beside_a_duplicate(true, &[], |bench| {
-            reader = Some(failed_reader_of(bench, 3, "mesh/1"));
-        });
-        let reader = reader.unwrap();
-        let stage = bench.hosts[3].node.inspect(bench.now).task(reader).unwrap().stage;
-        bench.slow_jobs = false;
-        bench.link_all();
-        assert!(bench.run_until(|bench| bench.finals.contains(&reader)));
-        assert_ne!(stage, Stage::Failed, "it was reported as failed, and then finished");
-    }
+fn retry(bench: &mut Bench, task: TaskId) {
+    let retry = Command::Order { plan: task.plan, tasks: vec![task.alone()], order: Order::Retry };
+    bench.command(0, retry).unwrap();
+}
 
-    #[test]
-    #[should_panic(expected = "it was reported as failed, and then finished")]
-    fn a_task_has_not_failed_while_a_run_that_was_given_up_on_is_on_its_way() {
-        let mut bench = Bench::new();
-        bench.link_all();
-        bench.slow_jobs = true;
-        let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &[], true) };
-        let task = TaskId { plan: bench.submit(0, &plan(0..3, vec![mesh])), index: 0 };
-        assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
-        (0..5).for_each(|node| bench.cut(node, 5));
-        assert!(bench.finish(5, false));
-        for run in 0..5 {
-            assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
-            assert!((0..5).any(|node| bench.finish(node, run > 0)));
-            bench.drain();
-        }
-        bench.run_until(|_| false);
-        bench.messages_of_a_meeting(5, 0);
-        let node = &bench.hosts[0].node;
-        assert_eq!(node.ledger().task(task).unwrap().runs.len(), 6);
-        let wait = node.inspect(bench.now).wait(task);
-        bench.link_all();
-        assert!(bench.run_until(|bench| bench.finals.contains(&task)));
-        let failed = Wait::Replacement(DeadEnd::Disagreement);
-        assert_ne!(wait, failed, "it was reported as failed, and then finished");
+#[test]
+fn a_late_run_settles_a_failed_task_only_after_a_retry() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &[], true) };
+    let task = TaskId { plan: bench.submit(0, &plan(0..3, vec![mesh])), index: 0 };
+    assert!(bench.run_until(|bench| !bench.hosts[5].jobs.is_empty()));
+    (0..5).for_each(|node| bench.cut(node, 5));
+    assert!(bench.finish(5, false));
+    for run in 0..5 {
+        assert!(bench.run_until(|bench| bench.hosts.iter().any(|host| !host.jobs.is_empty())));
+        assert!((0..5).any(|node| bench.finish(node, run > 0)));
+        bench.drain();
     }
+    bench.run_until(|_| false);
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    bench.link_all();
+    assert!(!bench.run_until(|bench| bench.accepted.contains_key(&task)));
+    assert_eq!(stages(&bench, task.plan), [Stage::Failed]);
+    assert_eq!(bench.hosts[0].node.inspect(bench.now).wait(task), Wait::Reprieve);
+    retry(&mut bench, task);
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+    assert_eq!(bench.runs.len(), 6);
+}
+
+/// Nodes 3 to 5 are cut off from most witnesses, and a task has failed on each of them.
+fn failed_in_a_minority() -> (Bench, TaskId) {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.slow_jobs = true;
+    let mesh = BlockDef { near: Some("node-5".into()), ..block("mesh", 1, &["raw/go"], false) };
+    let task = TaskId { plan: bench.submit(0, &plan(0..4, vec![mesh])), index: 0 };
+    bench.run_until(|_| false);
+    (0..3).for_each(|a| (3..NODES).for_each(|b| bench.cut(a, b)));
+    bench.put(5, "raw/go", "go");
+    for _ in 0..30 {
+        (3..NODES).for_each(|node| _ = fail(&mut bench, node));
+        bench.wait(MINUTE);
+        bench.drain();
+    }
+    let view = bench.hosts[5].node.inspect(bench.now);
+    assert_eq!(view.task(task).unwrap().stage, Stage::Failing);
+    assert!(!bench.hosts[5].node.ledger().task(task).unwrap().votes.is_empty());
+    (bench, task)
+}
+
+#[test]
+fn a_task_is_only_failing_until_most_of_its_witnesses_have_heard() {
+    let (mut bench, task) = failed_in_a_minority();
+    bench.link_all();
+    bench.wait(MINUTE);
+    bench.drain();
+    for host in &bench.hosts {
+        assert_eq!(host.node.inspect(bench.now).task(task).unwrap().stage, Stage::Failed);
+    }
+    retry(&mut bench, task);
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}
+
+#[test]
+fn a_minority_that_sees_a_dead_end_keeps_no_sound_run_from_being_accepted() {
+    let (mut bench, task) = failed_in_a_minority();
+    bench.put(0, "raw/go", "go");
+    assert!(bench.run_until(|bench| bench.hosts[..3].iter().any(|host| !host.jobs.is_empty())));
+    (0..3).for_each(|node| _ = bench.finish(node, false));
+    // The next term must then respect all that the minority has said.
+    (0..3).for_each(|node| bench.restart(node, bench.hosts[node].disk.clone()));
+    bench.link_all();
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
+}
+
+#[test]
+fn a_failed_task_can_be_cancelled_and_one_retry_undoes_both() {
+    let (mut bench, task) = failed_in_a_minority();
+    bench.link_all();
+    bench.run_until(|bench| stages(bench, task.plan) == [Stage::Failed]);
+    let tasks = vec![task.alone()];
+    bench.command(0, Command::Order { plan: task.plan, tasks, order: Order::Cancel }).unwrap();
+    assert_eq!(stages(&bench, task.plan), [Stage::Cancelled]);
+    retry(&mut bench, task);
+    bench.slow_jobs = false;
+    assert!(bench.run_until(|bench| bench.finals.contains(&task)));
 }

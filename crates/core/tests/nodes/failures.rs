@@ -371,9 +371,8 @@ fn a_host_that_is_cut_off_itself_leaves_the_other_attempts_to_the_other_host() {
     assert_eq!(count(&bench, id, Stage::Accepted), 1);
 }
 
-/// An open bug. Evidence against a node can come at any time, from any later plan.
+/// Evidence against a node can come at any time, from any later plan.
 #[test]
-#[should_panic(expected = "it was reported as failed, and then finished")]
 fn a_task_that_failed_only_on_broken_nodes_does_not_fail_and_then_finish() {
     let mut bench = Bench::new();
     bench.slow_jobs = true;
@@ -383,12 +382,17 @@ fn a_task_that_failed_only_on_broken_nodes_does_not_fail_and_then_finish() {
     let id = bench.submit(0, &plan(0..4, vec![here(block("t", 1, &[], false))]));
     let end = |node, _: &Job| if node < 3 { End::Fails } else { End::Well };
     play(&mut bench, 20, end);
-    let has_failed = count(&bench, id, Stage::Failed) == 1;
+    assert_eq!(count(&bench, id, Stage::Failed), 1);
     bench.link_all();
     bench.submit(0, &plan(0..4, vec![block("u", 30, &[], false)]));
     play(&mut bench, 120, end);
-    let has_finished = count(&bench, id, Stage::Accepted) == 1;
-    assert!(!(has_failed && has_finished), "it was reported as failed, and then finished");
+    assert_eq!(count(&bench, id, Stage::Failed), 1, "it was reported as failed, and then ran");
+    let task = TaskId { plan: id, index: 0 };
+    assert_eq!(bench.hosts[0].node.inspect(0).wait(task), Wait::Reprieve);
+    let retry = Command::Order { plan: id, tasks: vec![task.alone()], order: Order::Retry };
+    bench.command(0, retry).unwrap();
+    play(&mut bench, 120, end);
+    assert_eq!(count(&bench, id, Stage::Accepted), 1);
 }
 
 #[test]

@@ -106,8 +106,9 @@ fn torment(bench: &mut Bench, rng: &mut StdRng) {
 /// runs differ, and either a wrong one got a vote or no two nodes agree.
 fn is_disputed(bench: &Bench, plan: &Plan, task: TaskId) -> bool {
     let cell = bench.hosts[0].node.ledger().task(task).unwrap();
-    let undecidable = cell.votes.iter().any(|vote| bench.runs[&(task, vote.run)].wrong)
-        || !cell.results().any(|run| cell.confirmed(run.id));
+    let undecidable =
+        cell.votes.iter().any(|vote| bench.runs.get(&(task, vote.run)).is_some_and(|it| it.wrong))
+            || !cell.results().any(|run| cell.confirmed(run.id));
     let mut sources = plan.inputs(task.index).into_iter().filter_map(|name| plan.producer(&name));
     !cell.closed && cell.flagged() && undecidable
         || sources.any(|index| is_disputed(bench, plan, TaskId { index, ..task }))
@@ -168,7 +169,9 @@ fn play(seed: u64, twins: bool, unsure: &[usize]) -> [usize; 4] {
         assert!(is_disputed(&bench, &plan, task), "{task:?} hangs: {:?}", cell(task));
         let state = bench.hosts[0].node.inspect(bench.now).plan_state(task.plan).unwrap();
         let says_so = state.stuck_tasks().contains(&task.index)
-            || state.stages(task.index..task.index + 1).all(|(_, stage)| stage == Stage::Failed);
+            || state
+                .stages(task.index..task.index + 1)
+                .all(|(_, stage)| matches!(stage, Stage::Failed | Stage::Disputed));
         assert!(says_so, "{task:?} does not say that it cannot finish: {:?}", cell(task));
     }
     let flagged = tasks().filter(|&task| cell(task).flagged()).count();

@@ -14,7 +14,7 @@ use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
 use corvid_core::ledger::task::{
-    Cause, Closing, Failure, Marks, Orders, Skip, TaskCell, Token, Vote, Withdrawal,
+    Cause, Closing, Failure, Marks, Motion, Orders, Round, Skip, TaskCell, Token, Vote, Withdrawal,
 };
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use corvid_core::ledger::twins::Twins;
@@ -98,13 +98,15 @@ fn orders() -> impl Strategy<Value = Orders> {
         option::of((0..2u32, 0..2u64)),
         option::of(withdrawal),
         proptest::sample::select(vec![Skip::NEVER, Skip::FIRST, Skip::FIRST.reversed()]),
+        round(),
     )
-        .prop_map(|(stops, priority, deadline, withdrawn, skip)| Orders {
+        .prop_map(|(stops, priority, deadline, withdrawn, skip, round)| Orders {
             stops,
             priority,
             deadline,
             withdrawn,
             skip,
+            round,
         })
 }
 
@@ -124,6 +126,10 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         2 => (run(), run(), 0..3u8)
             .prop_map(move |(a, b, mismatches)| TaskCell { same: [(a, b)].into(), mismatches, ..none() }),
         4 => vote().prop_map(move |vote| TaskCell { votes: [vote].into(), ..none() }),
+        2 => (vote(), 0..2u32, any::<bool>()).prop_map(move |(vote, round, binds)| {
+            let run = if binds { Motion::GiveUp(round) } else { Motion::SeeDeadEnd(round) }.into();
+            TaskCell { votes: [Vote { run, ..vote }].into(), ..none() }
+        }),
         2 => orders().prop_map(move |orders| TaskCell { orders: Some(orders.into()), ..none() }),
     ]
 }
@@ -137,6 +143,11 @@ fn marked_run() -> impl Strategy<Value = (RunId, Marks)> {
         (RunId { attempt: 9, ..id }, Failure { cause: Cause::Program, excused, retried }.into())
     });
     prop_oneof![result, failure]
+}
+
+fn round() -> impl Strategy<Value = Round> {
+    let (first, second) = (Round::default(), Round::default().retried());
+    proptest::sample::select(vec![first, first.given_up(), second, second.given_up()])
 }
 
 fn header() -> impl Strategy<Value = Header> {

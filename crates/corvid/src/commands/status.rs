@@ -116,6 +116,8 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (true, "saved", counts.saved, "on two nodes, not yet final"),
         (true, "local", counts.local, "on one node"),
         (true, "waiting", counts.waiting, "no result heard of"),
+        (false, "failing", counts.failing, "its witnesses have yet to vote on that"),
+        (false, "disputed", counts.disputed, "see `corvid tasks PLAN --state disputed`"),
         (false, "failed", counts.failed, "see `corvid tasks PLAN --state failed`"),
         (false, "cancelled", counts.cancelled, "`corvid retry` undoes it"),
         (false, "skipped", counts.skipped, "an input will never exist"),

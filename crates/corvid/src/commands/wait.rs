@@ -13,7 +13,8 @@ const RESTART: Duration = Duration::from_secs(5);
 /// Wait until a plan is finished
 ///
 /// Exits 0 when every task has its result or is skipped, and 3 when time is up. Exits 1 when the
-/// only tasks left have failed or been cancelled, or depend on one in the plan that has.
+/// only tasks left are failed, disputed or cancelled, or depend on one that is. It goes on while a task
+/// is only failing.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid wait sol-3 && corvid get --plan sol-3 -o results/
@@ -105,6 +106,8 @@ pub fn run(args: Args) -> Outcome {
         drop(bar);
         output.view(&view, super::status::describe)?;
         match exit {
+            Exit::Failed if view.answer.counts.disputed > 0 => output
+                .note("The plan cannot finish as things are. A disputed task may yet be settled; see `corvid why`."),
             Exit::Failed => output
                 .note("The plan cannot finish unless its failed or cancelled tasks are retried or redone."),
             Exit::NotYet => output.note("The time is up, and the plan is not finished."),
@@ -121,5 +124,5 @@ fn is_restart(error: &Error, answered: Option<Instant>) -> bool {
 }
 
 fn stopped(counts: Counts) -> u32 {
-    counts.failed + counts.cancelled
+    counts.failed + counts.disputed + counts.cancelled
 }

@@ -103,6 +103,8 @@ pub fn counts(progress: &Progress) -> Counts {
         local: count(Stage::Local),
         saved: count(Stage::Saved),
         accepted: count(Stage::Accepted),
+        failing: count(Stage::Failing),
+        disputed: count(Stage::Disputed),
         failed: count(Stage::Failed),
         cancelled: count(Stage::Cancelled),
         skipped: count(Stage::Skipped),

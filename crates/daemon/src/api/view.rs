@@ -155,6 +155,8 @@ pub fn task_state(stage: Stage) -> TaskState {
     match stage {
         Stage::Unknown => TaskState::Unknown,
         Stage::Waiting => TaskState::Waiting,
+        Stage::Failing => TaskState::Failing,
+        Stage::Disputed => TaskState::Disputed,
         Stage::Failed => TaskState::Failed,
         Stage::Cancelled => TaskState::Cancelled,
         Stage::Skipped => TaskState::Skipped,
@@ -164,10 +166,21 @@ pub fn task_state(stage: Stage) -> TaskState {
     }
 }
 
+/// What became of a task that [is stopped](Stage::is_stopped).
+pub fn fate(stage: Stage) -> &'static str {
+    match stage {
+        Stage::Failed => "failed",
+        Stage::Disputed => "is disputed",
+        _ => "is cancelled",
+    }
+}
+
 pub fn stage(state: TaskState) -> Stage {
     match state {
         TaskState::Unknown => Stage::Unknown,
         TaskState::Waiting => Stage::Waiting,
+        TaskState::Failing => Stage::Failing,
+        TaskState::Disputed => Stage::Disputed,
         TaskState::Failed => Stage::Failed,
         TaskState::Cancelled => Stage::Cancelled,
         TaskState::Skipped => Stage::Skipped,
@@ -184,6 +197,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         name: report.name,
         kind: report.kind,
         state: task_state(report.stage),
+        is_final: matches!(report.stage, Stage::Accepted | Stage::Failed),
         priority: report.priority,
         due_in_s: seconds_until(node, report.due),
         holder: report.holder.map(|holder| peer(node, holder)),

@@ -88,6 +88,16 @@ fn about_task(
         return format!("is flagged, because {}", view::built_on(input));
     }
     let held = about_token(node, task);
+    let failed = match task.stage {
+        Stage::Failing => "is failing",
+        Stage::Disputed => "is disputed",
+        _ => "failed",
+    };
+    let unless = match task.stage {
+        Stage::Failing => "; that is final once its witnesses have voted",
+        Stage::Disputed => "; a result has votes, so it may yet be settled",
+        _ => "",
+    };
     match node.wait(task.id) {
         Wait::Nothing => match (task.stage, node.choose(&task.name, None)) {
             (Stage::Accepted, Ok(dataset)) => {
@@ -116,8 +126,11 @@ fn about_task(
                 Some(format!(" ({}{never})", view::cause_of_failure(run.cause()?)?))
             });
             let cause = cause.unwrap_or_default();
-            format!("failed on {nodes}{cause}, and runs again only if it is retried, or one of them proves to be at fault")
+            format!("failed on {nodes}{cause}, and runs again only if it is retried{unless}")
         }
+        Wait::Reprieve => format!(
+            "{failed}, because witnesses voted to give up on it for a cause that has since gone; retry it"
+        ),
         Wait::OutputRoom => "waits for room on a node where its output did not fit".to_owned(),
         Wait::Retrial => {
             "is tried again some hours after nodes went down while it ran, or could not carry it out"
@@ -126,20 +139,19 @@ fn about_task(
         Wait::Replacement(DeadEnd::Version) => {
             let version = node.plan(task.id.plan).map(|it| &it.block(task.id.index).kind_version);
             format!(
-                "failed, because the fleet no longer has version {:?} of the kind {}; redo it",
+                "{failed}, because the fleet no longer has version {:?} of the kind {}; redo it{unless}",
                 version.map_or("", String::as_str),
                 task.kind
             )
         }
         Wait::Replacement(DeadEnd::Hosts) => {
-            "failed, because no node is left that may give it the run that it needs".to_owned()
+            format!("{failed}, because no node is left that may give it the run that it needs{unless}")
         }
         Wait::Replacement(DeadEnd::SplitVotes) => {
-            "failed, because its votes are split between runs that differ; fix the program and redo it".to_owned()
+            format!("{failed}, because its votes are split between runs that differ; fix the program and redo it")
         }
         Wait::Replacement(_) => {
-            "failed, because no two of its runs gave the same bytes; fix the program and redo it"
-                .to_owned()
+            format!("{failed}, because no two of its runs gave the same bytes; fix the program and redo it{unless}")
         }
         Wait::Never(input) => {
             let input = input.map_or("an input".to_owned(), |name| format!("its input {name}"));
@@ -151,19 +163,15 @@ fn about_task(
         Wait::Input(input) if node.is_released(&input) => {
             format!("waits for its input {input}, which was released and may be gone{held}")
         }
-        Wait::Producer(input, Stage::Failed) => {
-            format!("is stuck, because its input {input} failed")
-        }
-        Wait::Producer(input, Stage::Cancelled) => {
-            format!("is stuck, because its input {input} is cancelled")
+        Wait::Producer(input, stage) if stage.is_stopped() => {
+            format!("is stuck, because its input {input} {}", view::fate(stage))
         }
         Wait::Producer(..) | Wait::Verdict(_) | Wait::FinalInputs | Wait::SecondRun | Wait::Confirmation(_) | Wait::SecondCopy(_)
             if let Some((name, stage)) = behind => {
-            let fate = if *stage == Stage::Failed { "failed" } else { "is cancelled" };
-            format!("is stuck behind {name}, which {fate}")
+            format!("is stuck behind {name}, which {}", view::fate(*stage))
         }
         Wait::Verdict(input) => format!(
-            "failed on a provisional result of {input}, and runs again if another is accepted"
+            "went wrong on a provisional result of {input}, and waits for the verdict on that"
         ),
         Wait::Producer(input, _) => format!("waits for its input {input} to be made{held}"),
         Wait::Input(input) => format!("waits for its input {input} to reach this node{held}"),

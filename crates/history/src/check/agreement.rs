@@ -31,6 +31,7 @@ impl Knowledge for Token {
         let phase = match (self.state, other.state) {
             (Accepted, _) => true,
             (_, Accepted) | (Waiting, Cancelled) => false,
+            (state, Failed) if !matches!(state, Failed | Cancelled | Skipped) => false,
             // A new epoch begins the task again.
             _ if self.revision != other.revision => self.revision > other.revision,
             (Waiting, Local | Saved) | (Local, Saved) => false,
@@ -45,7 +46,7 @@ impl Knowledge for Token {
     }
 
     fn is_stopped(&self) -> bool {
-        matches!(self.state, TaskState::Cancelled | TaskState::Failed)
+        matches!(self.state, TaskState::Cancelled | TaskState::Failed | TaskState::Disputed)
     }
 }
 

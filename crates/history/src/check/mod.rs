@@ -35,7 +35,7 @@ const SHOWN: usize = 5;
 
 type Checker = fn(&History, &mut Verdict);
 
-const PROMISES: [(&str, Checker); 31] = [
+const PROMISES: [(&str, Checker); 32] = [
     ("saved", copies::saved),
     ("survives", copies::survives),
     ("raw", copies::raw),
@@ -66,6 +66,7 @@ const PROMISES: [(&str, Checker); 31] = [
     ("inherited", takeover::inherited),
     ("readable", progress::readable),
     ("failed", progress::failed),
+    ("stays-failed", progress::stays_failed),
     ("stays-up", calls::stays_up),
 ];
 

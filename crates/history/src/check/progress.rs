@@ -185,6 +185,24 @@ pub fn accepts(history: &History, verdict: &mut Verdict) {
     }
 }
 
+/// A task that any node has called failed is not accepted before a retry of it is sent.
+pub fn stays_failed(history: &History, verdict: &mut Verdict) {
+    for (name, nodes) in &history.tokens {
+        let first = |state| {
+            let said = nodes.iter().filter_map(|(&node, series)| {
+                let (polls, _) = series.iter().find(|(_, token)| token.state == state)?;
+                Some(history.polls[node][polls.start].0)
+            });
+            said.min_by_key(|call| call.got)
+        };
+        let Some(failed) = first(TaskState::Failed) else { continue };
+        let accepted = first(TaskState::Accepted).filter(|it| it.got < history.retried_at(name));
+        verdict.refute(accepted.map(|accepted| {
+            format!("{} called {name} failed, and {} accepted", failed.node, accepted.node)
+        }));
+    }
+}
+
 /// A task whose program always fails has no result, and ends failed where it was submitted.
 pub fn failed(history: &History, verdict: &mut Verdict) {
     for (task, submits) in history.tasks.values().filter(|(task, _)| task.kind == Kind::Broken) {

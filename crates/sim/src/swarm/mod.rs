@@ -66,16 +66,17 @@ impl Case {
         let mut world = Simulation::with_whims(scenario, self.options.clone(), &self.whims)?;
         let mut record = Record::new(&self.whims);
         record.catch_up(&mut world);
+        let mut dead_ends = DeadEnds::default();
         for (calm, linked) in &self.calms {
             run_safely(&mut world, calm.start)?;
             // The next storm may strike in its first instant.
-            run_linked(&mut world, calm.end - 1, linked, &mut DeadEnds::default())?;
+            run_linked(&mut world, calm.end - 1, linked, &mut dead_ends)?;
             progress::check_repair(&world).map_err(Failure::Unrepaired)?;
             check_terms(&world).map_err(Failure::Unrepaired)?;
             world.declare_repaired();
         }
         run_safely(&mut world, self.healed_at)?;
-        let (mut until, mut dead_ends) = (self.healed_at, DeadEnds::default());
+        let mut until = self.healed_at;
         loop {
             until += HOUR;
             run_linked(&mut world, until, &self.group, &mut dead_ends)?;
@@ -85,7 +86,7 @@ impl Case {
             record.catch_up(&mut world);
             record.check_puts(&world).map_err(Failure::Disks)?;
             let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
-            match self.check_the_end(&world, &record) {
+            match self.check_the_end(&world, &record, &dead_ends) {
                 Ok(()) if is_last || !is_watched => break,
                 // Lost data is the graver news, and may be why the group is stuck.
                 Err(failure) if is_last => return audited(world).and(Err(failure)),
@@ -96,12 +97,20 @@ impl Case {
     }
 
     /// What must come true in time, once the group is linked for good.
-    fn check_the_end(&self, world: &Simulation, record: &Record) -> Result<(), Failure> {
+    fn check_the_end(
+        &self,
+        world: &Simulation,
+        record: &Record,
+        dead_ends: &DeadEnds,
+    ) -> Result<(), Failure> {
         // The `flood` baseline never claims, so it does not redo a result that was lost.
         if !self.has_room || self.options.policy == "flood" {
             return Ok(());
         }
         check_progress(world, &self.group, self.has_quorum).map_err(Failure::Stuck)?;
+        if self.has_quorum {
+            dead_ends.check_settled()?;
+        }
         if self.has_quorum && !self.whims.is_empty() {
             record.contents.check_flags(world, &self.group).map_err(Failure::Unflagged)?;
             record.check_purged(world, &self.group).map_err(Failure::Returned)?;

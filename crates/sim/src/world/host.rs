@@ -70,8 +70,6 @@ pub struct Tally {
     pub messages_delivered: u64,
     /// What it sent and received itself. The other fields count a link at one of its ends.
     pub own: Cost,
-    /// For each kind, its last step in which it said that it fails tasks which others finish.
-    pub last_unfit: BTreeMap<String, Millis>,
 }
 
 impl Tally {

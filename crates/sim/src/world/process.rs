@@ -241,10 +241,6 @@ impl World {
         let process = self.process(id);
         let local = process.clock.read(now);
         let step = process.node.poll(local);
-        let troubles = process.node.ledger().troubles(id).into_iter().flat_map(|card| &card.value);
-        let unfit =
-            Vec::from_iter(troubles.filter(|it| it.to_blame).map(|it| (it.kind.clone(), now)));
-        self.hosts[id].tally.last_unfit.extend(unfit);
         if let Some(hash) = &mut self.hosts[id].step_hash {
             hash.add(self.time, &step);
         }

@@ -1,20 +1,59 @@
 //! Voting on results, and counting the votes.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use crate::ids::PlanId;
 use crate::io::{Effect, Notice};
+use crate::ledger::BatchId;
 use crate::ledger::findings::Findings;
 use crate::ledger::late::Timing;
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{TaskCell, is_result};
 use crate::ledger::voting::Voter;
 use crate::node::access::AcceptanceMut;
-use crate::node::plans::due;
+use crate::node::inspect::{Case, Chances, DeadEnd};
+use crate::node::plans::{Known, due};
 
 impl AcceptanceMut<'_> {
     /// Casts this node's votes on these tasks, and accepts what the votes carry. Every home counts
     /// for itself, so none waits for another.
     pub fn count_votes(&mut self, plan: PlanId, tasks: Range<u32>) {
+        self.vote_and_count(plan, tasks, false);
+    }
+
+    /// Votes on the dead ends that no change of a task brings about: those of a new fleet file, a
+    /// retirement or a node that is given up for gone.
+    pub fn review_dead_ends(&mut self) {
+        let takes_part = |&(plan, known): &(PlanId, &Known)| {
+            let terms = self.cx.ledger.terms_of(plan);
+            known.header.homes.contains(&self.cx.me)
+                || terms.is_some_and(|terms| terms.seat_of(self.cx.start).is_some())
+        };
+        let (chances, mut doubtful) = (LazyCell::new(|| self.chances()), Vec::new());
+        for (plan, known) in self.plans.open().filter(takes_part) {
+            for &number in &known.open_batches {
+                let tasks = BatchId { plan, number }.tasks();
+                let tasks = tasks.start..tasks.end.min(known.header.tasks);
+                let mut cells = self.cx.ledger.tasks(plan, tasks.clone());
+                if cells.any(|(_, cell)| has_gone_ill(cell))
+                    || known.plan.by_block(tasks.clone()).any(|(_, it)| chances.may_strand(it))
+                {
+                    doubtful.push((plan, tasks));
+                }
+            }
+        }
+        for (plan, tasks) in doubtful {
+            self.vote_and_count(plan, tasks, true);
+        }
+    }
+
+    fn chances(&self) -> Chances {
+        let offered = self.transport.peers().values().flat_map(|peer| &peer.kinds);
+        Chances::of(self.cx, offered.copied().collect())
+    }
+
+    /// Unless it is `thorough`, only a task that has gone ill is taken to have a dead end.
+    fn vote_and_count(&mut self, plan: PlanId, tasks: Range<u32>, thorough: bool) {
         let (Some(known), Some(terms)) = (self.plans.get(&plan), self.cx.ledger.terms_of(plan))
         else {
             return;
@@ -28,14 +67,15 @@ impl AcceptanceMut<'_> {
         let nothing = Findings::default();
         let findings = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
         let (now, mut facts) = (self.cx.mission_time(), Vec::new());
+        let (chances, mut notices) = (LazyCell::new(|| self.chances()), Vec::new());
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
-            if !cell.accepted.is_empty() || cell.runs.is_empty() && cell.votes.is_empty() {
+            let is_untouched = cell.runs.is_empty() && cell.votes.is_empty();
+            if !cell.accepted.is_empty() || cell.is_given_up() || is_untouched && !thorough {
                 continue;
             }
             for (tasks, finding) in findings.pieces(plan, tasks) {
                 if let Some(run) = terms.opened().and_then(|term| cell.verdict(term, finding)) {
-                    let notice = Notice::Accepted { plan, tasks: tasks.clone(), run };
-                    self.cx.step.effects.push(Effect::Notice(notice));
+                    notices.push(Notice::Accepted { plan, tasks: tasks.clone(), run });
                     for (tasks, block) in known.plan.by_block(tasks) {
                         let is_late = due(&known.header, block, Some(cell)) < now;
                         let timing = if is_late { Timing::Late } else { Timing::OnTime };
@@ -43,9 +83,39 @@ impl AcceptanceMut<'_> {
                     }
                     continue;
                 }
-                let Some(voter) = voter else { continue };
+                if let Some(fact) =
+                    terms.opened().and_then(|it| cell.verdict_of_failure(it, finding))
+                {
+                    facts.push((tasks, fact));
+                    continue;
+                }
+                let Some(term) = terms.highest() else { continue };
                 for (tasks, block) in known.plan.by_block(tasks) {
-                    let Some(vote) = cell.vote(voter, finding, block.verify) else { continue };
+                    let sees_dead_end = || {
+                        let case = Case { block: Some(block), base: None };
+                        let cause =
+                            (thorough || has_gone_ill(cell)).then(|| chances.dead_end(case, cell));
+                        match cause.flatten() {
+                            None | Some(DeadEnd::Cancelled) => false,
+                            // These rest on the fleet file, and this node's may be older than the plan.
+                            Some(DeadEnd::Version | DeadEnd::Hosts) => {
+                                let mut homes = known.header.homes.iter();
+                                homes.any(|&home| home == self.cx.me || cell.has_word_of(home))
+                            }
+                            Some(_) => true,
+                        }
+                    };
+                    let vote = match voter {
+                        Some(voter) => (cell.vote(voter, finding, block.verify))
+                            .filter(|_| !cell.is_held_by_giving_up(term, finding))
+                            .or_else(|| {
+                                cell.vote_to_give_up(voter, term, finding, sees_dead_end())
+                            }),
+                        None => {
+                            cell.word_without_seat(self.cx.me, term).filter(|_| sees_dead_end())
+                        }
+                    };
+                    let Some(vote) = vote else { continue };
                     let fact = TaskCell { votes: [vote].into(), ..TaskCell::default() };
                     match facts.last_mut() {
                         Some((last, same)) if last.end == tasks.start && *same == fact => {
@@ -56,6 +126,20 @@ impl AcceptanceMut<'_> {
                 }
             }
         }
-        facts.into_iter().for_each(|(tasks, fact)| self.cx.ledger.add_to_tasks(plan, tasks, fact));
+        for notice in notices {
+            self.cx.step.effects.push(Effect::Notice(notice));
+        }
+        for (tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
+        }
     }
+}
+
+/// Whether it is open, and has failed, is disputed, or has a member's word that it cannot finish.
+fn has_gone_ill(cell: &TaskCell) -> bool {
+    !cell.closed
+        && !cell.is_given_up()
+        && (cell.flagged()
+            || cell.failures().next().is_some()
+            || cell.votes.iter().any(|vote| !is_result(&vote.run)))
 }

@@ -72,7 +72,7 @@ impl Inspector<'_> {
     pub(super) fn supplier(&self, plan: PlanId, name: &str) -> Option<TaskId> {
         let progress = |&task: &TaskId| {
             let stage = self.stage(task);
-            (!stage.is_stopped() && stage != Stage::Skipped, stage)
+            (!stage.is_stopped() && stage != Stage::Skipped, stage != Stage::Failing, stage)
         };
         let others = || self.node.plans.producers(name).max_by_key(progress);
         self.node.plans.own_producer(plan, name).or_else(others)

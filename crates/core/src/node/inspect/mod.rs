@@ -13,7 +13,6 @@ mod lacks;
 mod measured;
 mod nodes;
 mod outlook;
-mod pardons;
 mod plan_state;
 mod preview;
 mod stage;

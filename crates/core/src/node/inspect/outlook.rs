@@ -236,7 +236,9 @@ impl<'a> Inspector<'a> {
                 Timing::Unknown if due < view.now => Fate::Untimed,
                 Timing::Unknown | Timing::OnTime => Fate::OnTime,
             }),
-            Stage::Failed | Stage::Cancelled => Err(Fate::Lost(Limit::Stopped)),
+            Stage::Failing | Stage::Disputed | Stage::Failed | Stage::Cancelled => {
+                Err(Fate::Lost(Limit::Stopped))
+            }
             Stage::Skipped => Err(Fate::Lost(Limit::MissingInputs)),
             _ if due <= view.now => Err(Fate::Lost(Limit::Overdue)),
             Stage::Local | Stage::Saved => {

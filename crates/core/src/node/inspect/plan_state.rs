@@ -11,7 +11,7 @@ use crate::ids::{NameKey, NodeId, PlanId, StartId, TaskId};
 use crate::io::Order;
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{TaskCell, is_result};
 use crate::ledger::terms::Base;
 use crate::ledger::undoing::OrderId;
 use crate::ledger::{BatchId, Header};
@@ -37,8 +37,6 @@ pub struct PlanState {
     batches: BTreeMap<u32, Arc<Runs<TaskCell>>>,
     base: Option<Base>,
     chances: Chances,
-    /// The tasks whose failure depends on the verdict on an input, sorted.
-    doubted: Vec<u32>,
     /// Empty but [on request](Inspector::with_suppliers).
     pub(super) suppliers: Vec<PlanState>,
     /// With those, the names that raw data is known to have, sorted.
@@ -154,7 +152,6 @@ impl Inspector<'_> {
             batches,
             base: self.base(id).cloned(),
             chances,
-            doubted: self.doubted_tasks(id),
             suppliers: Vec::new(),
             raw_names: Vec::new(),
             tied: BTreeMap::new(),
@@ -191,18 +188,16 @@ impl PlanState {
             let parts = plan.into_iter().flat_map(move |plan| plan.by_block(tasks.clone()));
             let parts = parts.map(|(tasks, block)| (tasks, Some(block))).chain(whole);
             parts.flat_map(move |(tasks, block)| {
-                // Each disputed task has a finding of its own, and each doubted one its own inputs.
+                // Each task that has gone ill has a finding of its own.
                 let differ = |it: &TaskCell| {
-                    it.flagged() && !it.closed
-                        || !self.doubted.is_empty() && self.chances.needs_pardon(it)
+                    !it.closed
+                        && !it.is_given_up()
+                        && (it.flagged() || it.votes.iter().any(|it| !is_result(&it.run)))
                 };
                 let step = if cell.is_some_and(differ) { 1 } else { tasks.len() };
                 tasks.step_by(step).map(move |index| {
                     let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
-                    let stage = match cell.filter(|_| self.is_doubted(index)) {
-                        Some(cell) => self.chances.stage_in_doubt(Case { block, base }, cell),
-                        None => self.chances.stage(Case { block, base }, cell),
-                    };
+                    let stage = self.chances.stage(Case { block, base }, cell);
                     (index..index + step as u32, cell, stage)
                 })
             })
@@ -216,7 +211,7 @@ impl PlanState {
             let (mut stopped, mut marked) = (0u32, 0u32);
             for (run, cell, stage) in tasks.iter().flat_map(|tasks| plan.staged(tasks.clone())) {
                 let count = run.len() as u32;
-                if stage == Stage::Cancelled || stage.is_stopped() && *order == Order::Retry {
+                if stage == Stage::Cancelled || stage.is_ailing() && *order == Order::Retry {
                     stopped += count;
                 } else if cell.is_some_and(|cell| !cell.closed && cell.cancelled()) {
                     marked += count;
@@ -247,8 +242,9 @@ impl PlanState {
         }
     }
 
-    pub(super) fn is_doubted(&self, task: u32) -> bool {
-        self.doubted.binary_search(&task).is_ok()
+    pub(super) fn needs_final_inputs(&self, task: u32) -> bool {
+        let mut cells = self.runs(task..task + 1).filter_map(|(_, cell)| cell);
+        cells.any(|cell| self.chances.needs_final_inputs(cell))
     }
 
     pub(super) fn has_result(&self, task: u32) -> bool {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, TaskId};
+use crate::ledger::findings::Finding;
 use crate::ledger::runs::Lattice;
 use crate::ledger::task::{Cause, Marks, Phase, Run, TaskCell};
-use crate::ledger::terms::Base;
+use crate::ledger::terms::{Base, Term};
 use crate::node::context::Context;
 use crate::node::transport::kind_digest;
-use crate::node::work::{pardon, retrial};
+use crate::node::work::retrial;
 use crate::plan::Block;
 
 /// Unlike a [`Phase`], it counts a task that will be tried again as waiting.
@@ -18,6 +19,11 @@ pub enum Stage {
     /// This node does not have the task's batch.
     Unknown,
     Waiting,
+    /// It seems to have come to a dead end, and its witnesses have yet to vote on that.
+    Failing,
+    /// The same, but votes for a result are in the way, so it may yet be settled.
+    Disputed,
+    /// Its witnesses have given up on it. It is never accepted without a retry.
     Failed,
     Cancelled,
     Skipped,
@@ -29,7 +35,12 @@ pub enum Stage {
 impl Stage {
     /// Whether it cannot finish unless somebody steps in.
     pub fn is_stopped(self) -> bool {
-        matches!(self, Self::Failed | Self::Cancelled)
+        matches!(self, Self::Disputed | Self::Failed | Self::Cancelled)
+    }
+
+    /// Whether it is stopped, or about to be.
+    pub fn is_ailing(self) -> bool {
+        self.is_stopped() || self == Self::Failing
     }
 
     pub fn is_on_its_way(self) -> bool {
@@ -62,6 +73,8 @@ pub enum DeadEnd {
     Version,
     /// No node is left that may run it, or give it a second run.
     Hosts,
+    /// Witnesses voted to give up on it, for a cause that has since gone.
+    GivenUp,
 }
 
 /// What is known of a task besides its cell.
@@ -71,6 +84,13 @@ pub(in crate::node) struct Case<'a> {
     pub block: Option<&'a Block>,
     /// That of its plan's open term, and the task to look up there.
     pub base: Option<(&'a Base, TaskId)>,
+}
+
+impl Case<'_> {
+    /// Puts a question to the open term, and to what its base has found of the task.
+    fn holds(self, test: impl Fn(&Term, Option<&Finding>) -> bool) -> bool {
+        self.base.is_some_and(|(base, task)| test(&base.term, base.findings.of_task(task)))
+    }
 }
 
 /// What decides, in this fleet, whether a task can still finish.
@@ -106,7 +126,11 @@ impl Chances {
         let Some(cell) = cell else { return Stage::Unknown };
         match (self.dead_end(case, cell), cell.phase()) {
             (Some(DeadEnd::Cancelled), _) | (None, Phase::Cancelled) => Stage::Cancelled,
-            (Some(_), _) => Stage::Failed,
+            (Some(_), _) if cell.is_given_up() => Stage::Failed,
+            (Some(_), _) if case.holds(|term, it| cell.is_held_by_results(term, it)) => {
+                Stage::Disputed
+            }
+            (Some(_), _) => Stage::Failing,
             // It runs again, but a result that was given up on or passed over can still be accepted.
             (_, Phase::Held | Phase::Failed) => standing_runs(cell)
                 .map(|run| if run.marks.has(Marks::SAVED) { Stage::Saved } else { Stage::Local })
@@ -119,19 +143,13 @@ impl Chances {
         }
     }
 
-    /// Whether it has no attempt left, and spent some on inputs that were not yet accepted.
-    pub fn needs_pardon(&self, cell: &TaskCell) -> bool {
-        cell.failures().count() >= self.attempts && pardon(cell).is_some()
-    }
-
-    /// The stage that it has if those attempts do not count.
-    pub fn stage_if_pardoned(&self, case: Case<'_>, cell: Option<&TaskCell>) -> Stage {
-        self.stage(case, cell.and_then(|cell| after(cell, pardon(cell))).as_ref().or(cell))
+    pub fn needs_final_inputs(&self, cell: &TaskCell) -> bool {
+        cell.needs_final_inputs(self.attempts)
     }
 
     /// Whether it has no attempt left until the fleet gives it back those that its nodes lost.
     pub fn awaits_retrial(&self, cell: &TaskCell) -> bool {
-        cell.failures().count() >= self.attempts && retrial(cell, self.attempts).is_some()
+        cell.is_spent(self.attempts) && retrial(cell, self.attempts).is_some()
     }
 
     /// Whether it has no attempt left until a node that lacked room for its output has that.
@@ -139,28 +157,46 @@ impl Chances {
         let may_come = |run: &&Run| {
             run.cause() == Some(Cause::NoRoom) && !self.retired.contains(&run.id.start.node)
         };
-        let (all, cramped) = (cell.failures().count(), cell.failures().filter(may_come).count());
-        all >= self.attempts && all - cramped < self.attempts
+        let others = cell.failures().filter(|run| !may_come(run));
+        cell.is_spent(self.attempts) && !TaskCell::are_too_many(others, self.attempts)
+    }
+
+    /// Whether a task of this block can come to a dead end with no run going wrong.
+    pub fn may_strand(&self, block: &Block) -> bool {
+        let mut hosts = block.demand(&self.fleet).hosts().filter(|it| !self.retired.contains(it));
+        !self.has_program(block) || hosts.nth(usize::from(block.verify)).is_none()
     }
 
     pub fn dead_end(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
-        let retried = after(cell, retrial(cell, self.attempts));
-        let cell = retried.as_ref().unwrap_or(cell);
-        let Case { block, base } = case;
-        let verify = block.is_some_and(|block| block.verify);
-        let is_split = |(base, task): (&Base, _)| {
-            cell.is_split(&base.term, base.findings.of_task(task), verify)
-        };
         if cell.is_over() {
-            return None;
-        } else if cell.flagged() && base.is_some_and(is_split) {
-            return Some(DeadEnd::SplitVotes);
+            None
+        } else if cell.is_given_up() || case.holds(|term, it| cell.is_held_by_giving_up(term, it)) {
+            let cause = self.cause(Case { base: None, ..case }, cell).unwrap_or(DeadEnd::GivenUp);
+            Some(if cell.cancelled() { DeadEnd::Cancelled } else { cause })
+        } else {
+            self.cause(case, cell)
         }
+    }
+
+    /// What a witness gives up for. It is a forecast, so a mistake in it costs a retry.
+    fn cause(&self, case: Case<'_>, cell: &TaskCell) -> Option<DeadEnd> {
+        let retried = after(cell, retrial(cell, self.attempts));
+        let (cell, block) = (retried.as_ref().unwrap_or(cell), case.block);
+        let verify = block.is_some_and(|block| block.verify);
         let is_left = |node: &NodeId| !self.retired.contains(node);
         let results = || {
             let runs = cell.possible_results();
             runs.filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
         };
+        // Runs that differ are all refused if an input of theirs loses, and their votes are then free.
+        let is_unfounded = |run: &Run| !run.marks.has(Marks::GROUNDED | Marks::PASSED_OVER);
+        let may_begin_afresh = cell.flagged() && results().any(is_unfounded);
+        if cell.flagged()
+            && !may_begin_afresh
+            && case.holds(|term, it| cell.is_split(term, it, verify))
+        {
+            return Some(DeadEnd::SplitVotes);
+        }
         // With more classes than outputs, some have yet to be found the same.
         let may_do = cell.classes(results().map(|run| run.id))
             > usize::from(cell.mismatches.max(1))
@@ -169,7 +205,9 @@ impl Chances {
             return None;
         } else if cell.cancelled() {
             return Some(DeadEnd::Cancelled);
-        } else if cell.failures().count() >= self.attempts {
+        } else if may_begin_afresh {
+            return None;
+        } else if cell.is_spent(self.attempts) {
             return (!self.awaits_room(cell)).then_some(DeadEnd::Attempts);
         }
         let demand = block.map(|block| block.demand(&self.fleet));

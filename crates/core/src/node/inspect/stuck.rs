@@ -55,7 +55,7 @@ impl PlanState {
                 plans[at].consumers(&name, |readers, _| {
                     for reader in readers {
                         let has_run =
-                            states[at].has_result(reader) || states[at].is_doubted(reader);
+                            states[at].has_result(reader) || states[at].needs_final_inputs(reader);
                         let may_run = at != maker && is_readable && !has_run;
                         if fates[at][reader as usize] == Fate::Hopeful && !may_run {
                             fates[at][reader as usize] = Fate::Stuck;

@@ -92,10 +92,7 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn stage(&self, task: TaskId) -> Stage {
-        match self.doubted_input(task).and(self.cell(task)) {
-            Some(cell) => self.chances.stage_in_doubt(self.case(task), cell),
-            None => self.chances.stage(self.case(task), self.cell(task)),
-        }
+        self.chances.stage(self.case(task), self.cell(task))
     }
 
     pub(super) fn case(&self, task: TaskId) -> Case<'a> {

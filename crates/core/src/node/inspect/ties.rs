@@ -67,7 +67,7 @@ impl Inspector<'_> {
         let mut twins = self.node.plans.producers(&name).filter(|&twin| twin != input.task);
         twins.all(|twin| match self.node.lookup().accepted_print(NameKey::of(&name), twin) {
             Some(accepted) => !read.is_some_and(|it| it.matches(accepted.bytes)),
-            None => matches!(self.stage(twin), Stage::Failed | Stage::Cancelled | Stage::Skipped),
+            None => self.stage(twin).is_stopped() || self.stage(twin) == Stage::Skipped,
         })
     }
 

@@ -21,9 +21,11 @@ pub enum Wait {
     Nothing,
     /// A planner's retry, after it failed on these nodes.
     Retry(Vec<NodeId>),
+    /// A planner's retry, since its witnesses voted to give up on it before the cause went away.
+    Reprieve,
     /// The further round of attempts that the fleet gives it by itself, hours after runs were lost.
     Retrial,
-    /// The verdict on this input. It failed on a provisional result, and runs again if that loses.
+    /// The verdict on this input. It failed on provisional results, and runs once more on final ones.
     Verdict(String),
     /// Room for its output, on a node where that did not fit.
     OutputRoom,
@@ -91,15 +93,18 @@ impl Inspector<'_> {
         match self.stage(task) {
             Stage::Unknown | Stage::Cancelled | Stage::Accepted => Wait::Nothing,
             Stage::Skipped => Wait::Never(self.void_input(task, &known.plan)),
-            Stage::Failed => match self.chances.dead_end(self.case(task), cell) {
-                Some(DeadEnd::Attempts) => {
-                    Wait::Retry(cell.failures().map(|run| run.id.start.node).collect())
+            Stage::Failing | Stage::Disputed | Stage::Failed => {
+                match self.chances.dead_end(self.case(task), cell) {
+                    Some(DeadEnd::Attempts) => {
+                        Wait::Retry(cell.failures().map(|run| run.id.start.node).collect())
+                    }
+                    Some(DeadEnd::GivenUp) => Wait::Reprieve,
+                    other => other.map_or(Wait::Nothing, Wait::Replacement),
                 }
-                other => other.map_or(Wait::Nothing, Wait::Replacement),
-            },
+            }
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
             Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
-            _ if let Some(input) = self.doubted_input(task) => Wait::Verdict(input),
+            _ if let Some(input) = self.doubted_input(task, cell) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
                 wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
                     self.outgrows_hosts(task).unwrap_or(wait)
@@ -111,6 +116,19 @@ impl Inspector<'_> {
                 .map_or(Wait::Nothing, |run| Wait::SecondCopy(run.id.start.node)),
             Stage::Saved => self.wait_to_accept(task, cell, block.verify),
         }
+    }
+
+    /// An input that is not yet accepted, if the task's failures or differing runs may be its fault.
+    fn doubted_input(&self, task: TaskId, cell: &TaskCell) -> Option<String> {
+        let verify = self.node.plans[&task.plan].plan.block(task.index).verify;
+        let is_at_odds =
+            cell.flagged() && cell.lacks_confirmation(verify) && !cell.lacks_result(verify);
+        if !is_at_odds && !self.chances.needs_final_inputs(cell) {
+            return None;
+        }
+        let is_open = |maker| !self.node.cx.is_closed(maker);
+        let mut inputs = self.inputs(task).map(|(_, name)| name);
+        inputs.find(|name| self.supplier(task.plan, name).is_some_and(is_open))
     }
 
     /// Counts only the inputs whose size this node knows, and not the output, whose size is a guess.
@@ -155,11 +173,10 @@ impl Inspector<'_> {
         }
         let unmade = absent.clone().filter_map(|name| {
             let stage = self.stage(self.supplier(task.plan, &name)?);
-            matches!(stage, Stage::Waiting | Stage::Failed | Stage::Cancelled)
-                .then_some((name, stage))
+            (stage == Stage::Waiting || stage.is_ailing()).then_some((name, stage))
         });
         // An input that is stuck matters more than one that is merely on its way.
-        if let Some((name, stage)) = unmade.min_by_key(|&(_, stage)| stage == Stage::Waiting) {
+        if let Some((name, stage)) = unmade.min_by_key(|&(_, stage)| !stage.is_stopped()) {
             return Wait::Producer(name, stage);
         }
         match self.node.work.agenda().get(task).map(|duty| duty.state) {
@@ -223,7 +240,7 @@ impl Inspector<'_> {
         let Some(base) = terms.base.as_ref().filter(|_| terms.proposed.is_empty()) else {
             return Wait::Term(terms.parties().into_iter().collect());
         };
-        let votes = || cell.votes.iter().filter(|vote| vote.term == base.term.id);
+        let votes = || cell.standing_votes().filter(|vote| vote.term == base.term.id);
         let has_voted = |node| votes().any(|vote| vote.voter == node);
         let cast = base.term.seats.iter().filter(|seat| has_voted(seat.node)).count();
         let needed = majority(base.term.seats.len()).saturating_sub(cast);

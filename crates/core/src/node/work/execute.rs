@@ -19,7 +19,7 @@ use crate::ledger::runs::digest_of;
 use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
 use crate::node::access::WorkMut;
 use crate::node::signals::Signal;
-use crate::node::storage::Tenant;
+use crate::node::storage::{Place, Tenant};
 use crate::pack::{Blob, Item, Label, Lineage, Origin, Provisional};
 use crate::policy::{LaneId, Occupant, Urgency};
 use crate::record::{Record, RecordKey};
@@ -193,11 +193,16 @@ impl WorkMut<'_> {
         let may_lack_room = expected.output_bytes > share
             && self.cx.ledger.task(task)?.runs.iter().any(lacked_room);
 
+        let needs_final_inputs = self.cx.ledger.task(task)?.needs_final_inputs(self.cx.attempts());
         let (mut inputs, mut provisional) = (Vec::new(), Vec::new());
         let (mut wanted_files, mut files) = (plan.files(task.index), BTreeMap::new());
         let mut hashes = vec![Hash::VOID; block.input_count as usize].into_boxed_slice();
         for (name, position) in self.plans[&task.plan].real_inputs(task.index).collect::<Vec<_>>() {
-            let Ok(place) = self.lookup().input_copy(task.plan, &name) else {
+            let is_fit = |&place: &Place| {
+                let source = self.storage.shelf().item(place).lineage();
+                !needs_final_inputs || source.is_none_or(|source| self.cx.is_accepted(source))
+            };
+            let Some(place) = self.lookup().input_copy(task.plan, &name).ok().filter(is_fit) else {
                 self.plans.hold_back(task);
                 self.cx.signal(Signal::HeldBack(task, name));
                 self.review_duties(task.plan, task.alone());

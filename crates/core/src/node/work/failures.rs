@@ -16,7 +16,7 @@ use crate::ids::{NodeId, PlanId, RunId, TaskId};
 use crate::io::Notice;
 use crate::ledger::cards::{Appetite, Trouble, Troubles, next_revision};
 use crate::ledger::runs::Shared;
-use crate::ledger::task::{Cause, Failure, Marks, Run, TaskCell};
+use crate::ledger::task::{Cause, Failure, Run, TaskCell};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::WorkMut;
 use crate::node::storage::Tenant;
@@ -24,8 +24,6 @@ use crate::node::transport::kind_digest;
 use crate::plan::Block;
 use crate::time::{HOUR, Millis, SECOND};
 
-/// A node that has yet to hear which run of an input won could fail on the loser again and again.
-const MOST_PARDONS: usize = 12;
 /// A node with a long streak waits for a task's runtime before it tries the kind again, but at least
 /// this long, and twice as long each time.
 const SHORTEST_REST: Millis = 10 * SECOND;
@@ -141,18 +139,6 @@ fn lacked_room(run: &Run) -> bool {
     run.cause().is_some_and(Cause::is_lack_of_room)
 }
 
-/// The failures of a task's program on inputs that were not yet accepted.
-fn unfounded_failures(cell: &TaskCell) -> impl Iterator<Item = &Run> {
-    let is_own = |run: &&Run| run.cause() == Some(Cause::ProgramOrInput);
-    cell.failures().filter(is_own).take_while(|_| cell.runs.len() <= MOST_PARDONS)
-}
-
-/// The fact that gives a task those attempts back.
-pub fn pardon(cell: &TaskCell) -> Option<TaskCell> {
-    let runs = unfounded_failures(cell).filter_map(Run::retried);
-    Some(TaskCell { runs: runs.collect(), ..TaskCell::default() }).filter(|it| !it.runs.is_empty())
-}
-
 impl WorkMut<'_> {
     /// Writes down a run that ended without a result. `needed` is the room that it lacked, if any.
     pub(super) fn run_failed(&mut self, task: TaskId, run: RunId, failure: Failure, needed: u64) {
@@ -215,33 +201,6 @@ impl WorkMut<'_> {
         if !was_resting {
             self.cx.notice(Notice::Unfit(block.kind));
             self.review_all_duties();
-        }
-    }
-
-    /// Gives tasks their attempts back if they failed on provisional inputs, and a run of one of
-    /// those has lost. These tasks may be either the readers or the makers.
-    pub fn pardon_failures(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let Some(known) = self.plans.get(&plan) else { return };
-        let has_loser = |cell: &TaskCell| {
-            cell.closed && cell.runs.iter().any(|it| it.marks.has(Marks::REFUSED))
-        };
-        let mut readers = Vec::new();
-        let tasks = tasks.start..tasks.end.min(known.plan.task_count());
-        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
-            if has_loser(cell) {
-                let uses = tasks.flat_map(|it| self.plans.uses_of(&known.plan.name(it), None));
-                readers.extend(uses.map(|(plan, tasks, _)| (plan, tasks)));
-            } else if unfounded_failures(cell).next().is_some() {
-                let is_misled = |&index: &u32| {
-                    let inputs = known.plan.inputs(index);
-                    let mut makers = inputs.iter().filter_map(|it| self.plans.supplier(plan, it));
-                    makers.any(|it| self.cx.ledger.task(it).is_some_and(|cell| has_loser(cell)))
-                };
-                readers.extend(tasks.filter(is_misled).map(|index| (plan, index..index + 1)));
-            }
-        }
-        for (plan, tasks) in readers {
-            self.cx.ledger.apply(plan, tasks, |_, cell| pardon(cell));
         }
     }
 

@@ -18,7 +18,6 @@ pub use self::agenda::State;
 use self::execute::Slots;
 pub use self::execute::{End, LOGS, log_name, logged_task};
 use self::failures::Failures;
-pub use self::failures::pardon;
 use self::lost_runs::Roster;
 pub use self::lost_runs::retrial;
 use self::repeats::Offers;

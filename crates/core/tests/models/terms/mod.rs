@@ -3,7 +3,9 @@
 mod panel;
 
 use self::panel::Made::{OnLoser, Sound};
-use self::panel::{Action, Flaw, Loss, Made, Origin, Panel, STUCK, TWO_ACCEPTED, UNFIT_ACCEPTED};
+use self::panel::{
+    Action, FAILED_ACCEPTED, Flaw, Loss, Made, Origin, Panel, STUCK, TWO_ACCEPTED, UNFIT_ACCEPTED,
+};
 use crate::explore::{Model, bound, breaks, holds};
 
 const RIVALS: &[Made] = &[Sound('a'), Sound('b')];
@@ -28,6 +30,7 @@ const THREE: Panel = Panel {
     kinds_of_loss: &[Loss::Wipe],
     runs: RIVALS,
     verify: false,
+    rounds: 0,
     lean: true,
     heals: false,
     flaw: None,
@@ -153,6 +156,34 @@ fn a_verify_task_accepts_only_what_two_nodes_produced() {
     let verify = Panel { runs: TWINS_AND_RIVAL, verify: true, losses: bound(0, 1), ..FREE };
     holds(verify);
     breaks(flawed(Flaw::VerifyIgnored, verify), UNFIT_ACCEPTED);
+}
+
+/// One sound run, and members that may give up on the task instead.
+const FAILING: Panel = Panel { runs: &[Sound('a')], rounds: 1, ..FREE };
+
+#[test]
+fn no_acceptance_follows_a_failure_without_a_retry_nor_a_failure_an_acceptance() {
+    holds(Panel { losses: 1, kinds_of_loss: bound(&[Loss::Wipe], EVERY_LOSS), ..FAILING });
+    holds(Panel { runs: &LOSER_AND_RIVALS[..2], proposals: bound(0, 1), ..FAILING });
+    for flaw in [Flaw::GivingUpBindsNobody, Flaw::GivingUpUntold, Flaw::GivesUpDespiteBase] {
+        breaks(flawed(flaw, FAILING), FAILED_ACCEPTED);
+    }
+}
+
+#[test]
+fn a_retry_frees_only_the_votes_for_giving_up() {
+    holds(Panel { runs: RIVALS, rounds: 2, proposals: 0, losses: 1, ..FAILING });
+    holds(Panel { runs: bound(FAILING.runs, RIVALS), rounds: 2, ..FAILING });
+}
+
+#[test]
+fn long_chains_of_terms_and_losses_keep_a_failure() {
+    for rounds in [1, 2] {
+        for seed in 0..bound(40, 4_000) {
+            let (path, outcome) = Panel { lean: false, rounds, ..LONG }.walk(seed);
+            assert_eq!(outcome, Ok(()), "after {path:?}");
+        }
+    }
 }
 
 #[test]

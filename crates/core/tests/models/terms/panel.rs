@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use corvid_core::ids::{PlanId, RunId, StartId};
 use corvid_core::ledger::findings::{Finding, Findings};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
-use corvid_core::ledger::task::{Marks, TaskCell, Vote};
+use corvid_core::ledger::task::{Marks, Motion, Round, TaskCell, Vote, is_result};
 use corvid_core::ledger::terms::{Answer, Candidacy, Term, TermId, Terms, majority};
 use corvid_core::ledger::voting::Voter;
 use rand::rngs::StdRng;
@@ -22,11 +22,15 @@ use crate::{node, start};
 pub const TWO_ACCEPTED: Broken = "two different results can be accepted";
 pub const UNFIT_ACCEPTED: Broken =
     "a result that is unconfirmed, or built on a loser, can be accepted";
+pub const FAILED_ACCEPTED: Broken = "a task can fail, and be accepted with no retry since";
 pub const STUCK: Broken = "no term can open, though all living nodes meet";
 
 const PLAN: PlanId = PlanId([0; 8]);
 /// What a vote of disk format 1.3 reads as.
 const STORED: TermId = TermId { number: 4, proposer: [0; 6] };
+
+/// The place among the runs of giving up in the first round. That in the second follows.
+const GIVING_UP: usize = 100;
 
 /// One run of the task. Each is made on a different node.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +45,9 @@ pub enum Made {
 pub enum Flaw {
     VotesTwice,
     VerifyIgnored,
+    GivingUpBindsNobody,
+    GivingUpUntold,
+    GivesUpDespiteBase,
     GroundingIgnored,
     LaterStartVotes,
     NoPromise,
@@ -84,6 +91,8 @@ pub struct Panel {
     pub kinds_of_loss: &'static [Loss],
     pub runs: &'static [Made],
     pub verify: bool,
+    /// Members may give up at any time, in so many rounds. A planner's retry begins the second.
+    pub rounds: u32,
     /// Votes go only to the first run, in one term, up to a majority. Further votes would only add
     /// suspects, and the check asks of every later term whether it could accept a rival.
     pub lean: bool,
@@ -113,6 +122,7 @@ pub enum Action {
     Open { by: usize, after: Option<usize> },
     Vote { by: usize, after: usize, run: usize },
     Accept(usize),
+    Retry(usize),
     Restart(usize),
     Lose(usize, Loss),
     Repair { with: usize },
@@ -136,6 +146,8 @@ pub struct World {
     written: Vec<Shared<Terms>>,
     /// Every vote ever cast, by term, node and run.
     cast: BTreeSet<(TermId, usize, usize)>,
+    /// The latest that any node has known.
+    round: Round,
     /// The node whose loss is not yet repaired.
     lost: Option<usize>,
     proposals: u8,
@@ -144,7 +156,10 @@ pub struct World {
 }
 
 fn run_id(run: usize) -> RunId {
-    RunId { start: start(10 + run, 0), attempt: 0 }
+    match run.checked_sub(GIVING_UP) {
+        Some(round) => Motion::GiveUp(round as u32).into(),
+        None => RunId { start: start(10 + run, 0), attempt: 0 },
+    }
 }
 
 fn ballot(&(term, voter, run): &(TermId, usize, usize)) -> TaskCell {
@@ -203,6 +218,24 @@ impl Panel {
         cell
     }
 
+    /// The same with any retry, which frees the most votes.
+    fn all_known(&self, world: &World) -> TaskCell {
+        joined(self.judgements(), &TaskCell::of_round(world.round))
+    }
+
+    /// Each term in which some node could call the task failed, and no retry follows.
+    fn failures(&self, world: &World) -> Vec<TermId> {
+        let votes = world.cast.iter().filter(|vote| vote.2 >= GIVING_UP);
+        let mut terms = self.countable(world);
+        terms.retain(|(term, finding)| {
+            let counted = votes.clone().filter(|vote| vote.0 == term.id);
+            let cell = counted.fold(self.all_known(world), |all, it| joined(all, &ballot(it)));
+            let finding = finding.filter(|_| !self.has(Flaw::GivesUpDespiteBase));
+            cell.verdict_of_failure(term, finding).is_some()
+        });
+        terms.into_iter().map(|(term, _)| term.id).collect()
+    }
+
     /// Every term in which votes can be counted, with the finding of its base.
     fn countable<'a>(&self, world: &'a World) -> Vec<(Term, Option<&'a Finding>)> {
         let is_open = |terms: &&Shared<Terms>| {
@@ -216,9 +249,9 @@ impl Panel {
 
     /// Each run that some node could accept from the votes ever cast, with the term.
     fn acceptable(&self, world: &World) -> Vec<(TermId, usize)> {
-        let (mut found, judgements) = (Vec::new(), self.judgements());
+        let (mut found, judgements) = (Vec::new(), self.all_known(world));
         for (term, finding) in self.countable(world) {
-            let cast = || world.cast.iter().filter(|vote| vote.0 == term.id);
+            let cast = || world.cast.iter().filter(|vote| vote.0 == term.id && vote.2 < GIVING_UP);
             for output in BTreeSet::from_iter(cast().map(|vote| self.output(vote.2))) {
                 let counted = cast().filter(|vote| self.output(vote.2) == output);
                 let cell = counted.fold(judgements.clone(), |all, it| joined(all, &ballot(it)));
@@ -233,6 +266,7 @@ impl Panel {
         let mut finding = Finding::of(cell);
         finding.closed &= !self.has(Flaw::ClosedUntold);
         finding.suspects.retain(|_| !self.has(Flaw::NoSuspects));
+        finding.suspects.retain(|run| is_result(run) || !self.has(Flaw::GivingUpUntold));
         let found = (finding != Finding::default()).then(|| (PLAN, Runs::single(0..1, finding)));
         Findings(found.into_iter().collect())
     }
@@ -244,7 +278,9 @@ impl Panel {
             Action::Answer { by, to: heard } | Action::Vote { by, after: heard, .. } => {
                 (by, Some(heard))
             }
-            Action::Accept(by) | Action::Restart(by) | Action::Lose(by, _) => (by, None),
+            Action::Accept(by) | Action::Retry(by) | Action::Restart(by) | Action::Lose(by, _) => {
+                (by, None)
+            }
             Action::Repair { with } => return self.repair(world, world.written.get(with)?),
         };
         let mut me = Some(&world.members[by]).filter(|it| !it.is_destroyed)?.clone();
@@ -259,6 +295,10 @@ impl Panel {
             Action::Accept(_) => {
                 let &(_, run) = self.acceptable(world).first()?;
                 learn(&mut me.cell, &TaskCell::acceptance(run_id(run)));
+            }
+            Action::Retry(_) => {
+                next.round = Round::default().retried();
+                learn(&mut me.cell, &TaskCell::of_round(next.round));
             }
             Action::Restart(_) => {
                 next.restarts = next.restarts.checked_sub(1)?;
@@ -356,7 +396,13 @@ impl Panel {
             let is_full = world.cast.len() > majority(terms.highest()?.members().count());
             world.cast.first().is_none_or(|first| first.0 == term && !is_full).then_some(())?;
         }
-        let saved = TaskCell::run(run_id(run), 0, Marks::SAVED);
+        if run >= GIVING_UP {
+            return self.give_up(world, me, term, run);
+        }
+        let mut saved = TaskCell::run(run_id(run), 0, Marks::SAVED);
+        if self.has(Flaw::GivingUpBindsNobody) {
+            saved.join(&TaskCell::of_round(me.cell.round().retried()));
+        }
         let own = if self.has(Flaw::VotesTwice) { &TaskCell::default() } else { &*me.cell };
         let (voter, view) = (Voter { node: me.start.node, term }, joined(saved, own));
         let verify = self.verify && !self.has(Flaw::VerifyIgnored);
@@ -364,6 +410,21 @@ impl Panel {
         let vote = [joined(self.judgements(), &view), view].iter().find_map(|view| {
             view.vote(voter, None, verify).filter(|vote| vote.run == run_id(run))
         })?;
+        let cast = (vote.term, me.start.node.index(), run);
+        learn(&mut me.cell, &ballot(&cast));
+        world.cast.insert(cast).then_some(())
+    }
+
+    /// Every member may have seen a dead end, whatever the truth.
+    fn give_up(&self, world: &mut World, me: &mut Member, term: TermId, run: usize) -> Option<()> {
+        let (seats, seen) = (me.terms.highest()?, Motion::SeeDeadEnd(me.cell.round().number()));
+        let mut view = joined(self.judgements(), &me.cell);
+        for seat in &seats.seats {
+            let vote = Vote { voter: seat.node, run: seen.into(), term };
+            view.join(&TaskCell { votes: [vote].into(), ..TaskCell::default() });
+        }
+        let vote = view.vote_to_give_up(Voter { node: me.start.node, term }, seats, None, true)?;
+        assert_eq!(vote.run, run_id(run));
         let cast = (vote.term, me.start.node.index(), run);
         learn(&mut me.cell, &ballot(&cast));
         world.cast.insert(cast).then_some(())
@@ -422,12 +483,16 @@ impl Panel {
             }
             for heard in written() {
                 let runs = 0..if self.lean { 1 } else { self.runs.len() };
+                let round = member.cell.round().number();
+                let runs = runs.chain((round < self.rounds).then_some(GIVING_UP + round as usize));
                 actions.extend(runs.map(|run| Action::Vote { by, after: heard, run }));
                 let is_proposal = !world.written[heard].proposed.is_empty();
                 actions.extend(is_proposal.then_some(Action::Answer { by, to: heard }));
             }
             let may_accept = !member.cell.closed && !member.cell.votes.is_empty();
             actions.extend(may_accept.then_some(Action::Accept(by)));
+            let may_retry = member.cell.round().number() + 1 < self.rounds;
+            actions.extend(may_retry.then_some(Action::Retry(by)));
             actions.extend((world.restarts > 0).then_some(Action::Restart(by)));
             let losses = self.kinds_of_loss.iter().filter(|_| world.losses > 0);
             actions.extend(losses.map(|&loss| Action::Lose(by, loss)));
@@ -439,7 +504,7 @@ impl Panel {
     fn admits(&self, world: &World, floor: TermId, run: usize) -> bool {
         self.countable(world).iter().filter(|(term, _)| term.id > floor).any(|(term, finding)| {
             let votes = term.seats.iter().map(|seat| ballot(&(term.id, seat.node.index(), run)));
-            let cell = votes.fold(self.judgements(), |cell, vote| joined(cell, &vote));
+            let cell = votes.fold(self.all_known(world), |cell, vote| joined(cell, &vote));
             cell.verdict(term, *finding).is_some()
         })
     }
@@ -464,7 +529,7 @@ impl Panel {
             Action::Answer { .. } => 1,
             Action::Open { .. } => 2,
             Action::Vote { .. } => 3,
-            Action::Accept(_) => 4,
+            Action::Accept(_) | Action::Retry(_) => 4,
             Action::Restart(_) => 5,
             Action::Lose(..) => 6,
             Action::Repair { .. } => 7,
@@ -512,7 +577,16 @@ impl Model for Panel {
         let members = (0..self.nodes).map(member).collect();
         let written = Vec::from_iter(terms.base.is_some().then_some(terms));
         let &Self { proposals, restarts, losses, .. } = self;
-        World { members, written, cast, lost: None, proposals, restarts, losses }
+        World {
+            members,
+            written,
+            cast,
+            round: Round::default(),
+            lost: None,
+            proposals,
+            restarts,
+            losses,
+        }
     }
 
     fn steps(&self, world: &World) -> Vec<(Action, World)> {
@@ -531,6 +605,11 @@ impl Model for Panel {
                 || rivals.iter().any(|&rival| self.admits(world, term, rival))
             {
                 return Err(TWO_ACCEPTED);
+            }
+        }
+        for term in self.failures(world) {
+            if !acceptable.is_empty() || runs.clone().any(|run| self.admits(world, term, run)) {
+                return Err(FAILED_ACCEPTED);
             }
         }
         if self.heals && !self.can_heal(world) { Err(STUCK) } else { Ok(()) }

@@ -160,6 +160,10 @@ const DOCTORED: &[(&str, &str, Doctor)] = &[
         s.edit(&[0], 0, |view| drop(view.tokens.remove("redo/again")))
     }),
     ("failed", "it waits for ever", |s| s.task(&[0], 30, "broken", waiting(0))),
+    ("stays-failed", "it is accepted with no retry", |s| {
+        s.task(&[0], 15, "join", token(TaskState::Failed));
+        s.task(&[0], 18, "join", token(TaskState::Accepted));
+    }),
     ("failed", "it has a result", |s| s.copy(&[0], 30, Item::of("broken", b""), State::Local)),
     ("resumes", "it stays saved while one rover is away", |s| {
         s.task(&[0, 1], 20, "join", token(TaskState::Saved));
