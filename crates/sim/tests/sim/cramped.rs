@@ -224,19 +224,13 @@ fn an_input_that_is_out_of_reach_holds_up_none_of_an_earlier_task() {
     assert!(fetches_the_map_in_reach("map/2", "map/1"));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn an_input_that_is_out_of_reach_holds_up_none_of_a_later_task() {
+    assert!(fetches_the_map_in_reach("map/1", "map/2"), "its room is kept for the other");
+}
 
-    #[test]
-    #[should_panic(expected = "its room is kept for the other")]
-    fn an_input_that_is_out_of_reach_holds_up_none_of_a_later_task() {
-        assert!(fetches_the_map_in_reach("map/1", "map/2"), "its room is kept for the other");
-    }
-
-    #[test]
-    #[should_panic(expected = "the node stood idle")]
-    fn tasks_whose_inputs_take_turns_on_the_disk_run_without_long_gaps() {
-        let minutes = minutes_for_inputs_of(350 * MB);
-        assert!(minutes < 60, "the node stood idle for most of {minutes} minutes");
-    }
+#[test]
+fn tasks_whose_inputs_take_turns_on_the_disk_run_without_long_gaps() {
+    let minutes = minutes_for_inputs_of(350 * MB);
+    assert!(minutes < 60, "the node stood idle for most of {minutes} minutes");
 }

@@ -115,7 +115,14 @@ impl StorageMut<'_> {
                 self.cx
                     .signal(Signal::TurnedAway(name, TooLarge { pack, bytes, offered_by: peer }));
             }
-            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NoRoom });
+            // The room that this node tells of will not change, so only a pack that is put off comes again soon.
+            let is_soon = tenant == Tenant::Asked && self.fits_soon(bytes);
+            if is_soon {
+                // Asked for all at once, such inputs would only drive each other out.
+                self.cx.signal(Signal::Displaced(manifest));
+            }
+            let outcome = if is_soon { Outcome::NotNow } else { Outcome::NoRoom };
+            return self.cx.send(peer, Message::Receipt { pack, outcome });
         }
         if partial.is_none() {
             self.cx.write(Write::Put(Record::Partial(manifest.clone())));
@@ -149,6 +156,18 @@ impl StorageMut<'_> {
         manifest.label.due.is_none()
             && is_own_copy
             && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
+    }
+
+    /// Whether it is only running tasks, and fetches under way, that leave no room for another fetch.
+    fn fits_soon(&self, bytes: u64) -> bool {
+        let spares = self.storage.shelf.packs().filter(|stored| stored.spare);
+        let read = spares.filter(|stored| self.work.slots().reads(stored.manifest.id));
+        let read: u64 = read.map(|stored| stored.usage.bytes).sum();
+        let arriving = self.storage.incoming.values().filter(|it| it.from.is_some() && !it.custody);
+        let arriving: u64 = arriving.map(|it| it.bytes).sum();
+        read + arriving > 0
+            && bytes <= self.storage.room_for_fetches(self.cx) + arriving
+            && bytes <= self.freeable_bytes(Tenant::Asked) + read + arriving
     }
 
     /// Whether a guest that has lost no copy would take the room of those that this node has lost.

@@ -162,6 +162,8 @@ impl NamesMut<'_> {
         if inputs.is_empty() {
             return;
         }
+        // Room that was kept for an input out of reach would only stand empty.
+        inputs.sort_by_cached_key(|&(name, _)| !self.is_in_reach(name));
         let mut room = self.storage_mut().room_to_spare().saturating_sub(taken_bytes);
         let mut taken = FxHashSet::default();
         inputs.retain(|&(name, _)| {
@@ -175,6 +177,13 @@ impl NamesMut<'_> {
                 fits
             })
         });
+    }
+
+    /// Whether the displaced input is arriving, or one of its keepers is linked.
+    fn is_in_reach(&self, name: NameKey) -> bool {
+        let Some((pack, _)) = self.names.requests.displaced.pack_of(name) else { return false };
+        let mut keepers = self.cx.ledger.pack(pack).into_iter().flat_map(|cell| cell.keepers());
+        self.is_arriving(pack) || keepers.any(|keeper| self.transport.peers().contains_key(&keeper))
     }
 
     /// If so, its room is taken already.
