@@ -83,6 +83,11 @@ impl Policy for Scheduler {
     }
 
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {
+        let lanes = view.load.lanes.iter().filter(|lane| lane.ready > 0).map(|lane| lane.id);
+        if view.load.is_short_of_links(view.fleet) && self.tuning.work == Work::Shared {
+            let lanes = lanes.filter(|lane| !view.load.puts_off(view.fleet, lane.urgency));
+            return lanes.max_by_key(|lane| lane.urgency.rank(view.now));
+        }
         match self.tuning.pick {
             Choice::Prices | Choice::Greedy => self.prices.pick(&mut self.routes, view),
             Choice::Ladder => lanes::pick(&mut self.routes, view),
@@ -96,12 +101,14 @@ impl Policy for Scheduler {
         load: &Load,
         freight: &[Freight],
     ) -> Vec<(LaneId, Millis)> {
-        match self.tuning.share {
+        let mut grants = match self.tuning.share {
             Choice::Prices | Choice::Greedy if self.tuning.work == Work::Shared => {
                 self.prices.share(&mut self.routes, view, (peer, load), freight)
             }
             _ => sharing::share(&self.tuning, &mut self.routes, view, peer, load),
-        }
+        };
+        grants.retain(|(lane, _)| !load.puts_off(view.fleet, lane.urgency));
+        grants
     }
 
     fn spare_percent(&self) -> Option<u8> {
@@ -127,12 +134,13 @@ impl Policy for Scheduler {
     }
 
     fn claim(&mut self, view: &View<'_>, orphans: &[Orphan]) -> Vec<Claim> {
-        let picks = match (self.tuning.work, self.tuning.claims) {
+        let mut picks = match (self.tuning.work, self.tuning.claims) {
             _ if view.load.slots == 0 => Vec::new(),
             (Work::Flood, _) => Vec::new(),
             (Work::Shared, Claims::Priced) => self.prices.claim(&mut self.routes, view, orphans),
             _ => claiming::claim(&self.tuning, &mut self.routes, view, orphans),
         };
+        picks.retain(|&(orphan, _)| !view.load.puts_off(view.fleet, orphans[orphan].urgency));
         claiming::leased(&self.tuning, view, orphans, picks)
     }
 

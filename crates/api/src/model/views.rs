@@ -510,7 +510,13 @@ pub struct NodeStatus {
     /// What its records and all else take. They count toward `storage_bytes` too.
     #[serde(default)]
     pub record_bytes: Option<u64>,
-    /// The age of `slots`, `queue` and those two. A node tells its neighbours at each
+    /// How long until it must refuse raw data. Only a rover whose backlog has grown for days has one.
+    #[serde(default)]
+    pub runway_s: Option<f64>,
+    /// Its runway is so short that it leaves tasks below priority 9 to other nodes.
+    #[serde(default)]
+    pub short_of_links: bool,
+    /// The age of `slots`, `queue` and those four. A node tells its neighbours at each
     /// contact, and the rest of the fleet every three hours.
     pub reported_s: Option<f64>,
     /// The kinds whose tasks it fails though other nodes finish them. It tries one now and then.

@@ -115,5 +115,11 @@ function disk(node) {
   const [bytes, whole] = [filled(node), node.storage_bytes];
   const tone = bytes > 0.9 * whole ? "local" : "plain";
   const used = bytes === null ? "?" : size(bytes);
-  return h("span.state", meter(bytes, whole, tone), `${used} of ${size(whole)}`);
+  const runway = node.runway_s == null ? "" : `, full in ${span(node.runway_s)}`;
+  return h(
+    "span.state",
+    meter(bytes, whole, tone),
+    `${used} of ${size(whole)}${runway}`,
+    node.short_of_links && h("span.badge", "short of links"),
+  );
 }

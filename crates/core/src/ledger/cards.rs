@@ -73,6 +73,8 @@ pub struct Profile {
     pub disk: DiskUse,
     /// When it said this, in minutes of mission time.
     pub written_min: u32,
+    /// [`Load::runway`](crate::policy::Load::runway), in minutes.
+    pub runway_min: Option<u32>,
 }
 
 /// Megabytes of datasets in the low half, and of records in the high one. Up to disk format 1.4 this

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NameKey, NodeId, PackId, PlanId, RunId, StartId};
 use crate::io::Lease;
-use crate::ledger::cards::{Latest, Part, Profile, Troubles, Wants};
+use crate::ledger::cards::{DiskUse, Latest, Part, Troubles, Wants};
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal};
 use crate::ledger::definitions::Definition;
@@ -75,7 +75,7 @@ pub enum Shard {
     Wants(Shared<Wants>),
     /// All of a node's pins. A revision counts the orders for the name.
     Pins(BTreeMap<String, Pin>),
-    Profile(Shared<Latest<Profile>>),
+    Profile(Latest<Profile>),
     Part(Shared<Part>),
     Retired(Shared<Retired>),
     /// Up to 1.3.
@@ -108,6 +108,15 @@ pub struct Header {
     pub parts: u32,
     pub submitted: Millis,
     pub homes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    pub neighbours: Vec<(NodeId, u16)>,
+    pub slots: u32,
+    pub queued_tasks: u32,
+    pub disk: DiskUse,
+    pub written_min: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

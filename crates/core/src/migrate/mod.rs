@@ -13,7 +13,7 @@ use std::sync::Arc;
 use crate::fleet::Fleet;
 use crate::ids::{NameKey, NodeId, PlanId, StartId};
 use crate::io::Write;
-use crate::ledger::cards::Part;
+use crate::ledger::cards::{Latest, Part, Profile};
 use crate::ledger::decrees::{ExactRelease, Horizon, Release};
 use crate::ledger::definitions::Definition;
 use crate::ledger::runs::Shared;
@@ -178,7 +178,12 @@ fn value(old: frozen::Shard) -> Option<Shard> {
         }
         Old::ExactRelease(release) => Shard::ExactRelease(release),
         Old::Wants(wants) => Shard::Wants(wants),
-        Old::Profile(profile) => Shard::Profile(profile),
+        Old::Profile(Latest { revision, value }) => {
+            let frozen::Profile { neighbours, slots, queued_tasks, disk, written_min } = value;
+            let value =
+                Profile { neighbours, slots, queued_tasks, disk, written_min, runway_min: None };
+            Shard::Profile(Shared::new(Latest { revision, value }))
+        }
         Old::Part(part) => Shard::Part(part),
         Old::Retired(retired) => Shard::Retired(retired),
         Old::Seal(seal) => Shard::Seal(seal),

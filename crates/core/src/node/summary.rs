@@ -22,6 +22,8 @@ impl Summary<'_> {
             room_bytes,
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
             spare_percent: None,
+            runway: self.storage.runway(),
+            doubled_bytes: self.storage.doubled_bytes(),
             repair_room_bytes: self
                 .storage
                 .room_for(self.cx, Tenant::Repair)
@@ -35,6 +37,7 @@ impl Summary<'_> {
             queued_tasks: self.work.agenda().len() as u32,
             used_bytes: self.storage.used_bytes(),
             record_bytes: self.storage.record_bytes(),
+            runway: self.storage.runway(),
         }
     }
 

@@ -2,8 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Lane;
+use super::{Lane, Urgency};
+use crate::fleet::{Fleet, Role};
+use crate::plan::MAX_PRIORITY;
 use crate::time::Millis;
+
+/// A runway is short if it is under this many times the `silence`: by default, about ten sols.
+const SHORT_SILENCES: u64 = 5;
+
+pub fn is_short_runway(fleet: &Fleet, runway: Option<Millis>) -> bool {
+    runway.is_some_and(|left| left / SHORT_SILENCES < fleet.silence)
+}
 
 /// How busy and how full a node is. Sizes are at full scale.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,9 +33,27 @@ pub struct Load {
     pub result_room_bytes: u64,
     /// What it keeps free for its own plans' results, but gives to a repair of raw data.
     pub repair_room_bytes: u64,
+    /// How long until it refuses raw data, if it is a rover whose backlog has grown for days though
+    /// it was not cut off.
+    pub runway: Option<Millis>,
+    /// What of its backlog another rover keeps too.
+    pub doubled_bytes: u64,
 }
 
 impl Load {
+    pub fn is_short_of_links(&self, fleet: &Fleet) -> bool {
+        is_short_runway(fleet, self.runway)
+    }
+
+    /// Whether the node should leave this work to others. Its results can be made later or
+    /// elsewhere, and would take links or room from raw data, which cannot.
+    pub fn puts_off(&self, fleet: &Fleet, urgency: Urgency) -> bool {
+        self.is_short_of_links(fleet)
+            && urgency.priority < MAX_PRIORITY
+            && fleet.contains(urgency.home)
+            && fleet.role(urgency.home) > Role::Rover
+    }
+
     /// Caps a peer's figures far above any true ones, so that no sum of them overflows.
     pub(crate) fn bounded(mut self) -> Self {
         const MOST_LANES: usize = 1 << 14;

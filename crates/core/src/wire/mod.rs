@@ -31,6 +31,7 @@ pub struct Gauges {
     pub queued_tasks: u32,
     pub used_bytes: u64,
     pub record_bytes: u64,
+    pub runway: Option<Millis>,
 }
 
 /// Opaque to drivers.

@@ -5,7 +5,7 @@ use crate::exit::Outcome;
 use crate::planner::output::Table;
 use crate::planner::{Connection, Freshness};
 
-/// Show when each node was last heard, with its queue and disk
+/// Show when each node was last heard, with its queue, disk and runway
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid nodes
@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
-    text.row(["NODE", "ROLE", "CONTACT", "SLOTS", "QUEUE", "DISK", "REPORTED"]);
+    text.row(["NODE", "ROLE", "CONTACT", "SLOTS", "QUEUE", "DISK", "REPORTED", "RUNWAY"]);
     for node in nodes {
         let contact = match node.linked {
             _ if node.node == me => "this node".to_owned(),
@@ -57,7 +57,16 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             &queue,
             &disk,
             &reported,
+            &node.runway_s.map_or("-".to_owned(), words::span),
         ]);
+    }
+    let short = nodes.iter().filter(|node| node.short_of_links && !node.retired);
+    for NodeStatus { node, runway_s, .. } in short {
+        text.line(format!(
+            "{node} is short of links, and may refuse raw data in {}; it leaves tasks below \
+             priority 9 to other nodes",
+            words::span(runway_s.unwrap_or_default())
+        ));
     }
     for NodeStatus { node, failing, .. } in nodes.iter().filter(|node| !node.failing.is_empty()) {
         let kinds = words::list(failing);

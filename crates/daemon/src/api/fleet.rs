@@ -84,6 +84,8 @@ pub async fn nodes(
                 storage_bytes: spec.storage_bytes,
                 used_bytes: report.used_bytes,
                 record_bytes: report.record_bytes,
+                runway_s: report.runway.map(view::seconds),
+                short_of_links: report.is_short_of_links,
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
             }

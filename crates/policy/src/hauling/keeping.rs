@@ -30,8 +30,6 @@ const LANDED_WAITS: u64 = 6;
 const PATIENCE_SHARE: u64 = 4;
 /// The usual way out is evidently closed to a pack that has waited for this share of the `silence`.
 const STUCK_SHARE: u64 = 24;
-/// A keeper under this percentage of a crowded rover's delay to a lander is past what holds it up.
-const PAST_PERCENT: u64 = 80;
 
 /// Why a peer should take a copy token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,52 +70,37 @@ fn has_lost_a_copy(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
     cargo.cell.was_saved() && (!cargo.cell.saved() || cargo.cell.keepers().any(is_overdue))
 }
 
-fn is_backlogged(view: &View<'_>) -> bool {
-    view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / BACKLOGGED
+pub fn is_backlogged(view: &View<'_>, node: NodeId, load: &Load) -> bool {
+    load.undrained_bytes > view.fleet.node(node).storage_bytes / BACKLOGGED
 }
 
-/// Whether this is raw data on a rover that its backlog has all but filled. Room then goes before
-/// second copies: one lost rover might cost the unsaved data, but a full one is sure to cost the new.
-fn is_crowded(view: &View<'_>, cargo: &Cargo<'_>) -> bool {
-    view.role(view.me) == Role::Rover
-        && !cargo.label.is_results()
-        && is_backlogged(view)
-        && is_nearly_full(view)
-}
-
-/// Whether the duty takes its turn by the room that it frees. A repair never does.
-pub fn goes_by_room(view: &View<'_>, cargo: &Cargo<'_>, duty: Duty) -> bool {
-    is_crowded(view, cargo)
-        && (duty == Duty::Relay || duty == Duty::SecondCopy && !cargo.cell.was_saved())
-}
-
-/// Raw data first, since it cannot be made again, and then by priority. A backlog then goes by how
-/// far its other keepers are from a higher role, so that short links are not spent on what a better
-/// placed keeper will deliver anyway. Without one, packs stay in the order that tasks read them in.
+/// Raw data first, since it cannot be made again, and then by priority. The low 30 bits are free.
 ///
-/// A crowded rover's unsaved pack goes after those with both copies in the team, which free twice
-/// the room for the same bytes, and before those that have a way out already.
-///
-/// Before all that, a backlog finishes each pack on the link that began it. Otherwise the next link
-/// out would take it, and every contact would end with bytes that are sent in vain.
-pub fn order(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> u64 {
+/// A backlog then finishes each pack on the link that began it. Otherwise the next link out would
+/// take it, and every contact would end with bytes that are sent in vain.
+pub fn place(view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> u64 {
     let lowness = MAX_PRIORITY.saturating_sub(cargo.label.priority);
-    let order = u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32;
-    if !is_backlogged(view) {
-        return order;
-    }
-    let above = Target::Above(view.role(view.me));
-    let others = cargo.cell.keepers().filter(|&keeper| keeper != view.me);
-    let delay = match goes_by_room(view, cargo, Duty::SecondCopy) {
-        true => routes.delay(view, view.me, above) * PAST_PERCENT / 100,
-        false => others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min),
-    };
     let turn = match cargo.begun_by {
+        _ if !is_backlogged(view, view.me, &view.load) => 0,
         Some(node) if node == peer => 0,
         Some(node) if !view.absences.is_overdue(node) => 2,
         _ => 1,
     };
-    order | turn << 30 | ((FAR - delay) / MINUTE)
+    u64::from(cargo.label.is_results()) << 40 | u64::from(lowness) << 32 | turn << 30
+}
+
+/// Within its [`place`], a backlog goes by how far its other keepers are from a higher role, so that
+/// short links are not spent on what a better placed keeper will deliver anyway. Without one, packs
+/// stay in the order that tasks read them in.
+pub fn order(routes: &mut Routes, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> u64 {
+    let place = place(view, peer, cargo);
+    if !is_backlogged(view, view.me, &view.load) {
+        return place;
+    }
+    let above = Target::Above(view.role(view.me));
+    let others = cargo.cell.keepers().filter(|&keeper| keeper != view.me);
+    let delay = others.map(|keeper| routes.delay(view, keeper, above)).fold(FAR, Millis::min);
+    place | ((FAR - delay) / MINUTE)
 }
 
 /// Why the peer should take a copy token, if it should.
@@ -156,7 +139,7 @@ pub fn duty(
         };
     }
     // Only by way of another rover can a lander that meets no other free the rover that keeps it too.
-    if keeper && theirs < mine && is_stuck(view, cargo) && usual_time(view, view.me, view.me) == 0 {
+    if keeper && theirs < mine && is_stuck(view, cargo) && is_dead_end(view, view.me) {
         let mut delay = |node| routes.delay(view, node, Target::AboveBut(theirs, view.me));
         let other = cargo.cell.keepers().find(|&other| view.role(other) == theirs);
         let is_exit =
@@ -166,8 +149,8 @@ pub fn duty(
     }
     let has_no_way_up = || {
         let mut met = view.profile(view.me).into_iter().flat_map(|profile| &profile.neighbours);
-        let is_dead_end = |node| cargo.cell.kept_by(node) && usual_time(view, node, node) == 0;
-        is_stuck(view, cargo) && met.all(|&(node, _)| view.role(node) <= mine || is_dead_end(node))
+        let is_spent = |node| cargo.cell.kept_by(node) && is_dead_end(view, node);
+        is_stuck(view, cargo) && met.all(|&(node, _)| view.role(node) <= mine || is_spent(node))
     };
     let is_equal = keeper && !cargo.leaving && theirs == mine;
     if is_equal && has_no_way_up() && is_way_out(routes, view, peer, cargo) {
@@ -199,6 +182,11 @@ fn usual_time(view: &View<'_>, landed: NodeId, like: NodeId) -> Millis {
     });
     let wait = equals.map(|&(_, minutes)| (Millis::from(minutes) + 1) * MINUTE).min();
     wait.map_or(0, |wait| (LANDED_WAITS * wait).min(view.fleet.silence / PATIENCE_SHARE))
+}
+
+/// Whether the node meets none of its own role or a higher one.
+pub fn is_dead_end(view: &View<'_>, node: NodeId) -> bool {
+    usual_time(view, node, node) == 0
 }
 
 fn is_nearly_full(view: &View<'_>) -> bool {

@@ -1,5 +1,6 @@
 //! Which bytes cross which link, in what order, and how items are packed for that.
 
+mod backlog;
 mod effect;
 mod futures;
 mod keeping;
@@ -13,6 +14,7 @@ use corvid_core::fleet::Forecast;
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Cargo, Carry, Load, View};
 
+use self::backlog::Team;
 use self::futures::{FUTURES, Futures, Knowledge, LIFE, Whereabouts};
 pub use self::packing::packing;
 use self::worth::Question;
@@ -32,6 +34,7 @@ const MOST_FORESEEN: f64 = 0.8;
 pub struct Hauler {
     /// With the forecast that they were drawn from.
     futures: Option<(Futures, Arc<Forecast>)>,
+    team: Team,
 }
 
 impl Hauler {
@@ -51,7 +54,8 @@ impl Hauler {
         match tuning.haul {
             Haul::Ladder => ladder::carry(tuning, routes, view, peer, load, cargo),
             Haul::Worth => {
-                let question = Question { tuning, routes, view, peer, load, cargo };
+                let frees = self.team.frees(routes, view, (peer, load), cargo);
+                let question = Question { tuning, routes, view, peer, load, cargo, frees };
                 question.answer(|routes| self.futures(tuning, routes, view, peer))
             }
         }

@@ -12,6 +12,7 @@ use corvid_core::policy::{Cargo, Carry, Load, Stake, View};
 use corvid_core::time::{MINUTE, Millis, SECOND};
 use rustc_hash::FxBuildHasher;
 
+use super::backlog::{self, Frees};
 use super::effect::Effect;
 use super::futures::{FUTURES, Futures, earliest};
 use super::keeping::{self, Duty};
@@ -46,6 +47,8 @@ const POPULAR_ROOM: u64 = 20;
 enum Tier {
     /// A deadline may depend on it.
     AtStake,
+    /// A rover that is pressed for room has both copies in its team, or the only one of what was saved.
+    Freeing,
     /// It saves time for tasks that have enough.
     Helpful,
     Repair,
@@ -78,6 +81,8 @@ pub struct Question<'a> {
     pub peer: NodeId,
     pub load: &'a Load,
     pub cargo: &'a Cargo<'a>,
+    /// If this is a link out of a rover that is pressed for room.
+    pub frees: Option<Frees>,
 }
 
 /// The share of an on-time result that each task of a stake gains.
@@ -119,9 +124,45 @@ impl Question<'_> {
             awaiting(view, cargo).filter_map(|to| self.as_result(futures, to)).min()
         });
         let ranks = [as_result, self.as_input(), self.as_earmarked(), self.as_copy(duty)];
-        let Rank { tier, order } = ranks.into_iter().flatten().min().or_else(|| self.as_spare())?;
-        let custody = duty.is_some() || self.lands();
-        Some(Carry { rank: (tier as u64) << ORDER_BITS | order, custody })
+        let mut rank = ranks.into_iter().flatten().min().or_else(|| self.as_spare());
+        let mut custody = duty.is_some() || self.lands();
+        if let Some(frees) = self.frees.filter(|_| cargo.bytes <= keeping::room(load, cargo)) {
+            rank = self.by_room(frees, rank, duty);
+            custody |= frees != Frees::Nothing;
+        } else if duty.is_none() && backlog::levels_room(view, peer, load, cargo) {
+            rank = rank.or(Some(Rank { tier: Tier::Relay, order: 0 }));
+            custody = true;
+        }
+        rank.map(|Rank { tier, order }| Carry {
+            rank: (tier as u64) << ORDER_BITS | order,
+            custody,
+        })
+    }
+
+    /// The place on a pressed rover's link out of a pack that has the `usual` one elsewhere. Results
+    /// that free room keep theirs, since they are small and must leave some day.
+    fn by_room(&mut self, frees: Frees, usual: Option<Rank>, duty: Option<Duty>) -> Option<Rank> {
+        let Self { view, peer, cargo, .. } = *self;
+        let timely = usual.filter(|rank| rank.tier <= Tier::Helpful);
+        let is_urgent = timely.is_some_and(|rank| rank.order >> 52 == lowness(MAX_PRIORITY));
+        if is_urgent || cargo.label.is_urgent_raw() && timely.is_some() {
+            return usual;
+        }
+        let is_repair = duty == Some(Duty::Repair);
+        // Both keepers may send it, so each takes the backlog in an order of its own.
+        let order = keeping::place(view, peer, cargo) | self.shuffle();
+        let (tier, order) = match frees {
+            Frees::Nothing if is_repair => return usual,
+            Frees::Nothing => (Tier::Transit, usual?.order),
+            _ if cargo.label.is_results() => timely
+                .map_or((if is_repair { Tier::Repair } else { Tier::SecondCopy }, order), |it| {
+                    (it.tier, it.order)
+                }),
+            _ if is_repair => (Tier::Freeing, order),
+            Frees::Both => (Tier::Freeing, (1 + u64::from(timely.is_none())) << 52 | order),
+            Frees::One => timely.map_or((Tier::Drain, order), |it| (Tier::Helpful, it.order)),
+        };
+        Some(Rank { tier, order })
     }
 
     /// A node of a higher role than a keeper's takes a token for whatever it is sent.
@@ -191,6 +232,9 @@ impl Question<'_> {
         let spreads = self.spreads();
         let (mut gains, mut is_asked) = (Vec::new(), false);
         for &node in cargo.wanted_by.iter().filter(|&&node| node != view.me) {
+            if node == peer && self.is_for_work_put_off() {
+                continue;
+            }
             if node != peer && view.silence(node) >= view.fleet.silence / WANT_SHARE {
                 continue;
             }
@@ -222,6 +266,16 @@ impl Question<'_> {
                 }
             })
         })
+    }
+
+    /// Whether the peer asks for the pack only for tasks that it will not run. It would have to keep
+    /// one that is unsaved.
+    fn is_for_work_put_off(&self) -> bool {
+        let mut readers = self.cargo.readers.iter().filter(|it| it.node == self.peer).peekable();
+        self.load.is_short_of_links(self.view.fleet)
+            && !self.cargo.cell.was_saved()
+            && readers.peek().is_some()
+            && readers.all(|stake| stake.priority < MAX_PRIORITY)
     }
 
     /// Whether the pack is a shared input, and the peer has ample room for it.
@@ -262,7 +316,6 @@ impl Question<'_> {
                 let order = lowness(cargo.label.priority) << 52 | ((1 << 52) - 1);
                 return Some(Rank { tier: Tier::AtStake, order });
             }
-            duty if keeping::goes_by_room(view, cargo, duty) => Tier::Drain,
             duty @ (Duty::Repair | Duty::SecondCopy) => {
                 let tier = if duty == Duty::Repair { Tier::Repair } else { Tier::SecondCopy };
                 // A result that is home but has one copy waits for nothing else to be accepted.
@@ -337,9 +390,13 @@ impl Question<'_> {
     fn by_worth(&self, worth: f64) -> u64 {
         let density = (worth / self.cargo.bytes.max(1) as f64) as f32;
         let step = u64::from(!density.to_bits() >> 22) & 0x1ff;
-        let shuffle = FxBuildHasher.hash_one((self.view.me, self.peer, self.cargo.pack));
         let is_foreign = self.cargo.pack.start.node != self.view.me;
-        step << 17 | u64::from(is_foreign) << 16 | shuffle >> 8 & 0xffff
+        step << 17 | u64::from(is_foreign) << 16 | self.shuffle()
+    }
+
+    /// Sixteen bits.
+    fn shuffle(&self) -> u64 {
+        FxBuildHasher.hash_one((self.view.me, self.peer, self.cargo.pack)) >> 8 & 0xffff
     }
 }
 

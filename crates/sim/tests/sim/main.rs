@@ -24,6 +24,7 @@ mod planted;
 mod relays;
 mod releasing;
 mod repairing;
+mod runway;
 mod salvage;
 mod scheduling;
 mod skipping;

@@ -7,6 +7,7 @@ use super::Inspector;
 use crate::ids::NodeId;
 use crate::ledger::cards::Profile;
 use crate::node::Shortage;
+use crate::policy::is_short_runway;
 use crate::time::{MINUTE, Millis};
 use crate::wire::Gauges;
 
@@ -28,6 +29,9 @@ pub struct NodeReport {
     pub queued_tasks: Option<u32>,
     pub used_bytes: Option<u64>,
     pub record_bytes: Option<u64>,
+    /// As in [`Load`](crate::policy::Load).
+    pub runway: Option<Millis>,
+    pub is_short_of_links: bool,
     /// How long ago it said this.
     pub age: Option<Millis>,
 }
@@ -104,18 +108,22 @@ impl Inspector<'_> {
         };
         let told = told.map(|(gauges, at)| (gauges, self.now - at));
         let carried = self.node.cx.ledger.profile(node).map(|profile| {
-            let Profile { slots, queued_tasks, disk, written_min, .. } = profile.value;
+            let Profile { slots, queued_tasks, disk, written_min, runway_min, .. } = profile.value;
             let (used_bytes, record_bytes) = disk.bytes();
             let age = self.mission_time().saturating_sub(Millis::from(written_min) * MINUTE);
-            (Gauges { slots, queued_tasks, used_bytes, record_bytes }, age)
+            let runway = runway_min.map(|minutes| Millis::from(minutes) * MINUTE);
+            (Gauges { slots, queued_tasks, used_bytes, record_bytes, runway }, age)
         });
         let newest = told.into_iter().chain(carried).min_by_key(|&(_, age)| age);
+        let runway = newest.and_then(|(gauges, _)| gauges.runway);
         NodeReport {
             linked: self.node.transport.peers().contains_key(&node),
             slots: newest.map_or(self.fleet().node(node).slots, |(gauges, _)| gauges.slots),
             queued_tasks: newest.map(|(gauges, _)| gauges.queued_tasks),
             used_bytes: newest.map(|(gauges, _)| gauges.used_bytes),
             record_bytes: newest.map(|(gauges, _)| gauges.record_bytes),
+            runway,
+            is_short_of_links: is_short_runway(self.fleet(), runway),
             age: newest.map(|(_, age)| age),
         }
     }

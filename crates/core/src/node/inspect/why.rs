@@ -193,14 +193,19 @@ impl Inspector<'_> {
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
-            Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
-                Wait::Room
-            }
+            Some(State::Ready) if self.lacks_room_for(task) => Wait::Room,
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
             Some(State::PutOff) => Wait::Retrial,
         }
+    }
+
+    /// Whether this node's disk is full, or so near to it that the task is put off.
+    fn lacks_room_for(&self, task: TaskId) -> bool {
+        let (node, duty) = (self.node, self.node.work.agenda().get(task));
+        node.work.is_stalled(&node.cx, &node.storage)
+            || duty.is_some_and(|it| node.summary().load().puts_off(self.fleet(), it.urgency))
     }
 
     pub fn hold(&self, dataset: &Dataset) -> Hold {

@@ -97,6 +97,7 @@ impl StorageMut<'_> {
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
         let tenant = match self.tenant(&manifest, custody) {
+            Tenant::Guest if self.shares_reserve_with(peer) => Tenant::GuestResult,
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };
@@ -156,6 +157,17 @@ impl StorageMut<'_> {
         manifest.label.due.is_none()
             && is_own_copy
             && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
+    }
+
+    /// The reserve is against a cut, in which a whole team fills up. So a rover that is short of links
+    /// lets a teammate that has less left reach as far into it as results may.
+    fn shares_reserve_with(&self, peer: NodeId) -> bool {
+        let load = self.transport.peers().get(&peer).and_then(|peer| peer.load.as_ref());
+        self.storage.runway().is_some()
+            && load.is_some_and(|load| {
+                load.is_short_of_links(&self.cx.fleet)
+                    && load.result_room_bytes < self.storage.room_for(self.cx, Tenant::GuestResult)
+            })
     }
 
     /// Whether it is only running tasks, and fetches under way, that leave no room for another fetch.

@@ -17,6 +17,7 @@ mod released;
 mod releases;
 mod repairs;
 mod room;
+mod runway;
 mod shelf;
 mod shortage;
 mod standby;
@@ -39,6 +40,7 @@ use self::releases::Releases;
 use self::repairs::Repairs;
 use self::room::Disk;
 pub use self::room::Tenant;
+use self::runway::Runway;
 use self::shelf::Shelf;
 pub use self::shelf::{NameChange, Place, Stored};
 pub use self::shortage::Shortage;
@@ -56,6 +58,7 @@ pub struct Storage {
     loans: Loans,
     relayed: Relayed,
     disk: Disk,
+    runway: Runway,
     releases: Releases,
 }
 
@@ -71,6 +74,7 @@ impl Storage {
             loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),
+            runway: Runway::default(),
             releases: Releases::default(),
         }
     }

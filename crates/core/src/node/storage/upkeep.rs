@@ -95,5 +95,6 @@ impl StorageMut<'_> {
         self.review_holds();
         self.drop_relayed();
         self.trim();
+        self.review_runway();
     }
 }

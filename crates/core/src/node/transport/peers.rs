@@ -241,6 +241,10 @@ impl TransportMut<'_> {
             queued_tasks: self.work.agenda().len() as u32,
             disk: DiskUse::of(self.storage.used_bytes(), self.storage.record_bytes()),
             written_min: (self.cx.mission_time() / MINUTE) as u32,
+            runway_min: self
+                .storage
+                .runway()
+                .map(|it| (it / MINUTE).try_into().unwrap_or(u32::MAX)),
         };
         let revision = next_revision(published.map(|profile| profile.revision));
         self.transport.contacts.published = Some(revision);

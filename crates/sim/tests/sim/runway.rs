@@ -1,0 +1,151 @@
+//! A team whose links out carry less than its instruments make, for days.
+
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::{NodeReport, Wait};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, MB, Outcome, audited};
+
+/// Two rovers of 1 GB. In each round of two hours, each takes 20 MB.
+struct Team {
+    world: Simulation,
+    rovers: [NodeId; 2],
+    lander: NodeId,
+    round: u32,
+    refused: usize,
+}
+
+impl Team {
+    fn new(script: Script) -> Self {
+        Self::beside(script.landers(2))
+    }
+
+    /// The script has two landers.
+    fn beside(script: Script) -> Self {
+        let rover = "storage = '1 GB'\nslots = 1\nproduces = '150 MB'";
+        let mut world = script.nodes("rover", 2, rover).start();
+        let [one, other, lander, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+        world.connect(one, other, FAST);
+        world.connect(lander, far, FAST);
+        Self { world, rovers: [one, other], lander, round: 0, refused: 0 }
+    }
+
+    /// Each rover's contact with the lander carries about so many megabytes in each round.
+    fn play(&mut self, rounds: u32, megabytes: [u64; 2]) -> Outcome {
+        for _ in 0..rounds {
+            for (side, rover) in self.rovers.into_iter().enumerate() {
+                for k in 0..4 {
+                    let name = format!("raw/{}/{side}/{k}", self.round);
+                    self.refused += usize::from(self.world.put_now(rover, &name, 5 * MB).is_err());
+                    self.world.run_for(14 * MINUTE)?;
+                }
+                if megabytes[side] > 0 {
+                    self.world.connect(rover, self.lander, 1_000_000);
+                    self.world.run_for((8 * megabytes[side] + 4) * SECOND)?;
+                    self.world.cut(rover, self.lander);
+                }
+            }
+            self.round += 1;
+        }
+        Ok(())
+    }
+
+    fn report(&self, at: NodeId) -> NodeReport {
+        self.world.node(at).unwrap().inspect(0).report(self.rovers[0])
+    }
+
+    /// Gives each rover a good link for half a day.
+    fn recover(&mut self) -> Outcome {
+        self.rovers.iter().for_each(|&rover| self.world.connect(rover, self.lander, FAST));
+        Ok(self.world.run_for(12 * HOUR)?)
+    }
+}
+
+/// A task for each frame of these rounds, with a result of two fifths its size.
+fn tasks(name: &str, rounds: &str, more: &str) -> String {
+    format!(
+        "[[tasks]]\nname = '{name}/{{n}}/{{side}}/{{k}}'\nkind = 'work'\n\
+         each = {{ n = '{rounds}', side = '0..1', k = '0..3' }}\n\
+         inputs = ['raw/{{n}}/{{side}}/{{k}}']\nruntime = '10s'\noutput_size = '2 MB'\n\
+         deadline = '20d'\nnear = 'rover-1'\n{more}\n"
+    )
+}
+
+/// One copy of the backlog comes to 1.5 GB, and all the results would come to 2.4 GB.
+#[test]
+fn results_give_way_to_raw_data_and_are_made_once_there_is_room() -> Outcome {
+    let mut team = Team::new(Script::new().submit("lander-1", &tasks("mesh", "0..149", "")));
+    team.play(150, [17, 17])?;
+    assert_eq!(team.refused, 0);
+    team.recover()?;
+    assert!(!team.report(team.lander).is_short_of_links);
+    let report = audited(team.world);
+    assert_eq!((report.raw.saved, report.accepted), (1200, 1200));
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_is_short_of_links_says_so_and_runs_only_the_highest_priority() -> Outcome {
+    let on_rovers = |priority| format!("priority = {priority}\nnodes = ['rover-1', 'rover-2']");
+    let plan = tasks("alert", "80..80", &on_rovers(9)) + &tasks("mesh", "80..80", &on_rovers(8));
+    let mut team = Team::new(Script::new().submit("lander-1", &plan));
+    team.play(30, [13, 13])?;
+    assert_eq!(team.report(team.lander).runway, None);
+    team.play(55, [13, 13])?;
+
+    // The backlog has grown by 7 MB a round, and there is room for about 55 more of those.
+    let [far] = team.world.ids(["lander-2"]);
+    for at in [team.rovers[0], team.lander, far] {
+        let hours = team.report(at).runway.ok_or("no runway")? / HOUR;
+        assert!((90..135).contains(&hours), "{hours} h");
+    }
+    assert!(team.report(far).is_short_of_links);
+    assert!(team.world.audit().is_final("alert/80/0/0"));
+    let waits = team.rovers.map(|rover| {
+        let view = team.world.node(rover).unwrap().inspect(0);
+        view.wait(view.producer("mesh/80/0/0").unwrap())
+    });
+    assert!(waits.iter().any(|wait| matches!(wait, Wait::Room)), "{waits:?}");
+    team.recover()?;
+    assert!(team.world.audit().is_final("mesh/80/0/0"));
+    audited(team.world);
+    Ok(())
+}
+
+#[test]
+fn a_rover_with_good_links_carries_for_one_with_none() -> Outcome {
+    let mut team = Team::new(Script::new());
+    team.play(170, [30, 0])?;
+    assert_eq!(team.refused, 0);
+    audited(team.world);
+    Ok(())
+}
+
+#[test]
+fn a_cut_of_any_length_puts_no_work_off() -> Outcome {
+    for rounds in [15, 50] {
+        let mut team = Team::new(Script::new());
+        team.play(10, [40, 40])?;
+        for megabytes in [0, 40] {
+            for _ in 0..rounds {
+                team.play(1, [megabytes; 2])?;
+                assert_eq!(team.report(team.rovers[0]).runway, None, "in round {}", team.round);
+            }
+        }
+        audited(team.world);
+    }
+    Ok(())
+}
+
+#[test]
+fn neither_do_landers_that_are_full() -> Outcome {
+    let plan = tasks("mesh", "70..70", "nodes = ['rover-1', 'rover-2']");
+    let script = Script::new().nodes("lander", 2, "storage = '300 MB'\nslots = 0");
+    let mut team = Team::beside(script.submit("lander-1", &plan));
+    team.play(75, [40, 40])?;
+    assert_eq!(team.report(team.rovers[0]).runway, None);
+    assert!(team.world.audit().was_saved("mesh/70/0/0"));
+    audited(team.world);
+    Ok(())
+}
