@@ -1,7 +1,7 @@
 //! A chain of nodes in a fleet so large that each takes only the state that concerns it.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Sealing};
+use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::plan::BlockDef;
 
 use crate::bench::Bench;
@@ -27,6 +27,20 @@ fn a_pin_passes_every_relay_that_a_release_passes() {
     bench.command(4, pin).unwrap();
     bench.run_until(|_| false);
     assert_eq!(bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1"), [NodeId(0)]);
+}
+
+#[test]
+fn a_retry_passes_relays_that_did_not_follow_its_plan() {
+    let mut bench = chain(&[2, 3, 0, 1, 4, 5]);
+    let plan = bench.submit(5, &plan(4..6, vec![on_the_last(block("t", 1, &["never"], false))]));
+    let task = TaskId { plan, index: 0 };
+    let mut give = |order| {
+        bench.command(5, Command::Order { plan, tasks: vec![task.alone()], order }).unwrap();
+        bench.run_until(|_| false);
+        bench.hosts[2].node.ledger().task(task).map(|cell| cell.is_retried())
+    };
+    assert_eq!(give(Order::Cancel), None);
+    assert_eq!(give(Order::Retry), Some(true));
 }
 
 #[test]

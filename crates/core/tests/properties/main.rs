@@ -3,6 +3,7 @@
 mod cells;
 mod folds;
 mod runs;
+mod stops;
 
 use proptest::test_runner::{Config, RngSeed};
 

@@ -71,6 +71,7 @@ impl User {
             self.task("first", Kind::Join, &["in"], producer),
             self.task("second", Kind::Join, &["first"], producer),
             self.task("retried", Kind::Join, &["late"], far),
+            self.task("raced", Kind::Join, &["last"], far),
             self.task("amended", Kind::Join, &["last"], far),
             self.task("broken", Kind::Broken, &[], far),
         ];
@@ -88,6 +89,10 @@ impl User {
         self.overrule(nodes, "retried", |t| t.state == TaskState::Cancelled, Order::Retry).await;
         self.overrule(nodes, "broken", |t| t.state == TaskState::Failed, Order::Retry).await;
         self.overrule(nodes, "amended", |t| t.priority == 9, Order::Priority(2)).await;
+        // The second node may not have heard of this cancel, and either clock may be wrong.
+        if self.order(submitter, Order::Cancel, self.part("raced")).await {
+            self.order(other, Order::Retry, self.part("raced")).await;
+        }
         self.redo(submitter, &job, self.part("first")).await;
 
         self.session.sleep(LATE_S).await;
