@@ -1,5 +1,7 @@
 # old-short-gather-served-after-upgrade
 
+**Closed** since, by [taking it at its worst](one-migration.md#results-without-a-fingerprint).
+
 **It is open.** A tester that is a model found it on real nodes.
 
 **How it showed.** Under 0.3.0 a gather was accepted on a short seal, flagged and released. After the upgrade, a result that was built on it is served, with a note that it is flagged, where 0.4.0 would refuse it.

@@ -21,7 +21,7 @@ One trait with two implementations, a whole value and a run-length map, replaced
 | **New variants of `Record` for shards, folds and news. The old tags read into frozen types, and a start's first commit replaces them** | Chosen. The store did not change, and a crash leaves all old rows or all new ones |
 
 Only the types that changed are frozen. The others are named in `frozen.rs` as they are, and the stored fixtures of every release fail if one of them drifts.
-The cost is one commit as large as the ledger.
+The cost is one large commit.
 
 ## What an old store cannot prove
 
@@ -42,3 +42,23 @@ to an earlier cancel of the same second. Treating all old cancels as blind would
 overridden every later cancel of a single task.
 
 **Turned down for pins of 0.4.0:** a new pin on each node that converts one. With 63 nodes that is 63 entries a name, and each later upgrade would undo an unpin. The chosen way costs one shard for each old `pin` command that is still in force.
+
+## Results without a fingerprint
+
+Release 0.3.0 kept nothing of a deleted result, and 0.4.0 kept a fingerprint for four sols. So [differing twins](twins-released-before-upgrade.md) and
+[short gathers](old-short-gather-served-after-upgrade.md) went unflagged.
+
+| Option | Why not |
+| --- | --- |
+| Flag them in the migration | One store cannot tell "no node has the fingerprint" from "another lander has it". And two plans may first meet after the upgrade |
+| Show a flag while the fingerprint is unknown, and store none | Flags would come and go in ordinary use |
+| Ask, and flag after one `silence` | A home that is itself cut off would flag sound results for good |
+| **Ask, and flag once two sweeps have brought no answer, or after one `silence` if all who have not signed are overdue** | Chosen. It needs no knowledge of formats, so it also covers a fingerprint that was lost with its disks |
+
+A sound result is flagged if no node has its fingerprint. A lander or home looks for such twins when a plan arrives and at its upgrade, and not at every start, since that would wake every old plan.
+If all of them restart within the ten minutes before they look, a pair of which neither has a fingerprint stays unflagged.
+
+## A full disk
+
+The first version wrote every shard again. A full disk has 32 MiB left for records at most, and plans' definitions and programs can be far more than that. They never change, so they are now read
+where they lie. The rest of a ledger must still fit in the free room twice, or the node stops before it has changed a record.

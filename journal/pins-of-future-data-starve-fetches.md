@@ -1,5 +1,7 @@
 # Pins of data to come held up fetches and inputs
 
+**Closed** by [asking for all pins at once](undoing-names-what-it-undoes.md#pins-among-pins-of-data-to-come).
+
 **Found by** a tester that is a model, on real nodes with all links up. It is in 0.3.0 too.
 
 **How it showed.** A rover pinned 10,000 frames of a coming sol. After three hours a task that was due in one still waited for ten small inputs on the lander beside it. With 100,000 pins,

@@ -1,5 +1,7 @@
 # twins-released-before-upgrade
 
+**Closed** since, by [taking it at its worst](one-migration.md#results-without-a-fingerprint).
+
 **It is open, and no rule can close it.** A tester that is a model saw it once on real nodes.
 
 **How it shows.** Two plans make one name with different bytes on two sides of a cut. Both results are released under 0.3.0, and the fleet is then upgraded and joined. Neither is flagged.

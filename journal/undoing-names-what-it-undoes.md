@@ -34,9 +34,19 @@ An earlier attempt was given up because no unpin would cross a cut. That was a w
 | Counting what changes | A cancel of 10 tasks of which 4 were `local` said 10, and left 4 marks that nothing showed. It now says 6 and 4 |
 | A retry of a past repeat needs that repeat | [A retry that was confirmed, and never made](late-retry-of-repeat-misjudged.md) |
 
+## Pins among pins of data to come
+
+Unmet pins [took turns](pins-of-future-data-starve-fetches.md) in a window of 512 names: up to 10 hours among 10,000. Now a node publishes one bit for each name on each of its pages, so it asks for all at once.
+In the test the data comes within 5 minutes, and it had not come within 60. The bits of 10,000 pins take 1.3 kB, where one turn took 6 kB.
+
+The design was that a holder offers a pinned name unasked. But no token says who has a cached copy, so a holder cannot tell a pin that is met, and would send it towards that node for ever.
+The cost is that a lander looks up every unmet pin once at a start, and a page's again when its bits change.
+
 ## Cost
 
 - An unpin or cancel that is given before its opposite has arrived must be given again. `unpin` exits 3, and `status` counts overridden cancels.
+  At first any unpin that changed nothing exited 3. A test that gives each command twice showed the trap: 3 means "try again", so a script that repeats an unpin after a timeout would never end.
+  It now exits 3 only if the node has never heard of a pin.
   An unpin that finds one pin, while a second is on its way, cannot warn.
 - Each start that pins a name adds an entry for good. A script that pins 100,000 names at every boot adds 1.4 MB each time.
 - In a large fleet, every node follows a plan that has an open retry, since it must reach the keepers of the inputs.
