@@ -203,7 +203,7 @@ shard_kinds! {
     ];
     PinPage(page: Shared<PinPage>), page.most_bytes(), [
         /// By the node that is to keep the datasets.
-        PinPage(node: NodeId, id: PageId) => Reach::All, Rank::Hold,
+        PinPage(node: NodeId, id: PageId) => Reach::All, Rank::Bulky,
     ];
     Twins(twins: Shared<Twins>), SMALL_BYTES + twins.0.len() * CELL_BYTES, [
         /// With the plan that their results are compared with.

@@ -83,9 +83,9 @@ pub enum Reach {
 pub enum Rank {
     /// Tokens are of no use without it.
     Definition,
-    /// It holds data back.
-    Hold,
     Ordinary,
+    /// There can be so many that tokens must not wait for them.
+    Bulky,
     /// It must not get ahead of anything that was known before it.
     Last,
 }

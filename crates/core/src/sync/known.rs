@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::scope::Scope;
-use super::withheld::is_pins;
 use crate::io::Limits;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
@@ -64,7 +63,8 @@ impl Known {
         mut earlier: Vec<(ShardKey, u64)>,
     ) -> Vec<(ShardKey, u64)> {
         earlier.retain(|shard| listed.binary_search(shard).is_err());
-        earlier.sort_by_key(|&(key, _)| !(is_pins(key) || matches!(key, ShardKey::Release(_))));
+        earlier
+            .sort_by_key(|&(key, _)| !matches!(key, ShardKey::PinPage(..) | ShardKey::Release(_)));
         earlier.truncate(MOST_RELISTED);
         self.folded
             .extend(earlier.iter().map(|&(key, _)| key).filter(|&key| ledger.is_folded(key)));

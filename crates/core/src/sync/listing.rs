@@ -5,8 +5,8 @@ use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
-use super::withheld::{comes_last, is_pins};
 use super::{SyncMessage, progress};
+use crate::ledger::shard::Rank;
 use crate::ledger::{BatchId, Ledger, SeriesId, ShardKey};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl Listing {
             Choice::Send
         } else if shorten(digests) == self.digest {
             Choice::Skip
-        } else if comes_last(self.key) || is_pins(self.key) {
+        } else if self.key.rank() > Rank::Ordinary {
             duties.extend(changed_here.then_some((self.key, Choice::Send)));
             Choice::Send
         } else if self.more == 0 && changed_here && is_ahead() {

@@ -23,7 +23,6 @@ mod parcel;
 mod parts;
 mod progress;
 mod region;
-mod retries;
 mod scope;
 mod session;
 pub mod sweeps;
@@ -173,6 +172,11 @@ impl Sync {
     pub fn is_level(&self) -> bool {
         let is_level = |it: &Session| it.level.is_some() && it.widenings == 0;
         !self.sessions.is_empty() && self.sessions.values().all(is_level)
+    }
+
+    /// Whether a peer is still sending what it knew when its session began.
+    pub fn is_hearing_out(&self) -> bool {
+        self.sessions.values().any(|session| session.level.is_none())
     }
 
     /// Whether this start has had all the token state of any peer.

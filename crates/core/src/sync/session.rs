@@ -8,10 +8,9 @@ use std::sync::Arc;
 use super::known::{Had, Known, covers};
 use super::listing::{Choice, Listing, send_summary, summarise};
 use super::parts::{self, Pulls};
-use super::retries::retries_in;
 use super::scope::Scope;
 use super::sweeps::SweepSet;
-use super::withheld::{Withheld, is_pins};
+use super::withheld::Withheld;
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::io::Limits;
@@ -32,8 +31,6 @@ pub struct Session {
     /// What the peer has pushed since this node last did. A fact mostly comes by several ways, and
     /// need go back by none of them.
     heard: Vec<(ShardKey, Shard)>,
-    /// The ledger's version when retries were last sent in the opening.
-    retried: u64,
     /// The ledger's version when the changed shards were listed. Later changes are pushed.
     listed: u64,
     withheld: Withheld,
@@ -74,7 +71,6 @@ impl Session {
             known: Known::default(),
             relist_from: None,
             heard: Vec::new(),
-            retried: 0,
             listed: 0,
             withheld: Withheld::default(),
             level: None,
@@ -120,9 +116,6 @@ impl Session {
         }
         if !self.is_pushing() {
             self.withheld.take_from(&mut news);
-        }
-        if matches!(self.stage, Stage::AwaitingSummary(..) | Stage::AwaitingChoices(_)) {
-            self.withheld.defer(&mut news);
         }
         if !news.is_empty() {
             send_facts(news, self.is_pushing().then_some(version), &self.limits, send);
@@ -203,16 +196,12 @@ impl Session {
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
-                if !is_level {
-                    self.send_retries(ledger, send);
-                }
                 send_facts(answer, None, &self.limits, send);
                 self.merge(ledger, &parcel);
             }
             (SyncMessage::Compared, Stage::Answering(owed)) => {
                 let last = std::mem::take(&mut self.withheld).release(owed);
                 let shards = self.known.news(ledger, owed).into_iter().chain(last).collect();
-                self.send_retries(ledger, send);
                 send_facts(shards, Some(self.listed), &self.limits, send);
                 self.stage = Stage::Pushing;
             }
@@ -271,32 +260,13 @@ impl Session {
                 Choice::Send => owed.push(key),
             }
         }
-        let holds = Vec::from_iter(owed.extract_if(.., |key| holds_data_back(*key)));
-        send_facts(self.known.news(ledger, &holds), None, &self.limits, send);
-        self.send_retries(ledger, send);
-        send_facts(self.withheld.take_deferred(), None, &self.limits, send);
+        let headers = Vec::from_iter(owed.extract_if(.., |key| matches!(key, ShardKey::Header(_))));
+        send_facts(self.known.news(ledger, &headers), None, &self.limits, send);
         Parcel::cut_at(self.known.news(ledger, &compared), self.limits.parcel_bytes)
             .for_each(|parcel| send(SyncMessage::Compare(parcel)));
         send(SyncMessage::Compared);
         self.stage = Stage::Answering(owed);
     }
-
-    /// Precedes whatever the opening reads from the ledger, which can be ahead of the pushes.
-    fn send_retries(&mut self, ledger: &Ledger, send: &mut impl FnMut(SyncMessage)) {
-        let taken = ledger.shards().filter(|(key, shard)| covers(&self.scope, *key, shard));
-        let mut retries = Vec::from_iter(taken.filter_map(|(key, _)| {
-            let since = self.known.version_of(key).max(self.retried);
-            let may_have = matches!(key, ShardKey::Tasks(_) | ShardKey::StandingOrders(_));
-            retries_in(&(key, may_have.then(|| ledger.shard_since(key, since))??))
-        }));
-        retries.sort_unstable_by_key(|(key, _)| *key);
-        Parcel::cut(retries).for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));
-        self.retried = ledger.version();
-    }
-}
-
-fn holds_data_back(key: ShardKey) -> bool {
-    matches!(key, ShardKey::Header(_)) || is_pins(key)
 }
 
 fn shards_of(ledger: &Ledger, keys: &[ShardKey]) -> Vec<(ShardKey, Shard)> {
@@ -313,13 +283,9 @@ pub fn send_facts(
     let stock = parts::withhold_bulky(&mut shards, limits.unasked_bytes);
     stock.chunks(limits.message_keys).for_each(|keys| send(SyncMessage::Stock(keys.into())));
     // A contact that is cut between parcels must not leave tokens without their definition, nor
-    // what lets data go without what holds it back, nor findings without their tasks.
+    // findings without their tasks.
     shards.sort_by_key(|(key, _)| key.rank());
-    let retries = Vec::from_iter(shards.iter().filter_map(retries_in));
     let mut parcels: Vec<_> = Parcel::cut_at(shards, limits.parcel_bytes).collect();
-    if parcels.len() > 1 {
-        parcels.splice(..0, Parcel::cut(retries));
-    }
     let last = parcels.pop().or_else(|| level.map(|_| Parcel::default()));
     parcels.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level: None }));
     last.into_iter().for_each(|parcel| send(SyncMessage::Facts { parcel, level }));

@@ -1,7 +1,7 @@
-//! Terms, answers, releases and unpins, which a peer is sent only after all that was known before them.
+//! Terms, answers and releases, which a peer is sent only after all that was known before them.
 //!
-//! A release or an unpin must not get ahead of the pins, plans and retries that hold its data back.
-//! Nor must any other fact, since a cancel, a skip, an acceptance and a retirement all let data go.
+//! [Sweeps](super::sweeps) make releases safe in any order. But a full keeper cannot wait for those,
+//! and should still have the pins and plans that came before the release.
 //!
 //! Findings say that a task is accepted, and not by which run, and no term accepts such a task
 //! again. If they got ahead of that run and its only knower were lost, the task would never be final.
@@ -15,17 +15,11 @@ pub fn comes_last(key: ShardKey) -> bool {
     key.rank() == Rank::Last
 }
 
-pub fn is_pins(key: ShardKey) -> bool {
-    key.rank() == Rank::Hold
-}
-
 /// The ledger's own versions would not do: they can be ahead of what has been pushed.
 #[derive(Debug, Default)]
 pub struct Withheld {
     listed: BTreeMap<ShardKey, Shard>,
     pushed: BTreeMap<ShardKey, Shard>,
-    /// All else that was pushed before what holds data back had been sent.
-    early: Vec<(ShardKey, Shard)>,
 }
 
 impl Withheld {
@@ -41,20 +35,12 @@ impl Withheld {
         self.pushed.extend(news.extract_if(.., |(key, _)| comes_last(*key)));
     }
 
-    pub fn defer(&mut self, news: &mut Vec<(ShardKey, Shard)>) {
-        self.early.append(news);
-    }
-
-    pub fn take_deferred(&mut self) -> Vec<(ShardKey, Shard)> {
-        std::mem::take(&mut self.early)
-    }
-
     /// Those that were pushed, and those that it takes out of the `owed`.
     pub fn release(
         self,
         owed: &mut Vec<ShardKey>,
     ) -> impl Iterator<Item = (ShardKey, Shard)> + use<> {
-        let Self { mut listed, pushed, .. } = self;
+        let Self { mut listed, pushed } = self;
         let asked = owed.extract_if(.., |key| comes_last(*key));
         let mut all: BTreeMap<_, _> = asked.filter_map(|key| listed.remove_entry(&key)).collect();
         all.extend(pushed);

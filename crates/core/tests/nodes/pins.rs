@@ -236,45 +236,6 @@ fn a_pin_holds_for_a_node_that_the_keepers_have_yet_to_hear_of() {
     assert!(bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some()));
 }
 
-#[test]
-fn no_cancel_gets_ahead_of_an_earlier_plan_or_pin_wherever_a_contact_ends() {
-    for (is_plan, is_in_contact) in [(true, false), (true, true), (false, false), (false, true)] {
-        for messages in 1..12 {
-            let mut bench = Bench::new();
-            let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never"], false)]);
-            let old = bench.submit(0, &reader("old"));
-            bench.messages_of_a_meeting(0, 5);
-            bench.cut(0, 5);
-            let cancel =
-                |tasks| Command::Order { plan: old, tasks: vec![tasks], order: Order::Cancel };
-            // Both sides have then changed the batch.
-            bench.command(0, cancel(1..2)).unwrap();
-            let new = is_plan.then(|| bench.submit(5, &reader("new")));
-            bench
-                .command(5, Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true })
-                .unwrap();
-            if is_in_contact {
-                bench.link(0, 5);
-                while bench.deliver(0, 5) {}
-            }
-            bench.command(5, cancel(0..1)).unwrap();
-            bench.link(0, 5);
-            for _ in 0..messages {
-                bench.deliver(5, 0);
-                while bench.deliver(0, 5) {}
-            }
-            let (node, task) = (&bench.hosts[0].node, TaskId { plan: old, index: 0 });
-            let is_held = match new {
-                Some(new) => node.ledger().header(new).is_some(),
-                None => !node.inspect(bench.now).pinned_on("raw/1").is_empty(),
-            };
-            let is_cancelled = node.ledger().task(task).unwrap().cancelled();
-            assert!(is_held || !is_cancelled, "{is_plan} {is_in_contact} {messages}");
-            assert!(is_cancelled || messages < 11);
-        }
-    }
-}
-
 /// Lets the rover send the lander this many bytes in one contact.
 fn meet_briefly(bench: &mut Bench, mut bytes: usize) {
     bench.link(0, 5);
@@ -414,42 +375,6 @@ fn seal(prefix: &str) -> Command {
 }
 
 #[test]
-fn nothing_that_lets_data_go_gets_ahead_of_an_earlier_pin() {
-    for (is_in_contact, is_retirement) in [(false, false), (true, false), (true, true)] {
-        let mut bench = Bench::new();
-        let plan =
-            bench.submit(0, &plan(0..4, vec![block("out", 2, &["raw/1", "never/{i}"], false)]));
-        bench.messages_of_a_meeting(0, 5);
-        bench.cut(0, 5);
-        // Both sides have then changed the batch.
-        let tasks = Vec::from_iter(Some(1..2));
-        bench.command(0, Command::Order { plan, tasks, order: Order::Priority(9) }).unwrap();
-        bench
-            .command(5, Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true })
-            .unwrap();
-        if is_in_contact {
-            bench.link(0, 5);
-            while bench.deliver(0, 5) {}
-        }
-        bench
-            .command(5, if is_retirement { Command::Retire(NodeId(4)) } else { seal("never/") })
-            .unwrap();
-        bench.wait(MINUTE);
-        bench.link(0, 5);
-        let has_let_go = |bench: &Bench| {
-            let ledger = bench.hosts[0].node.ledger();
-            ledger.task(TaskId { plan, index: 0 }).unwrap().skipped()
-                || ledger.shards().any(|(key, _)| key == ShardKey::Retired)
-        };
-        while !has_let_go(&bench) {
-            assert!(bench.deliver(5, 0) || bench.deliver(0, 5));
-        }
-        let is_pinned = bench.hosts[0].node.ledger().is_pinned(ON, NameKey::of("raw/1"));
-        assert!(is_pinned, "{is_in_contact} {is_retirement}");
-    }
-}
-
-#[test]
 fn a_pin_that_was_lifted_before_a_node_heard_of_it_revives_no_released_data() {
     for messages in 1..16 {
         let mut bench = Bench::new();
@@ -526,15 +451,21 @@ enum Hold {
     Retry,
     RetryOfRepeats,
     Pin,
+    Plan,
 }
 
+/// A rover gives a hold, and then lets the data go in another way. Only part of that reaches a lander.
 #[test]
-fn no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening() {
-    let holds = [Hold::Retry, Hold::RetryOfRepeats, Hold::Pin];
+fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends() {
+    let holds =
+        [None, Some(Hold::Retry), Some(Hold::RetryOfRepeats), Some(Hold::Pin), Some(Hold::Plan)];
     for (hold, is_in_contact) in holds.into_iter().flat_map(|hold| [(hold, false), (hold, true)]) {
-        for (giver, keeper, messages) in (1..14).flat_map(|it| [(5, 0, it), (0, 5, it)]) {
+        for (giver, keeper, messages) in (1..14).flat_map(|it| [(5, 0, it), (2, 4, it)]) {
             let mut bench = Bench::new();
-            let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never"], false)]);
+            let others = Vec::from_iter((0..NODES).filter(|&node| node != giver));
+            others.windows(2).for_each(|pair| bench.link(pair[0], pair[1]));
+            bench.put(0, "raw/1", "one");
+            let reader = |name| plan(0..4, vec![block(name, 2, &["raw/1", "never/{i}"], false)]);
             let old = bench.submit(keeper, &reader("old"));
             let mut again = reader("again/{sol}");
             again.blocks[0].each.push(("sol".into(), Values::range(0, 0)));
@@ -556,13 +487,24 @@ fn no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening() {
             };
             let of_repeats = |order| Command::OrderRepeats {
                 plan: again,
-                numbers: 1..=1,
+                numbers: 1..=u32::MAX,
                 tasks: Vec::from_iter(Some(0..2)),
                 orders: vec![order],
             };
-            bench.command(keeper, order(again, 0, Order::Cancel)).unwrap();
+            let rest = |bench: &mut Bench| {
+                let until = bench.now + 30 * MINUTE;
+                bench.run_until(|bench| bench.now >= until);
+            };
+            for index in 0..2 {
+                bench.command(keeper, order(again, index, Order::Cancel)).unwrap();
+            }
             bench.command(keeper, of_repeats(Order::Cancel)).unwrap();
-            bench.messages_of_a_meeting(keeper, giver);
+            bench.link(keeper, giver);
+            rest(&mut bench);
+            bench
+                .command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
+                .unwrap();
+            rest(&mut bench);
             bench.cut(keeper, giver);
             // Both sides have then changed the batch.
             bench.command(keeper, order(old, 1, Order::Cancel)).unwrap();
@@ -570,74 +512,35 @@ fn no_cancel_gets_ahead_of_an_earlier_retry_or_of_a_pin_in_the_opening() {
                 bench.link(keeper, giver);
                 while bench.deliver(keeper, giver) {}
             }
-            let holding = match hold {
+            let holding = hold.map(|hold| match hold {
                 Hold::Retry => order(again, 0, Order::Retry),
                 Hold::RetryOfRepeats => of_repeats(Order::Retry),
                 Hold::Pin => Command::Pin { node: ON, names: vec!["raw/1".into()], keep: true },
-            };
-            bench.command(giver, holding).unwrap();
-            bench.command(giver, order(old, 0, Order::Cancel)).unwrap();
+                Hold::Plan => {
+                    Command::Submit(plan(0..4, vec![block("new", 1, &["raw/1", "later"], false)]))
+                }
+            });
+            holding.into_iter().for_each(|command| _ = bench.command(giver, command).unwrap());
+            let is_by_seal =
+                messages % 2 == 0 && !matches!(hold, Some(Hold::Retry | Hold::RetryOfRepeats));
+            let letting_go = if is_by_seal { seal("never/") } else { order(old, 0, Order::Cancel) };
+            bench.command(giver, letting_go).unwrap();
             bench.link(keeper, giver);
             for _ in 0..messages {
                 while bench.deliver(keeper, giver) {}
                 bench.deliver(giver, keeper);
             }
-            let node = &bench.hosts[keeper].node;
-            let is_cancelled =
-                |plan| node.ledger().task(TaskId { plan, index: 0 }).unwrap().cancelled();
-            let is_held = match hold {
-                Hold::Retry => !is_cancelled(again),
-                Hold::RetryOfRepeats => {
-                    node.ledger().standing_orders([1; 8]).next_wanted(1, 2) == Some(1)
-                }
-                Hold::Pin => !node.inspect(bench.now).pinned_on("raw/1").is_empty(),
-            };
-            assert!(is_held || !is_cancelled(old), "{hold:?} {is_in_contact} {giver} {messages}");
-            assert!(is_cancelled(old) || messages < 13);
+            bench.cut(keeper, giver);
+            rest(&mut bench);
+            bench.link(keeper, giver);
+            (0..2).for_each(|_| rest(&mut bench));
+            let kept = [0, 1].map(|lander| bench.hosts[lander].node.locate("raw/1").is_some());
+            assert_eq!(kept, [hold.is_some(); 2], "{hold:?} {is_in_contact} {giver} {messages}");
         }
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the order waits for the pins")]
-    fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
-        assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
     }
 }
 
 #[test]
-fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_ends() {
-    // The pins on the second node take several messages, and the one that matters is in the last.
-    let pin = |node, names, keep| Command::Pin { node: NodeId(node), names, keep };
-    let item = || vec!["raw/1".to_owned()];
-    let mut was_overtaken = false;
-    for messages in 1..20 {
-        let mut bench = Bench::new();
-        bench.link_all();
-        bench.put(0, "raw/1", "one");
-        bench.command(5, pin(0, item(), true)).unwrap();
-        bench
-            .command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
-            .unwrap();
-        bench.run_until(|_| false);
-        (0..5).for_each(|peer| bench.cut(5, peer));
-        for command in [pin(1, names(0..20_000), true), pin(1, item(), true), pin(0, item(), false)]
-        {
-            bench.command(5, command).unwrap();
-        }
-        bench.link(0, 5);
-        for _ in 0..messages {
-            while bench.deliver(0, 5) {}
-            bench.deliver(5, 0);
-        }
-        bench.cut(0, 5);
-        was_overtaken |= bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1").is_empty();
-        bench.run_until(|_| false);
-        let is_kept = bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some());
-        assert!(is_kept, "{messages} messages");
-    }
-    assert!(was_overtaken, "no contact ended between the unpin and the pin");
+fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
+    assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
 }

@@ -9,6 +9,7 @@ use super::Storage;
 use super::eviction::TIME_TO_READ;
 use super::holds::Hold;
 use super::reclaimable::{Bytes, Class, Entry};
+use super::room::Tenant;
 use super::shelf::Stored;
 use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
@@ -22,8 +23,8 @@ use crate::pack::{Item, Manifest};
 enum Fate {
     /// It is not released, or it is for its keepers to mark it.
     Ordinary,
-    /// It is not yet in a step that the driver has, and a mark would say for good that it was stored.
-    Unstored,
+    /// The next turn can tell.
+    Early,
     Held,
     /// It is marked, and must not go. No marked pack is sent or kept, so its bytes go on as a new one.
     Rescued,
@@ -51,10 +52,11 @@ impl Storage {
         self.shelf.used_bytes - self.reclaimable_bytes()
     }
 
-    /// Whether the pack only waits to be deleted, and so is worth no repair and no further journey.
+    /// Whether the pack only waits to be deleted, and so is worth no further journey. A lost copy is
+    /// still repaired, since a hold may yet come.
     pub(super) fn is_written_off(&self, cx: &Context, pack: PackId, cell: &PackCell) -> bool {
         let has_landed = || {
-            cell.saved()
+            cx.suspects.is_secure(cell)
                 && cell.keepers().all(|keeper| !is_rover(cx, keeper))
                 && cell
                     .arrivals
@@ -80,7 +82,7 @@ impl StorageMut<'_> {
         }
         match self.fate(pack) {
             Fate::Ordinary => self.withdraw(pack),
-            Fate::Unstored => self.storage.releases.judge_next_turn(pack),
+            Fate::Early => self.storage.releases.judge_next_turn(pack),
             Fate::Held => {
                 self.withdraw(pack);
                 self.storage.releases.judge_later(pack);
@@ -118,6 +120,8 @@ impl StorageMut<'_> {
             } else if !is_keeper || !self.is_sweeper() {
                 let waits = self.storage.releases.is_blind || self.is_fresh(stored);
                 return match (waits, is_keeper) {
+                    // A pin may be on its way behind the mark, and this may be the last copy.
+                    (false, _) if self.cx.sync.is_hearing_out() => Fate::Early,
                     (false, _) => Fate::Deleted,
                     (true, true) => Fate::Reclaimable(Class::Announced),
                     (true, false) => Fate::Held,
@@ -126,7 +130,8 @@ impl StorageMut<'_> {
         } else if self.is_held(manifest, &Hold::OF_THE_DATA) {
             return Fate::Held;
         } else if !self.storage.releases.was_stored(stored) {
-            return Fate::Unstored;
+            // A mark would say for good that this node's disk has had it.
+            return Fate::Early;
         }
         Fate::Reclaimable(if self.is_fresh(stored) {
             Class::Announced
@@ -266,9 +271,10 @@ impl StorageMut<'_> {
                 && !self.is_held(manifest, &Hold::OF_THE_DATA)
         };
         if is_rover(self.cx, self.cx.me) {
-            // What a full lander has dropped must not take the room of a second rover.
+            // What a full lander may have dropped gets a second rover only if that is half empty.
             let was_dropped = cell.top.iter().any(|it| it.retracted && !is_rover(self.cx, it.node));
-            return was_dropped && is_worthless();
+            let room = || self.storage.room_for(self.cx, Tenant::Guest);
+            return was_dropped && room() < self.storage.capacity(self.cx) / 2 && is_worthless();
         }
         let Bytes { done, undrained, .. } = self.storage.reclaimable();
         let to_be_had = self.storage.capacity(self.cx) + self.storage.custody.spare_bytes + done;

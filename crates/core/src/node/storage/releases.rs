@@ -55,7 +55,7 @@ pub struct Releases {
     unsearched: BTreeMap<(u32, String), Box<str>>,
     /// The packs that wait for their turn, and those that came too early for this one.
     unjudged: PackSet,
-    unstored: PackSet,
+    early: PackSet,
     /// The packs that were held at their last turn, and those of them that are to have another.
     held_back: PackSet,
     retried: PackSet,
@@ -117,7 +117,7 @@ impl Releases {
     }
 
     pub(super) fn judge_next_turn(&mut self, pack: PackId) {
-        self.unstored.insert(pack);
+        self.early.insert(pack);
     }
 
     pub(super) fn judge_later(&mut self, pack: PackId) {
@@ -342,8 +342,8 @@ impl StorageMut<'_> {
                 work += if self.judge(pack) || fresh.is_none() { slow } else { quick };
             }
         }
-        let Releases { unjudged, unstored, .. } = &mut self.storage.releases;
-        unjudged.extend(std::mem::take(unstored).iter());
+        let Releases { unjudged, early, .. } = &mut self.storage.releases;
+        unjudged.extend(std::mem::take(early).iter());
     }
 
     fn work_of(&self, pack: PackId, if_stowed: usize) -> usize {

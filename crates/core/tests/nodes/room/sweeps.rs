@@ -233,9 +233,10 @@ fn a_rover_deletes_no_raw_data_that_only_a_full_lander_had() {
     pass(&mut bench, HOUR);
     bench.limit_room(0, 1000);
     bench.put(0, "new", "new");
+    bench.limit_room(3, 4_000_000_000);
     bench.link(2, 3);
     pass(&mut bench, 6 * HOUR);
-    // Nor does it hand the data to another rover, which could never delete it either.
+    // Nor does it take the room of another rover, which could never delete it either.
     assert_eq!([0, 2, 3].map(|node| has(&bench, node, "a")), [false, true, false]);
     bench.limit_room(0, 1_000_000_000 * 9);
     bench.link_all();
