@@ -140,12 +140,12 @@ fn a_cut_of_any_length_puts_no_work_off() -> Outcome {
 
 #[test]
 fn neither_do_landers_that_are_full() -> Outcome {
-    let plan = tasks("mesh", "70..70", "nodes = ['rover-1', 'rover-2']");
-    let script = Script::new().nodes("lander", 2, "storage = '300 MB'\nslots = 0");
+    let plan = tasks("mesh", "38..38", "nodes = ['rover-1', 'rover-2']");
+    let script = Script::new().silence("12h").nodes("lander", 2, "storage = '300 MB'\nslots = 0");
     let mut team = Team::beside(script.submit("lander-1", &plan));
-    team.play(75, [40, 40])?;
+    team.play(40, [40, 40])?;
     assert_eq!(team.report(team.rovers[0]).runway, None);
-    assert!(team.world.audit().was_saved("mesh/70/0/0"));
+    assert!(team.world.audit().was_saved("mesh/38/0/0"));
     audited(team.world);
     Ok(())
 }
