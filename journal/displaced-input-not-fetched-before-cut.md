@@ -16,5 +16,5 @@ spare room, and they come to an end.
 
 **Cost.** While such an input is missing, the node goes through its shelf each time that it works out its requests.
 
-**What is left.** A displaced input that is out of reach keeps its share of the spare room from those of later tasks, until they lack nothing else.
+**What was left, and is now [closed](inputs-take-turns-on-a-small-node.md).** A displaced input that is out of reach keeps its share of the spare room from those of later tasks, until they lack nothing else.
 `known_issues::an_input_that_is_out_of_reach_holds_up_none_of_a_later_task`, in the same file, shows it. Taking turns was not built, since each turn would drive out what the last one fetched.

@@ -2,6 +2,8 @@
 
 Seen in [simulated thirty-sol runs](fifty-machines.md#thirty-sols-with-a-lander-lost). **It is lessened, and still open.** All figures here are simulated, one run each.
 
+[A team's runway](a-teams-runway.md) has since replaced the rule of a crowded rover, and has later figures.
+
 **A small case.** Two rovers of 1 GB meet no lander, and each takes 800 MB. Apart they take it all. Linked, they save each other's data, and later refuse new data. That takes under a second to simulate:
 `keeping::known_issues::a_team_takes_all_the_raw_data_that_one_copy_would_fit`, with `rovers_that_meet_nobody_take_all_that_their_disks_hold` as its control.
 

@@ -1,6 +1,6 @@
 # A small node stands idle between tasks
 
-**Found by** a tester that is a model, on real nodes. **It is open.**
+**Found by** a tester that is a model, on real nodes. **It is [closed](inputs-take-turns-on-a-small-node.md).**
 
 **How it shows.** Twelve tasks of a minute each need most of their only host's disk. On links that carry an input in a second, they take 83 simulated minutes.
 
