@@ -68,6 +68,8 @@ If that start matters, move the pages out of the table that a start reads. A rol
 - A wiped node's seal leaves out names that were released before the wipe, and is flagged once a keeper hears of it. Publishing those rolls unasked would put a rover's whole history into every ledger.
 - Each keeper has its own page, and a lost one is not copied back. A fingerprint is gone once every node that deleted the pack has lost its disk. The design's copy in a reserved dataset was not built.
 - A frame that was offered, reached nobody and then rotted, or that rots after the seal, is still listed. Its readers wait until it is put again.
-- A restore that includes the keys cannot be noticed.
+- A restore that includes the keys cannot be noticed, nor can the loss of a pack that was last offered before the upgrade.
+- What 0.4.0 had forgotten stays so. The design asked for `--partial` on every later seal of such a node. It is asked only for a prefix with a name among the oldest 10,000 that were left, as before, and the keepers flag the rest.
+  On real nodes, a rover of 0.4.0 with 80,000 puts behind it was upgraded, refused that prefix, and sealed four later ones whole.
 
 **Deleted:** `names/departed.rs`, `names/remains.rs`, and the store and expiry in `names/prints.rs`. `names/old.rs` reads their records once.
