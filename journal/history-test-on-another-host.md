@@ -1,5 +1,7 @@
 # No run of over 100 ms gave a result, on one host
 
+The cut outputs are closed by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** CI, on a branch that was refused for it. That branch is lost, and none of its code is here.
 
 **How it showed.** `a_short_history_keeps_every_promise` ended with 104 of 153 cases of `finishes` broken, and every

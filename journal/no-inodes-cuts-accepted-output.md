@@ -1,5 +1,7 @@
 # no-inodes-cuts-accepted-output
 
+Closed by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a tester that is a model, on real nodes.
 
 **How it showed.** Others had used all but 40 inodes of a node's file system. A script wrote 100 scratch files, ignored the errors, and was accepted with 35 of its 100 lines.

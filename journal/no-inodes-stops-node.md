@@ -1,5 +1,7 @@
 # no-inodes-stops-node
 
+Closed by [starting without a free inode](starting-without-inodes.md).
+
 **Found by** a tester that is a model, on real nodes.
 
 **How it showed.** A rover was stopped cleanly, and something else used up the inodes of its file system. It did not start again, so its only copy of a dataset never left.

@@ -1,5 +1,7 @@
 # pipe-traffic-taken-for-full-disk
 
+Closed for all but runs on the disk by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a tester that is a model, on real nodes, in a trial of the fix for [own-scratch-hides-full-disk](own-scratch-hides-full-disk.md), which caused it.
 
 **How it showed.** A task piped 3 GB with 600 MB free, and each run was thrown away: "the disk may have been full for a moment".

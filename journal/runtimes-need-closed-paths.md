@@ -1,5 +1,7 @@
 # runtimes-need-closed-paths
 
+A node that works under `/tmp` now gives its tasks one too: see [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a tester that is a model (programs), on real nodes at a728b13.
 
 **How it showed.** `os.cpus()` was empty in Node.js, so a sum of 0 was accepted. `process.memoryUsage()`, Java's

@@ -1,5 +1,7 @@
 # signal-interrupts-held-opening
 
+Such a run is now unsure, and takes a second: see [runs write to memory](runs-write-to-memory.md).
+
 **It is open.** A model read it in the fix for [suspension-cuts-accepted-output](suspension-cuts-accepted-output.md), which caused it.
 
 **How it shows.** A program opens `/dev/stdout`, and has a signal handler without `SA_RESTART`. An opening of any file for writing can then fail with `EINTR`.

@@ -1,5 +1,7 @@
 # small-files-hide-full-disk
 
+Closed by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a tester that is a model, on real nodes, in a trial of the fix for [suspension-cuts-accepted-output](suspension-cuts-accepted-output.md).
 
 **How it showed.** A script filled the disk with 18,000 small files, printed 20 MB and removed the files. It was accepted with 6 MB.

@@ -1,5 +1,7 @@
 # suspension-cuts-accepted-output
 
+What stayed open here is closed by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a tester that is a model, on real nodes. It had four more finds with this cause: own-signal-cuts-accepted-output,
 sendfile-to-stdout-wrong-output, held-ftell-interrupted and seeking-program-waits-for-helper. None showed at a728b13.
 

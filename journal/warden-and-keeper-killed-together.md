@@ -1,5 +1,7 @@
 # warden-and-keeper-killed-together
 
+Closed, where a PID namespace is allowed, by [runs write to memory](runs-write-to-memory.md).
+
 **Found by** a review of the manual's limits, by a model.
 
 **How it shows.** If `corvid-warden` and `corvid-keeper` both get SIGKILL, only the task's first process dies. Its descendants run on, in

@@ -6,6 +6,7 @@ mod descendants;
 mod disks;
 mod doubts;
 mod job;
+mod known_issues;
 mod limits;
 mod outputs;
 mod rig;
@@ -108,6 +109,9 @@ fn main() -> ExitCode {
             a_kill_in_another_cgroup_costs_no_run,
             a_run_whose_openings_were_held_up_is_unsure,
             joblib_keeps_its_arrays_out_of_a_small_memory_limit,
+        ],
+        known_issues: [
+            a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
         ],
         limits: [
             endless_writers_fail_beside_ordinary_tasks,
