@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::Shard;
 use super::runs::{Lattice, Shared, join_sorted};
 use crate::ids::{NameKey, NodeId};
+use crate::policy::{Figure, Figures};
 use crate::time::{Millis, SECOND};
 
 /// What must be known of a plan before, or without, its definition.
@@ -70,29 +71,15 @@ pub struct Profile {
     pub neighbours: Vec<(NodeId, u16)>,
     pub slots: u32,
     pub queued_tasks: u32,
-    pub disk: DiskUse,
     /// When it said this, in minutes of mission time.
     pub written_min: u32,
-    /// [`Load::runway`](crate::policy::Load::runway), in minutes.
-    pub runway_min: Option<u32>,
+    pub figures: Figures,
 }
 
-/// Megabytes of datasets in the low half, and of records in the high one. Up to disk format 1.4 this
-/// was a `u32` of the first, which encodes alike.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DiskUse(u64);
-
-impl DiskUse {
-    const MB: u64 = 1_000_000;
-
-    pub fn of(dataset_bytes: u64, record_bytes: u64) -> Self {
-        let megabytes = |bytes: u64| (bytes / Self::MB).min(u32::MAX.into());
-        Self(megabytes(record_bytes) << u32::BITS | megabytes(dataset_bytes))
-    }
-
-    /// Those of datasets, and those of records.
-    pub fn bytes(self) -> (u64, u64) {
-        (u64::from(self.0 as u32) * Self::MB, (self.0 >> u32::BITS) * Self::MB)
+impl Profile {
+    /// A figure of megabytes, in bytes.
+    pub fn bytes(&self, figure: Figure) -> u64 {
+        self.figures.get(figure).unwrap_or(0).min(u32::MAX.into()) * 1_000_000
     }
 }
 
@@ -157,20 +144,5 @@ impl Lattice for Part {
         if other.0 > self.0 {
             *self = other.clone();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::DiskUse;
-
-    #[test]
-    fn a_disks_use_keeps_both_figures_and_reads_that_of_format_1_4() {
-        assert_eq!(
-            DiskUse::of(8_000_000_000_000, 3_500_000).bytes(),
-            (8_000_000_000_000, 3_000_000)
-        );
-        let old: DiskUse = postcard::from_bytes(&postcard::to_stdvec(&700u32).unwrap()).unwrap();
-        assert_eq!(old.bytes(), (700_000_000, 0));
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NameKey, NodeId, PackId, PlanId, RunId, StartId};
 use crate::io::Lease;
-use crate::ledger::cards::{DiskUse, Latest, Part, Troubles, Wants};
+use crate::ledger::cards::{Latest, Part, Troubles, Wants};
 use crate::ledger::copies::PackCell;
 use crate::ledger::decrees::{Edition, ExactRelease, FileId, Release, ReleaseId, Retired, Seal};
 use crate::ledger::definitions::Definition;
@@ -115,7 +115,8 @@ pub struct Profile {
     pub neighbours: Vec<(NodeId, u16)>,
     pub slots: u32,
     pub queued_tasks: u32,
-    pub disk: DiskUse,
+    /// Those of datasets in the low half, and from 1.5 on those of records in the high one.
+    pub megabytes: u64,
     pub written_min: u32,
 }
 

@@ -20,6 +20,7 @@ use crate::ledger::runs::Shared;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::plan_id;
 use crate::plan::Plan;
+use crate::policy::{Figure, Figures};
 use crate::record::Record;
 
 #[derive(Default)]
@@ -179,9 +180,11 @@ fn value(old: frozen::Shard) -> Option<Shard> {
         Old::ExactRelease(release) => Shard::ExactRelease(release),
         Old::Wants(wants) => Shard::Wants(wants),
         Old::Profile(Latest { revision, value }) => {
-            let frozen::Profile { neighbours, slots, queued_tasks, disk, written_min } = value;
-            let value =
-                Profile { neighbours, slots, queued_tasks, disk, written_min, runway_min: None };
+            let frozen::Profile { neighbours, slots, queued_tasks, megabytes, written_min } = value;
+            let figures = Figures::default()
+                .with(Figure::DatasetMegabytes, megabytes & u64::from(u32::MAX))
+                .with(Figure::RecordMegabytes, megabytes >> u32::BITS);
+            let value = Profile { neighbours, slots, queued_tasks, written_min, figures };
             Shard::Profile(Shared::new(Latest { revision, value }))
         }
         Old::Part(part) => Shard::Part(part),

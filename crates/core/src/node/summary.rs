@@ -2,7 +2,7 @@
 
 use super::access::Summary;
 use super::storage::Tenant;
-use crate::policy::{Load, View};
+use crate::policy::{Figures, Load, View};
 use crate::wire::Gauges;
 
 impl Summary<'_> {
@@ -21,7 +21,7 @@ impl Summary<'_> {
             undrained_bytes: self.storage.custody().undrained_bytes,
             room_bytes,
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
-            spare_percent: None,
+            figures: Figures::default(),
             runway: self.storage.runway(),
             doubled_bytes: self.storage.doubled_bytes(),
             repair_room_bytes: self

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Lane, Urgency};
+use super::{Figures, Lane, Urgency};
 use crate::fleet::{Fleet, Role};
 use crate::plan::MAX_PRIORITY;
 use crate::time::Millis;
@@ -21,8 +21,6 @@ pub struct Load {
     pub running: u32,
     /// The work that is left of the jobs that are running.
     pub committed: Millis,
-    /// What [`Policy::spare_percent`](super::Policy::spare_percent) says. Only peers are told.
-    pub spare_percent: Option<u8>,
     /// Earliest due first.
     pub lanes: Vec<Lane>,
     /// What it has a copy token for and has yet to pass to a higher role.
@@ -33,6 +31,7 @@ pub struct Load {
     pub result_room_bytes: u64,
     /// What it keeps free for its own plans' results, but gives to a repair of raw data.
     pub repair_room_bytes: u64,
+    pub figures: Figures,
     /// How long until it refuses raw data, if it is a rover whose backlog has grown for days though
     /// it was not cut off.
     pub runway: Option<Millis>,

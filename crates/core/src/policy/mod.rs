@@ -4,6 +4,7 @@
 //! rules, so no policy can break a promise.
 
 mod cargo;
+mod figures;
 mod link;
 mod load;
 mod prospects;
@@ -12,6 +13,7 @@ mod work;
 use std::sync::Arc;
 
 pub use self::cargo::*;
+pub use self::figures::{Figure, Figures};
 pub use self::link::*;
 pub use self::load::*;
 pub use self::prospects::*;

@@ -4,7 +4,7 @@
 //! meet. So a backlog gathers where it can be dealt out widely, whatever that node's role.
 
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Load, View};
+use corvid_core::policy::{Figure, Load, View};
 use corvid_core::time::{MINUTE, Millis};
 use rustc_hash::FxHashMap;
 
@@ -82,7 +82,7 @@ fn slack(free: f64) -> f64 {
 }
 
 fn free_around(load: &Load) -> Option<f64> {
-    load.spare_percent.map(|percent| f64::from(percent.min(100)) / 100.0)
+    load.figures.get(Figure::SparePercent).map(|percent| percent.min(100) as f64 / 100.0)
 }
 
 fn lent_to(view: &View<'_>, node: NodeId) -> Vec<(NodeId, f64, f64)> {

@@ -7,7 +7,7 @@ use super::Inspector;
 use crate::ids::NodeId;
 use crate::ledger::cards::Profile;
 use crate::node::Shortage;
-use crate::policy::is_short_runway;
+use crate::policy::{Figure, is_short_runway};
 use crate::time::{MINUTE, Millis};
 use crate::wire::Gauges;
 
@@ -108,10 +108,12 @@ impl Inspector<'_> {
         };
         let told = told.map(|(gauges, at)| (gauges, self.now - at));
         let carried = self.node.cx.ledger.profile(node).map(|profile| {
-            let Profile { slots, queued_tasks, disk, written_min, runway_min, .. } = profile.value;
-            let (used_bytes, record_bytes) = disk.bytes();
+            let Profile { slots, queued_tasks, written_min, ref figures, .. } = profile.value;
+            let used_bytes = profile.value.bytes(Figure::DatasetMegabytes);
+            let record_bytes = profile.value.bytes(Figure::RecordMegabytes);
             let age = self.mission_time().saturating_sub(Millis::from(written_min) * MINUTE);
-            let runway = runway_min.map(|minutes| Millis::from(minutes) * MINUTE);
+            let runway =
+                figures.get(Figure::RunwayMinutes).map(|it| it.min(u32::MAX.into()) * MINUTE);
             (Gauges { slots, queued_tasks, used_bytes, record_bytes, runway }, age)
         });
         let newest = told.into_iter().chain(carried).min_by_key(|&(_, age)| age);

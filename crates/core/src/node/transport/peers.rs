@@ -6,13 +6,13 @@ use super::courier::Courier;
 use crate::fleet::Role;
 use crate::ids::{NodeId, StartId};
 use crate::io::Effect;
-use crate::ledger::cards::{DiskUse, Latest, Profile, next_revision};
+use crate::ledger::cards::{Latest, Profile, next_revision};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::runs::{Shared, digest_of};
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::TransportMut;
 use crate::node::signals::Signal;
-use crate::policy::Load;
+use crate::policy::{Figure, Figures, Load};
 use crate::sync::{SyncMessage, is_scoped};
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::wire::{Gauges, Message};
@@ -183,8 +183,9 @@ impl TransportMut<'_> {
 
     pub fn send_load(&mut self, to: NodeId) {
         let taken = self.transport.peers.get(&to).map_or(0, |peer| peer.taken);
-        let spare_percent = self.cx.policy.borrow().spare_percent();
-        let load = Load { spare_percent, ..self.summary().load() };
+        let spare_percent = self.cx.policy.borrow().spare_percent().map(u64::from);
+        let mut load = self.summary().load();
+        load.figures = load.figures.with(Figure::SparePercent, spare_percent);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
     }
 
@@ -239,12 +240,11 @@ impl TransportMut<'_> {
             neighbours: self.transport.contacts.waits(self.cx.now).map(minutes).collect(),
             slots: self.work.slot_count(self.cx),
             queued_tasks: self.work.agenda().len() as u32,
-            disk: DiskUse::of(self.storage.used_bytes(), self.storage.record_bytes()),
             written_min: (self.cx.mission_time() / MINUTE) as u32,
-            runway_min: self
-                .storage
-                .runway()
-                .map(|it| (it / MINUTE).try_into().unwrap_or(u32::MAX)),
+            figures: Figures::default()
+                .with(Figure::DatasetMegabytes, self.storage.used_bytes() / 1_000_000)
+                .with(Figure::RecordMegabytes, self.storage.record_bytes() / 1_000_000)
+                .with(Figure::RunwayMinutes, self.storage.runway().map(|left| left / MINUTE)),
         };
         let revision = next_revision(published.map(|profile| profile.revision));
         self.transport.contacts.published = Some(revision);

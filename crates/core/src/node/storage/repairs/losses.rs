@@ -13,6 +13,7 @@ use crate::ledger::copies::PackCell;
 use crate::node::context::Context;
 use crate::node::storage::Storage;
 use crate::node::transport::Transport;
+use crate::policy::Figure;
 use crate::vault::PackSet;
 
 /// The ledger has no sizes, so a pack is taken to be a full one until some have come back.
@@ -81,5 +82,6 @@ fn most_on(cx: &Context, transport: &Transport, node: NodeId) -> u64 {
     if told.is_none() && transport.peers().contains_key(&node) {
         return u64::MAX;
     }
-    told.max(cx.ledger.profile(node).map(|it| it.value.disk.bytes().0)).unwrap_or(u64::MAX)
+    told.max(cx.ledger.profile(node).map(|it| it.value.bytes(Figure::DatasetMegabytes)))
+        .unwrap_or(u64::MAX)
 }

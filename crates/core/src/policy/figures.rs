@@ -1,0 +1,72 @@
+//! Numbers that a node tells of itself, and that a node which does not know them skips.
+//!
+//! A new [`Figure`] therefore needs no new wire version or disk format.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The tag of one that is given up is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Figure {
+    /// What [`Policy::spare_percent`](super::Policy::spare_percent) says.
+    SparePercent = 0,
+    DatasetMegabytes = 1,
+    RecordMegabytes = 2,
+    RunwayMinutes = 3,
+}
+
+/// Tags and values. Those of unknown tags are kept, so that a node passes on just what it heard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Figures(SmallVec<[(u8, u64); 2]>);
+
+impl Figures {
+    /// `None` if the node did not tell, as one of an earlier release may not. It can be any number.
+    pub fn get(&self, figure: Figure) -> Option<u64> {
+        self.0.iter().find(|&&(tag, _)| tag == figure as u8).map(|&(_, value)| value)
+    }
+
+    pub fn with(mut self, figure: Figure, value: impl Into<Option<u64>>) -> Self {
+        self.0.retain(|(tag, _)| *tag != figure as u8);
+        self.0.extend(value.into().map(|value| (figure as u8, value)));
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::cards::{Latest, Profile};
+    use crate::ledger::runs::Shared;
+    use crate::ledger::{Shard, ShardKey};
+    use crate::policy::Load;
+    use crate::sync::{Parcel, SyncMessage};
+    use crate::wire::{Gauges, Message};
+
+    fn of_a_later_release() -> Figures {
+        Figures([(200, u64::MAX)].into_iter().collect()).with(Figure::SparePercent, 7)
+    }
+
+    #[test]
+    fn a_load_with_an_unknown_figure_is_read() {
+        let load = Load { slots: 2, figures: of_a_later_release(), ..Load::default() };
+        let gauges =
+            Gauges { slots: 2, queued_tasks: 0, used_bytes: 0, record_bytes: 0, runway: None };
+        let sent = Message::Status { load, taken: 5, gauges }.encode();
+        let Ok(Message::Status { load, taken: 5, .. }) = Message::decode(&sent) else { panic!() };
+        assert_eq!((load.slots, load.figures.get(Figure::SparePercent)), (2, Some(7)));
+        assert_eq!(load.figures.get(Figure::RecordMegabytes), None);
+    }
+
+    #[test]
+    fn a_profile_with_an_unknown_figure_is_passed_on_unchanged() {
+        let value = Profile { figures: of_a_later_release(), ..Profile::default() };
+        let profile = Shard::Profile(Shared::new(Latest { revision: 1, value }));
+        let shards = vec![(ShardKey::Profile(Default::default()), profile)];
+        let parcel = Parcel::cut(shards.clone()).next().unwrap();
+        let sent = Message::Sync(SyncMessage::Compare(parcel)).encode();
+        let Ok(Message::Sync(SyncMessage::Compare(parcel))) = Message::decode(&sent) else {
+            panic!()
+        };
+        assert_eq!(parcel.shards(), shards);
+    }
+}
