@@ -278,8 +278,10 @@ impl StorageMut<'_> {
         }
         let Bytes { done, undrained, .. } = self.storage.reclaimable();
         let to_be_had = self.storage.capacity(self.cx) + self.storage.custody.spare_bytes + done;
-        let mut lacking =
-            (self.taken_bytes() + self.cx.full_size(manifest.size())).saturating_sub(to_be_had);
+        let mut lacking = self
+            .taken_bytes()
+            .saturating_add(self.cx.full_size(manifest.size()))
+            .saturating_sub(to_be_had);
         if lacking == 0 || undrained == 0 || !is_worthless() {
             return false;
         }
