@@ -544,3 +544,44 @@ fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends()
 fn an_order_crosses_in_the_first_contact_however_many_pins_there_are() {
     assert_eq!(contacts_until_heard(Order::Cancel)[0], Some(1), "the order waits for the pins");
 }
+
+#[test]
+fn a_pin_that_is_moved_to_another_node_holds_released_data_wherever_a_contact_ends() {
+    // The pins on the second node take several messages, and the one that matters is in the last.
+    let pin = |node, names, keep| Command::Pin { node: NodeId(node), names, keep };
+    let item = || vec!["raw/1".to_owned()];
+    let mut was_overtaken = false;
+    for messages in 1..14 {
+        let mut bench = Bench::new();
+        bench.link_all();
+        bench.put(0, "raw/1", "one");
+        bench.command(5, pin(0, item(), true)).unwrap();
+        bench.run_until(|_| false);
+        bench
+            .command(5, Command::Release { prefixes: vec!["raw/".into()], names: vec![] })
+            .unwrap();
+        bench.run_until(|_| false);
+        (0..5).for_each(|peer| bench.cut(5, peer));
+        for command in [pin(1, names(0..20_000), true), pin(1, item(), true), pin(0, item(), false)]
+        {
+            bench.command(5, command).unwrap();
+        }
+        bench.link(0, 5);
+        for _ in 0..messages {
+            while bench.deliver(0, 5) {}
+            bench.deliver(5, 0);
+        }
+        bench.cut(0, 5);
+        was_overtaken |= bench.hosts[0].node.inspect(bench.now).pinned_on("raw/1").is_empty();
+        bench.run_until(|_| false);
+        let is_kept = bench.hosts[..2].iter().all(|lander| lander.node.locate("raw/1").is_some());
+        assert!(is_kept, "{messages} messages");
+        bench.command(5, pin(1, item(), false)).unwrap();
+        bench.link_all();
+        assert!(
+            bench.run_until(|it| it.hosts[0].node.locate("raw/1").is_none()),
+            "it is not released"
+        );
+    }
+    assert!(was_overtaken, "no contact ended between the unpin and the pin");
+}
