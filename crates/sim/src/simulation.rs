@@ -263,6 +263,11 @@ impl Simulation {
         self.world.hosts[id].process.as_ref().is_some_and(|p| p.sessions.contains_key(&peer))
     }
 
+    /// How often the node's present process has read a manifest or a page of names from its index.
+    pub fn index_reads(&self, id: NodeId) -> u64 {
+        self.world.hosts[id].process.as_ref().map_or(0, |process| process.vault.reads())
+    }
+
     pub fn disk(&self, id: NodeId) -> &Disk {
         &self.world.hosts[id].disk
     }

@@ -26,6 +26,8 @@ struct Tables {
     /// Packs that are added to `by_name` when it is next read, which is seldom.
     unsorted: Vec<PackId>,
     pages: Pages,
+    /// How often a manifest or a page of names has been read.
+    reads: u64,
 }
 
 impl Tables {
@@ -40,6 +42,10 @@ impl Tables {
 impl Index {
     fn tables(&self) -> MutexGuard<'_, Tables> {
         self.0.lock().expect("nothing panics while it holds the tables")
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.tables().reads
     }
 
     pub fn add_page(&self, pack: PackId, page: &SharedPage) {
@@ -84,6 +90,7 @@ impl Vault for Index {
     }
 
     fn manifest(&self, pack: PackId) -> Option<SharedManifest> {
+        self.tables().reads += 1;
         self.tables().manifests.get(&pack).cloned()
     }
 
@@ -92,6 +99,7 @@ impl Vault for Index {
     }
 
     fn entries(&self, (name, pack): (&str, Option<PackId>)) -> Vec<Entry> {
+        self.tables().reads += 1;
         let from = match pack {
             Some(pack) => Bound::Excluded((name.into(), pack)),
             None => Bound::Included((name.into(), PackId::default())),

@@ -1,5 +1,7 @@
 //! A home with too little room says so, wherever a planner looks.
 
+mod releases;
+
 use corvid_core::ids::Hash;
 
 use crate::support::Basin;

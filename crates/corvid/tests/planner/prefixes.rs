@@ -12,7 +12,10 @@ fn raw_data_is_added_up_read_and_previewed_by_prefix() {
     let usage = basin.run("r1", "usage raw/ --json").exits(0).json()["answer"].clone();
     let folder = |prefix, datasets, bytes| serde_json::json!({ "prefix": prefix, "datasets": datasets, "bytes": bytes });
     let folders = [folder("raw/a/", 2, 8), folder("raw/b/", 1, 1)];
-    assert_eq!(usage, serde_json::json!({ "datasets": 3, "bytes": 9, "folders": folders }));
+    let expected = serde_json::json!({
+        "datasets": 3, "bytes": 9, "folders": folders, "reclaimable_bytes": 0, "awaited": [],
+    });
+    assert_eq!(usage, expected);
 
     basin.run("r1", "get --prefix raw/a/ -o out").exits(0).says("2 datasets in out");
     assert_eq!([basin.read("out/raw/a/1"), basin.read("out/raw/a/2")], ["one", "three"]);

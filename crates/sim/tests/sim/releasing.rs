@@ -1,5 +1,7 @@
 //! A release covers nothing that is put after it.
 
+mod reclaiming;
+
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE};
