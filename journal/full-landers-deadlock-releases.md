@@ -1,5 +1,7 @@
 # Full landers could not let go of released data
 
+[Sweeps](sweeps.md) have since closed this.
+
 **Found by** a tester that is a model, on real nodes. It takes only puts and one cut, and 0.3.0 has it too.
 
 **How it showed.** Two landers filled up while they were apart, so each pack had one lander and one rover as its keepers. All links came back and everything was released. Nothing was deleted, and every put was refused.

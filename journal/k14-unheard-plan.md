@@ -1,5 +1,7 @@
 # A release deletes the inputs of a plan that the keepers have not heard of (K14)
 
+[Sweeps](sweeps.md) have since closed this, but for a full disk.
+
 It was a stated limit of the manual. It is fixed where any copy is left, and open where none is.
 
 **Cause.** A keeper can spare only what it knows to be needed. A copy that survived elsewhere, as in a rover's cache, was of no use either: a released pack is never sent, and its holder deleted it unless it held the task itself.

@@ -5,8 +5,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Fault | How it is known |
 | --- | --- |
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
-| Two full landers [keep released data](full-landers-deadlock-releases.md) whose packs are over about 4% of a disk, or if both keep many results for others | Read |
-| Retries [are sent again in each short contact](one-sided-level-jams-link-for-good.md) until their receiver is level | Read |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
 | Two unsure runs [are cut alike](runs-write-to-memory.md) by a hard limit on every node, or by a task that uses up inodes or a quota and frees them within 100 ms | Read |

@@ -1,5 +1,7 @@
 # pins-delay-token-agreement, pins-delay-agreement and wide-release-delays-agreement
 
+[Sweeps](sweeps.md) have since closed this.
+
 **Found by** two testers that are models, on real nodes in real time. The fix for [cancel-overtakes-plan](cancel-overtakes-plan.md) caused the first two. **They are open.**
 
 **How it showed.** Two rovers met at 250 kbit/s. One had a cancel and 180,000 pins that the other had not heard of. The cancel took 75 s, against promise 5's 60.

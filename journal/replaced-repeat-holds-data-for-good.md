@@ -1,5 +1,7 @@
 # replaced-repeat-holds-data-for-good
 
+[Sweeps](sweeps.md) have since closed this.
+
 **It is open.** A tester that is a model found it on real nodes, at 19d43c4.
 
 **How it shows.** A standing plan is paused and resumed, and an ordinary plan then replaces one of its repeats. That repeat's inputs are released sols

@@ -1,5 +1,7 @@
 # retry-after-a-release
 
+[Sweeps](sweeps.md) have since closed this.
+
 **It is partly open.** A tester that is a model read two faults in the code. Both need a task that is cancelled, whose result is released before it is judged, and that is then retried. Tests now show both.
 
 ## The result is accepted, and has no bytes

@@ -1,5 +1,7 @@
 # wiped-homes-plan-blocks-all-releases
 
+[Sweeps](sweeps.md) have since closed this.
+
 **It is open.** A tester that is a model found it on real nodes. It is what is left of [lost-plan-blocks-all-releases](lost-plan-blocks-all-releases.md).
 
 **How it shows.** A short contact brings a plan's header to a lander, and not all of its definition. The home's disk is then wiped, and it rejoins. No release deletes anything from then on.

@@ -60,9 +60,14 @@ impl Basin {
 
     /// The nodes of these `[[node]]` blocks, linked and caught up.
     pub fn with(nodes: &str) -> Self {
+        Self::at_speed(10.0, nodes)
+    }
+
+    /// The same, with so many mission seconds to a real one.
+    pub fn at_speed(time_scale: f64, nodes: &str) -> Self {
         let toml = format!("name = 'test'\nmax_drift_ppm = 200\n{nodes}\n{KINDS}");
         let (dir, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
-        let options = Options { time_scale: 10.0, ..Options::new(PROGRAM) };
+        let options = Options { time_scale, ..Options::new(PROGRAM) };
         let fleet = runtime.block_on(LocalFleet::start(&dir.path().join("fleet"), &toml, options));
         let basin = Self { fleet: fleet.unwrap(), runtime, dir };
         for node in basin.fleet.nodes() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Inspector;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, PackId};
 use crate::ledger::cards::Profile;
 use crate::node::Shortage;
 use crate::policy::{Figure, is_short_runway};
@@ -85,6 +85,10 @@ impl Inspector<'_> {
     /// The size of the released packs here that nothing holds. No report counts them as used.
     pub fn reclaimable_bytes(&self) -> u64 {
         self.node.storage.reclaimable_bytes()
+    }
+
+    pub fn is_reclaimable(&self, pack: PackId) -> bool {
+        self.node.storage.is_reclaimable(pack)
     }
 
     /// The nodes from which this one waits for word, before it deletes those without need.

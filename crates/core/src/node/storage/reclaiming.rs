@@ -47,6 +47,10 @@ impl Storage {
         self.reclaimable().done + self.reclaimable().undrained
     }
 
+    pub fn is_reclaimable(&self, pack: PackId) -> bool {
+        self.releases.reclaimable.contains(pack)
+    }
+
     /// What packs take, and would not give up at once.
     pub fn used_bytes(&self) -> u64 {
         self.shelf.used_bytes - self.reclaimable_bytes()

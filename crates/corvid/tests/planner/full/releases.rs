@@ -8,10 +8,14 @@ const ROOMY: &str = "storage = '60 MB'";
 const FULL: &str = "storage = '1 kB'";
 
 fn basin(rovers: u32) -> Basin {
-    Basin::with(&format!(
-        "[[node]]\nname = 'l{{1..2}}'\nrole = 'lander'\n{ROOMY}\nslots = 1\n\
+    // Some of these wait for a lease to end, or for the time in which clients may read a result.
+    Basin::at_speed(
+        100.0,
+        &format!(
+            "[[node]]\nname = 'l{{1..2}}'\nrole = 'lander'\n{ROOMY}\nslots = 1\n\
          [[node]]\nname = 'r{{1..{rovers}}}'\nrole = 'rover'\nstorage = '20 MB'\nslots = 1"
-    ))
+        ),
+    )
 }
 
 /// Cuts these nodes off from the others, and no more, and returns once all have noticed.
@@ -182,7 +186,7 @@ fn a_put_is_not_saved_by_copies_that_were_released_and_deleted() {
     // The other rover takes the release to the landers.
     part(&basin, &["r1", "r2"]);
     basin.run("r1", "release --prefix raw/").exits(0);
-    basin.until("r2", "pin --on r2 raw/none", |ran| ran.mentions("released"));
+    basin.until("r2", "pin --on r2 raw/none", |ran| ran.mentions("A release matches"));
     part(&basin, &["r1"]);
     delete_for_room(&basin, "raw/a");
     basin.exec("r1", &["put", "raw/a", "-", "--wait", "--timeout", "1s"], b"frame").exits(3);
