@@ -19,12 +19,58 @@ before there is a plan. Only one side of a cut can accept a task, so this decide
 | A team that submits plans gets its seats back when a lander's plan is done | Otherwise one plan from the lander leaves it without votes in the next cut. Always going back would make every lander's plan wait for the team | |
 | A team of five or more sits alone, and a smaller one with a lander | The whole team can then open a term after all have restarted | Four alone: the old test in which two neighbours die at once would never end. The usual six with a double seat: after a night, a cut-off team of five could spare nobody |
 
+## What it gained
+
+All figures are simulated, over one sol with a plan, on one build of 4c32491. "Without" is that build with no keys and no groups from the forecast. Nothing was tuned on
+seeds 7301 to 7303. Every audit was clean.
+
+| `cut-off-teams`, share of the roofline | 7301 | 7302 | 7303 | Mean | Late for votes |
+| --- | --: | --: | --: | --: | --: |
+| Without | 80.5% | 89.2% | 91.2% | 87.0% | 52,818 |
+| With | 94.4% | 97.6% | 99.3% | **97.1%** | 69 |
+
+That misses the target of 98%. Seeds 41 to 43, on an earlier build, gave 98.9, 97.5 and 97.7%. What is left is not acceptance: on seed 7301, 317 of the 23,905 tasks that were not on time had
+reached their home in time. There the teams' home meets nobody for the last 13 hours, which no node could foresee. On 7302 most of the rest is a plan that a team heard of late.
+
+| On time, of what the contacts allow | Without | The table alone | With moving seats | Metadata |
+| --- | --: | --: | --: | --- |
+| `--team-plans`, seed 7301 | 80.1% | | 91.8% | 204 to 206 MB |
+| `reference` as twelve plans at a lander, one a team | 97.3% | 95.3% | 97.3% | 218 to 220 MB |
+| 378 nodes, `--groups 10`, seed 41, earlier build | 98.6% | | 100.0% | 1,151 to 689 MB |
+| 378 nodes, `--groups 2` | 82.1% | | 100.0% | 550 to 612 MB |
+| 1,000 nodes, `--groups 2` | 33.5% | | 99.9% | 1,492 to 2,205 MB |
+
+The median wait fell from 7.4 to 0.85 hours with 378 nodes, and from 8.5 to 0.77 with 1,000. So the table gives all of the gain, and moving seats take back the two points that it
+would cost plans from a lander. `corvid run` of ten rovers with `--team-plans` and no keys had 773 of 780 tasks on time on real processes, as in the simulator, which gives 677 without.
+
+## What it cost
+
+| Change in points on time | Seeds | Change |
+| --- | --- | --- |
+| `reference` | 7301 to 7303 | +0.08, -0.09, 0.00 |
+| `tactical` | the same | 0.00, 0.00, +0.08 |
+| `lander-lost` | the same | -0.08, -0.02, -0.01 |
+| `overload`, `thin`, `dense`, `home-lost`, `home-down` | 7301 | -0.04, +0.01, +0.03, +0.12, +0.54 |
+
+Idle teams keep their terms up. That is under 1% of the metadata with 63 nodes. With 378 nodes and little work it is 127 MB, since basins alone took 483 MB, and it is the likely cause of the rise with 1,000.
+Every lander takes every panel's terms, and a rover lists its neighbours' again whenever its scope grows. I left it: all metadata there is 0.03% of the payload, and an idle panel that replaced its members more slowly
+would bear losses worse.
+
+A lander's first plan for a team now waits for that team, even if its data has drained. And if most of a team is destroyed at once, its open plans need a redo. Both follow from giving the team the votes.
+
+## Nights and losses
+
+Tests have four losses, each at dusk, among nodes that all restart every night, for a team's plan, a lander's plan near a team, and the fleet's. They passed with no change to the rules of terms.
+I also ran seven sols of 20 rovers with `--team-plans`, with every node off for 40% of each sol, and two landers and a rover destroyed two sols apart. Acceptance went on to the end, but slowly: after the second loss
+a tenth of the main plans' results waited over a day at their home. After a night no member can vouch for its disk, so a term of six needs five answers. That is [K8](k8-acceptance-waits-for-witnesses.md), and it stays.
+
 ## A running fleet
 
 A node with the old file gives every plan file the old id, and cannot be told otherwise while it is cut off. So no node may use the new rule until all have stopped using the old,
 and a node that has stopped must refuse such plans for a while. The design said to add the keys while all nodes are in touch, which nothing would have checked.
 
 Each node signs, and lists the plans that it knows. One round is not enough: a node with the old file passes a plan to one that has signed, and then loses its disk. A second round catches that.
+Taking out the second round, the list or the refusal each fails a test. The list at first did not, since headers are sent before it and hid its absence.
 
 | Option that lost | Why |
 | --- | --- |

@@ -176,6 +176,9 @@ impl Charter {
         if self.fleet.name != old.name {
             return Some(format!("it calls the fleet {}, not {}", self.fleet.name, old.name));
         }
+        if let Some(cause) = places::conflict(old, &self.fleet) {
+            return Some(cause);
+        }
         let mut pairs = (1..).zip(old.nodes.iter().zip(&self.fleet.nodes));
         let (number, (old, new)) = pairs.find(|(_, (old, new))| {
             old.name != new.name && !self.terms.revoked.contains(&new.name)
@@ -259,6 +262,17 @@ pub(crate) mod tests {
         let noted = plain.replace("sort\n", "sort\n#outdated k = 1\n");
         let command = |text| parse(text).fleet.kinds["k"].command.clone();
         assert_eq!(command(&noted), command(&plain));
+    }
+
+    #[test]
+    fn a_team_comes_only_by_a_handover_and_never_goes() {
+        let plain = parse(&fleet_text(&["a", "b"], ""));
+        let mut teamed = parse(&fleet_text(&["a", "b"], "team='t'"));
+        let conflict = Some("it gives b another basin or team".to_owned());
+        assert_eq!(teamed.conflict_with(&plain.fleet), conflict);
+        teamed.fleet.escrow.since = corvid_core::fleet::Since::Handover;
+        assert_eq!(teamed.conflict_with(&plain.fleet), None);
+        assert_eq!(plain.conflict_with(&teamed.fleet), conflict);
     }
 
     #[test]

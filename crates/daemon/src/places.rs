@@ -61,6 +61,17 @@ pub fn are_gained(old: &Fleet, new: &Fleet) -> bool {
     old.escrow.places.is_empty() && new.escrow.places.keys().any(|&node| old.contains(node))
 }
 
+/// Why a signed file cannot take the place of `old`. One that was signed from an old copy of the
+/// authority's folder, or by an earlier release, knows nothing of the places.
+pub(crate) fn conflict(old: &Fleet, new: &Fleet) -> Option<String> {
+    if are_gained(old, new) && new.escrow.since == Since::Handover {
+        return None;
+    }
+    let mut kept = old.ids().zip(&new.nodes).filter(|(node, it)| old.node(*node).name == it.name);
+    let (_, moved) = kept.find(|&(node, _)| old.place(node) != new.place(node))?;
+    Some(format!("it gives {} another basin or team", moved.name))
+}
+
 /// Gives `new` the founders and places of `old`, or says why it cannot follow that.
 pub fn carry_over(old: &Fleet, new: &mut Fleet) -> Result<(), String> {
     if are_gained(old, new) {

@@ -53,3 +53,19 @@ fn a_cut_off_team_accepts_its_own_plan_and_the_lander_takes_the_file_for_that_pl
     let id = |node| basin.run(node, "status p --json").json()["answer"]["plan"].clone();
     assert!(id("r5").is_string() && id("base") == id("r5"));
 }
+
+#[test]
+fn two_of_three_witnesses_go_on_after_a_restart_once_the_third_is_declared_destroyed() {
+    let basin = Basin::of(3);
+    let blocks = [("out/{i}", "copy", "each = { i = '1..2' }\ninputs = ['raw/{i}']")];
+    basin.submit("r1", "p", &blocks).exits(0);
+    basin.put("r1", "raw/1", "frame");
+    basin.until("r1", "status p --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
+    basin.fleet.node("r3").wipe().unwrap();
+    basin.restart("r1");
+    basin.until("r1", "retire r3", |ran| ran.code == 0);
+    basin.put("r1", "raw/2", "frame");
+    basin.until("r1", "why out/2", |ran| ran.mentions("retire r3 --destroyed"));
+    basin.run("r1", "retire r3 --destroyed").exits(0);
+    basin.run("r1", "wait p --timeout 60s").exits(0);
+}

@@ -226,14 +226,28 @@ fn about_task(
             "is saved, but its votes are split between runs that are not known to be the same".into()
         }
         Wait::Term(nodes) => {
+            let way_out = way_past_retired(node, &nodes);
             let nodes = list(nodes.into_iter().map(|id| who(node, id)));
-            format!("is saved, and voting resumes once most of these are in touch: {nodes}")
+            format!("is saved, and voting resumes once most of these are in touch: {nodes}{way_out}")
         }
         Wait::Votes(needed, witnesses) => {
+            let way_out = way_past_retired(node, &witnesses);
             let witnesses = list(witnesses.into_iter().map(|id| who(node, id)));
-            format!("is saved, and needs {} from among {witnesses}", count(needed, "more vote"))
+            format!("is saved, and needs {} from among {witnesses}{way_out}", count(needed, "more vote"))
         }
     }
+}
+
+/// A retired witness keeps its seat only if too few are left to replace it.
+fn way_past_retired(node: &Inspector, awaited: &[NodeId]) -> String {
+    let retired = awaited.iter().find(|&&id| node.is_retired(id));
+    retired.map_or_else(String::new, |&id| {
+        let name = &node.fleet().node(id).name;
+        format!(
+            "; if {name} is one of only three witnesses and its disk is gone, give \
+             `corvid retire {name} --destroyed`"
+        )
+    })
 }
 
 /// What there is to say of a dataset that this node has no bytes for.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use corvid_core::fleet::{Escrow, Place, Since};
 use corvid_core::ids::{NodeId, PlanId, TaskId};
 use corvid_core::io::{Command, Reply};
+use corvid_core::ledger::ShardKey;
 use corvid_core::plan::{BlockDef, PlanDef};
+use corvid_core::record::RecordKey;
+use corvid_core::time::{HOUR, MINUTE};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -45,7 +48,7 @@ fn cut_all(bench: &mut Bench) {
 }
 
 fn settle(bench: &mut Bench) {
-    let end = bench.now + corvid_core::time::HOUR;
+    let end = bench.now + HOUR;
     bench.run_until(|bench| bench.now >= end);
 }
 
@@ -101,6 +104,11 @@ fn a_plan_whose_home_is_wiped_is_listed_by_a_node_that_had_signed_before_it_hear
     assert!(try_submit(&mut bench, 4, "old").is_err());
     bench.link_all();
     settle(&mut bench);
+    // A contact can be cut when the signatures have come, and nothing of the plan has.
+    let mut disk = bench.hosts[4].disk.clone();
+    disk.retain(|key, _| *key == RecordKey::Shard(ShardKey::Handover));
+    cut_all(&mut bench);
+    restart(&mut bench, 4, true, disk);
     assert_eq!(try_submit(&mut bench, 4, "old"), Ok(old));
 }
 
@@ -126,7 +134,7 @@ fn no_order_of_events_makes_two_plans_of_one_file() {
                 }
                 3..9 if a != b => bench.link(a, b),
                 9..24 => bench.cut(a, b),
-                24..34 => bench.wait(corvid_core::time::MINUTE),
+                24..34 => bench.wait(MINUTE),
                 34..37 => {
                     let file = rng.random_range(0..=step / 100);
                     let Ok(plan) = try_submit(&mut bench, a, &format!("f{file}")) else { continue };
