@@ -83,7 +83,8 @@ pub struct GetQuery {
     pub name: String,
     /// Chooses among the bytes that the name is bound to, such as a refused result.
     pub hash: Option<String>,
-    /// Read this node's run even if another was accepted, as long as the two have yet to be compared.
+    /// Read this node's run even if a second has yet to confirm it, or if another was accepted and
+    /// the two have yet to be compared.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub provisional: bool,
     /// Read it even if it is withdrawn.

@@ -98,6 +98,9 @@ pub struct Redo {
     pub tasks: Selection,
     /// The new plan's name. Its outputs have the old names after this and a `/`.
     pub name: String,
+    /// Earlier redos of other plans, whose outputs it reads in place of the old ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reading: Vec<String>,
 }
 
 /// An order that is now fsynced on the answering node, and spreads from there.

@@ -14,17 +14,22 @@ const MOST_NAMES: u64 = 2_000_000;
 impl Plan {
     /// The checked plan `name`, which repeats these tasks and all in this plan that are built on
     /// them. Their outputs go under `name/`, and each runs the version that the fleet has now.
+    /// An input that one of the `earlier` redos has made again is read from the first such.
     pub fn redo(
         &self,
         tasks: impl Iterator<Item = u32>,
         name: &str,
+        earlier: &[&Self],
         witnesses: Vec<NodeId>,
         fleet: &Fleet,
     ) -> Result<Self, PlanError> {
         let tasks = self.with_dependents(tasks)?;
         let renamed = |dataset: String| match self.producer(&dataset) {
             Some(maker) if tasks.contains(&maker) => escape_name(&format!("{name}/{dataset}")),
-            _ => escape_name(&dataset),
+            _ => {
+                let remade = earlier.iter().find_map(|redo| redo.name_of_redone(&dataset));
+                escape_name(&remade.unwrap_or(dataset))
+            }
         };
         let node_name = |node| escape_name(&fleet.node(node).name);
         let block = |&task: &u32| {
@@ -51,6 +56,11 @@ impl Plan {
         };
         let draft: Draft = tasks.iter().map(block).collect();
         draft.into_compact(name.into(), witnesses, fleet)
+    }
+
+    /// The output that stands for this dataset, if this plan is a redo of the task that makes it.
+    pub fn name_of_redone(&self, dataset: &str) -> Option<String> {
+        Some(format!("{}/{dataset}", self.def().name)).filter(|it| self.producer(it).is_some())
     }
 
     fn with_dependents(

@@ -229,7 +229,7 @@ fn when_idle(
         limits: Default::default(),
     };
     let node = Node::start(boot, corvid_policy::by_name(corvid_policy::DEFAULT)?, Vec::new());
-    Some(PlanPreview::of(&node.inspect(0), plan.clone())?.answer().0)
+    Some(PlanPreview::of(&node.inspect(0), plan.clone(), &[])?.answer().0)
 }
 
 impl Late {

@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "name", requires = "out")]
     prefix: Option<String>,
     /// With --plan or --prefix: also results that are not yet accepted, as NAME.provisional.
-    /// With a name: this node's run, though another was accepted and the two are not yet compared
+    /// With a name: this node's run, though it has yet to be confirmed, or compared with the accepted one
     #[arg(long)]
     provisional: bool,
     /// Choose one side of a flagged name, by its hash or the start of it

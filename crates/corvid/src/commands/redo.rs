@@ -11,20 +11,24 @@ use crate::planner::orders::Tasks;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid redo sol-3 --prefix mesh/ --as sol-3b
-  corvid redo sol-3 mesh/sol-3/rover-7/0/4 --as sol-3c")]
+  corvid redo sol-3 mesh/sol-3/rover-7/0/4 --as sol-3c
+  corvid redo maps --as maps-b --reading sol-3b")]
 pub struct Args {
     #[command(flatten)]
     tasks: Tasks,
     /// The new plan's name, and the start of its outputs' names
     #[arg(long = "as", value_name = "NEW")]
     name: String,
+    /// Read the outputs of this earlier redo of another plan in place of the old ones; can be repeated
+    #[arg(long, value_name = "REDO")]
+    reading: Vec<String>,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
-        let redo = Redo { tasks: args.tasks.selection()?, name: args.name };
+        let redo = Redo { tasks: args.tasks.selection()?, name: args.name, reading: args.reading };
         super::submit::show(output, &client.redo(&args.tasks.plan, &redo).await?)
     })
 }

@@ -3,6 +3,7 @@
 mod callers;
 mod charters;
 mod data;
+mod dead_ends;
 mod decrees;
 mod faults;
 mod full;

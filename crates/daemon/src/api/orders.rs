@@ -1,6 +1,7 @@
 //! Cancelling, amending, retrying, withdrawing and redoing tasks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -100,6 +101,7 @@ pub async fn order(
 /// Run tasks again as a new plan
 ///
 /// The new plan also has the tasks that were built on them, and uses this node's program versions.
+/// It is refused if it would be stuck behind a stopped task that it does not redo.
 #[utoipa::path(
     post, path = "/v1/redo", params(OrderQuery), request_body = Redo,
     responses((status = 200, body = Submitted)),
@@ -107,20 +109,43 @@ pub async fn order(
 pub async fn redo(
     State(api): State<Api>,
     Query(query): Query<OrderQuery>,
-    Posted(Redo { tasks, name }): Posted<Redo>,
+    Posted(Redo { tasks, name, reading }): Posted<Redo>,
 ) -> Result<Json<Submitted>> {
     check_name(&name)?;
     let _turn = api.bulk_turn().await;
     let fleet = api.handle.fleet().clone();
     let take = move |node: &Inspector| {
         let (_, old) = view::defined_plan(node, &query.plan)?;
-        Ok((node.witnesses_of_redo(&old), old))
+        let earlier = reading.iter().map(|redo| Ok(view::defined_plan(node, redo)?.1));
+        let earlier = earlier.collect::<Result<Vec<_>>>()?;
+        Ok((node.witnesses_of_redo(&old), old, earlier))
     };
-    let new = api.study(true, take, move |(witnesses, old), _| {
+    let new = api.study(true, take, move |(witnesses, old, earlier), _| {
         let tasks = select(&old, &tasks)?.into_iter().flatten();
-        old.redo(tasks, &name, witnesses, &fleet).map_err(invalid)
+        let earlier = Vec::from_iter(earlier.iter().map(|redo| &**redo));
+        let new = old.redo(tasks, &name, &earlier, witnesses, &fleet).map_err(invalid)?;
+        let reads = |redo: &Plan| {
+            let prefix = format!("{}/", redo.def().name);
+            (0..new.task_count())
+                .flat_map(|task| new.inputs(task))
+                .any(|it| it.starts_with(&prefix))
+        };
+        match earlier.into_iter().find(|redo| !reads(redo)) {
+            Some(idle) => {
+                Err(invalid(format!("plan {} redoes no input of these tasks", idle.def().name)))
+            }
+            None => Ok(Arc::new(new)),
+        }
     });
-    api.submit(new.await?.answer?).await
+    let new = new.await?.answer?;
+    if let Some(stuck) = api.stuck_if_submitted(new.clone()).await?.first() {
+        return Err(invalid(format!(
+            "{} would be stuck behind a failed, disputed or cancelled task that is not redone; \
+             retry that, or redo it too; if it is in another plan, name its redo with `--reading`",
+            new.name(stuck.start)
+        )));
+    }
+    api.submit(Arc::into_inner(new).expect("the study has dropped its state")).await
 }
 
 /// Cuts sorted ranges into groups that each lie within [`BATCHES_A_TURN`] batches.

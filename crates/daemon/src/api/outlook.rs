@@ -100,8 +100,16 @@ impl Api {
         Ok(Json(outlook.await?))
     }
 
+    /// The tasks of a new plan that would wait behind a stopped one of another.
+    pub async fn stuck_if_submitted(&self, plan: Arc<Plan>) -> Result<Vec<Range<u32>>> {
+        let take = move |node: &Inspector| Ok(node.state_if_submitted(plan));
+        Ok(self.study(true, take, |state, _| with_stuck(state).1).await?.answer)
+    }
+
     pub async fn preview_plan(&self, plan: Plan) -> Result<(model::Outlook, Vec<OtherPlan>)> {
-        let take = move |node: &Inspector| PlanPreview::of(node, Arc::new(plan)).ok_or_else(absent);
+        let plan = Arc::new(plan);
+        let stuck = self.stuck_if_submitted(plan.clone()).await?;
+        let take = move |node: &Inspector| PlanPreview::of(node, plan, &stuck).ok_or_else(absent);
         Ok(self.study(true, take, |preview, _| preview.answer()).await?.answer)
     }
 }
@@ -114,8 +122,12 @@ pub struct PlanPreview {
 }
 
 impl PlanPreview {
-    pub fn of(node: &Inspector, plan: Arc<Plan>) -> Option<Self> {
-        Some(Self { inquiries: node.preview_plan(plan.clone())?, peers: Peers::of(node), plan })
+    pub fn of(node: &Inspector, plan: Arc<Plan>, stuck: &[Range<u32>]) -> Option<Self> {
+        Some(Self {
+            inquiries: node.preview_plan(plan.clone(), stuck)?,
+            peers: Peers::of(node),
+            plan,
+        })
     }
 
     pub fn answer(self) -> (model::Outlook, Vec<OtherPlan>) {

@@ -41,7 +41,7 @@ pub async fn get(State(api): State<Api>, Query(query): Query<GetQuery>) -> Resul
     let handle = api.handle.clone();
     let opened = api.inspect(move |node| {
         note_read(&handle, node, &query.name);
-        let (content, extent) = admit(node, &query)?;
+        let (content, extent) = admit(node, &query, query.provisional || query.hash.is_some())?;
         Ok::<_, Refused>((content, Box::pin(handle.read(extent)?)))
     });
     let (content, mut chunks) = opened.await??;
@@ -84,7 +84,7 @@ pub async fn read_batch(
             let open = |name: String| {
                 let query = GetQuery { withdrawn, stale, ..GetQuery::named(name) };
                 let note_read = || note_read(&handle, node, &query.name);
-                let (content, extent) = admit(node, &query).inspect_err(|_| note_read())?;
+                let (content, extent) = admit(node, &query, true).inspect_err(|_| note_read())?;
                 let too_large =
                     || refuse(Code::TooLarge, format!("{} does not fit in this batch", query.name));
                 room = room.checked_sub(content.size).ok_or_else(too_large)?;
@@ -124,7 +124,7 @@ fn note_read(handle: &Handle, node: &Inspector, name: &str) {
 }
 
 /// Decides whether this reader may have the dataset.
-fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
+fn admit(node: &Inspector, query: &GetQuery, takes_unconfirmed: bool) -> Result<(Content, Extent)> {
     let chosen = choose(node, &query.name, query.hash.as_deref()).or_else(|refused| {
         let may_settle = query.provisional && query.hash.is_none();
         may_settle.then(|| node.choose_provisional(&query.name).ok()).flatten().ok_or(refused)
@@ -139,6 +139,14 @@ fn admit(node: &Inspector, query: &GetQuery) -> Result<(Content, Extent)> {
     if let Some(found) = withdrawal.filter(|_| !query.withdrawn) {
         let phrase = view::withdrawal(node, found).phrase(&query.name);
         return Err(refuse(Code::Withdrawn, format!("{} {phrase}", query.name)));
+    }
+    let is_unconfirmed = dataset.item.lineage().is_some_and(|made| node.is_unconfirmed(made));
+    if is_unconfirmed && !takes_unconfirmed {
+        let name = &query.name;
+        let message = format!(
+            "{name} has a result that no second run has confirmed; `--provisional` reads it"
+        );
+        return Err(refuse(Code::NotHere, message));
     }
     let blob = dataset.item.blob;
     let content = Content {

@@ -203,7 +203,11 @@ impl User {
 
     pub async fn redo(&self, node: usize, old: &Job, task: String) {
         let job = old.redone(&task, &format!("{}-again", old.name));
-        let redo = Redo { tasks: Selection::Names(vec![task]), name: job.name.clone() };
+        let redo = Redo {
+            tasks: Selection::Names(vec![task]),
+            name: job.name.clone(),
+            reading: Vec::new(),
+        };
         let ask = async |client: Client| client.redo(&old.name, &redo).await.map(drop);
         let (sent, outcome) = self.session.call(node, ask).await;
         self.session.write_call(node, sent, Exchange::Submit { job, outcome });

@@ -34,6 +34,7 @@ mod stowing;
 mod swarm;
 mod terms;
 mod threads;
+mod unsure;
 mod waking;
 
 const FAST: u64 = 40_000_000;

@@ -91,11 +91,15 @@ impl Inspector<'_> {
     pub fn with_suppliers(&self, state: PlanState) -> PlanState {
         let plans = &self.node.plans;
         let open = |id: &PlanId| plans.get(id).filter(|known| !known.open_batches.is_empty());
-        let (mut readers, mut found) = (vec![state.id], BTreeSet::from([state.id]));
+        let is_open = !plans.contains_key(&state.id) || open(&state.id).is_some();
+        let mut readers = Vec::from_iter(state.definition.clone().filter(|_| is_open));
+        let mut found = BTreeSet::from([state.id]);
         while let Some(reader) = readers.pop() {
-            let Some(known) = open(&reader) else { continue };
-            let makers = plans.makers_under(known.plan.inputs_outline().prefixes());
-            readers.extend(makers.into_iter().filter(|&maker| found.insert(maker)));
+            for maker in plans.makers_under(reader.inputs_outline().prefixes()) {
+                if found.insert(maker) {
+                    readers.extend(open(&maker).map(|known| Arc::clone(&known.plan)));
+                }
+            }
         }
         found.remove(&state.id);
         // A finished plan matters only where it has made what an open one could not.
@@ -113,6 +117,29 @@ impl Inspector<'_> {
             state.suppliers.iter_mut().for_each(|it| it.tied = self.tied_tasks(it.id));
         }
         state
+    }
+
+    /// That of a plan which has not been submitted, with its suppliers.
+    pub fn state_if_submitted(&self, plan: Arc<Plan>) -> PlanState {
+        let (id, tasks) = (PlanId([0; 8]), plan.task_count());
+        let untouched = |(batch, tasks): (BatchId, _)| {
+            (batch.number, Arc::new(Runs::single(tasks, TaskCell::default())))
+        };
+        self.with_suppliers(PlanState {
+            id,
+            header: Shared::new(Header { tasks, ..Header::default() }),
+            voters: Vec::new(),
+            submitters: Vec::new(),
+            homes: Vec::new(),
+            definition: Some(plan),
+            untimed_late: 0,
+            batches: BatchId::covering(id, 0..tasks).map(untouched).collect(),
+            base: None,
+            chances: self.chances.clone(),
+            suppliers: Vec::new(),
+            raw_names: Vec::new(),
+            tied: BTreeMap::new(),
+        })
     }
 
     /// Oldest first.

@@ -14,8 +14,8 @@ use crate::plan::Plan;
 
 impl Inspector<'_> {
     /// Inquiries as things are, and as if the plan were submitted here now. Of a standing plan, that is
-    /// its first repeat.
-    pub fn preview_plan(&self, plan: Arc<Plan>) -> Option<[Inquiry; 2]> {
+    /// its first repeat. `stuck` are the sorted ranges of its tasks that [would be](Self::state_if_submitted).
+    pub fn preview_plan(&self, plan: Arc<Plan>, stuck: &[Range<u32>]) -> Option<[Inquiry; 2]> {
         let (node, now) = (self.node, self.mission_time());
         let header = Header {
             tasks: plan.task_count(),
@@ -35,7 +35,7 @@ impl Inspector<'_> {
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {
             (block.tasks.clone(), Need { priority: block.urgent_priority, ..Need::NONE })
         }));
-        let own = Subject { id: None, known: &known, runs, loans: &loans, stuck: &[] };
+        let own = Subject { id: None, known: &known, runs, loans: &loans, stuck };
         let rivals = self.rivals(None);
         Some([self.inquire_about(None, &rivals)?, self.inquire_about(Some(&own), &rivals)?])
     }

@@ -12,6 +12,7 @@ use crate::ledger::terms::Base;
 use crate::ledger::{Header, Shard, ShardKey};
 use crate::node::plans::due;
 use crate::node::work::log_name;
+use crate::pack::Lineage;
 use crate::plan::{Outline, Plan};
 use crate::time::Millis;
 
@@ -85,6 +86,13 @@ impl<'a> Inspector<'a> {
         self.cell(task).is_some_and(|cell| {
             cell.flagged() || self.stage(task) >= Stage::Local && self.flagged_input(task).is_some()
         })
+    }
+
+    /// Whether this result has yet to get the equal second run that it needs.
+    pub fn is_unconfirmed(&self, made: &Lineage) -> bool {
+        let cell = self.cell(made.task).filter(|cell| !cell.closed);
+        let verify = self.case(made.task).block.is_some_and(|block| block.verify);
+        (verify || made.run.is_unsure()) && cell.is_some_and(|it| !it.is_trusted(made.run, verify))
     }
 
     pub(super) fn cell(&self, task: TaskId) -> Option<&'a TaskCell> {

@@ -1,0 +1,62 @@
+//! Tasks that cannot finish, and results that are not to be believed yet, as a planner sees them.
+
+use crate::support::Basin;
+
+#[test]
+fn a_task_is_failing_while_it_is_cut_off_from_its_witnesses_and_has_failed_once_they_vote() {
+    let basin = Basin::of(4);
+    basin.until("r1", "nodes --json", |ran| ran.code == 0 && ran.json()["as_of"]["links"] == 3);
+    basin.isolate("r1");
+    basin.submit("r1", "sol", &[("lens", "broken", "nodes = ['r1']")]).exits(0);
+    let task = |node| basin.run(node, "tasks sol --json").json()["answer"][0].take();
+    basin.until("r1", "status sol", |ran| ran.mentions("failing"));
+    assert_eq!(task("r1")["final"], false);
+    basin.run("r1", "why lens").says("final once its witnesses have voted");
+    basin.run("r1", "wait sol --timeout 0s").exits(3);
+
+    basin.fleet.rejoin("r1");
+    basin.run("r1", "wait sol --timeout 60s").exits(1);
+    assert!(task("r1")["state"] == "failed" && task("r1")["final"] == true);
+    basin.run("r1", "retry sol").exits(0).says("1 task");
+    basin.run("r1", "wait sol --timeout 60s").exits(1);
+    assert_eq!(basin.run("r1", "logs lens").out.matches("== run").count(), 6);
+}
+
+#[test]
+fn check_knows_that_an_input_of_another_plan_is_cancelled() {
+    let basin = Basin::of(3);
+    basin.submit("r1", "a", &[("a/1", "copy", "inputs = ['raw/none']")]).exits(0);
+    let reader = basin.read("plan.toml").replace("'a'", "'b'").replace("a/1", "b/1");
+    basin.write("b.toml", reader.replace("raw/none", "a/1"));
+    basin.run("r1", "check b.toml").says("1 of 1");
+    basin.run("r1", "cancel a").exits(0);
+    basin.run("r1", "check b.toml").says("0 of 1");
+}
+
+#[test]
+fn a_reader_is_redone_on_the_redo_of_its_input_and_never_into_a_plan_that_is_stuck() {
+    let basin = Basin::of(3);
+    basin.submit("r1", "a", &[("class", "copy", "inputs = ['raw/1']")]).exits(0);
+    basin.submit("r1", "b", &[("map", "copy", "inputs = ['class']")]).exits(0);
+    basin.run("r1", "cancel a").exits(0);
+    basin.run("r1", "redo a --as a2").exits(0);
+    basin.run("r1", "redo b --as b2").exits(2).says("b2/map would be stuck").says("--reading");
+    basin.run("r1", "redo b --as b2 --reading a").exits(2).says("redoes no input");
+    basin.run("r1", "redo b --as b2 --reading a2").exits(0);
+    basin.put("r1", "raw/1", "frame");
+    basin.run("r1", "wait b2 --timeout 60s").exits(0);
+    assert_eq!(basin.run("r1", "get b2/map").out, "frame");
+}
+
+#[test]
+fn the_first_run_of_a_verify_task_is_read_only_on_request() {
+    let basin = Basin::of(3);
+    basin.until("r1", "nodes --json", |ran| ran.code == 0);
+    basin.isolate("r1");
+    basin.put("r1", "raw/1", "frame");
+    basin.submit("r1", "sol", &[("mesh", "copy", "inputs = ['raw/1']\nverify = true")]).exits(0);
+    assert_eq!(basin.run("r1", "get mesh --provisional --timeout 60s").exits(0).out, "frame");
+    basin.run("r1", "get mesh --timeout 0s").exits(3).says("no second run has confirmed");
+    basin.fleet.rejoin("r1");
+    assert_eq!(basin.run("r1", "get mesh --timeout 60s").exits(0).out, "frame");
+}
