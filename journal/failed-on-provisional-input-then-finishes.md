@@ -1,5 +1,7 @@
 # A task read `failed` on a provisional input, and then finished
 
+Closed by [failure is voted on](failure-is-voted-on.md).
+
 **Found by** a tester that is a model.
 
 **How it showed.** The first run of a `verify` task was garbage, and the nodes for its second run were cut off. A task of another plan read it, and failed on three nodes.

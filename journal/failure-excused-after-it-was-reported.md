@@ -1,5 +1,7 @@
 # A task reads `failed` until its node is shown to be at fault
 
+Closed by [failure is voted on](failure-is-voted-on.md).
+
 **Found by** the swarm's check that a failed task never finishes: seed 82, and 5 of the first 300 seeds from 1000000000. It is **open**.
 
 **How it showed.** A task failed on three nodes, and read `failed`. One of them went on to fail other tasks of the kind, and another node finished one of those.

@@ -1,5 +1,7 @@
 # A task read `failed` for disagreement, and a late run then settled it (open)
 
+Closed by [failure is voted on](failure-is-voted-on.md).
+
 **Found by** the swarm, with seed 1091000687 on a build near commit 3572371. It has not been tried on real nodes.
 
 **How it showed.** Most nodes gave wrong results. One rover's sound run stayed on its disk alone for over an hour, and the task ran again elsewhere. Five nodes had then saved results that all differed,

@@ -1,5 +1,7 @@
 # K9: a task whose differing runs both got votes stays unaccepted (half open)
 
+Such a task now reads `disputed`: see [failure is voted on](failure-is-voted-on.md).
+
 **Found by** the hostile schedules of crates/core/tests/nodes: 11.5% of disputed tasks.
 
 **Cause.** A member has one vote for a task in a term, and every run that got one is a suspect in the next, where only a run that equals all suspects can win.
@@ -19,5 +21,5 @@ To keep votes from splitting, one member would have to choose the run first. All
 and the ledger said which runs differ. It says only which are the same, so votes for two runs may always have counted together somewhere. Both are new stored facts, in the rules that carry promise 3 and in
 [their model check](acceptance-by-terms.md#the-model-check).
 
-**Tests.** `a_task_whose_votes_are_split_for_good_has_failed` in crates/core/tests/nodes/dead_ends.rs.
+**Tests.** `a_task_whose_votes_are_split_for_good_is_disputed` in crates/core/tests/nodes/dead_ends.rs.
 `a_task_is_accepted_though_two_differing_runs_got_votes` in crates/core/tests/nodes/known_issues.rs is expected to fail.

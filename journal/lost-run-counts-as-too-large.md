@@ -1,5 +1,7 @@
 # A lost run counted as too large, on the word of an estimate
 
+Closed by [confirming unsure runs](confirming-unsure-runs.md).
+
 **Found by** a tester that is a model, on real nodes. The fix of [one-crash-makes-task-evict-its-input](one-crash-makes-task-evict-its-input.md) widened an older fault.
 
 **How it showed.** A task read 12 MB and wrote 1 MB on a rover of 22 MB, with an `output_size` of 11 MB. Its warden was killed. The run was written down as having had no room, and was
