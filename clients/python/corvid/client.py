@@ -140,7 +140,8 @@ class Client:
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node.
 
-        With `provisional`, the node's own run will do while it is not yet compared with the accepted one.
+        With `provisional`, the node's own run will do though a second has yet to confirm it,
+        or it is not yet compared with the accepted one.
         """
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
         if provisional:
@@ -290,9 +291,14 @@ class Client:
         """The same for `cancel`."""
         return self._preview(plan, names, ["cancel"])
 
-    def redo(self, plan: str, names: Sequence[str] | None, new: str) -> Submitted:
-        """Runs these tasks, and those built on them, again as the plan `new`."""
-        body = {"tasks": _selection(names), "name": new}
+    def redo(
+        self, plan: str, names: Sequence[str] | None, new: str, *, reading: Sequence[str] = ()
+    ) -> Submitted:
+        """Runs these tasks, and those built on them, again as the plan `new`.
+
+        It reads the outputs of the earlier redos in `reading` in place of the old ones.
+        """
+        body = {"tasks": _selection(names), "name": new, "reading": list(reading)}
         return cast(Submitted, self.call("POST", "redo", {"plan": plan}, body))
 
     def take_over(self, plan: str) -> None:
