@@ -30,7 +30,7 @@ seeds 7301 to 7303. Every audit was clean.
 | With | 94.4% | 97.6% | 99.3% | **97.1%** | 69 |
 
 That misses the target of 98%. Seeds 41 to 43, on an earlier build, gave 98.9, 97.5 and 97.7%. What is left is not acceptance: on seed 7301, 317 of the 23,905 tasks that were not on time had
-reached their home in time. There the teams' home meets nobody for the last 13 hours, which no node could foresee. On 7302 most of the rest is a plan that a team heard of late.
+reached their home in time. There the teams' home meets nobody for the last 12 hours, which no node could foresee. On 7302 most of the rest is a plan that a team heard of late.
 
 | On time, of what the contacts allow | Without | The table alone | With moving seats | Metadata |
 | --- | --: | --: | --: | --- |
