@@ -62,3 +62,17 @@ If all of them restart within the ten minutes before they look, a pair of which 
 
 The first version wrote every shard again. A full disk has 32 MiB left for records at most, and plans' definitions and programs can be far more than that. They never change, so they are now read
 where they lie. The rest of a ledger must still fit in the free room twice, or the node stops before it has changed a record.
+
+## Figures that can be skipped
+
+A new number in `Load` or `Profile` meant a new wire version, which splits a fleet during its upgrade. Both now end in a list of tags and values. A node keeps the tags that it does not know, since a profile
+is passed on and compared by its digest. Four figures use it, and the type that packed two sizes into one number is gone. A length in front of each struct would also let old nodes skip, but the codec writes long messages by column.
+
+## What was run
+
+- The stores that releases wrote, from 1.1 to 1.5, open whole. One is new: four nodes of 0.4.0, of which one has missed some orders and has given two of its own.
+- Three landers and four rovers of 0.4.0, as real processes, were upgraded one by one while both groups took puts and orders. They had 3,000 pins, a release that pins and an open task held back, a seal, cancels, retries and a standing plan.
+  Three were killed and four were stopped. All 49 tasks that were not cancelled were accepted, under their old plan ids. All unreleased and pinned data read back, nothing was flagged, and `fsck` was clean.
+- A lander with 2,000,000 open tasks and 200,000 pins answered 0.27 s after a start under 0.4.0, 0.74 s after its first start on the new program, and 0.34 s after its second. That is one run each, on a busy machine, of a test build against a release build.
+  Its records grew from 5.5 to 6.6 MB.
+- An upgrade on a full disk was not run.
