@@ -19,11 +19,14 @@ and all together as no more than their keeper stores. Nothing is held for a keep
 | The keeper tells how much it has to repair | That takes a round trip through the keeper. Rovers can fill the node in the hours before the two meet |
 | Every lander holds room for every pack that lacks a copy | The loss of an archive would close all landers to new data for as long as a thin link needs. Room that the node had before costs first saves nothing new |
 | The node's own earlier profile gives the size | It is up to three hours old, and says nothing of what has been replaced since |
-| A node with an empty disk waits until it has heard of every lander | A new fleet would do so too |
+| A node with an empty disk takes nothing until it has heard of every lander | A new fleet would do so too, perhaps for days |
 
-**What is left.** A wiped lander that meets only nodes which never heard of its packs cannot tell itself from a new one. Packs above 32 MB get too little room until the first has come back.
+That passed in simulation, and failed one run in three on real nodes: rovers that had never heard of the old data reached the lander a moment before its keeper did.
+So a lander that starts empty also gives guests only an eighth of its disk, until it has heard from another lander or an archive, or for two hours. For a new one of 8 TB that changes nothing.
 
-**Tests.** All three in `crates/sim/tests/sim/repairing.rs` failed without their part of the fix. The lander got back 7 of 30 packs, and the short contact carried 0 of 5 repairs.
+**What is left.** A wiped lander that for over two hours meets only nodes which never heard of its packs cannot tell itself from a new one. Packs above 32 MB get too little room until the first has come back.
+
+**Tests.** All four in `crates/sim/tests/sim/repairing.rs` failed without their part of the fix. The lander got back 7 of 30 packs, and the short contact carried 0 of 5 repairs.
 
 ## Two landers lost
 

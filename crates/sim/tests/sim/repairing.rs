@@ -83,3 +83,23 @@ fn a_short_contact_carries_a_repair_before_a_first_save() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_wiped_lander_holds_room_though_it_first_meets_a_rover_that_knows_nothing() -> Outcome {
+    let small = "storage = '1 GB'\nslots = 0";
+    let mut world = Script::new().rovers(1, "1 GB").nodes("lander", 2, small).start();
+    let [rover, keeper, wiped] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(keeper, wiped, FAST);
+    put(&mut world, keeper, "old", 35)?;
+    put(&mut world, rover, "new", 40)?;
+    world.cut(keeper, wiped);
+    world.inject(wiped, FaultKind::Wipe { lasting: MINUTE });
+    world.connect(rover, wiped, FAST);
+    world.run_for(HOUR)?;
+    assert!(count(&world, wiped, "new") > 0);
+    world.connect(keeper, wiped, FAST);
+    world.run_for(HOUR)?;
+    assert_eq!(count(&world, wiped, "old"), 35);
+    audited(world);
+    Ok(())
+}

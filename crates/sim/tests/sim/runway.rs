@@ -149,3 +149,13 @@ fn neither_do_landers_that_are_full() -> Outcome {
     audited(team.world);
     Ok(())
 }
+
+/// One copy of the backlog fills both disks in 200 rounds. Each by itself, one refused from the 181st.
+#[test]
+fn rovers_with_unequal_links_fill_up_together() -> Outcome {
+    let mut team = Team::new(Script::new());
+    team.play(195, [22, 8])?;
+    assert_eq!(team.refused, 0);
+    audited(team.world);
+    Ok(())
+}

@@ -57,6 +57,7 @@ impl Repairs {
 
 impl StorageMut<'_> {
     pub fn repair_in_time(&mut self) {
+        self.storage.repairs.losses.began_empty.get_or_insert(self.storage.shelf.used_bytes == 0);
         if self.storage.repairs.waiting.is_empty()
             || !self.cx.is_due(self.storage.repairs.next_turn)
         {

@@ -18,6 +18,11 @@ use crate::vault::PackSet;
 
 /// The ledger has no sizes, so a pack is taken to be a full one until some have come back.
 const USUAL_PACK_BYTES: u64 = 32_000_000;
+/// A lander that starts empty may have been wiped, and a rover may know nothing of what it had. So it
+/// gives guests one part in this many of its disk, until it has heard from a lander or an archive.
+const UNSURE_SHARE: u64 = 8;
+/// It waits for that for no longer than this share of the `silence`, since it may just be new.
+const UNSURE_SILENCE_SHARE: u64 = 24;
 
 #[derive(Debug, Default)]
 pub struct Losses {
@@ -25,6 +30,8 @@ pub struct Losses {
     packs: BTreeMap<NodeId, (PackSet, u64)>,
     /// Those that have come back: their bytes, and their number.
     restored: (u64, u64),
+    /// Whether this start found no packs. It is set in its first step.
+    pub began_empty: Option<bool>,
 }
 
 impl Losses {
@@ -60,7 +67,7 @@ impl Losses {
 impl Storage {
     /// What no guest may have unless it is a repair. Nothing is held for a keeper that is silent.
     pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
-        let Losses { packs, restored: (bytes, count) } = &self.repairs.losses;
+        let Losses { packs, restored: (bytes, count), began_empty } = &self.repairs.losses;
         let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
         // A full lander leaves released packs to their rovers, and their tokens then read like losses.
         let may_be_released =
@@ -70,8 +77,21 @@ impl Storage {
         let held = awaited.map(|(&keeper, (_, count))| {
             count.saturating_mul(each).min(most_on(cx, transport, keeper))
         });
-        held.fold(0, u64::saturating_add)
+        let held = held.fold(0, u64::saturating_add);
+        if *began_empty == Some(true) && is_unsure(cx, transport) {
+            return held.max(self.capacity(cx) - self.capacity(cx) / UNSURE_SHARE);
+        }
+        held
     }
+}
+
+fn is_unsure(cx: &Context, transport: &Transport) -> bool {
+    let is_station = |node| cx.fleet.role(node) > Role::Rover;
+    let mut met = transport.contacts().meetings.iter();
+    is_station(cx.me)
+        && cx.now < cx.fleet.silence / UNSURE_SILENCE_SHARE
+        && cx.fleet.ids().any(|node| node != cx.me && is_station(node))
+        && !met.any(|(&node, meetings)| is_station(node) && meetings.gauges.is_some())
 }
 
 /// What the node is known to store in all.
