@@ -1,7 +1,7 @@
 //! Released data stays until every node has had its say, or its room is needed.
 
 use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Order};
+use corvid_core::io::{Command, Event, Order};
 use corvid_core::plan::Values;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 
@@ -262,4 +262,26 @@ fn a_rover_that_had_yet_to_acknowledge_a_deleted_pack_is_not_left_with_it() {
     pass(&mut bench, HOUR);
     release(&mut bench, "a");
     assert!(bench.run_until(|bench| copies(bench, "a") == 0));
+}
+
+/// Each copy that the lander takes gets a higher token, so the tokens show whether packs go to and fro.
+#[test]
+fn a_full_lander_does_not_swap_released_packs_with_a_rover_for_ever() {
+    let mut bench = Bench::new();
+    let names = Vec::from_iter((0..40).map(|k| format!("raw/{k}")));
+    bench.link(0, 2);
+    for name in &names {
+        bench.put(2, name, name);
+        bench.command(2, Command::Flush).unwrap();
+    }
+    pass(&mut bench, HOUR);
+    names.iter().for_each(|name| release(&mut bench, name));
+    pass(&mut bench, HOUR);
+    bench.handle(0, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
+    pass(&mut bench, 6 * HOUR);
+    let left = names.iter().filter(|name| has(&bench, 0, name)).count();
+    assert!((1..names.len()).contains(&left), "{left}");
+    let tokens = bench.hosts[2].node.tokens();
+    pass(&mut bench, 6 * HOUR);
+    assert!(bench.hosts[2].node.tokens() == tokens, "packs still move");
 }
