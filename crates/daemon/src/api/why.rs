@@ -287,6 +287,10 @@ fn about_copy(node: &Inspector, dataset: &Dataset) -> String {
     let me = node.knowledge().me;
     let others = list(dataset.keepers.iter().filter(|&&id| id != me).map(|&id| who(node, id)));
     match node.hold(dataset) {
+        _ if node.is_reclaimable(dataset.extent.pack) => {
+            "this copy goes once its room is needed, or every node has been heard from twice"
+                .to_owned()
+        }
         Hold::Unsaved => {
             "this copy cannot be deleted, because no two nodes are known to have one".to_owned()
         }

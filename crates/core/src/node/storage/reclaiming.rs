@@ -281,7 +281,9 @@ impl StorageMut<'_> {
             return was_dropped && room() < self.storage.capacity(self.cx) / 2 && is_worthless();
         }
         let Bytes { done, undrained, .. } = self.storage.reclaimable();
-        let to_be_had = self.storage.capacity(self.cx) + self.storage.custody.spare_bytes + done;
+        // What is kept free on a small file system would be cleared again.
+        let capacity = self.storage.capacity(self.cx) - self.storage.fetch_margin(self.cx);
+        let to_be_had = capacity + self.storage.custody.spare_bytes + done;
         let mut lacking = self
             .taken_bytes()
             .saturating_add(self.cx.full_size(manifest.size()))

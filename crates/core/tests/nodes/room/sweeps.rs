@@ -277,11 +277,17 @@ fn a_full_lander_does_not_swap_released_packs_with_a_rover_for_ever() {
     pass(&mut bench, HOUR);
     names.iter().for_each(|name| release(&mut bench, name));
     pass(&mut bench, HOUR);
-    bench.handle(0, Event::Disk { metadata_bytes: 0, free_bytes: 0 });
-    pass(&mut bench, 6 * HOUR);
-    let left = names.iter().filter(|name| has(&bench, 0, name)).count();
-    assert!((1..names.len()).contains(&left), "{left}");
+    let left = |bench: &Bench| names.iter().filter(|name| has(bench, 0, name)).count() as u64;
+    let run = |bench: &mut Bench| {
+        for _ in 0..36 {
+            let free_bytes = 30_000_u64.saturating_sub(1000 * left(bench));
+            bench.handle(0, Event::Disk { metadata_bytes: 0, free_bytes });
+            pass(bench, 10 * MINUTE);
+        }
+    };
+    run(&mut bench);
+    assert!((1..30).contains(&left(&bench)), "{}", left(&bench));
     let tokens = bench.hosts[2].node.tokens();
-    pass(&mut bench, 6 * HOUR);
+    run(&mut bench);
     assert!(bench.hosts[2].node.tokens() == tokens, "packs still move");
 }

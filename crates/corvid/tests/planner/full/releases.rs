@@ -91,6 +91,7 @@ fn a_pin_on_an_absent_rover_holds_data_that_it_has_never_had() {
     basin.run("r2", "pin maps/a").exits(0);
     basin.run("l1", "release --prefix maps/").exits(0);
     basin.until("l1", "usage", |ran| ran.mentions("19 B") && ran.mentions("word comes from r2"));
+    basin.run("l1", "why maps/b").says("once its room is needed");
     basin.fleet.rejoin("r2");
     LANDERS.iter().for_each(|lander| until_held(&basin, lander, "maps/b", false));
     assert!(LANDERS.iter().all(|lander| has(&basin, lander, "maps/a")));
