@@ -29,3 +29,5 @@ which is a shorter rule, but a node that always cuts an output alike then outvot
 The driver now measures what did not fit. So the guess from the planner's estimate is deleted, with [the wait that it caused](lost-run-counts-as-too-large.md).
 
 **Tests.** crates/core/tests/nodes/unsure.rs, the hostile schedules with five unsure nodes of six, and crates/sim/tests/sim/unsure.rs, which cuts one output in twenty.
+With the rule taken out, six of the seven scripted tests fail, and so do the schedules. On four real nodes with the sandbox off, a task that any node may run and one with a single host
+each ran twice. One whose first output was cut ran three times on its only host, and the whole output was accepted.

@@ -14,6 +14,9 @@
 
 No fix was built for that. Sending the tasks with every testimony would make each carrier follow all plans of the panel. Sending only those that the peer is about to ask for leaves out an accepting node that is neither home nor first witness, and changes what a session takes its peer to know. A base that already has such a task is not mended, and the task must be redone.
 
+Naming the run for each acceptance that has yet to reach a follower of the plan was weighed, and not built. No node stores what a follower has.
+Kept in memory, it is lost at a restart, which is when terms change. A start would then have to name every run of every plan, or leave the same gap.
+
 **Test.** `a_task_is_accepted_though_its_home_is_lost_as_it_testifies` in crates/core/tests/findings.rs. The test after it, of a large fleet, is expected to fail.
 
 **Cost.** Terms cross up to one round trip later, and behind a backlog of token state. Where both nodes have changed them, both send them. The messages are the same.
