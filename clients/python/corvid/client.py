@@ -33,6 +33,7 @@ from corvid.model import (
     Submitted,
     Task,
     TaskState,
+    Unsaved,
     Usage,
     View,
     Why,
@@ -177,6 +178,10 @@ class Client:
         """What this node's datasets take under the prefix, and in each folder there."""
         query = {"prefix": prefix, "stale": self._stale}
         return cast(View[Usage], self.call("GET", "usage", query))
+
+    def unsaved(self) -> View[Unsaved]:
+        """The data that has only one known copy, and that which was `lost` with retired nodes."""
+        return cast(View[Unsaved], self.call("GET", "unsaved", {"stale": self._stale}))
 
     def submit(self, plan: Mapping[str, Any] | str | Path) -> Submitted:
         """Submits a plan: a mapping with the keys of a plan file, or a file's path."""

@@ -44,6 +44,7 @@ class View(TypedDict, Generic[T]):
 class Peer(TypedDict):
     node: str
     heard_s: float | None
+    retired: bool
 
 
 class Stored(TypedDict):
@@ -92,6 +93,7 @@ class Holding(TypedDict):
     holder: Peer
     tasks: int
     away: bool
+    relayed: bool
 
 
 class Repeat(TypedDict):
@@ -112,11 +114,13 @@ class PlanStatus(TypedDict):
     counts: Counts
     flagged: int
     withdrawn: int
+    marked: int
     overridden: int
     late: int
     due_in_s: float | None
     witnesses: list[Peer]
     holders: list[Holding]
+    local_on: list[Holding]
 
 
 class Expected(TypedDict):
@@ -207,6 +211,7 @@ class Task(TypedDict):
     here: bool
     flagged: bool
     withdrawn: bool
+    lost: bool
     cancelled: bool
     overridden: bool
 
@@ -263,6 +268,7 @@ class Why(TypedDict):
     lacking: int
     lacks: list[Lack]
     stuck_behind: str | None
+    lost_with: str | None
 
 
 class FeedEvent(TypedDict):
@@ -316,6 +322,19 @@ class Usage(TypedDict):
     folders: list[FolderUsage]
     reclaimable_bytes: int
     awaited: list[str]
+
+
+class SoleKeeper(TypedDict):
+    keeper: Peer
+    packs: int
+
+
+class Unsaved(TypedDict):
+    datasets: int
+    bytes: int
+    keepers: list[SoleKeeper]
+    away: list[SoleKeeper]
+    lost: list[SoleKeeper]
 
 
 class Forecast(TypedDict):

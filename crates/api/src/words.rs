@@ -33,6 +33,15 @@ pub fn count(number: impl fmt::Display, noun: &str) -> String {
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }
 
+/// What to say of a retired node that had the last known copy of some packs.
+pub fn loss(node: &str, packs: u32) -> String {
+    format!(
+        "lost with {node}: {} of which no other copy is known; unsaved results are made again, but \
+         other data must be put again or redone",
+        count(packs, "pack")
+    )
+}
+
 /// `a`, `a and b`, `a, b and c`.
 pub fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
@@ -44,7 +53,8 @@ pub fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
 
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} ({})", self.node, heard(self.heard_s))
+        let standing = if self.retired { "retired".to_owned() } else { heard(self.heard_s) };
+        write!(f, "{} ({standing})", self.node)
     }
 }
 

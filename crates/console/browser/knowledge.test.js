@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
-import { ESTIMATES, browserTest, fleet, follow, planFile, rovers, sees } from "./rig.js";
+import { ESTIMATES, browserTest, fleet, follow, planFile, rovers, sees, visit } from "./rig.js";
 
 /** The console on the page of the plan `sol`, in a fleet of three. */
 async function onPlan(rig, ...blocks) {
@@ -13,10 +13,6 @@ async function onPlan(rig, ...blocks) {
   const page = await rig.open(address);
   await follow(page, "sol");
   return { page, corvid, dialog: page.getByRole("dialog") };
-}
-
-function visit(page, name) {
-  return page.evaluate((name) => (location.hash = `#/task?${new URLSearchParams({ name })}`), name);
 }
 
 /** The report of an hour in which rover-1 submits `plan.json`, and all four rovers are in contact. */

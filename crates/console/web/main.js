@@ -2,7 +2,7 @@
 
 import { h, patch } from "./dom.js";
 import { LiveNode } from "./live.js";
-import { card, empty, heading, named } from "./parts.js";
+import { card, empty, heading, named, reviewReceipt } from "./parts.js";
 import { Recording } from "./recording.js";
 import { currentRoute, href } from "./route.js";
 import { copiesView } from "./views/copies.js";
@@ -38,6 +38,8 @@ const PAGES = [...TABS, ["plan", "Plan", planView], ["task", "Task", taskView]];
 
 /** What is on the screen: which view, from which address, and when it was loaded. */
 let shown = {};
+/** The key of the last view that had an answer. */
+let lastPage;
 let turn = 0;
 let timer;
 
@@ -72,6 +74,10 @@ async function refresh() {
     if (moved && shown.key) main.focus({ preventScroll: true });
     if (moved) scrollTo(0, 0);
     if (!again) restoreFilters(params);
+    if (!problem) {
+      reviewReceipt(lastPage !== key);
+      lastPage = key;
+    }
     shown = { key, address, at: problem ? null : Date.now() };
   }
   frame(name, title, problem);

@@ -3,13 +3,17 @@
 import { h, patch } from "./dom.js";
 import { previewLines } from "./outlook.js";
 import { act, named } from "./parts.js";
-import { RETRIABLE, count, digits, sum } from "./words.js";
+import { RETRIABLE, STATES, count, digits, sum } from "./words.js";
 
 const ORDERS = {
   cancel: {
     verb: "Cancel",
     states: ["waiting", "local", "saved", "failing", "disputed", "failed", "skipped"],
     effect: "Runs stop as the order reaches each node. Accepted results stay, and Retry undoes it.",
+    mark: "mark",
+    ofMarked:
+      "A task that has a result, or is skipped, is only marked. " +
+      "Its result can still be accepted, but it does not run again if that is lost.",
   },
   retry: {
     verb: "Retry",
@@ -17,6 +21,8 @@ const ORDERS = {
     effect:
       "Cancelled tasks run again, and those whose runs failed get a fresh set of attempts. " +
       "A task whose runs never agreed stays failed: use corvid redo for it.",
+    mark: "unmark",
+    ofMarked: "A marked task keeps its state, and may run again if its result is lost.",
   },
 };
 
@@ -26,32 +32,36 @@ export function changes(action, state) {
 }
 
 /**
- * `choose` gives a selection of the API as `tasks`, its `counts` by state and its `scope` in words. It is
- * called with the action when the question is asked, so the order is for the tasks that were counted.
+ * `choose` gives the node's selection, with its `scope` in words. It is called with the action when the
+ * question is asked, so the order is for the tasks that were counted.
  */
 export function orderButton(source, action, { plan, choose, what, name }) {
-  const { verb, states, effect } = ORDERS[action];
+  const { verb, mark, effect, ofMarked } = ORDERS[action];
   const open = async () => {
-    const { tasks, counts, scope } = await choose(action);
-    const present = states.filter((state) => counts[state]);
-    const number = sum(present, (state) => counts[state]);
+    const { tasks, counts, changed, marked, scope } = await choose(action);
+    const present = Object.keys(STATES).filter((state) => counts[state]);
+    const any = present.length > 0;
     const give = async () => {
       const ordered = await source.post("orders", { plan }, { tasks, action });
-      const missed = ordered.too_late - (counts.accepted ?? 0);
-      const late = missed > 0 ? ` It came too late for ${count(missed, "accepted task")}.` : "";
-      return `The order for ${count(ordered.tasks, "task")} is stored here, and spreads with each contact.${late}`;
+      return [
+        `The order for ${count(ordered.tasks, "task")} is stored here, and spreads with each contact.`,
+        ordered.marked > 0 && ` It also ${mark}s ${count(ordered.marked, "task")}.`,
+        ordered.too_late > 0 &&
+          ` It came too late for ${count(ordered.too_late, "accepted task")}.`,
+      ];
     };
     const tally = (state) => `${digits(counts[state])} ${state}`;
-    const question = `${verb} ${count(number, "task")}`;
+    const question = `${verb} ${count(changed, "task")}${marked ? ` and ${mark} ${digits(marked)}` : ""}`;
     const form = ask(
       question,
-      h("h2", number ? `${question}?` : `Nothing to ${action}`),
-      h("p", named(name), scope, number > 0 && `: ${present.map(tally).join(", ")}.`),
-      number > 0 && h("p.note", effect),
+      h("h2", any ? `${question}?` : `Nothing to ${action}`),
+      h("p", named(name), scope, any && `: ${present.map(tally).join(", ")}.`),
+      any && h("p.note", effect),
+      marked > 0 && h("p.note", ofMarked),
       h("output"),
-      answers(number > 0 && h("button.primary", { onclick: () => act(give) }, question)),
+      answers(any && h("button.primary", { onclick: () => act(give) }, question)),
     );
-    if (number > 0) await foresee(source, form, plan, { tasks, actions: [action] });
+    if (any) await foresee(source, form, plan, { tasks, actions: [action] });
   };
   return opener(`button.${action}`, `${verb} ${what}…`, open);
 }

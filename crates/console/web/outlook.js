@@ -16,6 +16,34 @@ function unlessAbsent(error) {
   return null;
 }
 
+/** An outlook is costly, so a list of plans renews only so many at a load, and none that is younger. */
+const OUTLOOKS_A_LOAD = 3;
+const OUTLOOK_LIFE_MS = 10_000;
+let outlooks = new Map();
+
+/** The latest outlooks of the unfinished ones among these plans, by id. */
+export async function fetchOutlooks(source, plans) {
+  const open = plans.filter(({ due_in_s }) => due_in_s !== null);
+  const entries = open.map(({ plan }) => [plan, outlooks.get(plan) ?? { at: -Infinity }]);
+  outlooks = new Map(entries);
+  const old = entries.filter(([, { at }]) => performance.now() - at > OUTLOOK_LIFE_MS);
+  old.sort(([, a], [, b]) => Math.sign(a.at - b.at) || 0);
+  for (const [plan, entry] of old.slice(0, OUTLOOKS_A_LOAD))
+    Object.assign(entry, { outlook: await fetchOutlook(source, plan), at: performance.now() });
+  return new Map(entries.map(([plan, { outlook }]) => [plan, outlook]));
+}
+
+/** A warning if some tasks miss their deadline even at best, leaving out those that are stopped. */
+export function expectation(outlook) {
+  if (!outlook) return null;
+  const { total, limits } = outlook;
+  const stopped = limits.find(({ limit }) => limit === "stopped")?.tasks ?? 0;
+  const open = total.tasks - stopped;
+  return total.high < open
+    ? h("span.warning", `about ${digits(open - total.on_time)} will miss`)
+    : h("span.note", `${digits(total.on_time)} of ${digits(total.tasks)} on time`);
+}
+
 let lastMeasured = { key: null };
 
 /** Reading results costs the node more than the rest of the page, so it waits for a tenth more of them. */

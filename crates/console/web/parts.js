@@ -2,7 +2,7 @@
 
 import { h } from "./dom.js";
 import { currentRoute, href, hrefWith } from "./route.js";
-import { STATES, STUCK, digits, heard } from "./words.js";
+import { MARKS, STATES, STUCK, digits, heard } from "./words.js";
 
 export const PAGE_ROWS = 50;
 
@@ -63,13 +63,17 @@ export function nameLink(name, plan) {
   return h("a", { href: href("task", { name, plan }) }, named(name));
 }
 
-export function peer({ node, heard_s }) {
-  return h("span", named(node), h("span.note.aside", heard(heard_s)));
+function lastWord({ heard_s, retired }) {
+  return retired ? h("span.badge", "retired") : h("span.note.aside", heard(heard_s));
+}
+
+export function peer(it) {
+  return h("span", named(it.node), lastWord(it));
 }
 
 /** A node, as a link to its row in the fleet. */
-export function peerLink({ node, heard_s }, link = href("fleet", { prefix: node })) {
-  return h("span", h("a", { href: link }, named(node)), h("span.note.aside", heard(heard_s)));
+export function peerLink(it, link = href("fleet", { prefix: it.node })) {
+  return h("span", h("a", { href: link }, named(it.node)), lastWord(it));
 }
 
 export function stateMark(state) {
@@ -82,9 +86,19 @@ export function stateMark(state) {
 }
 
 export function badges(item) {
-  return ["flagged", "refused", "withdrawn", "retired", "destroyed"]
-    .filter((key) => item[key])
-    .map((key) => h("span.badge", key));
+  const marks = { ...item, cancelled: item.cancelled && item.state !== "cancelled" };
+  return [
+    "lost",
+    "flagged",
+    "refused",
+    "withdrawn",
+    "cancelled",
+    "overridden",
+    "retired",
+    "destroyed",
+  ]
+    .filter((key) => marks[key])
+    .map((key) => h("span.badge", { title: MARKS[key] }, key));
 }
 
 export function meter(part, whole, tone = "plain") {
@@ -164,14 +178,25 @@ export async function fullPage(source, name, query) {
   return page;
 }
 
+/** The element that the receipt is about, if it is about one. */
+let receiptsCause = null;
+
+/** Takes the receipt away if its page was left, or its cause has gone. */
+export function reviewReceipt(hasLeft) {
+  if (hasLeft || receiptsCause?.isConnected === false)
+    document.getElementById("status").replaceChildren();
+}
+
 /** Tells how an action ended, and has the view loaded again. */
-export async function act(action) {
+export async function act(action, cause = null) {
   const status = document.getElementById("status");
   try {
     status.replaceChildren(h("p", await action()));
   } catch (error) {
     status.replaceChildren(h("p.error", `Not confirmed: ${error.message}.`));
   }
+  receiptsCause = cause;
+  status.scrollIntoView({ block: "nearest" });
   status.firstChild.append(h("button", { onclick: () => status.replaceChildren() }, "Dismiss"));
   dispatchEvent(new Event("stale"));
 }

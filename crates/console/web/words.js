@@ -14,6 +14,13 @@ export const STATES = {
   unknown: "not followed by this node",
 };
 
+/** What the badges of a task mean, where their names do not tell. */
+export const MARKS = {
+  lost: "its result went with a retired node",
+  cancelled: "it does not run again unless it is retried",
+  overridden: "a retry overrides its cancel; cancel it again",
+};
+
 /** The states that a retry can change. */
 export const RETRIABLE = ["failing", "disputed", "failed", "cancelled"];
 

@@ -247,6 +247,10 @@ pub enum Refusal {
     OtherAttributes(String),
     #[error("{name} cannot be added, because {prefix} is sealed")]
     Sealed { name: String, prefix: String },
+    #[error(
+        "plan {rival} already makes {name}; a name is bound once, so give this plan's outputs new names"
+    )]
+    OutputTaken { name: String, rival: String },
     #[error("plan {0} is not known on this node")]
     UnknownPlan(PlanId),
     #[error("cannot seal {prefix} yet: {cause}")]

@@ -17,7 +17,7 @@ mod trace;
 pub mod values;
 
 pub use fleet::{MAX_NODES, parse_fleet, parse_new_fleet, read_fleet};
-pub use plan::{parse_compact_plan, parse_plan, read_plan};
+pub use plan::{explain_output, parse_compact_plan, parse_plan, read_plan};
 pub use scenario::Scenario;
 pub use source::{Error, Source};
 pub use trace::{Skipped, Trace, TraceFormat, TraceOptions, parse_trace, read_trace};

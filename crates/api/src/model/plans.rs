@@ -39,6 +39,12 @@ pub enum Selection {
 pub struct Selected {
     pub counts: Counts,
     pub ranges: Vec<[u32; 2]>,
+    /// With `open_to`, the `tasks` that the order would answer now.
+    #[serde(default)]
+    pub changed: u32,
+    /// With `open_to`, the `marked` that the order would answer now.
+    #[serde(default)]
+    pub marked: u32,
 }
 
 /// An input of a waiting task that is not on the answering node. Its holder may have it.

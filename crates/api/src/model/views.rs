@@ -43,6 +43,9 @@ pub struct DiskFull {
 pub struct Peer {
     pub node: String,
     pub heard_s: Option<f64>,
+    /// An operator has given up on it.
+    #[serde(default)]
+    pub retired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -104,12 +107,17 @@ pub struct TasksQuery {
     /// Only tasks whose names start with this.
     #[serde(default)]
     pub prefix: String,
+    /// Only the task of this name.
+    pub name: Option<String>,
     /// Only tasks in this state.
     pub state: Option<TaskState>,
     /// Only tasks whose run token this node holds.
     pub holder: Option<String>,
     /// Only the waiting tasks that depend on a failed or cancelled one of the plan, or only the others.
     pub stuck: Option<bool>,
+    /// Only tasks for which this order has something to do.
+    #[param(inline)]
+    pub open_to: Option<Switch>,
     /// `next` of the page before.
     pub after: Option<String>,
     /// At most this many rows. The default is 1,000.
@@ -117,6 +125,16 @@ pub struct TasksQuery {
     /// Answer even while the node is catching up.
     #[serde(default)]
     pub stale: bool,
+}
+
+/// An order that stops tasks, or sets them going.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Switch {
+    /// It is for tasks that are not accepted, and have no cancel in force.
+    Cancel,
+    /// It is for tasks that have one in any state, or are failing, disputed or failed.
+    Retry,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -223,6 +241,9 @@ pub struct PlanStatus {
     pub flagged: u32,
     /// Tasks that were withdrawn themselves, leaving out what was built on them.
     pub withdrawn: u32,
+    /// Tasks that have a cancel in force, but are not `cancelled` as they have a result or are skipped.
+    #[serde(default)]
+    pub marked: u32,
     /// Tasks whose cancel has no effect, because a retry was given that its node had not heard of.
     #[serde(default)]
     pub overridden: u32,
@@ -235,6 +256,9 @@ pub struct PlanStatus {
     pub witnesses: Vec<Peer>,
     /// Who holds the waiting tasks, most first.
     pub holders: Vec<Holding>,
+    /// Who has the results of the `local` tasks, most first.
+    #[serde(default)]
+    pub local_on: Vec<Holding>,
 }
 
 /// A plan's place in a standing plan.
@@ -267,6 +291,9 @@ pub struct Holding {
     /// It is out of contact with the answering node.
     #[serde(default)]
     pub away: bool,
+    /// It is away, but other nodes have brought newer word from it that is under half an hour old.
+    #[serde(default)]
+    pub relayed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -294,6 +321,9 @@ pub struct Task {
     pub here: bool,
     pub flagged: bool,
     pub withdrawn: bool,
+    /// Its result was not saved, and went with a retired node. It has to run again.
+    #[serde(default)]
+    pub lost: bool,
     /// A cancel is in force, whatever the state. It will not be run again unless it is retried.
     #[serde(default)]
     pub cancelled: bool,
@@ -376,6 +406,9 @@ pub struct Elsewhere {
     /// Present for raw data that was put on the answering node, and that two others now keep.
     #[serde(default)]
     pub saved: Option<SavedElsewhere>,
+    /// The retired node that had the last known copy.
+    #[serde(default)]
+    pub lost_with: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -390,8 +423,8 @@ pub struct SavedElsewhere {
 pub struct Binding {
     pub name: String,
     pub datasets: Vec<Dataset>,
-    /// Present if there are no `datasets`, and a plan or a release mentions the name, or it was put on
-    /// this node and is saved on others.
+    /// Present if there are no `datasets`, and a plan or a release mentions the name, or it has left
+    /// this node and is known to be saved or lost.
     pub elsewhere: Option<Elsewhere>,
 }
 
@@ -428,6 +461,9 @@ pub struct Why {
     /// A failed or cancelled task on which a waiting one depends, however indirectly.
     #[serde(default)]
     pub stuck_behind: Option<String>,
+    /// The retired node that had the last known copy.
+    #[serde(default)]
+    pub lost_with: Option<String>,
 }
 
 /// Which program, node and inputs made a result.
@@ -498,6 +534,9 @@ pub struct NodeStatus {
     pub linked: bool,
     /// An operator has given up on it.
     pub retired: bool,
+    /// How many packs went with it, if it is retired.
+    #[serde(default)]
+    pub lost_packs: u32,
     /// The age of the newest word from it.
     pub heard_s: Option<f64>,
     /// Fewer than it has, while it is throttled.
@@ -534,7 +573,7 @@ pub struct Contact {
     pub ended_s: Option<f64>,
 }
 
-/// Data of which only one copy is known.
+/// Data of which only one copy is known, or none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Unsaved {
     /// How much of it is on the answering node.
@@ -546,6 +585,9 @@ pub struct Unsaved {
     /// been lost, so many packs have a single copy.
     #[serde(default)]
     pub away: Vec<SoleKeeper>,
+    /// The retired nodes that had the last known copy of some packs, most first.
+    #[serde(default)]
+    pub lost: Vec<SoleKeeper>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

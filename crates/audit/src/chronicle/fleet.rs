@@ -60,7 +60,8 @@ impl Auditor {
             let lane = Lane { node: status.node.clone(), spans: in_seconds(&life.with_stations) };
             lanes.push(FleetLane { lane, with_rovers: in_seconds(&life.with_rovers) });
             if life.sole_packs > 0 {
-                let keeper = Peer { node: status.node.clone(), heard_s: status.heard_s };
+                let keeper =
+                    Peer { node: status.node.clone(), heard_s: status.heard_s, retired: false };
                 unsaved.keepers.push(SoleKeeper { keeper, packs: life.sole_packs });
             }
             nodes.push(status);

@@ -17,7 +17,7 @@ import {
 import { count, digits, size } from "../words.js";
 
 export async function copiesView(source, { prefix, after }) {
-  const [{ keepers, away, datasets, bytes }, page] = await Promise.all([
+  const [{ keepers, away, lost, datasets, bytes }, page] = await Promise.all([
     source.view("unsaved"),
     source.live && fullPage(source, "datasets", { unsaved: true, prefix, after }),
   ]);
@@ -39,13 +39,20 @@ export async function copiesView(source, { prefix, after }) {
       "Only one copy",
       "Data that is not yet saved: it would be lost with its node. Datasets travel in packs.",
     ),
+    lost.length > 0 &&
+      card(
+        "Lost",
+        "These nodes are retired, and no other copy of so many packs is known.",
+        table(byKeeper(lost), lost),
+        h("p.note", "Unsaved results are made again. Other data must be put again or redone."),
+      ),
     card(
       "Across the fleet",
       source.live ? unheard : total,
       keepers.length
         ? table(byKeeper(keepers), keepers.slice(0, PAGE_ROWS))
         : empty(
-            away.length
+            away.length || lost.length
               ? "No pack is known to have only one copy"
               : "Every known pack is on two nodes",
             away.length > 0 && "But some copies are on nodes that are out of contact.",

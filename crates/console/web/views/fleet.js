@@ -14,7 +14,7 @@ import {
   pager,
   table,
 } from "../parts.js";
-import { count, digits, heard, size, span } from "../words.js";
+import { count, digits, heard, size, span, sum } from "../words.js";
 
 const SORTS = {
   "": ["Fleet order", () => 0],
@@ -30,7 +30,14 @@ const WINDOWS = {
 };
 
 export async function fleetView(source, { prefix = "", sort = "", last, after }) {
-  const [nodes, timeline] = await Promise.all([source.view("nodes"), source.view("timeline")]);
+  const [nodes, timeline, plans] = await Promise.all(
+    ["nodes", "timeline", "plans"].map((name) => source.view(name)),
+  );
+  const holdings = Map.groupBy(
+    plans.flatMap(({ holders }) => holders),
+    ({ holder }) => holder.node,
+  );
+  for (const node of nodes) node.held = sum(holdings.get(node.node) ?? [], ({ tasks }) => tasks);
   const me = source.asOf.node;
   const [, weight] = Object.hasOwn(SORTS, sort) ? SORTS[sort] : SORTS[""];
   const weigh = (node) => (sort === "silence" && node.node === me ? 0 : weight(node));
@@ -58,12 +65,20 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
     ),
   );
   const columns = [
-    ["Node", (node) => [named(node.node), h("span.note.aside", node.role), badges(node)]],
+    [
+      "Node",
+      (node) => [
+        named(node.node),
+        h("span.note.aside", node.role),
+        badges(node),
+        node.lost_packs > 0 && h("div.warning", `${count(node.lost_packs, "pack")} lost`),
+      ],
+    ],
     [
       "Last contact",
       (node) => (node.node === me ? h("span.note", "this node") : lastContact(node)),
     ],
-    source.live && [">Queue", (node) => (node.queue === null ? "?" : digits(node.queue))],
+    source.live && [">Queue", (node) => queue(node, me)],
     [">Slots", (node) => node.slots],
     ["Disk", disk],
     source.live && [
@@ -100,6 +115,15 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
         `${digits(from + 1)} to ${digits(from + rows.length)}`,
       ),
     ),
+  ];
+}
+
+/** An absent node's report can be older than the plans whose tasks it has been given. */
+function queue({ node, linked, queue, held }, me) {
+  const isBehind = !linked && node !== me && held > (queue ?? 0);
+  return [
+    queue === null ? "?" : digits(queue),
+    isBehind && h("div.note", `but holds ${digits(held)}`),
   ];
 }
 

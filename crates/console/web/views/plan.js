@@ -49,11 +49,11 @@ export async function planView(source, { id, prefix, state, holder, cause, after
     name: plan.name,
   };
   const listed = filter.state ? [filter.state] : Object.keys(STATES);
+  const concerns = (action) =>
+    (action === "retry" && plan.marked > 0) ||
+    listed.some((name) => plan.counts[name] && name !== "skipped" && changes(action, name));
   const order = (action) =>
-    source.live &&
-    tasks &&
-    listed.some((name) => plan.counts[name] && name !== "skipped" && changes(action, name)) &&
-    orderButton(source, action, target);
+    source.live && tasks && concerns(action) && orderButton(source, action, target);
   const states = Object.keys(LISTED).filter((name, place) => place < 4 || counts[name]);
   const stateTile = (name) =>
     tile(stateMark(name), digits(counts[name]), LISTED[name], {
@@ -111,29 +111,38 @@ async function findStuck(source, { counts }, filter, after) {
 }
 
 /** Holders out of contact come first, the longest silent at the top. The rest stay in order of load. */
-function waitsFor({ holders, witnesses }) {
-  const isAway = ({ away }) => away;
-  const silence = (it) => (isAway(it) ? (it.holder.heard_s ?? Number.MAX_VALUE) : -1);
-  const line = (it) =>
+function holdings(list, linkOf) {
+  const silence = ({ away, holder }) => (away ? (holder.heard_s ?? Number.MAX_VALUE) : -1);
+  const line = ({ holder, tasks, away, relayed }) =>
     h(
       "li",
       h(
         "span",
-        peerLink(
-          it.holder,
-          hrefWith({ holder: it.holder.node, state: UNRUN, prefix: null, after: null }),
-        ),
-        isAway(it) && h("span.badge", "away"),
+        peerLink(holder, hrefWith({ ...linkOf(holder.node), prefix: null, after: null })),
+        relayed && h("span.note.aside", "through others"),
+        away && !relayed && !holder.retired && h("span.badge", "away"),
       ),
-      h("span.number", digits(it.tasks)),
-      meter(it.tasks, holders[0].tasks, isAway(it) ? "local" : "plain"),
+      h("span.number", digits(tasks)),
+      meter(tasks, list[0].tasks, away && !relayed ? "local" : "plain"),
     );
-  const away = holders.filter(isAway).length;
+  return h("ul.list.long", list.toSorted((a, b) => silence(b) - silence(a)).map(line));
+}
+
+function waitsFor({ holders, local_on, witnesses, counts }) {
+  const away = holders.filter(({ away, relayed }) => away && !relayed).length;
+  const unfinished = counts.local + counts.saved;
+  const none = unfinished
+    ? `No task waits to run, but ${count(unfinished, "result")} must still be accepted.`
+    : "No task is waiting.";
   return card(
     "Who holds the waiting tasks",
     holders.length > 0 && `${count(holders.length, "node")}, ${digits(away)} out of contact`,
-    h("ul.list.long", holders.toSorted((a, b) => silence(b) - silence(a)).map(line)),
-    h("p.note", !holders.length && "No task is waiting."),
+    holdings(holders, (holder) => ({ holder, state: UNRUN })),
+    h("p.note", !counts.waiting && none),
+    local_on.length > 0 && [
+      h("h3", "Results that are on one node only"),
+      holdings(local_on, () => ({ holder: null, state: "local" })),
+    ],
     h("h3", "Witnesses"),
     h(
       "ul.list",

@@ -2,6 +2,7 @@
 
 import { progressChart } from "../charts.js";
 import { h } from "../dom.js";
+import { expectation, fetchOutlooks } from "../outlook.js";
 import {
   PAGE_ROWS,
   card,
@@ -15,7 +16,7 @@ import {
   tile,
 } from "../parts.js";
 import { href } from "../route.js";
-import { RETRIABLE, count, digits, due, heard, size, sum, undetected } from "../words.js";
+import { RETRIABLE, count, digits, due, heard, size, span, sum, undetected } from "../words.js";
 
 export async function plansView(source, { after }) {
   const [plans, nodes, unsaved, flags] = await Promise.all([
@@ -29,14 +30,22 @@ export async function plansView(source, { after }) {
   const [first] = plans;
   const history = first && (await source.view("history", { plan: first.plan }));
   const from = Number(after) || 0;
+  const rows = plans.slice(from, from + PAGE_ROWS);
+  const outlooks = await fetchOutlooks(source, rows);
+  const namesakes = Map.groupBy(plans, ({ name }) => name);
+  const title = (plan) => [
+    h("a", { href: href("plan", { id: plan.plan }) }, named(plan.name)),
+    namesakes.get(plan.name).length > 1 && h("div.note", origin(source, plan)),
+  ];
   const column = (state) => [`>${state}`, (plan) => digits(plan.counts[state])];
   const columns = [
-    ["Plan", (plan) => h("a", { href: href("plan", { id: plan.plan }) }, named(plan.name))],
+    ["Plan", title],
     ["Progress", (plan) => progressBar(plan.counts)],
     ...["accepted", "saved", "local", "waiting"].map(column),
     [">Tasks", (plan) => digits(plan.tasks)],
     ["Next deadline", outlook],
-  ];
+    source.live && ["Outlook", (plan) => expectation(outlooks.get(plan.plan))],
+  ].filter(Boolean);
   return [
     heading(
       "Plans",
@@ -55,7 +64,7 @@ export async function plansView(source, { after }) {
       "All plans",
       count(plans.length, "plan"),
       first
-        ? table(columns, plans.slice(from, from + PAGE_ROWS))
+        ? table(columns, rows)
         : empty(
             "No plans yet",
             source.live && [
@@ -68,16 +77,30 @@ export async function plansView(source, { after }) {
   ];
 }
 
-export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged }) {
+/** What tells plans of one name apart. */
+function origin(source, { plan, submitters, submitted_s }) {
+  const age = source.asOf.mission_s - submitted_s;
+  const when = source.live && age >= 0 ? `${span(age)} ago` : `at ${span(submitted_s)}`;
+  return [h("code", plan), `, submitted ${when} on `, named(submitters.join(", "))];
+}
+
+export function outlook({ counts, due_in_s, tasks, late, withdrawn, flagged, marked, overridden }) {
   const stopped = [...RETRIABLE, "skipped", "unknown"].filter((state) => counts[state]);
   const notes = stopped.map((state) => `${digits(counts[state])} ${state}`);
   if (due_in_s !== null) notes.unshift(due(due_in_s));
   if (!notes.length)
     notes.push(counts.accepted === tasks ? "all accepted" : "its tasks have not arrived");
-  const caveats = Object.entries({ "after the deadline": late, withdrawn, flagged })
+  const caveats = Object.entries({
+    "after the deadline": late,
+    withdrawn,
+    flagged,
+    "marked as cancelled": marked,
+    "with an overridden cancel": overridden,
+  })
     .filter(([, number]) => number)
     .map(([words, number]) => `${digits(number)} ${words}`);
-  const worrying = due_in_s < 0 || counts.failing || counts.disputed || counts.failed || caveats.length;
+  const worrying =
+    due_in_s < 0 || counts.failing || counts.disputed || counts.failed || caveats.length;
   return h(worrying ? "span.warning" : "span", [...notes, ...caveats].join(", "));
 }
 
@@ -92,6 +115,7 @@ function attention(source, plans, nodes, unsaved) {
     sum(plans, (plan) => plan.tasks),
   ];
   const packs = sum(unsaved.keepers, ({ packs }) => packs);
+  const lost = sum(unsaved.lost, ({ packs }) => packs);
   return [
     tile("Accepted", digits(accepted), `of ${count(tasks, "task")}`),
     tile(
@@ -108,6 +132,11 @@ function attention(source, plans, nodes, unsaved) {
       `${size(unsaved.bytes)} ${source.live ? "on this node" : "in all"}`,
       { link: href("copies"), alert: packs > 0 },
     ),
+    lost > 0 &&
+      tile("Lost", count(lost, "pack"), `with ${count(unsaved.lost.length, "retired node")}`, {
+        link: href("copies"),
+        alert: true,
+      }),
   ];
 }
 

@@ -17,13 +17,14 @@ import {
   stateMark,
   table,
 } from "../parts.js";
-import { href } from "../route.js";
+import { href, hrefWith } from "../route.js";
+import { selectFor } from "../selection.js";
 import { RETRIABLE, count, due, size, span } from "../words.js";
 
 const SHOWN_INPUTS = 12;
 const SHOWN_LOGS = 8;
 
-export async function taskView(source, { name, plan }) {
+export async function taskView(source, { name, plan, logs: wanted }) {
   const why = await whyIn(source, name, plan);
   const { sentence, task } = why;
   const isForeign = (dataset) => task && !dataset.plans.includes(task.plan);
@@ -38,16 +39,16 @@ export async function taskView(source, { name, plan }) {
         (it) => it.plan === task.plan && lineageCard(it),
         () => null,
       ),
-    task && source.live && !why.isOfAnother && logCards(source, name),
+    task && source.live && !why.isOfAnother && logCards(source, name, wanted === "all"),
   ]);
-  const choose = async () => ({
-    tasks: { names: [name] },
-    counts: { [task.state]: 1 },
+  const choose = async (action) => ({
+    ...(await selectFor(source, { plan: task.plan, name }, action)),
     scope: [", of the plan ", named((await source.view("status", { plan: task.plan })).name)],
   });
   const target = { plan: task?.plan, choose, what: "task", name };
-  const orderable = source.live && task && !["accepted", "skipped", "unknown"].includes(task.state);
-  const action = RETRIABLE.includes(task?.state) ? "retry" : "cancel";
+  const action = task?.cancelled || RETRIABLE.includes(task?.state) ? "retry" : "cancel";
+  const isOver = ["accepted", "skipped", "unknown"].includes(task?.state) && action === "cancel";
+  const orderable = source.live && task && !isOver;
   return [
     heading(
       named(name),
@@ -61,9 +62,7 @@ export async function taskView(source, { name, plan }) {
         "div",
         why.lacking > 0 && lacksCard(why),
         outputs,
-        source.live &&
-          !datasets.length &&
-          (task ? absentOutput(source, task) : absentInput(source, name)),
+        source.live && !datasets.length && absentCard(source, name, why),
         logs,
       ),
       h("div", task && taskCard(why, source.live), lineage),
@@ -75,13 +74,9 @@ export async function taskView(source, { name, plan }) {
 async function whyIn(source, name, plan) {
   const why = await source.view("why", { name, plan: source.live ? null : plan });
   if (!plan || !why.task || why.task.plan === plan) return why;
-  for (let page = {}; page.next !== null;) {
-    page = await source.view("tasks", { plan, prefix: name, after: page.next });
-    const task = page.rows.find((row) => row.name === name);
-    const sentence = `Another plan makes this name too. There, ${why.sentence}`;
-    if (task) return { task, sentence, datasets: why.datasets, isOfAnother: true };
-  }
-  return why;
+  const [task] = (await source.view("tasks", { plan, name })).rows;
+  const sentence = `Another plan makes this name too. There, ${why.sentence}`;
+  return task ? { task, sentence, datasets: why.datasets, isOfAnother: true } : why;
 }
 
 function lacksCard({ task, lacks, lacking }) {
@@ -141,9 +136,9 @@ async function outputCard(source, dataset, isForeign) {
     shown,
     facts([
       ["Size", [size(dataset.size), downloadButton(source, dataset)]],
-      ...dataset.packs.map(({ tokens }, place) => [
+      ...dataset.packs.map(({ keepers, released }, place) => [
         place ? "Another pack" : "Kept by",
-        tokens.filter((token) => !token.retracted).map(({ keeper }) => h("div", peer(keeper))),
+        keepers.length ? keepers.map((keeper) => h("div", peer(keeper))) : unkept(released),
       ]),
       ["Hash", h("code", dataset.hash)],
       ...Object.entries(dataset.attributes).map(([key, value]) => [named(key), named(value)]),
@@ -151,11 +146,28 @@ async function outputCard(source, dataset, isForeign) {
   );
 }
 
+/** A pack that is still being filled has no keeper yet. */
+function unkept(released) {
+  return released ? "no node, since it is released" : "this node only";
+}
+
+function lostCard({ task, lost_with }) {
+  const node = lost_with ? named(lost_with) : "a node";
+  return card(
+    task ? "Output" : "Contents",
+    null,
+    empty("Lost", "The last known copy went with ", node, ", which is retired."),
+  );
+}
+
 function hasResult(task) {
   return ["local", "saved", "accepted"].includes(task?.state);
 }
 
-function absentOutput(source, task) {
+function absentCard(source, name, why) {
+  const { task, lost_with } = why;
+  if (lost_with || task?.lost) return lostCard(why);
+  if (!task) return card("Contents", null, elsewhere(source, name, "It is not on this node"));
   return card(
     "Output",
     null,
@@ -163,16 +175,12 @@ function absentOutput(source, task) {
   );
 }
 
-function absentInput(source, name) {
-  return card("Contents", null, elsewhere(source, name, "It is not on this node"));
-}
-
 function elsewhere(source, name, title = "Its bytes are on other nodes") {
   const ask = async () => {
     await source.post("data/fetch", {}, { names: [name] });
     return "Asked for. It shows here when a contact brings it.";
   };
-  return empty(title, h("button", { onclick: () => act(ask) }, "Fetch"));
+  return empty(title, h("button", { onclick: (event) => act(ask, event.currentTarget) }, "Fetch"));
 }
 
 function lineageCard({ node, kind, kind_version, args, inputs }) {
@@ -194,7 +202,7 @@ function lineageCard({ node, kind, kind_version, args, inputs }) {
   );
 }
 
-async function logCards(source, name) {
+async function logCards(source, name, all) {
   const failures = await source.view("failures", { name });
   const logCard = async ({ node, run, log, reason }) => {
     const absent = (error) =>
@@ -205,5 +213,14 @@ async function logCards(source, name) {
       reason ? h("p", reason) : await preview(source, { name: log }).catch(absent),
     );
   };
-  return Promise.all(failures.slice(-SHOWN_LOGS).map(logCard));
+  const shown = failures.toReversed().slice(0, all ? undefined : SHOWN_LOGS);
+  return [
+    shown.length < failures.length &&
+      h(
+        "p.note",
+        `These are the latest ${shown.length} of ${count(failures.length, "failed run")}. `,
+        h("a", { href: hrefWith({ logs: "all" }) }, "Show all"),
+      ),
+    await Promise.all(shown.map(logCard)),
+  ];
 }

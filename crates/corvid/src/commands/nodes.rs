@@ -60,6 +60,9 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             &node.runway_s.map_or("-".to_owned(), words::span),
         ]);
     }
+    for node in nodes.iter().filter(|node| node.lost_packs > 0) {
+        text.line(words::loss(&node.node, node.lost_packs));
+    }
     let short = nodes.iter().filter(|node| node.short_of_links && !node.retired);
     for NodeStatus { node, runway_s, .. } in short {
         text.line(format!(

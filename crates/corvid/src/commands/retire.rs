@@ -1,4 +1,4 @@
-use corvid_api::Retire;
+use corvid_api::{Retire, ViewQuery, words};
 
 use crate::exit::Outcome;
 use crate::planner::Connection;
@@ -32,6 +32,15 @@ pub fn run(args: Args) -> Outcome {
     args.connection.run(async |client, output| {
         client.retire(&retire).await?;
         let exit = output.show(&retire, |text| text.line(format!("retired {}", retire.node)));
+        // The retirement holds, so a failure here must not read as a refusal.
+        match client.unsaved(&ViewQuery { stale: true }).await {
+            Ok(view) => {
+                for lost in view.answer.lost {
+                    output.note(words::loss(&lost.keeper.node, lost.packs));
+                }
+            }
+            Err(_) => output.note("See `corvid nodes` for what was lost with it."),
+        }
         output.note("Other nodes follow once they hear of it.");
         exit
     })

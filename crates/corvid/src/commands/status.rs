@@ -125,6 +125,12 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         (false, "flagged", status.flagged, "see `corvid flags`"),
         (is_finished, "late", status.late, "accepted after their deadline"),
         (false, "withdrawn", status.withdrawn, "not to be used"),
+        (
+            false,
+            "marked",
+            status.marked,
+            "cancelled with a result, or skipped; they do not run again",
+        ),
         (false, "overridden", status.overridden, "cancelled apart from a retry; cancel them again"),
     ];
     let width = status.tasks.to_string().len();

@@ -42,6 +42,8 @@ pub fn run(args: Args) -> Outcome {
         state: args.state,
         holder: args.holder,
         stuck: args.stuck.then_some(true),
+        name: None,
+        open_to: None,
         after: None,
         limit: Some(limits::ITEMS),
         stale: args.freshness.stale,
@@ -53,6 +55,7 @@ pub fn run(args: Args) -> Outcome {
             .listing(heading, page, |text, task| {
                 let state = output::marks([
                     (true, task.state.as_str()),
+                    (task.lost, "lost"),
                     (task.flagged, "flagged"),
                     (task.withdrawn, "withdrawn"),
                     (task.cancelled && task.state != TaskState::Cancelled, "cancelled"),

@@ -39,7 +39,11 @@ pub fn run(args: Args) -> Outcome {
                     for pack in &dataset.packs {
                         let state =
                             output::standing(&Dataset { state: pack.state, ..dataset.clone() });
-                        let keepers = words::list(&pack.keepers);
+                        // A pack that is still being filled has no keeper yet.
+                        let keepers = match pack.keepers.is_empty() && !pack.released {
+                            true => "this node only".to_owned(),
+                            false => words::list(&pack.keepers),
+                        };
                         text.row([name, &dataset.hash[..12], &state, &keepers]);
                     }
                 }
@@ -51,8 +55,11 @@ pub fn run(args: Args) -> Outcome {
 }
 
 /// The columns STATE and KEPT BY.
-fn describe(Elsewhere { state, source, destinations, released, saved }: &Elsewhere) -> [String; 2] {
-    if let Some(saved) = saved {
+fn describe(elsewhere: &Elsewhere) -> [String; 2] {
+    let Elsewhere { state, source, destinations, released, saved, lost_with } = elsewhere;
+    if let Some(node) = lost_with {
+        return ["lost".to_owned(), format!("nobody; it went with {node}, which is retired")];
+    } else if let Some(saved) = saved {
         return [output::marks([(true, "saved"), (true, ABSENT)]), words::list(&saved.keepers)];
     }
     let stage = state.map(TaskState::as_str);

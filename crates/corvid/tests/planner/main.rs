@@ -9,6 +9,7 @@ mod faults;
 mod full;
 mod homes;
 mod http;
+mod losses;
 mod operating;
 mod outlook;
 mod plans;

@@ -1,6 +1,7 @@
 //! What is known about the datasets on this node.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -9,7 +10,8 @@ use corvid_api::{
     Binding, Dataset, DatasetsQuery, Elsewhere, Lookup, Page, SavedElsewhere, SoleKeeper, Unsaved,
     View, ViewQuery,
 };
-use corvid_core::node::inspect::{Catalog, Filter, Inspector, Trail};
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::{Catalog, Filter, Inspector, Shortfalls, Trail};
 
 use super::Api;
 use super::extract::{self, Posted, Query};
@@ -58,10 +60,11 @@ pub async fn lookup(
 
 fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
     let (released, saved) = (node.is_released(name), node.saved_elsewhere(name));
+    let lost_with = node.lost_with(name).map(|id| view::node_name(node, id));
     let (stage, source, destinations) = match node.trail(name) {
         Some(Trail::Result { stage, maker, destinations }) => (Some(stage), maker, destinations),
         Some(Trail::Raw { expected_on }) => (None, expected_on, Vec::new()),
-        None if released || saved.is_some() => Default::default(),
+        None if released || saved.is_some() || lost_with.is_some() => Default::default(),
         None => return None,
     };
     Some(Elsewhere {
@@ -69,6 +72,7 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
         source: source.map(|id| view::peer(node, id)),
         destinations: destinations.into_iter().map(|id| view::peer(node, id)).collect(),
         released,
+        lost_with,
         saved: saved.map(|(hash, keepers)| SavedElsewhere {
             hash,
             keepers: keepers.into_iter().map(|id| view::peer(node, id)).collect(),
@@ -76,20 +80,24 @@ fn elsewhere(node: &Inspector, name: &str) -> Option<Elsewhere> {
     })
 }
 
-/// Count the data of which only one copy is known, here and on other nodes
+/// Count the data of which only one copy is known, here and on other nodes, and that which is lost
 #[utoipa::path(get, path = "/v1/unsaved", params(ViewQuery), responses((status = 200, body = View<Unsaved>)))]
 pub async fn unsaved(State(api): State<Api>, Query(query): Query<ViewQuery>) -> Answer<Unsaved> {
     let take = |node: &Inspector| {
-        let keeper = |(id, packs)| SoleKeeper { keeper: view::peer(node, id), packs };
-        let mut keepers: Vec<_> = node.sole_keepers().into_iter().map(keeper).collect();
-        keepers.sort_by_key(|keeper| Reverse(keeper.packs));
-        let mut away: Vec<_> = node.absent_keepers().into_iter().map(keeper).collect();
+        let most_first = |packs: BTreeMap<NodeId, u32>| {
+            let keeper = |(id, packs)| SoleKeeper { keeper: view::peer(node, id), packs };
+            let mut keepers = Vec::from_iter(packs.into_iter().map(keeper));
+            keepers.sort_by_key(|keeper| Reverse(keeper.packs));
+            keepers
+        };
+        let Shortfalls { sole, away, lost } = node.shortfalls();
+        let [keepers, mut away, lost] = [sole, away, lost].map(most_first);
         away.sort_by_key(|away| Reverse(away.keeper.heard_s.map_or(u64::MAX, |s| s as u64)));
-        Ok((node.catalog(), keepers, away))
+        Ok((node.catalog(), Unsaved { keepers, away, lost, ..Unsaved::default() }))
     };
-    let count = |(catalog, keepers, away): (Catalog, _, _), _: &_| {
+    let count = |(catalog, unsaved): (Catalog, _), _: &_| {
         let (datasets, bytes) = catalog.unsaved();
-        Unsaved { datasets, bytes, keepers, away }
+        Unsaved { datasets, bytes, ..unsaved }
     };
     Ok(Json(api.study(query.stale, take, count).await?))
 }

@@ -71,6 +71,7 @@ pub async fn nodes(
     Query(query): Query<ViewQuery>,
 ) -> Answer<Vec<NodeStatus>> {
     api.view(query.stale, |node| {
+        let lost = node.lost_packs();
         let status = |id| {
             let (spec, report) = (node.fleet().node(id), node.report(id));
             NodeStatus {
@@ -78,6 +79,7 @@ pub async fn nodes(
                 role: format!("{:?}", spec.role).to_lowercase(),
                 linked: report.linked,
                 retired: node.is_retired(id),
+                lost_packs: lost.get(&id).copied().unwrap_or(0),
                 heard_s: node.heard(id).map(view::seconds),
                 slots: report.slots,
                 queue: report.queued_tasks,

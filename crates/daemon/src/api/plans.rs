@@ -1,15 +1,17 @@
 //! How plans and their tasks stand.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use corvid_api::{
     AsOf, Code, Counts, Failure, Flag, FlagsQuery, Holding, NameQuery, Page, PlanQuery, PlanStatus,
-    Selected, Side, Stuck, Task, TasksQuery, View, ViewQuery,
+    Selected, Side, Stuck, Switch, Task, TasksQuery, View, ViewQuery,
 };
 use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Order;
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{
     Inspector, PlanState, Progress, Stage, Taint, TaskFilter, flagged_names,
@@ -52,26 +54,33 @@ impl Api {
 /// What a plan's status needs from the node besides the plan.
 struct Facts {
     peers: Peers,
-    away: Vec<bool>,
+    /// Whether each node is away, and whether it is relayed.
+    reach: Vec<(bool, bool)>,
     taint: Arc<Taint>,
 }
 
 impl Facts {
     fn of(node: &Inspector) -> Self {
-        let away = node.fleet().ids().map(|id| node.is_away(id)).collect();
-        Self { peers: Peers::of(node), away, taint: node.taint().clone() }
+        let reach = node.fleet().ids().map(|id| (node.is_away(id), node.is_relayed(id))).collect();
+        Self { peers: Peers::of(node), reach, taint: node.taint().clone() }
     }
 }
 
-fn plan_status(plan: &PlanState, Facts { peers, away, taint }: &Facts, as_of: &AsOf) -> PlanStatus {
+fn plan_status(
+    plan: &PlanState,
+    Facts { peers, reach, taint }: &Facts,
+    as_of: &AsOf,
+) -> PlanStatus {
     let (header, progress) = (&plan.header, plan.progress());
-    let holding = |(&holder, &tasks): (&NodeId, _)| Holding {
-        holder: peers.peer(holder),
-        tasks,
-        away: away.get(holder.index()) != Some(&false),
+    let most_first = |tasks: &BTreeMap<NodeId, u32>| {
+        let holding = |(&holder, &tasks): (&NodeId, _)| {
+            let (away, relayed) = reach.get(holder.index()).copied().unwrap_or((true, false));
+            Holding { holder: peers.peer(holder), tasks, away, relayed }
+        };
+        let mut holders = Vec::from_iter(tasks.iter().map(holding));
+        holders.sort_by_key(|holding| Reverse(holding.tasks));
+        holders
     };
-    let mut holders: Vec<_> = progress.holders.iter().map(holding).collect();
-    holders.sort_by_key(|holding| Reverse(holding.tasks));
     PlanStatus {
         plan: plan.id.to_string(),
         name: header.name.clone(),
@@ -83,11 +92,13 @@ fn plan_status(plan: &PlanState, Facts { peers, away, taint }: &Facts, as_of: &A
         counts: counts(&progress),
         flagged: progress.flagged + plan.built_on_flagged(taint),
         withdrawn: progress.withdrawn,
+        marked: progress.marked,
         overridden: progress.overridden,
         late: progress.late.min(counts(&progress).accepted),
         due_in_s: progress.due.map(|due| view::seconds(due) - as_of.mission_s),
         witnesses: plan.voters.iter().map(|&witness| peers.peer(witness)).collect(),
-        holders,
+        holders: most_first(&progress.holders),
+        local_on: most_first(&progress.makers),
     }
 }
 
@@ -172,7 +183,8 @@ pub async fn selection(
         let tasks = ranges_of(plan.search(0, &filter));
         let progress = Progress { counts: plan.count(&tasks), ..Progress::default() };
         let ranges = tasks.iter().map(|tasks| [tasks.start, tasks.end]).collect();
-        Selected { counts: counts(&progress), ranges }
+        let (changed, marked) = filter.open_to.map_or((0, 0), |it| plan.changes(&tasks, &it));
+        Selected { counts: counts(&progress), ranges, changed, marked }
     });
     Ok(Json(selected.await?))
 }
@@ -180,10 +192,17 @@ pub async fn selection(
 fn task_filter(api: &Api, query: &TasksQuery) -> Result<TaskFilter> {
     let holder = query.holder.as_ref().map(|name| api.node_named(name)).transpose()?;
     let stage = query.state.map(view::stage);
-    Ok(TaskFilter { prefix: query.prefix.clone(), stage, holder, stuck: query.stuck })
+    let open_to = query.open_to.map(|order| match order {
+        Switch::Cancel => Order::Cancel,
+        Switch::Retry => Order::Retry,
+    });
+    let (prefix, name) = (query.prefix.clone(), query.name.clone());
+    Ok(TaskFilter { prefix, name, stage, holder, stuck: query.stuck, open_to })
 }
 
 /// List a task's failed runs
+///
+/// Runs have no times. Those since the last retry come last, and each node's are in their order.
 #[utoipa::path(get, path = "/v1/failures", params(NameQuery), responses((status = 200, body = View<Vec<Failure>>)))]
 pub async fn failures(
     State(api): State<Api>,
@@ -194,7 +213,11 @@ pub async fn failures(
         let tasks = node.producers(&query.name);
         tasks.first().ok_or_else(unknown)?;
         let failures = tasks.into_iter().flat_map(|task| node.failures(task, &query.name));
-        let failures = failures.map(|(run, log)| Failure {
+        let mut failures = Vec::from_iter(failures);
+        failures.sort_by_key(|(run, _)| {
+            (run.failure().is_some_and(|it| !it.retried), run.epoch, run.id.attempt)
+        });
+        let failures = failures.into_iter().map(|(run, log)| Failure {
             node: view::node_name(node, run.id.start.node),
             run: run.id.to_string(),
             log,

@@ -60,7 +60,7 @@ impl From<Refusal> for Refused {
             Refusal::UnknownPlan(_) => Code::Unknown,
             Refusal::Incomplete { .. } => Code::Incomplete,
             Refusal::Unreadable(_) => Code::Damaged,
-            Refusal::Invalid(_) => Code::Invalid,
+            Refusal::Invalid(_) | Refusal::OutputTaken { .. } => Code::Invalid,
         };
         refuse(code, refusal)
     }

@@ -4,16 +4,16 @@ use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use corvid_api::{Checked, SubmitQuery, Submitted, limits};
-use corvid_core::io::Reply;
+use corvid_core::io::{Refusal, Reply};
 use corvid_core::node::{Node, Shortage, Submission};
 use corvid_core::plan::Plan;
 use corvid_formats::values::show_size;
-use corvid_formats::{Source, parse_compact_plan};
+use corvid_formats::{Source, explain_output, parse_compact_plan};
 use tokio::sync::SemaphorePermit;
 
 use super::Api;
 use super::extract::{self, Query};
-use super::refusal::{Result, invalid};
+use super::refusal::{Refused, Result, invalid};
 use crate::handle::on_disk;
 
 const SMALL_PLAN_BYTES: u64 = 16 << 10;
@@ -34,7 +34,8 @@ pub async fn submit(
     body: Body,
 ) -> Result<Json<Submitted>> {
     let _turn = api.plan_turn(body.size_hint().upper()).await;
-    api.submit(api.read_plan(file, body).await?).await
+    let (plan, source) = api.read_plan(file, body).await?;
+    api.submit_from(plan, Some(source)).await
 }
 
 /// Check a plan without submitting it
@@ -51,7 +52,7 @@ pub async fn check(
     body: Body,
 ) -> Result<Json<Checked>> {
     let _turn = api.plan_turn(body.size_hint().upper()).await;
-    let plan = api.read_plan(file, body).await?;
+    let (plan, source) = api.read_plan(file, body).await?;
     let (name, tasks) = (plan.def().name.clone(), plan.task_count());
     let submission = api.prepare(plan).await?;
     let weigh = move |node: &Node, _| {
@@ -59,7 +60,10 @@ pub async fn check(
         let plan = submission.into_plan();
         warnings.map(|warnings| (warnings.unwrap_or_default(), node.find_plan(&plan), plan))
     };
-    let (warnings, known, plan) = api.handle.query(weigh).await??;
+    let (warnings, known, plan) = match api.handle.query(weigh).await? {
+        Ok(weighed) => weighed,
+        Err(refusal) => return Err(api.explain(refusal, Some(source)).await),
+    };
     let (outlook, others) = match known {
         Some(id) => {
             (api.outlook(id.to_string(), true).await.ok().map(|it| it.0.answer), Vec::new())
@@ -79,16 +83,25 @@ impl Api {
         }
     }
 
-    async fn read_plan(&self, file: String, body: Body) -> Result<Plan> {
+    async fn read_plan(&self, file: String, body: Body) -> Result<(Plan, Source)> {
         let text = extract::collect(body, limits::PLAN_BYTES).await?;
         let fleet = self.handle.fleet().clone();
         // A few lines can stand for millions of tasks, so even a small plan is checked off the runtime.
         let parsed = on_disk(u64::MAX, move || {
             let source = Source::from_bytes(file, &text)?;
             drop(text);
-            parse_compact_plan(&source, &fleet)
+            parse_compact_plan(&source, &fleet).map(|plan| (plan, source))
         });
         parsed.await.map_err(invalid)
+    }
+
+    /// Adds the line of the plan's file that the refusal is about.
+    async fn explain(&self, refusal: Refusal, source: Option<Source>) -> Refused {
+        let (Refusal::OutputTaken { name, .. }, Some(source)) = (&refusal, source) else {
+            return refusal.into();
+        };
+        let (fleet, name, cause) = (self.handle.fleet().clone(), name.clone(), refusal.to_string());
+        invalid(on_disk(u64::MAX, move || explain_output(&source, &fleet, &name, cause)).await)
     }
 
     async fn prepare(&self, plan: Plan) -> Result<Submission> {
@@ -109,14 +122,20 @@ impl Api {
 
     /// The plan must be checked and compact.
     pub async fn submit(&self, plan: Plan) -> Result<Json<Submitted>> {
+        self.submit_from(plan, None).await
+    }
+
+    async fn submit_from(&self, plan: Plan, source: Option<Source>) -> Result<Json<Submitted>> {
         let name = plan.def().name.clone();
         let submission = self.prepare(plan).await?;
         let submit = |node: &mut Node, now| {
             node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
         };
-        let (Reply::Submitted { plan, tasks, known_before, mut warnings }, shortage) =
-            self.handle.change(submit).await??
-        else {
+        let (reply, shortage) = match self.handle.change(submit).await? {
+            Ok(taken) => taken,
+            Err(refusal) => return Err(self.explain(refusal, source).await),
+        };
+        let Reply::Submitted { plan, tasks, known_before, mut warnings } = reply else {
             unreachable!("a submission is answered with its plan");
         };
         warnings.extend(shortage.map(|Shortage { needed_bytes, free_bytes }| {

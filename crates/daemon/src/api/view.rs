@@ -132,15 +132,17 @@ impl Peers {
     }
 
     pub fn peer(&self, id: NodeId) -> Peer {
-        self.0
-            .get(id.index())
-            .cloned()
-            .unwrap_or_else(|| Peer { node: stranger(id), heard_s: None })
+        self.0.get(id.index()).cloned().unwrap_or_else(|| Peer {
+            node: stranger(id),
+            heard_s: None,
+            retired: false,
+        })
     }
 }
 
 pub fn peer(node: &Inspector, id: NodeId) -> Peer {
-    Peer { node: node_name(node, id), heard_s: node.heard(id).map(seconds) }
+    let heard_s = node.heard(id).map(seconds);
+    Peer { node: node_name(node, id), heard_s, retired: node.is_retired(id) }
 }
 
 pub fn state(firmness: Firmness) -> State {
@@ -206,6 +208,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         here: report.readable,
         flagged: report.flagged,
         withdrawn: report.withdrawn,
+        lost: node.lost_result(report.id).is_some(),
         cancelled: report.cancelled,
         overridden: report.overridden,
     }

@@ -32,6 +32,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
         let pinned_on = node.pinned_on(&name);
         let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
+        let lost_with = node.lost_with(&name);
         let predicate = match (&task, &datasets[..]) {
             (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
             (None, [dataset]) if dataset.flagged => {
@@ -64,6 +65,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             lacking: lacking as u32,
             lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
             stuck_behind: behind.map(|(name, _)| name),
+            lost_with: lost_with.map(|id| view::node_name(node, id)),
             name,
         })
     })
@@ -112,7 +114,8 @@ fn about_task(
                 format!("is flagged, because {}", view::GATHERED_SHORT)
             }
             (Stage::Accepted, Err(_)) => {
-                format!("is accepted, but {}", about_absent(node, &task.name).unwrap_or_default())
+                let it = if node.lost_with(&task.name).is_some() { "it " } else { "" };
+                format!("is accepted, but {it}{}", about_absent(node, &task.name).unwrap_or_default())
             }
             (Stage::Cancelled, _) => "is cancelled, and runs only if it is retried".to_owned(),
             _ => "belongs to a part of its plan that this node does not follow".to_owned(),
@@ -157,6 +160,19 @@ fn about_task(
             let input = input.map_or("an input".to_owned(), |name| format!("its input {name}"));
             format!("is skipped, because {input} will never exist")
         }
+        Wait::Input(input) if let Some(id) = node.lost_with(&input) => {
+            format!("waits for its input {input}, which {}{held}", lost(node, id))
+        }
+        Wait::SecondCopy(_) if let Some(id) = node.lost_result(task.id) => {
+            let next = match (task.cancelled, behind) {
+                (true, _) => "it is cancelled, and runs again only if it is retried".to_owned(),
+                (_, Some((name, stage))) => {
+                    format!("it is stuck behind {name}, which {}", view::fate(*stage))
+                }
+                _ => format!("it runs again if its inputs can still be had{held}"),
+            };
+            format!("had a result, which {}; {next}", lost(node, id))
+        }
         Wait::Input(input) if node.seems_lost(&input) => {
             format!("waits for its input {input}, which {LOST}{held}")
         }
@@ -186,7 +202,16 @@ fn about_task(
                 let place = lack.place.map(|id| format!(", which is expected on {}", who(node, id)));
                 format!(", nor has it heard of the input {}{}", lack.name, place.unwrap_or_default())
             });
-            format!("has no result that this node has heard of{unheard}{held}")
+            let busy = task.holder.and_then(|id| node.busy_slots(id)).filter(|_| unheard.is_empty());
+            let busy = match busy {
+                Some(0) => "; its holder has no slots just now".to_owned(),
+                Some(slots) => format!(
+                    "; its holder is busy in its {}, so it runs there or waits for a free slot",
+                    count(slots, "slot")
+                ),
+                None => String::new(),
+            };
+            format!("has no result that this node has heard of{unheard}{busy}{held}")
         }
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
         Wait::Room => {
@@ -252,7 +277,9 @@ fn way_past_retired(node: &Inspector, awaited: &[NodeId]) -> String {
 
 /// What there is to say of a dataset that this node has no bytes for.
 fn about_absent(node: &Inspector, name: &str) -> Option<String> {
-    if node.seems_lost(name) {
+    if let Some(id) = node.lost_with(name) {
+        return Some(lost(node, id));
+    } else if node.seems_lost(name) {
         return Some(LOST.to_owned());
     } else if node.is_released(name) {
         return Some("was released, and may be gone from all nodes".to_owned());
@@ -265,6 +292,10 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
         Trail::Raw { .. } if node.is_void(name) => {
             "will never exist, because its prefix is sealed without it".to_owned()
         }
+        Trail::Raw { expected_on: Some(id) } if node.is_retired(id) => format!(
+            "is an input that is not on this node; it was to be on {}, so it is lost unless another node has a copy",
+            who(node, id)
+        ),
         Trail::Raw { expected_on } => {
             let hint = expected_on.map_or(String::new(), |id| {
                 format!("; it is expected to appear on {}", who(node, id))
@@ -272,6 +303,10 @@ fn about_absent(node: &Inspector, name: &str) -> Option<String> {
             format!("is an input that is not on this node{hint}")
         }
     })
+}
+
+fn lost(node: &Inspector, keeper: NodeId) -> String {
+    format!("was lost with {}: no other copy is known", who(node, keeper))
 }
 
 fn about_token(node: &Inspector, task: &TaskReport) -> String {

@@ -120,6 +120,20 @@ pub fn parse_compact_plan(source: &Source, fleet: &Fleet) -> Result<Plan, Error>
     parse(source, fleet, Draft::into_compact).map(|(plan, _)| plan)
 }
 
+/// An error at the line that gives a sound plan the output `name`. It reads the plan again.
+pub fn explain_output(source: &Source, fleet: &Fleet, name: &str, cause: String) -> Error {
+    let found = parse_traceably(source, fleet).ok().and_then(|(plan, origins)| {
+        let block = plan.block_index(plan.producer(name)?);
+        (block < origins.written.len()).then_some((block, origins))
+    });
+    match found {
+        Some((block, origins)) => {
+            origins.explain(source, PlanError { block: Some(block), key: Some("name"), cause })
+        }
+        None => source.error(None, cause),
+    }
+}
+
 pub(crate) fn parse_traceably(source: &Source, fleet: &Fleet) -> Result<(Plan, Origins), Error> {
     parse(source, fleet, Draft::into_templates)
 }
@@ -151,7 +165,11 @@ fn parse(
         (name, Vec::new(), Some(rows))
     } else {
         let pieces = Pieces::of(source);
-        let file: PlanFile<TaskBlock> = pieces.get(0).toml_with(keep_in_toml)?;
+        let file: PlanFile<TaskBlock> = pieces.get(0).toml_with(keep_in_toml).map_err(|error| {
+            let hint =
+                "this looks like a spreadsheet and not TOML; give it as CSV, in a file named *.csv";
+            if sheet::has_header(source) { Error { cause: hint.into(), ..error } } else { error }
+        })?;
         blocks.repeat = read_repeat(file.repeat)?;
         blocks.take_all(source, file.tasks, fleet)?;
         let parse = |piece| pieces.get(piece).toml_with::<MoreTasks>(keep_in_toml);

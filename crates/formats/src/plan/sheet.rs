@@ -14,6 +14,11 @@ const OPTIONAL: &[&str] = &[
     "nodes", "notes",
 ];
 
+/// Whether the text has the header of a spreadsheet, whatever its file is called.
+pub(super) fn has_header(source: &Source) -> bool {
+    Table::find(source, REQUIRED).is_some_and(|table| table.expect(REQUIRED, OPTIONAL).is_ok())
+}
+
 /// Passes on each row, and gives the line of each.
 pub(super) fn parse(
     source: &Source,

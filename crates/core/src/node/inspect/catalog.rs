@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Inspector;
-use crate::ids::{NameKey, NodeId, PackId};
+use crate::ids::{NameKey, PackId};
 use crate::ledger::copies::PackCell;
 use crate::pack::{Item, Origin, SharedManifest};
 use crate::vault::{Entry, PackSet, Vault};
@@ -64,35 +64,6 @@ impl Inspector<'_> {
     /// How many stored items are not stowed. The node's memory follows this.
     pub fn items_in_memory(&self) -> usize {
         self.node.storage.shelf().item_count
-    }
-
-    /// How many packs each node is the only known keeper of.
-    pub fn sole_keepers(&self) -> BTreeMap<NodeId, u32> {
-        let mut keepers = self.count_packs(|keepers, _| keepers.len() == 1);
-        // A pack that is still being filled has no token yet.
-        for _ in self.node.storage.shelf().packs().filter(|pack| pack.open) {
-            *keepers.entry(self.node.cx.me).or_default() += 1;
-        }
-        keepers
-    }
-
-    /// For each node that is out of contact, how many packs have one of their two copies there.
-    pub fn absent_keepers(&self) -> BTreeMap<NodeId, u32> {
-        let is_away =
-            |node| node != self.node.cx.me && !self.node.transport.peers().contains_key(&node);
-        self.count_packs(|keepers, keeper| keepers.len() == 2 && is_away(keeper))
-    }
-
-    /// Adds up, for each keeper, the packs for which it `counts` among all their keepers.
-    fn count_packs(&self, counts: impl Fn(&[NodeId], NodeId) -> bool) -> BTreeMap<NodeId, u32> {
-        let mut totals = BTreeMap::new();
-        self.node.cx.ledger.visit_packs(|_, packs, tokens| {
-            let keepers: smallvec::SmallVec<[_; 2]> = self.node.cx.live_keepers(tokens).collect();
-            for &keeper in keepers.iter().filter(|&&keeper| counts(&keepers, keeper)) {
-                *totals.entry(keeper).or_default() += packs.len() as u32;
-            }
-        });
-        totals
     }
 }
 

@@ -10,6 +10,7 @@ mod expectations;
 mod flags;
 mod invariants;
 mod lacks;
+mod losses;
 mod measured;
 mod nodes;
 mod outlook;
@@ -32,6 +33,7 @@ pub use self::elsewhere::Trail;
 pub use self::expectations::{Expectation, Inquiry, Outlook};
 pub use self::flags::{Side, flagged_names};
 pub use self::lacks::Lack;
+pub use self::losses::Shortfalls;
 pub use self::measured::Sample;
 pub use self::nodes::{Knowledge, Neighbour, NodeReport};
 pub use self::plan_state::{PlanState, Progress, TaskFilter};
@@ -46,7 +48,10 @@ pub use super::names::Unreadable;
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{NodeId, PlanId};
 use crate::plan::Plan;
-use crate::time::Millis;
+use crate::time::{MINUTE, Millis};
+
+/// News takes minutes for each hop, even over steady links.
+const LATELY: Millis = 30 * MINUTE;
 
 /// A node at one moment.
 pub struct Inspector<'a> {
@@ -91,6 +96,22 @@ impl<'a> Inspector<'a> {
     /// Whether it is another node, and out of contact.
     pub fn is_away(&self, node: NodeId) -> bool {
         node != self.node.cx.me && !self.node.transport.peers().contains_key(&node)
+    }
+
+    /// Whether it is out of contact, but other nodes have lately brought newer word from it.
+    pub fn is_relayed(&self, node: NodeId) -> bool {
+        let met = self.node.transport.contacts().meetings.get(&node);
+        let apart = met.and_then(|it| it.parted).map_or(Millis::MAX, |parted| self.now - parted);
+        // A node that goes down is not missed by all its neighbours at the same moment.
+        let is_news = |age: Millis| age < LATELY && age + MINUTE < apart;
+        self.is_away(node) && !self.is_retired(node) && self.heard(node).is_some_and(is_news)
+    }
+
+    /// The slots of a node in contact, if all are taken and tasks that have their inputs wait there.
+    pub fn busy_slots(&self, node: NodeId) -> Option<u32> {
+        let load = self.node.transport.peers().get(&node)?.load.as_ref()?;
+        let has_queue = load.lanes.iter().any(|lane| lane.ready > 0);
+        (has_queue && load.running >= load.slots).then_some(load.slots)
     }
 
     pub fn mission_time(&self) -> Millis {

@@ -267,7 +267,9 @@ impl<'a> Inspector<'a> {
     fn may_be_unaware(&self, view: &View<'_>, node: NodeId, known: &Known) -> bool {
         let is_later = known.plan.def().repeat().is_some_and(|it| it.number > it.first);
         let age = view.now.saturating_sub(known.header.submitted);
-        !is_later && self.is_away(node) && view.silence(node) + SECOND >= age
+        !is_later
+            && self.is_away(node)
+            && self.heard(node).unwrap_or(view.silence(node)) + SECOND >= age
     }
 
     /// Only this node and those in contact with it can be known to have nothing to run.

@@ -55,10 +55,14 @@ pub struct Progress {
     pub withdrawn: u32,
     /// Those whose cancel has no effect, because a retry was given apart from it.
     pub overridden: u32,
+    /// Those that have a cancel, but a result or a skip keeps them from being `Cancelled`.
+    pub marked: u32,
     /// The earliest deadline of a task that is still on its way, in mission time.
     pub due: Option<Millis>,
     /// How many waiting tasks each node holds.
     pub holders: BTreeMap<NodeId, u32>,
+    /// How many tasks have a result that is only on each node.
+    pub makers: BTreeMap<NodeId, u32>,
 }
 
 /// Each part that is set must hold.
@@ -69,12 +73,25 @@ pub struct TaskFilter {
     pub holder: Option<NodeId>,
     /// Whether it is among the [`PlanState::stuck_tasks`].
     pub stuck: Option<bool>,
+    /// The task's whole name.
+    pub name: Option<String>,
+    /// A cancel or a retry, which must have something to do for the task.
+    pub open_to: Option<Order>,
 }
 
 impl TaskFilter {
     pub fn admits(&self, stage: Stage, holder: Option<NodeId>) -> bool {
         self.stage.is_none_or(|it| it == stage) && self.holder.is_none_or(|it| Some(it) == holder)
     }
+}
+
+/// A task that is not followed here stays open to both orders, so that they are refused and do not miss it.
+fn is_open_to(order: &Order, cell: Option<&TaskCell>, stage: Stage) -> bool {
+    cell.is_none_or(|cell| match order {
+        _ if cell.closed => false,
+        Order::Retry => cell.cancelled() || stage.is_ailing(),
+        _ => !cell.cancelled(),
+    })
 }
 
 /// The cell, if a planner is told who holds it.
@@ -323,6 +340,14 @@ impl PlanState {
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {
                 *progress.holders.entry(holder).or_default() += count;
             }
+            if cell.cancelled() && !cell.closed && stage != Stage::Cancelled {
+                progress.marked += count;
+            }
+            if let (Stage::Local, Some(run)) =
+                (stage, standing_runs(cell).max_by_key(|it| it.epoch))
+            {
+                *progress.makers.entry(run.id.start.node).or_default() += count;
+            }
             if stage.is_on_its_way() {
                 let dues = self.dues(tasks, Some(cell)).map(|(_, due)| due);
                 progress.due = dues.chain(progress.due).min();
@@ -355,8 +380,13 @@ impl PlanState {
     pub fn search(&self, from: u32, filter: &TaskFilter) -> impl Iterator<Item = u32> {
         let count = self.definition.as_ref().map_or(0, |plan| plan.task_count());
         let stuck = filter.stuck.map(|wanted| (wanted, self.stuck_tasks()));
-        let runs = self.staged(from.min(count)..count).filter(move |&(_, cell, stage)| {
+        let Range { start, end } = match (&filter.name, &self.definition) {
+            (Some(name), Some(plan)) => plan.producer(name).map_or(0..0, |task| task..task + 1),
+            _ => 0..count,
+        };
+        let runs = self.staged(from.clamp(start, end)..end).filter(move |&(_, cell, stage)| {
             filter.admits(stage, held(cell).and_then(TaskCell::holder))
+                && filter.open_to.as_ref().is_none_or(|order| is_open_to(order, cell, stage))
         });
         let named = runs.flat_map(move |(tasks, ..)| {
             let plans = self.definition.iter();

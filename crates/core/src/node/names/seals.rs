@@ -90,11 +90,8 @@ impl<'a> Lookup<'a> {
         for id in rivals.iter().filter(|id| !apart.contains(id)) {
             let known = &self.plans[id];
             if let Some(name) = plan.shared_output(&known.plan) {
-                return Err(Refusal::Invalid(format!(
-                    "plan {} ({id}) already makes {name}; a name is bound once, so give this \
-                     plan's outputs new names",
-                    known.header.name
-                )));
+                let rival = format!("{} ({id})", known.header.name);
+                return Err(Refusal::OutputTaken { name, rival });
             }
         }
         Ok(())

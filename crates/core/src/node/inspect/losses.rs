@@ -1,0 +1,119 @@
+//! The data that is short of copies, and that which went with a retired node.
+//!
+//! Lost means that no other copy is known. One in a cache, or whose acknowledgment is on its way, can
+//! still turn up.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::Inspector;
+use super::stage::standing_runs;
+use crate::book::Part;
+use crate::ids::{NameKey, NodeId, PackId, TaskId};
+use crate::ledger::copies::{Arrived, PackCell};
+use crate::ledger::task::Marks;
+
+/// Numbers of packs, by node.
+#[derive(Default)]
+pub struct Shortfalls {
+    /// It has the only known copy.
+    pub sole: BTreeMap<NodeId, u32>,
+    /// It is out of contact, and has one of the two copies.
+    pub away: BTreeMap<NodeId, u32>,
+    /// It is retired, and had the last known copy. No pack counts for two nodes.
+    pub lost: BTreeMap<NodeId, u32>,
+}
+
+impl Inspector<'_> {
+    /// It takes a pass over all copy tokens.
+    pub fn shortfalls(&self) -> Shortfalls {
+        let (cx, mut found) = (&self.node.cx, Shortfalls::default());
+        cx.ledger.visit_packs(|start, seqs, tokens| {
+            let packs = seqs.len() as u32;
+            match cx.live_keepers(tokens).collect::<SmallVec<[_; 2]>>()[..] {
+                [] => {
+                    let Some(retired) = self.last_keeper(tokens) else { return };
+                    for seq in seqs {
+                        match self.spare_copy(PackId { start, seq }, tokens) {
+                            Some(node) => *found.sole.entry(node).or_default() += 1,
+                            None => *found.lost.entry(retired).or_default() += 1,
+                        }
+                    }
+                }
+                [keeper] => *found.sole.entry(keeper).or_default() += packs,
+                ref keepers => {
+                    for &keeper in keepers.iter().filter(|&&keeper| self.is_away(keeper)) {
+                        *found.away.entry(keeper).or_default() += packs;
+                    }
+                }
+            }
+        });
+        // A pack that is still being filled has no token yet.
+        for _ in self.node.storage.shelf().packs().filter(|pack| pack.open) {
+            *found.sole.entry(cx.me).or_default() += 1;
+        }
+        found
+    }
+
+    /// [`Shortfalls::lost`], which takes no pass while no node is retired.
+    pub fn lost_packs(&self) -> BTreeMap<NodeId, u32> {
+        match self.node.cx.ledger.retired().next() {
+            Some(_) => self.shortfalls().lost,
+            None => BTreeMap::new(),
+        }
+    }
+
+    /// The first keeper of a pack that is to be kept, if all its keepers are retired.
+    fn last_keeper(&self, tokens: &PackCell) -> Option<NodeId> {
+        let is_kept = self.node.cx.live_keepers(tokens).next().is_some();
+        tokens.keepers().next().filter(|_| !tokens.released && !is_kept)
+    }
+
+    /// A node that has the pack without being its keeper.
+    fn spare_copy(&self, pack: PackId, tokens: &PackCell) -> Option<NodeId> {
+        if self.node.storage.shelf().has(pack) {
+            return Some(self.node.cx.me);
+        }
+        let mut arrivals = tokens.arrivals.iter();
+        let arrival = arrivals.find(|it| it.state == Arrived::Here && !self.is_retired(it.node));
+        arrival.map(|it| it.node)
+    }
+
+    /// The retired node that made the task's result, if none of its results is saved or on another.
+    pub fn lost_result(&self, task: TaskId) -> Option<NodeId> {
+        let cell = self.cell(task).filter(|cell| !cell.closed)?;
+        let mut maker = None;
+        for run in standing_runs(cell) {
+            if run.marks.has(Marks::SAVED) || !self.is_retired(run.id.start.node) {
+                return None;
+            }
+            maker = Some(run.id.start.node);
+        }
+        maker.filter(|_| {
+            let name = self.plan(task.plan).map(|plan| plan.name(task.index));
+            name.is_some_and(|name| !self.node.storage.shelf().holds(NameKey::of(&name)))
+        })
+    }
+
+    /// The retired node that had the last known copy. Names travel only with their packs, so this
+    /// is known only of unsaved results, and of what this node once had.
+    pub fn lost_with(&self, name: &str) -> Option<NodeId> {
+        if let Some(maker) = self.producer(name).and_then(|task| self.lost_result(task)) {
+            return Some(maker);
+        } else if self.node.storage.shelf().holds(NameKey::of(name)) || self.is_released(name) {
+            return None;
+        }
+        let (cx, mut keeper) = (&self.node.cx, None);
+        for part in [Part::Raw, Part::Rest] {
+            for (pack, _) in cx.book.pages_with(part, name) {
+                let Some(tokens) = cx.ledger.pack(pack) else { continue };
+                if cx.live_keepers(tokens).next().or(self.spare_copy(pack, tokens)).is_some() {
+                    return None;
+                }
+                keeper = keeper.or(self.last_keeper(tokens));
+            }
+        }
+        keeper
+    }
+}

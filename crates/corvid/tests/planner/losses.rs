@@ -1,0 +1,52 @@
+//! What went with a retired node.
+
+use crate::support::{Basin, Ran};
+
+#[test]
+fn what_went_with_a_retired_node_is_called_lost() {
+    let rover = |name, storage| {
+        format!("[[node]]\nname = '{name}'\nrole = 'rover'\nstorage = '{storage}'\nslots = 1\n")
+    };
+    let basin = Basin::with(&(rover("r{1..2}", "20 MB") + &rover("r3", "200 MB")));
+    basin.exec("r3", &["put", "raw/small", "-", "--wait"], b"frame").exits(0);
+    // It fits on no other node, and nor does its copy.
+    basin.put("r3", "raw/large", &"x".repeat(25_000_000));
+    basin.submit("r1", "sol", &[("t", "copy", "inputs = ['raw/large']\nnear = 'r3'")]).exits(0);
+    basin.until("r1", "why t", |ran| ran.mentions("waits for a second copy"));
+    basin.fleet.node("r3").kill();
+    let lost_packs = |ran: Ran| ran.json()["answer"][2]["lost_packs"].as_u64();
+    assert_eq!(lost_packs(basin.run("r1", "nodes --json")), Some(0));
+
+    basin.run("r1", "retire r3 --linked").exits(0).says("lost with r3: ");
+    basin.run("r1", "nodes").says("lost with r3: ");
+    assert!(matches!(lost_packs(basin.run("r1", "nodes --json")), Some(1..=2)));
+    basin.run("r1", "why t").says("was lost with r3 (retired)");
+    basin.run("r1", "where t").exits(3).says("it went with r3");
+    basin.run("r1", "tasks sol").says("lost");
+    basin.run("r1", "why raw/large").says("it is lost unless another node has a copy");
+    for node in ["r1", "r2"] {
+        assert!(!basin.run(node, "where raw/small").mentions("lost"));
+    }
+}
+
+#[test]
+fn data_that_left_for_two_keepers_is_lost_only_with_both() {
+    let node = |name, role, storage| {
+        format!("[[node]]\nname = '{name}'\nrole = '{role}'\nstorage = '{storage}'\nslots = 1\n")
+    };
+    let basin = Basin::with(&(node("r1", "rover", "40 MB") + &node("l{1..2}", "lander", "200 MB")));
+    for name in ["raw/1", "raw/2"] {
+        let bytes = name.repeat(5_000_000);
+        basin.exec("r1", &["put", name, "-", "--wait"], bytes.as_bytes()).exits(0);
+        basin.until("r1", &format!("where {name}"), |ran| ran.mentions("l1") && ran.mentions("l2"));
+    }
+    basin.run("r1", "where raw/1").exits(3).says("saved");
+    basin.isolate("r1");
+    assert!(!basin.run("r1", "retire l1").exits(0).mentions("lost"));
+    assert!(!basin.run("r1", "where raw/1").mentions("lost"));
+    // The other pack is still here.
+    basin.run("r1", "retire l2").exits(0).says(": 1 pack of which");
+    basin.run("r1", "where raw/1").exits(3).says("lost");
+    basin.run("r1", "why raw/1").says("was lost with l");
+    assert!(!basin.run("r1", "why raw/2").exits(0).mentions("lost"));
+}
