@@ -12,3 +12,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
+| Raw data that is put twice with other bytes [is never flagged](swarm-sees-deletions.md) if two or three landers meet only through rovers, so that neither pack reaches two of them | Seen in the swarm |

@@ -37,8 +37,6 @@ pub struct Auditor {
     pub(crate) end: Millis,
     pub(crate) slack: Millis,
     data_scale: u64,
-    /// Off by default, until the core keeps what an unheard hold needs.
-    pub checks_holds: bool,
     pub(crate) ceiling: Ceiling,
     pub(crate) tasks: Tasks,
     pub(crate) homes: Homes,
@@ -77,7 +75,6 @@ impl Auditor {
             end: scenario.duration,
             slack,
             data_scale: 1,
-            checks_holds: false,
             ceiling: Ceiling::of(scenario),
             homes: Homes::of(scenario),
             failures: Failures::default(),

@@ -1,6 +1,6 @@
 //! What the evidence shows so far, for tests that wait on it.
 
-use corvid_core::ids::{NameKey, NodeId, PackId};
+use corvid_core::ids::{Hash, NameKey, NodeId, PackId, RunId};
 use corvid_core::time::Millis;
 
 use crate::auditor::Auditor;
@@ -91,6 +91,12 @@ impl Auditor {
     /// Whether a planner cancels this task at some time.
     pub fn was_cancelled(&self, name: &str) -> bool {
         self.tasks.named(name).is_some_and(|task| self.tasks.cancelled.contains(&task))
+    }
+
+    /// The task's results that are on some disk.
+    pub fn held_results(&self, name: &str) -> Vec<(RunId, Hash, PackId)> {
+        let outputs = self.tasks.named(name).into_iter().flat_map(|it| self.accepted.outputs(it));
+        outputs.filter(|&(.., pack)| !self.holders(pack).is_empty()).collect()
     }
 
     /// Where this task's ended runs took place.

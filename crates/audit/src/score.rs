@@ -60,9 +60,7 @@ impl Auditor {
                 accepted.check_release(task, copies, tasks, findings);
             }
         });
-        if self.checks_holds {
-            self.check_holds();
-        }
+        self.check_holds();
     }
 
     pub(crate) fn is_on_time(&self, task: Task) -> bool {

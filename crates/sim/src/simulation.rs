@@ -91,7 +91,6 @@ impl Simulation {
             Some(answer(question.name, question.inputs.iter().copied()))
         });
         let mut auditor = Auditor::new(&scenario, right_answer, 0);
-        auditor.checks_holds = !whims.is_empty();
         whims.iter().for_each(|whim| auditor.expect_releases(&released_by(&whim.command)));
         let mut simulation = Self {
             world: World::start(Arc::new(Setting { scenario, options }), whims),

@@ -23,6 +23,9 @@ use crate::{Options, Whim};
 /// and then perhaps those of its own claims.
 const FINISH_TIME: Millis = 96 * HOUR;
 
+/// Long enough for a release to be swept, and too short to count on for a repair.
+const LULL: Millis = HOUR;
+
 /// With one seed in this many, a loss of data is the loss of a plan's home.
 const HOME_LOST_EVERY: u64 = 5;
 /// One seed in this many gives its tasks needs, and wrong estimates.
@@ -73,6 +76,11 @@ pub(super) struct Twists {
     pub full_landers: bool,
     /// Plans also read the data of earlier storms, and some of their tasks wait for good.
     pub rereads: bool,
+    /// The first three or four rovers are a team, which witnesses the plans that are near it.
+    pub team: bool,
+    /// All that it takes for releases to delete: landers, time for sweeps after each storm, and no
+    /// node that is dark or awaited.
+    pub purges: bool,
 }
 
 impl Twists {
@@ -82,17 +90,19 @@ impl Twists {
         }
         let [slotless, sole_hosts, void_leads, standing_plans, restarts] =
             [(); 5].map(|()| dice.chance(0.5));
-        let [landers, full_landers, rereads] =
-            [0.7, 0.5, 0.6].map(|share| seed >= FIRST_WIDE_SEED && dice.chance(share));
+        let [landers, full_landers, rereads, team, purges] =
+            [0.5, 0.5, 0.4, 0.3, 0.4].map(|share| seed >= FIRST_WIDE_SEED && dice.chance(share));
         Self {
             slotless,
             sole_hosts,
             void_leads,
             standing_plans,
             restarts,
-            landers,
+            landers: landers || purges,
             full_landers,
-            rereads,
+            rereads: rereads || purges,
+            team,
+            purges,
         }
     }
 }
@@ -154,7 +164,6 @@ impl Case {
         for storms_left in (0..storms).rev() {
             let storm = now..now + dice.span(HOUR, 10 * HOUR);
             now = storm.end;
-            spans.push(storm.clone());
             work.add(dice, &roster, &weather.alive, &storm);
             weather.storm(dice, &roster, &storm);
             if is_dispute {
@@ -174,9 +183,17 @@ impl Case {
                     calms.push((calm, weather.alive.clone()));
                 }
             }
+            let mut exile = None;
+            if twists.purges && now == storm.end {
+                let mut linked = weather.alive.clone();
+                exile = dice.chance(0.6).then(|| linked.remove(dice.index(linked.len())));
+                weather.link(dice, &linked, &(now..now + LULL));
+                now += LULL;
+            }
+            spans.push((storm, exile));
         }
         let mut group = weather.alive.clone();
-        if dice.chance(0.6) {
+        if dice.chance(0.6) && !twists.purges {
             for _ in 0..dice.between(0, group.len() as u64 - 2) {
                 group.remove(dice.between(0, group.len() as u64 - 1) as usize);
             }
@@ -228,12 +245,23 @@ impl Case {
         };
         if seed >= FIRST_WIDE_SEED {
             let scenario = Scenario::from_files(&case.files).expect("the case is valid");
-            case.whims = whims::draw(dice, &scenario, &spans);
+            case.whims = whims::draw(dice, &scenario, &spans, twists);
             if dice.chance(0.5) {
                 case.options.limits = small_limits(dice);
             }
+            let (unsure, cut) = (dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]), dice.pick(&[0.0, 0.2]));
+            for name in roster.names.iter().filter(|_| dice.chance(unsure)) {
+                case.options.unsure.insert(name.clone(), cut);
+            }
         }
         case
+    }
+
+    /// A guess at what the case costs, most of which goes to linked nodes that are idle.
+    pub fn effort(&self) -> u64 {
+        let calms = self.calms.iter().map(|(calm, linked)| (calm.end - calm.start, linked));
+        let spans = calms.chain([(self.healed_at, &self.group)]);
+        spans.map(|(span, linked)| span / MINUTE * linked.len().pow(2) as u64).sum()
     }
 }
 

@@ -63,6 +63,9 @@ impl Roster {
                 if role == "rover" && dice.chance(0.8) {
                     file += "produces = \"200 MB\"\n";
                 }
+                if role == "rover" && twists.team && number <= 4 {
+                    file += "team = \"first\"\n";
+                }
                 if dice.chance(0.3) {
                     file += "radio = \"10 Mbit/s\"\n";
                 }

@@ -110,8 +110,6 @@ impl Case {
         check_progress(world, &self.group, self.has_quorum).map_err(Failure::Stuck)?;
         if self.has_quorum {
             dead_ends.check_settled()?;
-        }
-        if self.has_quorum && !self.whims.is_empty() {
             record.contents.check_flags(world, &self.group).map_err(Failure::Unflagged)?;
             record.check_purged(world, &self.group).map_err(Failure::Returned)?;
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_audit::evidence::Evidence;
-use corvid_core::fleet::Fleet;
+use corvid_core::fleet::{Fleet, Role};
 use corvid_core::ids::{Hash, NodeId, PackId, RunId, TaskId};
 use corvid_core::io::Notice;
 use corvid_core::pack::Blob;
@@ -24,11 +24,9 @@ pub fn name(dice: &mut Dice) -> String {
     dice.pick(&NAMES).into()
 }
 
-/// One of the contents is what a task without inputs makes.
-pub fn dataset(dice: &mut Dice) -> (String, Blob) {
-    let name = name(dice);
-    let hash = answer(&name, dice.chance(0.5).then(|| Hash::of(b"other")));
-    (name, blob(hash, BYTES))
+/// The first of the two contents is what a task without inputs makes.
+pub fn content(name: &str, is_other: bool) -> Blob {
+    blob(answer(name, is_other.then(|| Hash::of(b"other"))), BYTES)
 }
 
 /// Plans with the same inputs make equal results, and the others do not.
@@ -47,20 +45,21 @@ pub fn plan(dice: &mut Dice, fleet: &Fleet) -> PlanDef {
 /// What the disks have held under these names, and which results were accepted.
 #[derive(Default)]
 pub struct Contents {
-    raw: BTreeSet<(String, Hash, PackId)>,
+    /// Each with the nodes that have had it.
+    raw: BTreeMap<(String, Hash, PackId), BTreeSet<NodeId>>,
     results: BTreeMap<(TaskId, RunId), (String, Hash)>,
     accepted: BTreeSet<(TaskId, RunId)>,
 }
 
 impl Contents {
-    pub fn observe(&mut self, evidence: &Evidence) {
+    pub fn observe(&mut self, node: NodeId, evidence: &Evidence) {
         match evidence {
             Evidence::Stored(pack) => {
-                for item in pack.items.iter().filter(|item| NAMES.contains(&&*item.name)) {
+                for item in pack.items.iter().filter(|item| item.name.starts_with(FOLDER)) {
                     let (name, hash) = (item.name.to_string(), item.blob.hash);
                     match item.lineage() {
                         Some(made) => _ = self.results.insert((made.task, made.run), (name, hash)),
-                        None => _ = self.raw.insert((name, hash, pack.id)),
+                        None => _ = self.raw.entry((name, hash, pack.id)).or_default().insert(node),
                     }
                 }
             }
@@ -76,8 +75,14 @@ impl Contents {
     /// have a copy. The `nodes` are all that are left, and have long been linked.
     pub fn check_flags(&self, world: &Simulation, nodes: &[NodeId]) -> Result<(), String> {
         let mut contents: BTreeMap<&str, BTreeSet<Hash>> = BTreeMap::new();
-        for (name, hash, pack) in &self.raw {
-            if world.audit().was_pack_saved(*pack) {
+        let fleet = &world.scenario().fleet;
+        let is_carrier = |&node: &NodeId| fleet.role(node) > Role::Rover;
+        // The promise is for raw data that has drained. Two or three landers count on having a
+        // keeper in common, which they lack where only rovers link them.
+        let must_drain = (2..=3).contains(&fleet.ids().filter(is_carrier).count());
+        for ((name, hash, pack), holders) in &self.raw {
+            let has_drained = holders.iter().copied().filter(is_carrier).count() >= 2;
+            if world.audit().was_pack_saved(*pack) && (has_drained || !must_drain) {
                 contents.entry(name).or_default().insert(*hash);
             }
         }

@@ -1,8 +1,9 @@
 //! What a fleet that is left in peace must get done.
 
 use corvid_core::Node;
-use corvid_core::ids::{NameKey, NodeId, PlanId, TaskId};
-use corvid_core::ledger::task::TaskCell;
+use corvid_core::ids::{Hash, NameKey, NodeId, PackId, PlanId, RunId, TaskId};
+use corvid_core::ledger::task::{Motion, TaskCell};
+use corvid_core::node::inspect::Stage;
 use corvid_core::time::Millis;
 use corvid_core::time::SOL;
 use corvid_formats::scenario::{Fault, FaultKind, RawItem, Submission};
@@ -105,6 +106,14 @@ impl Group<'_> {
                 {
                     continue;
                 }
+                // Votes to give a task up bind, also if a late run ends well. It must then say so.
+                let stage = || Some(informed.inspect(0).task(TaskId { plan: id, index })?.stage);
+                if submission.plan.block(index).kind == FLAKY
+                    && cell.is_some_and(|cell| cell.is_given_up() || has_votes_to_give_up(cell))
+                    && matches!(stage(), Some(Stage::Failed | Stage::Disputed))
+                {
+                    continue;
+                }
                 self.check_task(submission, index, home)
                     .map_err(|stuck| format!("{stuck}; its state is {cell:?}"))?;
             }
@@ -119,10 +128,12 @@ impl Group<'_> {
     }
 
     /// Whether it is the next repeat of a standing plan that the group knows. A group that may be
-    /// the one cut off does not take a plan over.
+    /// the one cut off does not take a plan over, and a repeat that is cancelled whole is not made.
     fn should_have_made(&self, place: usize) -> bool {
         let submission = &self.world.scenario().submissions[place];
-        submission.plan.def().repeat().is_some_and(|it| it.number > it.first)
+        let plan = &submission.plan;
+        plan.def().repeat().is_some_and(|it| it.number > it.first)
+            && !(0..plan.task_count()).all(|it| self.world.audit().was_cancelled(&plan.name(it)))
             && self.informed_of(place - 1).is_some()
             && (self.has_quorum || self.nodes.contains(&submission.node))
     }
@@ -142,11 +153,11 @@ impl Group<'_> {
             inputs.retain(|input| !self.is_left_out(input));
         }
         let demand = block.demand(&self.world.scenario().fleet);
-        let hosts = self.nodes.iter().filter(|&&node| demand.fits(node)).count();
+        let hosts = Vec::from_iter(self.nodes.iter().copied().filter(|&node| demand.fits(node)));
         if audit.may_be_cancelled(&name, self.nodes, self.world.now())
             || (may_fail && !runners.is_empty() && !self.has(&name))
             || !inputs.iter().all(|input| self.has(input))
-            || hosts == 0
+            || hosts.is_empty()
         {
             return Ok(());
         }
@@ -166,18 +177,36 @@ impl Group<'_> {
         let is_new_home = home != Some(submission.node)
             || lost_data_since(self.world, submission.node, submission.at);
         let is_gone = is_new_home && audit.was_deleted_on_release(&name);
+        let results = audit.held_results(&name);
+        let is_unsure = !results.is_empty() && results.iter().all(|(run, ..)| run.is_unsure());
         // Votes are never reopened, so a flagged task may stay split until a planner steps in.
         let may_be_accepted = self.has_quorum
             && home.is_some_and(|home| self.nodes.contains(&home))
             && !is_gone
             && inputs.iter().all(is_settled)
-            && !(may_fail && block.verify)
-            && !(block.verify && hosts < 2)
+            && !(may_fail && (block.verify || is_unsure))
+            && (!block.verify || self.can_confirm(&name, &hosts))
             && !audit.was_flagged(&name);
         if may_be_accepted && !audit.is_final(&name) {
             return stuck("is saved, but not accepted and readable at its home");
         }
         Ok(())
+    }
+
+    /// Whether two nodes can have, or have had, a say in a `verify` task.
+    fn can_confirm(&self, name: &str, hosts: &[NodeId]) -> bool {
+        let audit = self.world.audit();
+        let mut results = audit.held_results(name);
+        results.retain(|&(.., pack)| audit.was_pack_saved(pack));
+        let have_agreed = |(run, hash, _): &(RunId, Hash, PackId)| {
+            results
+                .iter()
+                .any(|(other, theirs, _)| other.start.node != run.start.node && theirs == hash)
+        };
+        let has_yet_to_run = |host: &NodeId| !audit.runners(name).contains(host);
+        hosts.len() >= 2
+            || results.iter().any(have_agreed)
+            || !results.is_empty() && hosts.iter().any(has_yet_to_run)
     }
 
     /// Whether the manual has a seal rule this name out: it is raw data that a seal leaves out and
@@ -242,6 +271,10 @@ pub fn plan_id(world: &Simulation, nodes: &[NodeId], place: usize) -> Option<Pla
     let named = |&id: &NodeId| world.node(id)?.inspect(0).plans_named(&plan.def().name).pop();
     let found = || nodes.iter().find_map(named);
     world.plan_id(place).or_else(|| plan.def().repeat().and_then(|_| found()))
+}
+
+fn has_votes_to_give_up(cell: &TaskCell) -> bool {
+    cell.standing_votes().any(|vote| matches!(Motion::from(vote.run), Motion::GiveUp(_)))
 }
 
 /// Whether the node knows a seal over the name whose list lacks it.

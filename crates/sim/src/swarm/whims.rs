@@ -2,6 +2,7 @@
 //!
 //! They aim at a few names and tasks, so that they cross each other, and a node may refuse any.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,11 +10,13 @@ use corvid_core::fleet::Forecast;
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::ledger::decrees::FileKind;
+use corvid_core::pack::Blob;
+use corvid_core::plan::DEFAULT_PRIORITY;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::Scenario;
 use corvid_formats::scenario::{FaultKind, RawItem};
 
-use super::case::Dice;
+use super::case::{Dice, Twists};
 use super::pool;
 use super::verbs::Verb;
 use crate::Whim;
@@ -24,16 +27,22 @@ const ANY_PLAN: PlanId = PlanId([0; 8]);
 /// So many names, and so many runs of tasks, are added to the targets in each storm.
 const TARGETS_A_STORM: usize = 2;
 
-/// Draws the whims of each storm. All fall within it.
-pub fn draw(dice: &mut Dice, scenario: &Scenario, storms: &[Range<Millis>]) -> Vec<Whim> {
+/// Draws the whims of each storm. All fall within it, but for those of a purge.
+/// Each storm comes with the node that stays cut off for a while after it, if there is one.
+pub fn draw(
+    dice: &mut Dice,
+    scenario: &Scenario,
+    storms: &[(Range<Millis>, Option<NodeId>)],
+    twists: Twists,
+) -> Vec<Whim> {
     let share = dice.pick(&[0.3, 0.6, 0.9]);
     let mut verbs = Vec::from_iter(Verb::ALL.iter().copied().filter(|_| dice.chance(share)));
     // Only these can lose data, and only where several of them meet.
-    if dice.chance(0.6) {
-        verbs.extend([Verb::Release, Verb::Release, Verb::Release, Verb::Pin, Verb::Pin]);
-    }
     if dice.chance(0.4) {
-        verbs.extend([Verb::Put, Verb::Put, Verb::Put, Verb::Submit, Verb::Release]);
+        verbs.extend([Verb::Release, Verb::Release, Verb::Pin, Verb::Pin]);
+    }
+    if dice.chance(0.4) || twists.purges {
+        verbs.extend([Verb::Put, Verb::Put, Verb::Put, Verb::Submit]);
     }
     let mut planners = Planners {
         dice,
@@ -44,15 +53,23 @@ pub fn draw(dice: &mut Dice, scenario: &Scenario, storms: &[Range<Millis>]) -> V
         storm: 0..0,
         whims: Vec::new(),
     };
-    for storm in storms.iter().filter(|_| !verbs.is_empty()) {
+    for (number, (storm, exile)) in storms.iter().enumerate().filter(|_| !verbs.is_empty()) {
         planners.storm = storm.clone();
         planners.add_targets();
         for _ in 0..planners.dice.pick(&[5, 15, 40]) {
             let verb = planners.dice.pick(&verbs);
             planners.add(verb);
         }
+        if twists.purges {
+            planners.purge(number + 1 == storms.len(), *exile);
+        }
     }
     planners.whims
+}
+
+/// The node that takes it stages the bytes.
+fn put(name: String, blob: Blob, priority: u8) -> Command {
+    Command::Put { name, bytes: Staged(0), blob, priority, attributes: Vec::new() }
 }
 
 struct Planners<'a> {
@@ -98,21 +115,30 @@ impl Planners<'_> {
     }
 
     fn add(&mut self, verb: Verb) {
-        let (at, mut node) = (self.dice.moment(&self.storm), self.node());
+        let (mut at, mut node) = (self.dice.moment(&self.storm), self.node());
         let (place, tasks) = self.tasks[self.dice.index(self.tasks.len())].clone();
         let (plan, tasks, mut submission) = (ANY_PLAN, vec![tasks], Some(place));
         let command = match verb {
             Verb::Put => {
                 let item = self.raw_target().filter(|_| self.dice.chance(0.4));
                 let (name, blob) = match item {
-                    Some(RawItem { node: maker, name, size, .. }) => {
-                        node = if self.may_put_anywhere(&name) { node } else { maker };
+                    Some(RawItem { at: first, node: maker, name, size, .. }) => {
+                        // A seal speaks only for what its own node has had.
+                        if !name.starts_with("map/") || self.dice.chance(0.5) {
+                            node = maker;
+                        }
+                        let soon = first + self.dice.span(SECOND, 10 * MINUTE);
+                        if self.storm.contains(&soon) && self.dice.chance(0.5) {
+                            at = soon;
+                        }
                         (name.clone(), blob(answer(&name, []), size))
                     }
-                    None => pool::dataset(self.dice),
+                    None => {
+                        let name = pool::name(self.dice);
+                        (name.clone(), pool::content(&name, self.dice.chance(0.5)))
+                    }
                 };
-                let priority = self.dice.pick(&[0, 5, 5, 9]);
-                Command::Put { name, bytes: Staged(0), blob, priority, attributes: Vec::new() }
+                put(name, blob, self.dice.pick(&[0, 5, 5, 9]))
             }
             Verb::ExpectPuts => Command::ExpectPuts(self.dice.pick(&[1_000, 40_000_000])),
             Verb::Flush => Command::Flush,
@@ -179,12 +205,56 @@ impl Planners<'_> {
                 else {
                     return;
                 };
-                Command::Retire(fault.node)
+                self.dice.pick(&[Command::Retire, Command::RetireDestroyed as fn(_) -> _])(
+                    fault.node,
+                )
             }
             Verb::TakeOver => Command::TakeOver(plan),
         };
         assert_eq!(Verb::of(&command), verb);
         self.push(at, node, command, submission);
+    }
+
+    /// Once the fleet is linked after the storm, retires what was destroyed, and may release all.
+    /// The `exile` meanwhile asks for data that the others think nobody needs.
+    fn purge(&mut self, is_last: bool, exile: Option<NodeId>) {
+        let at = self.storm.end + 20 * MINUTE;
+        let faults = self.scenario.faults.iter();
+        let lost = faults.filter(|it| it.kind == FaultKind::Destroy && it.at < at);
+        let lost = Vec::from_iter(lost.map(|fault| fault.node));
+        let alive = Vec::from_iter(self.scenario.fleet.ids().filter(|it| !lost.contains(it)));
+        let node = self.dice.pick(&alive);
+        if let Some(exile) = exile {
+            // Most targets are inputs, which the others keep anyway.
+            let mut names = vec![self.name()];
+            let raw = self.raw.iter().filter(|item| item.at < at && self.dice.chance(0.1));
+            names.extend(raw.map(|item| item.name.clone()));
+            self.push(at, exile, Command::Pin { node: exile, names, keep: true }, None);
+            let (place, tasks) = self.tasks[self.dice.index(self.tasks.len())].clone();
+            let order =
+                |order| Command::Order { plan: ANY_PLAN, tasks: vec![tasks.clone()], order };
+            self.push(at, node, order(Order::Cancel), Some(place));
+            self.push(at + MINUTE, exile, order(Order::Retry), Some(place));
+        }
+        for lost in lost {
+            self.push(at, node, Command::RetireDestroyed(lost), None);
+        }
+        // One name is put before the release, and again once that may have been deleted.
+        let name = format!("{}again/{at}", pool::FOLDER);
+        for (at, is_other) in [(at - 10 * MINUTE, false), (at + 30 * MINUTE, true)] {
+            let (node, blob) = (self.dice.pick(&alive), pool::content(&name, is_other));
+            self.push(at, node, put(name.clone(), blob, DEFAULT_PRIORITY), None);
+        }
+        if is_last || self.dice.chance(0.5) {
+            let mut prefixes = BTreeSet::from(["raw/", "map/", pool::FOLDER].map(str::to_owned));
+            for plan in self.scenario.submissions.iter().map(|submission| &submission.plan) {
+                for name in plan.blocks().iter().map(|block| plan.name(block.tasks.start)) {
+                    prefixes.extend(name.split_inclusive('/').next().map(str::to_owned));
+                }
+            }
+            let prefixes = prefixes.into_iter().collect();
+            self.push(at, node, Command::Release { prefixes, names: Vec::new() }, None);
+        }
     }
 
     fn push(&mut self, at: Millis, node: NodeId, command: Command, submission: Option<usize>) {
@@ -205,11 +275,6 @@ impl Planners<'_> {
     fn raw_target(&mut self) -> Option<RawItem> {
         let name = self.name();
         self.raw.iter().find(|item| item.name == name).cloned()
-    }
-
-    /// A seal speaks only for what its own node has had.
-    fn may_put_anywhere(&self, name: &str) -> bool {
-        name.starts_with("map/")
     }
 
     /// Often those of an earlier pin or unpin, so that the two cross.

@@ -1,46 +1,88 @@
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::ops::{RangeBounds, RangeInclusive};
+#[cfg(debug_assertions)]
+use std::path::Path;
 
-use corvid_sim::swarm::{Case, FIRST_TWISTED_SEED, replay_command};
+use corvid_sim::swarm::{Case, FIRST_TWISTED_SEED, FIRST_WIDE_SEED, Verb, replay_command};
 
-/// Each test takes ten seeds, so that a test runner can spread them over its cores.
-macro_rules! tens {
-    ($first:expr; $($name:ident $ten:literal)*) => {$(
-        #[test]
-        fn $name() {
-            check($first + 10 * $ten..=$first + 10 * $ten + 9);
+/// Each test takes five seeds, so that a test runner can spread them over its cores.
+macro_rules! fives {
+    ($($first:expr => $($name:ident $offset:literal)*;)*) => {
+        pub fn seeds() -> Vec<u64> {
+            [$($($first + $offset,)*)*].into_iter().flat_map(|first| first..first + 5).collect()
         }
-    )*};
+
+        $($(
+            #[test]
+            fn $name() {
+                check($first + $offset..=$first + $offset + 4);
+            }
+        )*)*
+    };
 }
 
-tens! { 1;
-    seeds_001 0
-    seeds_011 1
-    seeds_021 2
-    seeds_031 3
-    seeds_041 4
-    seeds_051 5
-    seeds_061 6
-    seeds_071 7
-    seeds_081 8
-    seeds_091 9
-    seeds_101 10
-    seeds_111 11
-    seeds_121 12
-    seeds_131 13
-    seeds_141 14
-    seeds_151 15
-    seeds_161 16
-    seeds_171 17
-    seeds_181 18
-    seeds_191 19
+fives! {
+    1 =>
+        plain_001 0 plain_006 5 plain_011 10 plain_016 15 plain_021 20
+        plain_026 25 plain_031 30 plain_036 35 plain_041 40 plain_046 45
+        plain_051 50 plain_056 55 plain_061 60 plain_066 65 plain_071 70
+        plain_076 75 plain_081 80 plain_086 85 plain_091 90 plain_096 95
+        plain_101 100 plain_106 105 plain_111 110 plain_116 115 plain_121 120
+        plain_126 125 plain_131 130 plain_136 135 plain_141 140 plain_146 145
+        plain_151 150 plain_156 155 plain_161 160 plain_166 165 plain_171 170
+        plain_176 175 plain_181 180 plain_186 185 plain_191 190 plain_196 195;
+    FIRST_TWISTED_SEED =>
+        twisted_000 0 twisted_005 5 twisted_010 10 twisted_015 15 twisted_020 20
+        twisted_025 25 twisted_030 30 twisted_035 35 twisted_040 40 twisted_045 45;
+    FIRST_WIDE_SEED =>
+        wide_000 0 wide_005 5 wide_010 10 wide_015 15 wide_020 20
+        wide_025 25 wide_030 30 wide_035 35 wide_040 40 wide_045 45
+        wide_050 50 wide_055 55 wide_060 60 wide_065 65 wide_070 70;
 }
 
-tens! { FIRST_TWISTED_SEED;
-    twisted_000 0
-    twisted_010 1
-    twisted_020 2
-    twisted_030 3
-    twisted_040 4
+/// The cases of those seeds, the quickest first, for tests that look for one which shows something.
+pub fn quickest(seeds: impl RangeBounds<u64>) -> Vec<Case> {
+    let seeds = self::seeds().into_iter().filter(|seed| seeds.contains(seed));
+    let mut cases = Vec::from_iter(seeds.map(Case::new));
+    cases.sort_by_key(Case::effort);
+    cases
+}
+
+#[test]
+fn the_seeds_draw_every_kind_of_command() {
+    let whims = quickest(FIRST_WIDE_SEED..).into_iter().flat_map(|case| case.whims);
+    let drawn = BTreeSet::from_iter(whims.map(|whim| Verb::of(&whim.command)));
+    assert_eq!(Vec::from_iter(drawn), Verb::ALL);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_seeds_reach_every_marked_branch() {
+    let mut marks = marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../core/src"));
+    assert!(!marks.is_empty());
+    for case in quickest(FIRST_WIDE_SEED..) {
+        let _ = case.run();
+        let covered = corvid_core::planted::covered();
+        marks.retain(|mark| !covered.contains(mark.as_str()));
+        if marks.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed reaches {marks:?}");
+}
+
+#[cfg(debug_assertions)]
+fn marks_in(path: &Path) -> Vec<String> {
+    if path.is_dir() {
+        return path
+            .read_dir()
+            .unwrap()
+            .flat_map(|entry| marks_in(&entry.unwrap().path()))
+            .collect();
+    }
+    let source = std::fs::read_to_string(path).unwrap();
+    let uses = source.split("cover!(").skip(1);
+    uses.map(|rest| rest.split('"').nth(1).unwrap().to_owned()).collect()
 }
 
 /// The power is cut between a repeat's takeover and the notice that says which repeat it is.

@@ -43,14 +43,19 @@ fn play(seed: u64, threads: Option<usize>) -> (Option<u64>, String) {
     outcome(world)
 }
 
-#[test]
-fn any_number_of_threads_gives_the_report_of_one_event_at_a_time() {
-    std::thread::scope(|scope| {
-        let start = |seed| [None, Some(1), Some(4)].map(|it| scope.spawn(move || play(seed, it)));
-        for (seed, runs) in Vec::from_iter((1..=6).map(|seed| (seed, start(seed)))) {
-            let [expected, one, four] = runs.map(|run| run.join().unwrap());
-            assert_eq!(one, expected, "seed {seed}, 1 thread");
-            assert_eq!(four, expected, "seed {seed}, 4 threads");
-        }
-    });
+fn any_number_of_threads_gives_the_report_of_one_event_at_a_time(seed: u64) {
+    let expected = play(seed, None);
+    assert_eq!(play(seed, Some(1)), expected, "1 thread");
+    assert_eq!(play(seed, Some(4)), expected, "4 threads");
 }
+
+macro_rules! seeds {
+    ($($name:ident $seed:literal)*) => {$(
+        #[test]
+        fn $name() {
+            any_number_of_threads_gives_the_report_of_one_event_at_a_time($seed);
+        }
+    )*};
+}
+
+seeds! { seed_1 1 seed_2 2 seed_3 3 seed_4 4 seed_5 5 seed_6 6 }

@@ -60,8 +60,6 @@ impl StorageMut<'_> {
             Hold::Delivery => any_addressee(&|node| awaits(node) && !self.cx.is_retired(node)),
             Hold::Verdict => (pack.items.iter().filter_map(Item::task))
                 .any(|task| self.cx.ledger.task(task).is_none_or(|cell| may_run(cell))),
-            Hold::Pin if Bug::IgnorePins.is_planted() => false,
-            Hold::Reader if Bug::IgnoreInputs.is_planted() => false,
             Hold::Pin => {
                 let nodes = self.pinning_nodes();
                 names
@@ -85,11 +83,14 @@ impl StorageMut<'_> {
 
     fn pinning_nodes(&self) -> Vec<NodeId> {
         let nodes = self.cx.ledger.pinning_nodes().into_iter();
-        nodes.filter(|&node| !self.cx.is_retired(node)).collect()
+        nodes.filter(|&node| !self.cx.is_retired(node) && !Bug::IgnorePins.is_planted()).collect()
     }
 
     /// Whether a task that may yet run, of a plan that `counts`, reads this name.
     fn is_open_input(&self, name: &str, counts: impl Fn(PlanId) -> bool) -> bool {
+        if Bug::IgnoreInputs.is_planted() {
+            return false;
+        }
         self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
             counts(plan) && !self.cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
         }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
