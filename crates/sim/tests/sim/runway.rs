@@ -159,3 +159,18 @@ fn rovers_with_unequal_links_fill_up_together() -> Outcome {
     audited(team.world);
     Ok(())
 }
+
+#[test]
+fn a_steady_link_that_is_too_slow_gives_a_runway_though_the_backlog_never_falls() -> Outcome {
+    let mut world = Script::new().silence("4h").rovers(1, "1 GB").landers(2).start();
+    let [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(rover, near, 30_000);
+    world.connect(near, far, FAST);
+    for k in 0..600 {
+        world.put_now(rover, &format!("raw/{k}"), MB)?;
+        world.run_for(MINUTE)?;
+    }
+    assert!(world.node(rover).unwrap().inspect(0).report(rover).is_short_of_links);
+    audited(world);
+    Ok(())
+}

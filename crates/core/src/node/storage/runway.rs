@@ -5,6 +5,7 @@ use super::room::Tenant;
 use crate::fleet::Role;
 use crate::node::access::StorageMut;
 use crate::time::Millis;
+use crate::vault::PackSet;
 
 /// Less than one part in this many of a disk is no backlog.
 const LEAST_SHARE: u64 = 32;
@@ -18,8 +19,8 @@ const MEMORY_SILENCES: u64 = 5;
 pub struct Runway {
     /// When the backlog last began to grow, and its size then.
     low: Option<(Millis, u64)>,
-    /// What the backlog took on the disk at the last review, and when that last fell.
-    stored_bytes: u64,
+    /// The backlog at the last review, and when a pack last left it.
+    packs: PackSet,
     drained: Millis,
     /// Until raw data is refused, if the backlog goes on growing as it has.
     left: Option<Millis>,
@@ -40,6 +41,7 @@ impl Storage {
 /// raw data among them, by promise 2.
 #[derive(Default)]
 struct Backlog {
+    packs: PackSet,
     /// Those that a second rover keeps too count as half, since both copies go when one leaves. So
     /// the runway is the same whether or not a team saves its data.
     bytes: u64,
@@ -63,10 +65,10 @@ impl StorageMut<'_> {
 
         let runway = &mut self.storage.runway;
         runway.doubled_bytes = 2 * backlog.other_halves;
-        let stored_bytes = backlog.bytes + backlog.other_halves;
-        if stored_bytes < std::mem::replace(&mut runway.stored_bytes, stored_bytes) {
+        if runway.packs.iter().any(|pack| !backlog.packs.contains(pack)) {
             runway.drained = now;
         }
+        runway.packs = backlog.packs;
         // Where nothing leaves, as in a long cut or beside full landers, links are not what is short.
         // Finished tasks may be just what a release is waiting for.
         let is_stuck = is_cut_off || now - runway.drained > silence;
@@ -87,6 +89,7 @@ impl StorageMut<'_> {
                 continue;
             }
             let other_half = if cell.saved() { bytes / 2 } else { 0 };
+            backlog.packs.insert(pack);
             backlog.bytes += bytes - other_half;
             backlog.other_halves += other_half;
         }
