@@ -60,6 +60,8 @@ pub struct Auditor {
     pub(crate) outlooks: BTreeMap<usize, crate::report::Foreseen>,
     /// Who lost a disk, and when.
     pub(crate) disk_losses: Vec<(NodeId, Millis)>,
+    /// Whose disk a fault made rot, and when.
+    rots: Vec<(NodeId, Millis)>,
     /// The latest [`Evidence::HoldsOpen`], with when and where.
     held_open: Option<(Millis, NodeId, Hash)>,
     /// A node can mint before the harness has its answer to the submission.
@@ -93,6 +95,7 @@ impl Auditor {
             refusals: BTreeMap::new(),
             outlooks: BTreeMap::new(),
             disk_losses: Vec::new(),
+            rots: Vec::new(),
             held_open: None,
             early_mints: Vec::new(),
             tasks,
@@ -174,6 +177,8 @@ impl Auditor {
                 }
                 if kind == FaultKind::Destroy {
                     self.destroyed(at, node);
+                } else if let FaultKind::Rot { .. } = kind {
+                    self.rots.push((node, at));
                 }
             }
             Evidence::RottenAlready(pack) => self.copies.restore_rot(node, pack),
@@ -201,6 +206,16 @@ impl Auditor {
     fn replay_early_mints(&mut self) {
         for (at, node, notice) in std::mem::take(&mut self.early_mints) {
             self.observe(at, node, Evidence::Told(notice));
+        }
+    }
+
+    /// A seal leaves out raw data that has rotted before it was saved.
+    pub(crate) fn note_rotted_names(&mut self) {
+        for (name, raw) in &mut self.tasks.raw {
+            let Some(seal) = &mut raw.seal else { continue };
+            let mut packs = self.raw_packs.get(name).into_iter().flatten();
+            seal.has_rotted = self.rots.iter().any(|&(node, at)| node == raw.node && at >= raw.at)
+                && !packs.any(|&it| self.copies.of(it).is_some_and(|it| it.doubled_at.is_some()));
         }
     }
 

@@ -50,6 +50,7 @@ impl Auditor {
     }
 
     fn check_the_end(&mut self) {
+        self.note_rotted_names();
         let Self { tasks, copies, accepted, answers, findings, disk_losses, .. } = self;
         findings.scene = (self.end, None);
         self.agreement.finish(findings);

@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 pub struct Seal {
     node: NodeId,
     at: Millis,
+    /// The name that this is kept for may have rotted before a second disk had it.
+    pub has_rotted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -21,7 +23,7 @@ impl Seals {
         let mut seals = FxHashMap::default();
         for request in &scenario.requests {
             if let Ask::Seal { prefix } = &request.ask {
-                let seal = Seal { node: request.node, at: request.at };
+                let seal = Seal { node: request.node, at: request.at, has_rotted: false };
                 seals.entry(NameKey::of(prefix)).or_insert(seal);
             }
         }
@@ -39,10 +41,10 @@ impl Seals {
 }
 
 impl Seal {
-    /// Whether the list may lack what `node` put at that time: another node sealed, or a lost disk
-    /// took the put or the seal with it.
+    /// Whether the list may lack what `node` put at that time: another node sealed, rot took the only
+    /// copy, or a lost disk took the put or the seal with it.
     pub fn may_leave_out(self, node: NodeId, at: Millis, disk_losses: &[(NodeId, Millis)]) -> bool {
         let forgot = |&(loser, then): &(NodeId, Millis)| loser == node && then >= at.min(self.at);
-        node != self.node || disk_losses.iter().any(forgot)
+        self.has_rotted || node != self.node || disk_losses.iter().any(forgot)
     }
 }
