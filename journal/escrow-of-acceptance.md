@@ -58,6 +58,15 @@ would bear losses worse.
 
 A lander's first plan for a team now waits for that team, even if its data has drained. And if most of a team is destroyed at once, its open plans need a redo. Both follow from giving the team the votes.
 
+## A plan that is near one rover
+
+At first such a plan went to the rover's team too, and three dead-rover drills failed. The rover dies with 5,000 tasks that a lander submitted, its data has drained, and others
+claim the work in time. But where its team was cut off, nobody could vote: 0 tasks were on time, against 5,000. The regimes above had not shown it, and the drills had not been run.
+
+The lander's plan and the cut-off rover's own can be the same file, so one of the two must wait. A plan near one rover now goes to its basin, as in 0.4.0, which leaves neither case
+worse than it was. The price is that a cut-off rover's plan for itself alone must name its witnesses. [The other choice](escrow-of-acceptance.one-rover.patch) is one condition.
+The tests of teams had plans near one rover, and gained a task near a second. A lander's first plan for several rovers of a cut-off team still waits, where 0.4.0 did not.
+
 ## Nights and losses
 
 Tests have four losses, each at dusk, among nodes that all restart every night, for a team's plan, a lander's plan near a team, and the fleet's. They passed with no change to the rules of terms.

@@ -45,7 +45,8 @@ fn a_plan_goes_to_the_narrowest_panel_that_covers_its_nodes() {
         let witnesses = fleet.witnesses_for(&[], &near.iter().copied().map(NodeId).collect());
         Vec::from_iter(BTreeSet::from_iter(witnesses.iter().map(|node| node.0)))
     };
-    assert_eq!(panel(&[28]), [27, 28, 29, 50]);
+    assert_eq!(panel(&[28]), [24, 25, 50, 51]);
+    assert_eq!(panel(&[28, 29]), [27, 28, 29, 50]);
     assert_eq!(panel(&[28, 47]), [27, 28, 29, 50]);
     assert_eq!(panel(&[28, 44, 47]), [24, 25, 50, 51]);
     assert_eq!(panel(&[28, 51]), [24, 25, 50, 51]);

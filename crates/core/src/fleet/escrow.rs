@@ -137,8 +137,10 @@ impl Fleet {
                 teams.insert(place);
             }
         }
-        let is_narrow =
-            places.is_subset(&teams) && places.len() <= (teams.len() / TEAM_SHARE).max(1);
+        // If one rover falls silent, its work goes to where its data has drained, and not to its team.
+        let is_narrow = near.len() > 1
+            && places.is_subset(&teams)
+            && places.len() <= (teams.len() / TEAM_SHARE).max(1);
         let of_team = self.team_panel(first, known).filter(|_| is_narrow);
         of_team.or_else(|| self.basin_panel(first, known))
     }

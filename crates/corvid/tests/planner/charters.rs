@@ -441,7 +441,8 @@ fn a_running_fleet_gains_a_team_and_no_file_becomes_two_plans() {
     all[4..].iter().for_each(|name| fleet.land("desk", name));
     all.iter().for_each(|name| fleet.until_it_has(name, "desk"));
     let submit = |home, name: &str| {
-        fleet.0.submit(home, name, &[(name, "cat", "inputs = ['raw/1']\nnear = 'r7'")])
+        let keys = "each = { r = '6..7' }\ninputs = ['raw/1']\nnear = 'r{r}'";
+        fleet.0.submit(home, name, &[(&format!("{name}/{{r}}"), "cat", keys)])
     };
     let id = |node, name| {
         fleet.until(node, &format!("status {name} --json --stale"), |_| true).json()["answer"]["plan"]
@@ -464,5 +465,5 @@ fn a_running_fleet_gains_a_team_and_no_file_becomes_two_plans() {
 
     fleet.split(&all[..4], &all[4..]);
     fleet.0.put("r7", "raw/1", "frame");
-    fleet.until("r6", "status new --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
+    fleet.until("r6", "status new --json", |it| it.json()["answer"]["counts"]["accepted"] == 2);
 }

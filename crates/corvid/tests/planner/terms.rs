@@ -45,10 +45,10 @@ fn a_cut_off_team_accepts_its_own_plan_and_the_lander_takes_the_file_for_that_pl
     }
     basin.until("r5", "nodes --json --stale", |ran| ran.json()["as_of"]["links"] == 2);
     basin.put("r6", "raw/1", "frame");
-    let blocks = [("out", "copy", "inputs = ['raw/1']\nnear = 'r6'")];
+    let blocks = [("out/{r}", "copy", "each = { r = '5..6' }\ninputs = ['raw/1']\nnear = 'r{r}'")];
     basin.submit("r5", "p", &blocks).exits(0);
     basin.run("r5", "wait p --timeout 60s").exits(0);
-    basin.until("r5", "status p --json", |it| it.json()["answer"]["counts"]["accepted"] == 1);
+    basin.until("r5", "status p --json", |it| it.json()["answer"]["counts"]["accepted"] == 2);
     basin.submit("base", "p", &blocks).exits(0);
     let id = |node| basin.run(node, "status p --json").json()["answer"]["plan"].clone();
     assert!(id("r5").is_string() && id("base") == id("r5"));

@@ -22,7 +22,9 @@ fn fleet(lost: &[&str]) -> Simulation {
 fn fleet_with(mates: &[&str], lost: &[&str]) -> Simulation {
     let rows = mates.iter().map(|peer| format!("0,864000,rover-4,{peer},{FAST}\n"));
     let plan = "name = 'p'\n[[tasks]]\nname = 'out'\nkind = 'work'\ninputs = []\nruntime = '1m'\n\
-        output_size = '1 kB'\ndeadline = '2d'\nnear = 'rover-4'";
+        output_size = '1 kB'\ndeadline = '2d'\nnear = 'rover-4'\n\
+        [[tasks]]\nname = 'more'\nkind = 'work'\ninputs = []\nruntime = '1m'\n\
+        output_size = '1 kB'\ndeadline = '2d'\nnear = 'rover-7'";
     // The scenario only parses the plan. Tests submit it themselves.
     let mut world = (Script::new().rovers(8, "1 GB").landers(3))
         .file("forecast.csv", &format!("start,end,a,b,rate\n{}", String::from_iter(rows)))

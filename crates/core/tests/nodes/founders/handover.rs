@@ -18,8 +18,10 @@ use crate::{block, plan};
 const TEAM: std::ops::Range<usize> = 3..NODES;
 
 fn near_the_team(name: &str) -> PlanDef {
-    let task = BlockDef { near: Some("node-4".into()), ..block(name, 1, &[], false) };
-    PlanDef { name: name.into(), ..plan(0..0, vec![task]) }
+    let near =
+        |name: &str, node: &str| BlockDef { near: Some(node.into()), ..block(name, 1, &[], false) };
+    let blocks = vec![near(name, "node-4"), near(&format!("{name}-too"), "node-5")];
+    PlanDef { name: name.into(), ..plan(0..0, blocks) }
 }
 
 fn try_submit(bench: &mut Bench, node: usize, name: &str) -> Result<PlanId, String> {

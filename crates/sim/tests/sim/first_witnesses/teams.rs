@@ -24,12 +24,15 @@ fn fleet() -> Script {
     Script::new().nodes("lander", 3, &format!("storage = '8 TB'\nslots = 1\n{teams}"))
 }
 
-/// Submits a plan whose task `i` runs once `raw/NAME/i` is put.
+/// Submits a plan whose task `i` runs once `raw/NAME/i` is put. One more task is near a team mate.
 fn submit(script: Script, name: &str, at: &str, home: &str, near: &str, tasks: u32) -> Script {
+    let mate = if near == "rover-6" { "rover-5" } else { "rover-6" };
     let plan = format!(
         "name = '{name}'\n[[tasks]]\nname = '{name}/{{i}}'\neach = {{ i = '1..{tasks}' }}\n\
          kind = 'work'\ninputs = ['raw/{name}/{{i}}']\nruntime = '1m'\noutput_size = '1 kB'\n\
-         deadline = '60d'\nnear = '{near}'\n"
+         deadline = '60d'\nnear = '{near}'\n\
+         [[tasks]]\nname = '{name}/mate'\nkind = 'work'\ninputs = []\nruntime = '1m'\n\
+         output_size = '1 kB'\ndeadline = '60d'\nnear = '{mate}'\n"
     );
     let block = format!("[[submit]]\nat = '{at}'\nnode = '{home}'\nplan = '{name}.toml'");
     script.file(&format!("{name}.toml"), &plan).with(&block)
