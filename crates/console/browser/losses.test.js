@@ -144,6 +144,22 @@ browserTest("the list of plans tells namesakes apart, and which will miss", asyn
   assert.equal(await page.getByText("will miss").count(), 1);
 });
 
+browserTest("a task on a busy node in contact says so", async (rig) => {
+  const [home, nodes] = await fleet(rig, 2, 2);
+  const { corvid } = shell(rig, home);
+  const block = { name: "t/{1..3}", nodes: ["rover-2"], near: "rover-2", runtime: "8h" };
+  corvid("submit", planFile(rig, block));
+  const onHolder = shell(rig, home.replace("rover-1", "rover-2"));
+  await until("the plan", () => onHolder.ask("status").length);
+  await until("a queue", () => onHolder.ask("nodes")[1].queue >= 2);
+  assert.match(corvid("why", "t/3", "--stale"), /ask its holder|waits for a free slot/);
+  // A new contact brings the holder's load at once.
+  await kill(nodes[0]);
+  const page = await rig.open((await rig.node(home)).address);
+  await visit(page, "t/3");
+  await sees(page, "its holder is busy in its 1 slot, so it runs there or waits for a free slot");
+});
+
 browserTest("a refused plan names the line, or the format", async (rig) => {
   const [home, [{ address }]] = await fleet(rig, 1, 1);
   rig.corvid("submit", planFile(rig, { name: "taken/2" }), "--node", home);
@@ -224,7 +240,7 @@ browserTest("a fetch's receipt goes when the data has come, which is kept here",
 });
 
 browserTest("data that is only here says so", async (rig) => {
-  const [home] = await rig.init(rovers(2), ["rover-1"], 1);
+  const [home] = await rig.init(rovers(2), ["rover-1"]);
   const { address } = await rig.node(home);
   rig.corvid("put", "raw/1", rig.file("data", "pixels"), "--node", home);
   const page = await rig.open(address);

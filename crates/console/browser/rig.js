@@ -51,12 +51,12 @@ export class Rig {
   }
 
   /** Makes a fleet with the synthetic kind `k`, and `broken`, which fails. The named nodes dial only each other, on free ports. */
-  async init(nodes, names, timeScale = 60) {
+  async init(nodes, names) {
     const fleet = this.file(
       "fleet.toml",
       `name = "test"\nmax_drift_ppm = 200\n${nodes}[kind.k]\nsynthetic = true\n[kind.broken]\ncommand = ["false"]\n`,
     );
-    this.corvid("init", fleet, "--dir", "fleet", "--time-scale", String(timeScale));
+    this.corvid("init", fleet, "--dir", "fleet", "--time-scale", "60");
     const servers = names.flatMap(() => [createServer(), createServer()]);
     await Promise.all(servers.map((server) => once(server.listen(0, HOST), "listening")));
     const addresses = servers.map((server) => `"${HOST}:${server.address().port}"`);

@@ -117,7 +117,7 @@ pub struct OrderPreview {
     /// Its id. Of several repeats of a standing plan, the first stands for all.
     pub plan: String,
     pub name: String,
-    /// How many of the named tasks are not yet accepted.
+    /// How many of the named tasks are not yet accepted. For a lone cancel or retry, how many it would change.
     pub tasks: u32,
     pub before: Outlook,
     pub outlook: Outlook,

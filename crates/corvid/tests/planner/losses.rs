@@ -1,4 +1,4 @@
-//! What went with a retired node.
+//! Nothing hides a loss or an order.
 
 use crate::support::{Basin, Ran};
 
@@ -49,4 +49,18 @@ fn data_that_left_for_two_keepers_is_lost_only_with_both() {
     basin.run("r1", "where raw/1").exits(3).says("lost");
     basin.run("r1", "why raw/1").says("was lost with l");
     assert!(!basin.run("r1", "why raw/2").exits(0).mentions("lost"));
+}
+
+#[test]
+fn a_dry_run_counts_what_the_cancel_would_change() {
+    let basin = Basin::of(3);
+    basin.isolate("r1");
+    let blocks =
+        [("a", "copy", "inputs = ['raw/a']\nnear = 'r1'"), ("b", "copy", "inputs = ['raw/b']")];
+    basin.put("r1", "raw/a", "frame");
+    basin.submit("r1", "sol", &blocks).exits(0);
+    basin.until("r1", "why a", |ran| ran.mentions("waits for a second copy"));
+    basin.run("r1", "cancel sol --dry-run").exits(0).says("1 task of sol");
+    basin.run("r1", "cancel sol").exits(0).says("cancelled 1 task");
+    assert_eq!(basin.run("r1", "status sol --json").json()["answer"]["marked"], 1);
 }

@@ -11,6 +11,7 @@ use corvid_api::{
     PriorityOutlook, Supposed, View, words,
 };
 use corvid_core::ids::PlanId;
+use corvid_core::io::Order;
 use corvid_core::ledger::runs::ranges_of;
 use corvid_core::node::inspect::{Expectation, Inquiry, Inspector, Outlook, PlanState, Stage};
 use corvid_core::plan::Plan;
@@ -64,7 +65,11 @@ pub async fn preview_orders(
     let supposed = api.study(stale, take, move |(mut state, plan), _| {
         let tasks = orders::select(&plan, &tasks)?;
         let open = state.count(&tasks).into_iter().filter(|&(stage, _)| stage != Stage::Accepted);
-        let (count, before) = (open.map(|(_, count)| count).sum(), with_stuck(state.clone()));
+        let count = match &orders[..] {
+            [order @ (Order::Cancel | Order::Retry)] => state.changes(&tasks, order).0,
+            _ => open.map(|(_, count)| count).sum(),
+        };
+        let before = with_stuck(state.clone());
         orders.iter().for_each(|order| state.suppose(&tasks, order));
         Result::Ok((count, [before, with_stuck(state)], plan))
     });

@@ -209,6 +209,12 @@ fn about_task(
                     "; its holder is busy in its {}, so it runs there or waits for a free slot",
                     count(slots, "slot")
                 ),
+                // A node's load is told only every two minutes.
+                None if unheard.is_empty()
+                    && task.holder.is_some_and(|id| id != node.knowledge().me && !node.is_away(id)) =>
+                {
+                    "; ask its holder, which is in contact, whether it runs or waits".to_owned()
+                }
                 None => String::new(),
             };
             format!("has no result that this node has heard of{unheard}{busy}{held}")

@@ -3,7 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Outlook;
 use corvid_core::policy::Limit;
-use corvid_core::time::{HOUR, MINUTE};
+use corvid_core::time::{HOUR, MINUTE, SECOND};
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, Outcome, audited};
@@ -87,6 +87,48 @@ fn a_holder_that_never_heard_of_the_plan_is_named_as_that() -> Outcome {
     world.run_for(HOUR)?;
     let outlook = outlook(&world);
     assert!(outlook.by_node[&(Limit::Unaware, NodeId(3))] > 80.0, "{outlook:?}");
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_was_in_contact_since_is_not_taken_for_unaware() -> Outcome {
+    let plan = block("t", 100, "near = 'rover-4'\ninputs = ['raw/rover-4/a']");
+    // Some of these contacts end before the next reading of its clock is sent.
+    for stay_s in [3, 10, 30, 60] {
+        let script =
+            Script::new().rovers(4, "64 GB").file("p.toml", &format!("name = 'p'\n{plan}"));
+        let mut world =
+            script.with("[[submit]]\nat = '430s'\nnode = 'rover-1'\nplan = 'p.toml'").start();
+        world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+        world.run_for((430 + stay_s) * SECOND)?;
+        (0..3).for_each(|other| world.cut(NodeId(other), NodeId(3)));
+        world.run_for(HOUR + 20 * MINUTE)?;
+        let outlook = outlook(&world);
+        assert!(!outlook.all.losses.contains_key(&Limit::Unaware), "{stay_s}: {outlook:?}");
+        assert!(outlook.by_node[&(Limit::SilentHolder, NodeId(3))] > 15.0, "{outlook:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rover_behind_another_lander_is_relayed_until_it_falls_silent() -> Outcome {
+    let mut world = Script::new().rovers(1, "64 GB").landers(3).start();
+    let [rover, far, between, near] = [0, 1, 2, 3].map(NodeId);
+    for (a, b) in [(rover, far), (far, between), (between, near)] {
+        world.connect(a, b, FAST);
+    }
+    let is_relayed = |world: &Simulation| world.node(near).unwrap().inspect(0).is_relayed(rover);
+    for step in 0..60 {
+        world.run_for(7 * MINUTE)?;
+        assert!(
+            is_relayed(&world),
+            "{step}: {:?}",
+            world.node(near).unwrap().inspect(0).heard(rover)
+        );
+    }
+    world.cut(rover, far);
+    world.run_for(2 * HOUR)?;
+    assert!(!is_relayed(&world));
     Ok(())
 }
 
