@@ -15,6 +15,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::frame::{self, invalid};
@@ -61,6 +62,8 @@ pub(crate) struct Secured {
     pub stream: TlsStream<TcpStream>,
     pub theirs: Greeting,
     pub fingerprint: String,
+    /// The other end was alive at some time after this.
+    pub began: Instant,
 }
 
 pub(crate) struct Handshaker {
@@ -105,6 +108,7 @@ impl Handshaker {
         call: u64,
         channel: Channel,
     ) -> io::Result<Secured> {
+        let began = Instant::now();
         socket::prepare(&socket)?;
         let host = host_of(&self.roster.borrow(), peer)?;
         let mut stream = TlsStream::from(self.connector.connect(host, socket).await?);
@@ -114,10 +118,11 @@ impl Handshaker {
         if theirs.node != peer {
             return Err(invalid("its fleet file lists the nodes in another order".into()));
         }
-        self.conclude(stream, theirs, fingerprint).await
+        self.conclude(stream, theirs, fingerprint, began).await
     }
 
     pub async fn answer(&self, socket: TcpStream) -> io::Result<Secured> {
+        let began = Instant::now();
         socket::prepare(&socket)?;
         let mut stream = TlsStream::from(self.acceptor.accept(socket).await?);
         let theirs: Greeting = match frame::read(&mut stream, self.version).await {
@@ -131,7 +136,7 @@ impl Handshaker {
         let fingerprint = self.admit(&stream, theirs.node)?;
         frame::write(&mut stream, self.version, &self.greeting(theirs.call, theirs.channel))
             .await?;
-        self.conclude(stream, theirs, fingerprint).await
+        self.conclude(stream, theirs, fingerprint, began).await
     }
 
     fn greeting(&self, call: u64, channel: Channel) -> Greeting {
@@ -145,6 +150,7 @@ impl Handshaker {
         mut stream: TlsStream<TcpStream>,
         theirs: Greeting,
         fingerprint: Option<String>,
+        began: Instant,
     ) -> io::Result<Secured> {
         let Some(fingerprint) = fingerprint else {
             self.introductions.send_replace(introduction::take(&mut stream).await?);
@@ -155,7 +161,7 @@ impl Handshaker {
             introduction::give(&mut stream, &charter).await?;
             return Err(invalid("its fleet file does not have this node yet".into()));
         }
-        Ok(Secured { stream, theirs, fingerprint })
+        Ok(Secured { stream, theirs, fingerprint, began })
     }
 
     /// Checks that the certificate, which TLS found to be the fleet's, is `peer`'s and still good.

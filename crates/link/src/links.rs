@@ -156,6 +156,7 @@ pub(crate) struct Exchange {
 struct Current {
     caller: NodeId,
     life: u64,
+    since: Instant,
     /// A start that was followed by another never calls again, unless it is on another machine.
     past_lives: VecDeque<u64>,
     outbox: Outbox,
@@ -218,13 +219,13 @@ impl Exchange {
     /// Runs the call as its peer's session until it ends, unless a rival call outranks it.
     pub async fn serve(&self, call: Call, timing: Timing) {
         let Call { caller, messages, payload } = call;
-        let (peer, life) = (messages.theirs.node, messages.theirs.life);
+        let (peer, life, began) = (messages.theirs.node, messages.theirs.life, messages.began);
         let name = self.name(peer);
         let (session, run) = match session::open(peer, messages.stream, payload.stream, timing) {
             Ok(opened) => opened,
             Err(cause) => return tracing::warn!("no session with {name}: {cause}"),
         };
-        if !self.install(caller, life, session) {
+        if !self.install(caller, life, began, session) {
             return;
         }
         tracing::debug!("link to {name} is up");
@@ -250,7 +251,7 @@ impl Exchange {
 
     /// A new call replaces the old one, which its caller has given up. The exception is when both
     /// dialled at once: then both ends keep the lower-numbered node's call.
-    fn install(&self, caller: NodeId, life: u64, mut session: Session) -> bool {
+    fn install(&self, caller: NodeId, life: u64, began: Instant, mut session: Session) -> bool {
         let mut current = self.current.lock().expect("no holder panics");
         let mut past_lives = VecDeque::new();
         if let Some(old) = current.get_mut(&session.peer) {
@@ -259,7 +260,8 @@ impl Exchange {
             }
             old.outbox.close();
             past_lives = std::mem::take(&mut old.past_lives);
-            if old.life != life {
+            // Of two calls that overlap, either may be with the earlier start.
+            if old.life != life && old.since <= began {
                 session.is_contested = past_lives.contains(&life);
                 past_lives.truncate(PAST_LIVES - 1);
                 past_lives.push_front(old.life);
@@ -270,7 +272,8 @@ impl Exchange {
             tracing::error!("two machines run as {name}; stop one, and add it as a new node");
         }
         let outbox = session.outbox.clone();
-        current.insert(session.peer, Current { caller, life, past_lives, outbox });
+        let since = Instant::now();
+        current.insert(session.peer, Current { caller, life, since, past_lives, outbox });
         self.announce.send(session).is_ok()
     }
 

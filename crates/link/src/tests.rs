@@ -246,3 +246,31 @@ async fn two_machines_with_one_name_are_told_from_restarts() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_call_that_is_taken_up_after_its_peers_restart_is_no_second_machine() {
+    let authority = Authority::generate().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dialling = config(&authority, A, &[(B, listener.local_addr().unwrap())]);
+    let mut a = Links::start(Config { time_scale: 1.0, ..dialling }).await.unwrap();
+    let (address, keys) = (a.address().unwrap(), authority.issue(NAMES[B.index()]).unwrap());
+    let version = corvid_core::wire::WIRE_VERSION;
+    let [old, new] = [(); 2].map(|()| handshaker(B, version, &keys, roster("")));
+    let (first, second) = (listener.accept().await.unwrap().0, listener.accept().await.unwrap().0);
+    first.peek(&mut [0]).await.unwrap();
+    let mut held = Vec::new();
+    let mut call = async |start: &Handshaker, number| {
+        for channel in [Channel::Messages, Channel::Payload] {
+            let socket = TcpStream::connect(address).await.unwrap();
+            held.push(start.call(socket, A, number, channel).await.unwrap());
+        }
+    };
+    call(&old, 1).await;
+    assert!(!soon(a.next()).await.is_contested);
+    call(&new, 2).await;
+    assert!(!soon(a.next()).await.is_contested);
+    let _late = tokio::try_join!(old.answer(first), old.answer(second)).unwrap();
+    assert!(!soon(a.next()).await.is_contested, "the old start");
+    call(&new, 3).await;
+    assert!(!soon(a.next()).await.is_contested, "the new start");
+}
