@@ -21,7 +21,7 @@ While a node was dead, or if a lander restarted every three sols, the last two n
 | **Pages in `records.db`, index in `book.db`** | A page has the commit, checksum, reserve and repair of any record. The index is only a cache, so no commit waits for it and a broken one is deleted | A start still reads every page once |
 
 The index is ordered by name. An 8-byte hash as its key would be smaller, but each entry would then dirty a page of its own, and a seal could not list a prefix.
-A page that the index has not taken, as on a full disk, stays in the node's memory. SQLite does not notice a flipped bit in a key, so the store puts one page's lines in again every few seconds.
+A page that the index has not taken, as on a full disk, stays in the node's memory. The store puts one page's lines in again every few seconds, in case one is gone, and [each line has a checksum](rot-in-the-books-index.md).
 
 ## Fingerprints
 

@@ -13,3 +13,5 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
 | Raw data that is put twice with other bytes [is never flagged](swarm-sees-deletions.md) if two or three landers meet only through rovers, so that neither pack reaches two of them | Seen in the swarm |
+| If `keys/sent` is lost or damaged, nothing says so or [lists those packs again](book-of-names.md#after-a-wipe-or-restore). After a later wipe, a seal does not wait for an absent holder. Its short list is flagged once that is back | Seen |
+| Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |

@@ -2,7 +2,8 @@
 //!
 //! The pages are records, so they share the commits, checksums and repairs of all others. The index
 //! only repeats them. It has a file of its own, which no commit waits for and no start has to check,
-//! and what it lacks is added from the pages.
+//! and what it lacks is added from the pages. SQLite does not notice a flipped bit, so each line has a
+//! checksum.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use corvid_core::ids::PackId;
 use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::Entry;
 use parking_lot::Mutex;
-use rusqlite::{Connection, OpenFlags, OptionalExtension, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, params};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::directory::{self, BOOK, DATABASE, with_suffix};
@@ -30,19 +31,22 @@ const SETUP: &str = "
     PRAGMA cache_size = -512;
     PRAGMA wal_autocheckpoint = 128;
     PRAGMA journal_size_limit = 1048576;
-    CREATE TABLE IF NOT EXISTS line (key BLOB, pack BLOB, PRIMARY KEY (key, pack)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS line (
+        key BLOB, pack BLOB, checksum INTEGER, PRIMARY KEY (key, pack)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS page (pack BLOB PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;";
-const ADD_LINE: &str = "INSERT OR IGNORE INTO line VALUES (?1, ?2)";
+const ADD_LINE: &str = "INSERT OR IGNORE INTO line VALUES (?1, ?2, ?3)";
 const ADD_PAGE: &str = "INSERT INTO page VALUES (?1, ?2)
     ON CONFLICT (pack) DO UPDATE SET checksum = ?2 WHERE checksum IS NOT ?2";
 const HAS_PAGE: &str = "SELECT 1 FROM page WHERE pack = ?1 AND checksum = ?2";
-const FIND: &str = "SELECT key, pack FROM line WHERE key = ?1";
-const FROM: &str =
-    "SELECT key, pack FROM line WHERE (key, pack) > (?1, ?2) ORDER BY key, pack LIMIT 128";
+/// These only seek. A condition that SQLite tests on each line would pass over a rotten one.
+const BEFORE: &str = "SELECT * FROM line WHERE key < ?1 ORDER BY key DESC, pack DESC LIMIT 1";
+const FROM: &str = "SELECT * FROM line WHERE key >= ?1 ORDER BY key, pack";
 /// These two ask the records.
 const PAGES: &str = "SELECT key, checksum FROM entry WHERE key > ?1 AND key < ?2 ORDER BY key";
 const HAS_RECORD: &str = "SELECT 1 FROM entry WHERE key = ?1";
 
+const ENTRIES_AT_ONCE: usize = 128;
 const BATCH_LINES: usize = 20_000;
 /// One page is compared with the index in so many turns.
 const TURNS_A_SCRUB: u64 = 8;
@@ -71,6 +75,45 @@ fn pack_of(key: &[u8]) -> rusqlite::Result<PackId> {
 fn read_page(records: &Connection, pack: PackId) -> rusqlite::Result<Option<SharedPage>> {
     let record = table::get(records, &key_of(pack)).optional()?;
     Ok(if let Some(Record::Page(_, page)) = record { Some(page) } else { None })
+}
+
+fn line_checksum(key: &[u8], pack: &[u8]) -> i32 {
+    table::checksum(key, pack) as i32
+}
+
+fn read_line(row: &Row) -> rusqlite::Result<Entry> {
+    let (key, pack) = (row.get_ref(0)?.as_blob()?, row.get_ref(1)?.as_blob()?);
+    if row.get::<_, i32>(2)? != line_checksum(key, pack) {
+        return Err(table::undecodable(std::io::Error::other("a line fails its checksum")));
+    }
+    let key = str::from_utf8(key).map_err(table::undecodable)?;
+    Ok((key.into(), postcard::from_bytes(pack).map_err(table::undecodable)?))
+}
+
+/// Shows the lines from `key` on, until `goes_on` has had enough.
+///
+/// A search that a rotten key has misled ends beside that key. So the line before is checked too.
+fn scan(
+    index: &Connection,
+    key: &str,
+    mut goes_on: impl FnMut(Entry) -> bool,
+) -> rusqlite::Result<()> {
+    index.prepare_cached(BEFORE)?.query_row([key.as_bytes()], read_line).optional()?;
+    for line in index.prepare_cached(FROM)?.query_map([key.as_bytes()], read_line)? {
+        if !goes_on(line?) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn find(index: &Connection, key: &str) -> rusqlite::Result<Vec<PackId>> {
+    let mut packs = Vec::new();
+    scan(index, key, |(found, pack)| {
+        packs.extend((*found == *key).then_some(pack));
+        *found == *key
+    })?;
+    Ok(packs)
 }
 
 /// The node's side.
@@ -137,12 +180,19 @@ impl Book for Reader {
     }
 
     fn find(&self, key: &str) -> Vec<PackId> {
-        self.index.entries(FIND, [key.as_bytes()]).into_iter().map(|(_, pack)| pack).collect()
+        self.index.ask(|index| find(index, key)).unwrap_or_default()
     }
 
     fn entries(&self, (key, pack): (&str, Option<PackId>)) -> Vec<Entry> {
-        let pack = pack.as_ref().map(encode).unwrap_or_default();
-        self.index.entries(FROM, params![key.as_bytes(), pack])
+        let (after, mut entries) = (pack.as_ref().map(encode), Vec::new());
+        let take = |entry: Entry| {
+            if *entry.0 != *key || Some(encode(&entry.1)) > after {
+                entries.push(entry);
+            }
+            entries.len() < ENTRIES_AT_ONCE
+        };
+        self.index.ask(|index| scan(index, key, take));
+        entries
     }
 }
 
@@ -307,7 +357,15 @@ fn write(connection: &mut Connection, pages: &Pages) -> rusqlite::Result<()> {
         let (id, record) = (encode(&pack), Record::Page(pack, page.clone()));
         let mut add_line = transaction.prepare_cached(ADD_LINE)?;
         for line in &page.0 {
-            add_line.execute(params![line.key().as_bytes(), id])?;
+            // A line that rot had misplaced would mislead searches in its turn, and pass its checksum.
+            let key = line.key();
+            if !find(&transaction, &key)?.contains(&pack) {
+                add_line.execute(params![
+                    key.as_bytes(),
+                    id,
+                    line_checksum(key.as_bytes(), &id)
+                ])?;
+            }
         }
         let checksum = table::checksum(&encode(&key_of(pack)), &encode(&record));
         transaction.prepare_cached(ADD_PAGE)?.execute(params![id, checksum])?;

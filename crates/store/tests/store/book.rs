@@ -148,3 +148,52 @@ fn the_list_of_sent_packs_outlives_the_store() {
     overwrite(&list, 40, &[0xff]);
     assert_eq!(send(&[]), [0, 1, 2, 5, u32::MAX - 1]);
 }
+
+/// A key that has rotted sends a search the wrong way, and ends the listing of a prefix.
+#[test]
+fn a_flipped_bit_in_the_index_never_hides_a_name_unnoticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let index = dir.path().join("book.db");
+    stock(dir.path());
+    drop(open_whole(dir.path()));
+    let fold = || {
+        let index = rusqlite::Connection::open(&index).unwrap();
+        index.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    };
+    fold();
+    let sound = std::fs::read(&index).unwrap();
+    for case in 0..48 {
+        let (seq, k) = (case * 7 % PAGES, case * 13 % LINES);
+        let key = name(seq, k);
+        let mut rotten = sound.clone();
+        // The last bytes are those of the pack.
+        let (offset, bit) = ([0, 5, 8, 10][case as usize % 4], 1 << (case / 4 % 7));
+        for at in (0..sound.len()).filter(|&at| sound[at..].starts_with(key.as_bytes())) {
+            rotten[at + offset] ^= bit;
+        }
+        assert_ne!(rotten, sound);
+        fold();
+        std::fs::write(&index, rotten).unwrap();
+
+        let mut disk = Disk::open(dir.path());
+        let book = Register::new(Arc::new(disk.store.clone()));
+        let is_right = match case % 3 {
+            0 => book.raw(&key) == [(id(seq), bytes(&key))],
+            1 => book.under(Part::Raw, "raw/", "").count() as u32 == PAGES * LINES,
+            _ => {
+                // Lines that the rot has misplaced would mislead later searches in their turn.
+                let scrubbed = (0..10 * PAGES).try_for_each(|_| disk.committer.catch_up());
+                assert!(scrubbed.is_err(), "the scrub passed over {key}");
+                false
+            }
+        };
+        if !is_right && case % 3 != 2 {
+            disk.store.apply(vec![page(0)]);
+            assert!(disk.committer.commit().is_err(), "{key} is hidden in case {case}");
+        }
+        drop((book, disk));
+        if !is_right {
+            open_whole(dir.path());
+        }
+    }
+}
