@@ -148,7 +148,8 @@ class Client:
         if provisional:
             query["provisional"] = True
         node = self._within(timeout)
-        for _ in _attempts(timeout, f"{name} has not reached this node"):
+        hint = "" if provisional else ", or only as a run that needs `provisional=True`"
+        for _ in _attempts(timeout, f"{name} has not reached this node{hint}"):
             try:
                 headers, data = node._send("GET", "data", {**query, "hash": hash})
                 break
