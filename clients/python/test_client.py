@@ -145,6 +145,7 @@ class ClientTest(unittest.TestCase):
             self.node.publish(__file__)
         with self.assertRaisesRegex(Refused, "no node"):
             self.node.retire("nobody")
+        self.assertEqual(self.node.unsaved()["answer"]["lost"], [])
 
     def test_the_types_match_the_openapi_document(self):
         schemas = self.node.call("GET", "openapi.json")["components"]["schemas"]
