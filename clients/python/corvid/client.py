@@ -298,7 +298,12 @@ class Client:
         return self._preview(plan, names, ["cancel"])
 
     def redo(
-        self, plan: str, names: Sequence[str] | None, new: str, *, reading: Sequence[str] = ()
+        self,
+        plan: str,
+        names: Sequence[str] | None,
+        new: str,
+        *,
+        reading: Sequence[str] = (),
     ) -> Submitted:
         """Runs these tasks, and those built on them, again as the plan `new`.
 
@@ -366,7 +371,9 @@ class Client:
         query = {"file": file, "ids": json.dumps(dict(ids)) if ids else None}
         return cast(Published, self._json("POST", "forecast", query, text))
 
-    def retire(self, node: str, *, linked: bool = False, destroyed: bool = False) -> None:
+    def retire(
+        self, node: str, *, linked: bool = False, destroyed: bool = False
+    ) -> None:
         """Gives up on a lost node for good. With `linked`, even if it is in contact.
 
         `destroyed` vouches that its disk is gone, which two of three witnesses may need.
