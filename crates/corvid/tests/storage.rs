@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use corvid_api::{Client, Code, GetQuery, NewDataset, PutOutcome};
+use corvid_api::{Client, Code, GetQuery, NewDataset, PutOutcome, Release, UsageQuery};
 use corvid_daemon::event_log::Event;
 use corvid_formats::values::show_size;
 use corvid_harness::{Links, LocalFleet, LocalNode, Options};
@@ -172,6 +172,43 @@ async fn pins_that_outgrow_the_file_system_settle_and_give_way_to_a_put() {
     .await;
     fleet.isolate("rover");
     put(&client, "raw/new", 5 * MB).await.unwrap();
+}
+
+#[tokio::test]
+async fn released_data_makes_way_for_every_kind_of_put_on_a_file_system_that_has_just_filled() {
+    if !in_own_namespace() {
+        return;
+    }
+    let Basin { fleet, _dir } = basin("1 GB", 2, quick()).await;
+    // No sweep ends without it.
+    fleet.isolate("rover");
+    let lander = fleet.node("lander-1");
+    lander.wipe().unwrap();
+    let tmpfs = Tmpfs::mount_with(&lander.settings().data, "size=96m");
+    let (client, old) = (lander.start().await.unwrap(), names("old", 60));
+    for name in &old {
+        put(&client, name, MB).await.unwrap();
+        client.flush().await.unwrap();
+    }
+    until_it_has(fleet.node("lander-2"), &old, MB).await;
+    client.release(&Release { names: old, ..Release::default() }).await.unwrap();
+    let usage = UsageQuery { stale: true, ..UsageQuery::default() };
+    until("all is reclaimable", async || {
+        client.usage(&usage).await.unwrap().answer.reclaimable_bytes == 60 * MB
+    })
+    .await;
+
+    // The first stays in memory until its end, and the last is announced.
+    for size in [MB / 10, MB, 2 * MB] {
+        tmpfs.fill();
+        let name = format!("raw/new/{size}");
+        assert_eq!(put(&client, &name, size).await, Ok(()), "{name}");
+        assert!(reads(&client, &name, size).await);
+    }
+    tmpfs.fill();
+    let batch = names("batch", 10);
+    assert_eq!(put_all(&client, &batch, MB / 5).await, batch);
+    until_it_has(lander, &batch, MB / 5).await;
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use corvid_core::ids::{NodeId, PackId, StartId};
 use corvid_core::io::{Command, Event, Notice, Refusal, Reply};
 use corvid_core::pack::Extent;
 use corvid_core::time::Millis;
-use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Store, Written};
+use corvid_store::{CHUNK_BYTES, Damage, Reader, StagedBytes, Stager, Store, Written};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
@@ -147,9 +147,19 @@ impl Handle {
         while let Some(part) = body.next().await {
             let part = part.map_err(StageError::Source)?;
             total += part.len() as u64;
-            stager =
-                on_disk(part.len() as u64, move || stager.write(&part).map(|()| stager)).await?;
+            let outcome;
+            ((stager, _), outcome) = self
+                .write_in_cleared_room(
+                    (stager, part),
+                    |(stager, part)| stager.unwritten_bytes() + part.len() as u64,
+                    |(stager, part)| stager.write(part),
+                )
+                .await;
+            outcome?;
         }
+        let (stager, outcome) =
+            self.write_in_cleared_room(stager, Stager::unwritten_bytes, Stager::write_last).await;
+        outcome?;
         Ok(on_disk(total, move || stager.finish(tree)).await?)
     }
 

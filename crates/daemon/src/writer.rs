@@ -93,7 +93,7 @@ impl Writer {
             tracing::warn!(%error, "cannot give freed room back");
         }
         self.committer.catch_up()?;
-        let Usage { metadata_bytes, free_bytes, staged_bytes, partial_bytes } =
+        let Usage { metadata_bytes, free_bytes, garbage_bytes, staged_bytes, partial_bytes } =
             self.committer.usage()?;
         let data = self.handle.settings().data.display();
         match (std::mem::replace(&mut self.full, free_bytes == 0), self.full) {
@@ -104,7 +104,9 @@ impl Writer {
         self.handle.counters().metadata_bytes.set(metadata_bytes);
         self.handle.counters().free_bytes.set(free_bytes + staged_bytes);
         self.handle.tell(Event::Staged(staged_bytes));
-        self.handle.tell(Event::Disk { metadata_bytes, free_bytes: free_bytes + partial_bytes });
+        // Without the room that is on its way back, the node would delete as much again.
+        let free_bytes = free_bytes + garbage_bytes + partial_bytes;
+        self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
         Ok(())
     }
 }

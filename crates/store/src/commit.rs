@@ -41,6 +41,8 @@ pub struct Usage {
     pub metadata_bytes: u64,
     /// What the file system has left for packs.
     pub free_bytes: u64,
+    /// What deleted packs take until the next sweep.
+    pub garbage_bytes: u64,
     /// What is written but in no pack yet, as of a put that is under way.
     pub staged_bytes: u64,
     /// What has come of the packs that are not whole.
@@ -229,7 +231,9 @@ impl Committer {
             + self.store.0.heap.slack_bytes();
         let (staged_bytes, free_bytes) =
             (self.store.0.heap.loose_bytes(), self.store.0.heap.room()?);
-        Ok(Usage { metadata_bytes, free_bytes, staged_bytes, partial_bytes })
+        // After the room, so that a sweep in between is not counted twice.
+        let garbage_bytes = self.store.0.heap.garbage_bytes();
+        Ok(Usage { metadata_bytes, free_bytes, garbage_bytes, staged_bytes, partial_bytes })
     }
 }
 

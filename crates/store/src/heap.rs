@@ -232,6 +232,12 @@ impl Heap {
         self.state.lock().slack_bytes
     }
 
+    /// What the next sweep gives back, but for the unwritten ends of files.
+    pub fn garbage_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.garbage.iter().filter(|span| span.end() < ENDLESS).map(|span| span.len).sum()
+    }
+
     pub fn has_garbage(&self) -> bool {
         let state = self.state.lock();
         !state.garbage.is_empty() || !state.obsolete.is_empty()

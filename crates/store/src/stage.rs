@@ -64,13 +64,21 @@ pub struct Stager {
     /// What has arrived, until it proves large enough for a file of its own.
     head: Vec<u8>,
     spilled: Option<(Region, blake3::Hasher)>,
+    /// Where the head lies, once it has proved to be all.
+    small: Option<Region>,
 }
 
 impl Stager {
     pub(crate) fn new(heap: Arc<Heap>) -> Self {
-        Self { heap, head: Vec::new(), spilled: None }
+        Self { heap, head: Vec::new(), spilled: None, small: None }
     }
 
+    /// What it has taken, and has yet to find room for.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.head.len() as u64
+    }
+
+    /// One that fails takes none of the bytes, and can be repeated.
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         let (region, hasher) = match &mut self.spilled {
             Some(spilled) => spilled,
@@ -80,17 +88,29 @@ impl Stager {
             }
             None => self.spilled.insert((self.heap.allocate(None)?, blake3::Hasher::new())),
         };
-        for part in [&std::mem::take(&mut self.head), bytes] {
-            region.write(part)?;
-            hasher.update(part);
+        if !self.head.is_empty() {
+            region.write(&self.head)?;
+            hasher.update(&std::mem::take(&mut self.head));
+        }
+        region.write(bytes)?;
+        hasher.update(bytes);
+        Ok(())
+    }
+
+    /// The part of [`Self::finish`] that takes room, and can be repeated. No write may follow it.
+    pub fn write_last(&mut self) -> Result<()> {
+        if self.spilled.is_none() && self.small.is_none() {
+            self.small = Some(write(&self.heap, &self.head)?);
         }
         Ok(())
     }
 
     /// Waits for the disk if the item is large.
-    pub fn finish(self, tree: bool) -> Result<StagedBytes> {
+    pub fn finish(mut self, tree: bool) -> Result<StagedBytes> {
+        self.write_last()?;
         let Some((region, hasher)) = self.spilled else {
-            return StagedBytes::new(&self.heap, &self.head, tree);
+            let region = self.small.expect("it was written just now");
+            return Ok(StagedBytes::in_region(region, &self.head, tree));
         };
         region.flush()?;
         let blob = Blob { hash: hasher.finalize().into(), size: hasher.count(), tree };

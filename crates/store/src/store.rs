@@ -373,6 +373,16 @@ impl Store {
         self.0.lookups.has_failed() || self.0.book.has_failed()
     }
 
+    /// What the file system has left for packs right now.
+    pub fn room(&self) -> Result<u64> {
+        self.0.heap.room()
+    }
+
+    /// What is written but in no pack yet.
+    pub fn staged_bytes(&self) -> u64 {
+        self.0.heap.loose_bytes()
+    }
+
     pub fn has_garbage(&self) -> bool {
         self.0.heap.has_garbage()
     }

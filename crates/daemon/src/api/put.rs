@@ -7,17 +7,18 @@ use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE};
+use bytes::Bytes;
 use corvid_api::{
     Done, Names, NewDataset, Pin, Pinned, PutOutcome, PutQuery, Stored, frames, limits,
 };
 use corvid_core::io::{Command, Reply};
 use corvid_core::ledger::decrees::Seal;
 use corvid_core::plan::{DEFAULT_PRIORITY, MAX_PRIORITY, check_name};
-use corvid_store::StagedBytes;
+use corvid_store::{Error, StagedBytes, Store};
 use futures_util::{StreamExt, stream};
 
 use super::extract::{self, Binary, Posted, Query};
-use super::refusal::{Refused, Result, invalid};
+use super::refusal::{Result, invalid};
 use super::staging::Room;
 use super::{Api, archive};
 use crate::handle::on_disk;
@@ -77,24 +78,24 @@ pub async fn put(
 pub async fn put_batch(State(api): State<Api>, body: Body) -> Result<Json<Vec<PutOutcome>>> {
     let _turn = api.bulk_turn().await;
     let body = extract::collect(body, limits::BATCH_BYTES).await?;
-    let store = api.handle.store().clone();
-    let staging = on_disk(body.len() as u64, move || {
-        let (news, bodies): (Vec<_>, Vec<_>) = frames::split(body)?.into_iter().unzip();
-        let checks: Vec<_> = news.iter().map(check).collect();
-        let valid = bodies.iter().zip(&checks).filter(|(_, checked)| checked.is_ok());
-        let valid: Vec<_> = valid.map(|(bytes, _)| &bytes[..]).collect();
-        let mut staged = store.stage_many(&valid).into_iter();
-        let (mut puts, mut outcomes) = (Vec::new(), Vec::new());
-        for (new, checked) in news.into_iter().zip(checks) {
-            outcomes.push(checked.and_then(|()| {
-                let (put, stored) = prepare(new, staged.next().expect("one for each valid item")?);
-                puts.push(put);
-                Ok(stored)
-            }));
-        }
-        Ok::<_, Refused>((puts, outcomes))
-    });
-    let (puts, mut outcomes) = staging.await?;
+    let bytes = body.len() as u64;
+    let (news, bodies): (Vec<_>, Vec<_>) =
+        on_disk(bytes, move || frames::split(body)).await?.into_iter().unzip();
+    let checks: Vec<_> = news.iter().map(check).collect();
+    let valid = bodies.into_iter().zip(&checks).filter(|(_, checked)| checked.is_ok());
+    let items = valid.map(|(bytes, _)| (bytes, None)).collect();
+    let batch = Batch { store: api.handle.store().clone(), items };
+    // Each item has its own outcome.
+    let (batch, _) = api.handle.write_in_cleared_room(batch, Batch::unwritten, Batch::stage).await;
+    let mut staged = batch.items.into_iter().filter_map(|(_, outcome)| outcome);
+    let (mut puts, mut outcomes) = (Vec::new(), Vec::new());
+    for (new, checked) in news.into_iter().zip(checks) {
+        outcomes.push(checked.and_then(|()| {
+            let (put, stored) = prepare(new, staged.next().expect("one for each valid item")?);
+            puts.push(put);
+            Ok(stored)
+        }));
+    }
 
     let verdicts = api.handle.put(puts).await?;
     for (outcome, verdict) in outcomes.iter_mut().filter(|outcome| outcome.is_ok()).zip(verdicts) {
@@ -106,6 +107,38 @@ pub async fn put_batch(State(api): State<Api>, body: Body) -> Result<Json<Vec<Pu
         outcome.map_or_else(|no| PutOutcome::Refused(no.0), PutOutcome::Stored)
     };
     Ok(Json(outcomes.into_iter().map(told).collect()))
+}
+
+/// An item's bytes, and what came of the last try to stage them.
+type BatchItem = (Bytes, Option<corvid_store::Result<StagedBytes>>);
+
+struct Batch {
+    store: Store,
+    items: Vec<BatchItem>,
+}
+
+fn lacks_room((_, outcome): &BatchItem) -> bool {
+    matches!(outcome, None | Some(Err(Error::Full(_))))
+}
+
+impl Batch {
+    fn unwritten(&self) -> u64 {
+        self.items.iter().filter(|it| lacks_room(it)).map(|(bytes, _)| bytes.len() as u64).sum()
+    }
+
+    /// Stages the items that lack room, and fails if any still does.
+    fn stage(&mut self) -> corvid_store::Result<()> {
+        let items = Vec::from_iter(self.items.iter_mut().filter(|it| lacks_room(it)));
+        let staged = self.store.stage_many(&Vec::from_iter(items.iter().map(|it| &it.0[..])));
+        let mut all = Ok(());
+        for (item, outcome) in items.into_iter().zip(staged) {
+            if let Err(Error::Full(path)) = &outcome {
+                all = Err(Error::Full(path.clone()));
+            }
+            item.1 = Some(outcome);
+        }
+        all
+    }
 }
 
 /// Each of these headers says that the body is not the dataset's bytes.

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use corvid_api::Code;
-use corvid_core::io::Command;
 use corvid_formats::values::show_size;
 use tokio::sync::Notify;
 
@@ -19,8 +18,6 @@ const UNASKED_BYTES: u64 = 1 << 20;
 const SILENCE: Duration = Duration::from_secs(10);
 /// How long a put waits for others to end.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// How long a put waits for the room of deleted copies to go back to the file system.
-const CLEARING: Duration = Duration::from_secs(5);
 const RECOUNT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -79,21 +76,7 @@ impl Room {
         if size > UNASKED_BYTES && size > self.expected {
             // A stream of unknown length is announced in steps, each ahead of its bytes.
             self.expected = size.max(self.taken.saturating_mul(2));
-            self.clear(self.expected.saturating_add(all() - size)).await?;
-        }
-        Ok(())
-    }
-
-    /// Has the node delete spare copies now, if the file system could not take the bytes of all
-    /// puts, which include those that are staged already.
-    async fn clear(&self, bytes: u64) -> Result<()> {
-        let (handle, began) = (&self.api.handle, Instant::now());
-        let is_short = || handle.counters().free_bytes.get() < bytes;
-        if is_short() {
-            handle.command(Command::ExpectPuts(bytes)).await??;
-        }
-        while is_short() && began.elapsed() < CLEARING {
-            tokio::time::sleep(RECOUNT).await;
+            self.api.handle.clear_for(self.expected.saturating_add(all() - size)).await;
         }
         Ok(())
     }

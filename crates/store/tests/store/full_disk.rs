@@ -160,6 +160,20 @@ fn a_stopped_store_on_a_full_disk_can_be_inspected() {
 }
 
 #[test]
+fn the_room_of_a_deleted_pack_is_counted_before_it_is_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path());
+    disk.put(&Sample::new(0, &[2 * MB]));
+    disk.store.apply(deleting(id(0)));
+    disk.committer.commit().unwrap();
+    disk.committer.retire();
+    let garbage = |disk: &Disk| disk.committer.usage().unwrap().garbage_bytes as usize;
+    assert!((2 * MB..2 * MB + 4 * KB).contains(&garbage(&disk)), "{}", garbage(&disk));
+    disk.store.sweep().unwrap();
+    assert_eq!(garbage(&disk), 0);
+}
+
+#[test]
 fn a_store_with_room_for_part_of_a_batch_takes_that_part() {
     if !in_own_namespace() {
         return;

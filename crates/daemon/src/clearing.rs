@@ -1,0 +1,61 @@
+//! Getting the room of spare copies back from the file system, for new data.
+//!
+//! New bytes are written before the node hears of them, and the room of what it deletes for them comes
+//! back a moment later still. So the file system can be full while the node has plenty to give up.
+
+use std::time::{Duration, Instant};
+
+use corvid_core::io::Command;
+use corvid_store::{Error, Result};
+
+use crate::handle::{Handle, on_disk};
+
+/// How long a write waits for the room of deleted copies to go back to the file system.
+const CLEARING: Duration = Duration::from_secs(5);
+const RECOUNT: Duration = Duration::from_millis(100);
+/// Other writers can take the room first. And what is free shows no quota, nor a lack of inodes.
+const TRIES: usize = 8;
+
+impl Handle {
+    /// Has the node delete spare copies until the file system can take so many bytes, which include
+    /// all that are staged. Tells whether it can.
+    pub(crate) async fn clear_for(&self, bytes: u64) -> bool {
+        let (store, began) = (self.store(), Instant::now());
+        let lacks = |bytes| store.room().is_ok_and(|room| room + store.staged_bytes() < bytes);
+        while lacks(bytes) {
+            // It is asked each time, since it may have yet to measure that the file system is full.
+            let asked = self.change(move |node, now| {
+                _ = node.command(now, Command::ExpectPuts(bytes));
+                node.inspect(now).room_to_put("", bytes)
+            });
+            let Ok(most) = asked.await else { return false };
+            if !lacks(bytes.min(most)) || began.elapsed() > CLEARING {
+                return !lacks(bytes);
+            }
+            tokio::time::sleep(RECOUNT).await;
+        }
+        true
+    }
+
+    /// Repeats a write for as long as room can be made for what is `unwritten`. One that fails must
+    /// leave its `state` fit for another try.
+    pub(crate) async fn write_in_cleared_room<S: Send + 'static, T: Send + 'static>(
+        &self,
+        mut state: S,
+        unwritten: fn(&S) -> u64,
+        write: fn(&mut S) -> Result<T>,
+    ) -> (S, Result<T>) {
+        let mut tries = TRIES;
+        loop {
+            let outcome;
+            (outcome, state) = on_disk(unwritten(&state), move || (write(&mut state), state)).await;
+            tries -= 1;
+            if tries == 0 || !matches!(outcome, Err(Error::Full(_))) {
+                return (state, outcome);
+            } else if !self.clear_for(self.store().staged_bytes() + unwritten(&state)).await {
+                // A part of it may fit now.
+                tries = 1;
+            }
+        }
+    }
+}
