@@ -135,6 +135,7 @@ impl StorageMut<'_> {
         self.storage.custody.outbound.remove(&pack);
         self.storage.custody.popular.remove(&pack);
         self.storage.releases.reclaimable.remove(pack);
+        self.storage.releases.last_held.remove(&pack);
         self.storage.stowing.forget(pack);
         if stored.open {
             self.storage.packing.abandon(pack);

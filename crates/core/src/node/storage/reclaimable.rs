@@ -13,7 +13,8 @@ use crate::sync::sweeps::Ticket;
 /// What it costs to delete a pack for its room, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// It is marked, or can be. The number is the rank of its release, so that the oldest goes first.
+    /// It is marked, or can be. The number is the rank of its release, or of the end of its last hold, so
+    /// that the oldest goes first.
     Done(u32),
     /// A rover may keep it too, and can delete its copy only once two landers have had it.
     Undrained,

@@ -89,7 +89,9 @@ impl StorageMut<'_> {
             Fate::Early => self.storage.releases.judge_next_turn(pack),
             Fate::Held => {
                 self.withdraw(pack);
-                self.storage.releases.judge_later(pack);
+                let releases = &mut self.storage.releases;
+                releases.last_held.insert(pack, releases.known.next_rank());
+                releases.judge_later(pack);
             }
             Fate::Rescued => {
                 self.forget_pack(pack);
@@ -142,8 +144,10 @@ impl StorageMut<'_> {
         } else if !cell.released && self.is_undrained(stored, cell) {
             Class::Undrained
         } else {
+            // What ended a hold may have overtaken another, so the pack then waits its turn anew.
+            let last_held = self.storage.releases.last_held.get(&pack).copied().unwrap_or(0);
             // A mark can get here before its release.
-            Class::Done(rank.unwrap_or(u32::MAX))
+            Class::Done(rank.unwrap_or(u32::MAX).max(last_held))
         })
     }
 

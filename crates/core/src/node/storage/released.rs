@@ -112,6 +112,11 @@ impl Released {
         self.ranks.get(&id).copied()
     }
 
+    /// The rank that a release would get if it came now.
+    pub fn next_rank(&self) -> u32 {
+        self.next_rank
+    }
+
     pub fn set_rank(&mut self, id: ReleaseId, rank: u32) {
         self.ranks.insert(id, rank);
         self.next_rank = self.next_rank.max(rank.saturating_add(1));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
 
 use super::Storage;
 use super::reclaimable::Reclaimable;
@@ -59,6 +60,8 @@ pub struct Releases {
     /// The packs that were held at their last turn, and those of them that are to have another.
     held_back: PackSet,
     retried: PackSet,
+    /// For each released pack that has been held, the rank of a release that came just after that.
+    pub(super) last_held: FxHashMap<PackId, u32>,
     /// For each plan, the cancelled and skipped tasks that would hold these reclaimable packs if they came back.
     revivable: BTreeMap<PlanId, (RangeSet<u32>, PackSet)>,
     /// The ledger's version when its pins were last held against those packs.

@@ -210,6 +210,55 @@ fn a_full_keeper_deletes_the_oldest_release_first_and_only_what_it_must() {
     }
 }
 
+/// A rover pins the input of a task and then cancels that, and its contact ends after so many messages.
+/// Tells whether the input outlives a put on a full lander, beside data that was released later or not.
+fn outlives_a_cancel_after_its_pin(messages: usize, has_other_room: bool) -> bool {
+    let mut bench = landed(Bench::new(), &["a", "b"]);
+    bench.link(0, AWAY);
+    let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &["a", "never"], false)]));
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    bench.cut(0, AWAY);
+    if has_other_room {
+        release(&mut bench, "b");
+    }
+    pass(&mut bench, HOUR);
+    let names = (0..20_000).map(|k| format!("later/{k}")).chain(["a".into()]);
+    for name in names.collect::<Vec<_>>().chunks(20_000) {
+        let pin = Command::Pin { node: NodeId(1), names: name.into(), keep: true };
+        bench.command(AWAY, pin).unwrap();
+    }
+    let tasks = vec![TaskId { plan, index: 0 }.alone()];
+    bench.command(AWAY, Command::Order { plan, tasks, order: Order::Cancel }).unwrap();
+    bench.link(0, AWAY);
+    for _ in 0..messages {
+        while bench.deliver(0, AWAY) {}
+        bench.deliver(AWAY, 0);
+    }
+    bench.cut(0, AWAY);
+    pass(&mut bench, HOUR);
+    bench.limit_room(0, 2000);
+    let put = bench.try_put(0, "new", "new");
+    assert!(put.is_ok() || !has_other_room);
+    has(&bench, 0, "a")
+}
+
+#[test]
+fn data_whose_hold_has_just_ended_goes_after_what_was_reclaimable_before() {
+    for messages in 1..14 {
+        assert!(outlives_a_cancel_after_its_pin(messages, true), "{messages}");
+    }
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the cancel overtook the pin")]
+    fn a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel() {
+        let is_kept = |messages| super::outlives_a_cancel_after_its_pin(messages, false);
+        assert!((1..14).all(is_kept), "the cancel overtook the pin");
+    }
+}
+
 #[test]
 fn the_keeper_that_has_room_saves_what_the_full_one_deleted() {
     let mut bench = landed(Bench::new(), &["a"]);
