@@ -75,4 +75,5 @@ is passed on and compared by its digest. Four figures use it, and the type that 
   Three were killed and four were stopped. All 49 tasks that were not cancelled were accepted, under their old plan ids. All unreleased and pinned data read back, nothing was flagged, and `fsck` was clean.
 - A lander with 2,000,000 open tasks and 200,000 pins answered 0.27 s after a start under 0.4.0, 0.74 s after its first start on the new program, and 0.34 s after its second. That is one run each, on a busy machine, of a test build against a release build.
   Its records grew from 5.5 to 6.6 MB.
-- An upgrade on a full disk was not run.
+- A tester upgraded a lander on a full tmpfs, with a reserve of 4 MB. With 100,000 pins it started. With 2,500,000, in 40 MB of records, its commit failed again and again, and 0.4.0 refused the store,
+  since `FORMAT` is raised first. It started, with its pins and data, once the file system had room.
