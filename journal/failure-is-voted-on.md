@@ -27,6 +27,9 @@ The forecast only proposes, so a mistake in it costs a retry.
 
 **Split votes cannot fail.** Either of two differing runs may have been accepted ([the argument](k9-split-votes.md)). Such a task read `failed`, and now reads `disputed`. `wait` still exits 1.
 
+**A fleet of one node cannot vote**, so a broken task stayed `failing` there, and `wait` never ended where 0.4.0 exited 1. A plan with one witness can have no acceptance either, so that witness gives up alone.
+The same is not safe for witnesses of which too many are retired, since those may have accepted a result.
+
 **Deleted.** `inspect/pardons.rs`, the pardons of `work/failures.rs` with their bound and their pass at every change of a task, the doubted tasks of a plan's snapshot, and both excuses of the swarm.
 
 ## Checked
@@ -39,6 +42,7 @@ The forecast only proposes, so a mistake in it costs a retry.
 ## What it costs
 
 - A group without its witnesses sees `failing`, and `wait` goes on, even with `--until saved`.
+- If too many witnesses are lost for another term, a broken task stays `failing` for good.
 - A task that failed on three broken nodes, or whose version comes back, needs a `retry`. `why` says so.
 - A broken task behind a provisional input can run four times.
 - "Without a retry" includes one that the reporting node had not heard of. No node can wait for those.

@@ -23,6 +23,16 @@ fn a_task_is_failing_while_it_is_cut_off_from_its_witnesses_and_has_failed_once_
 }
 
 #[test]
+fn a_task_fails_in_a_fleet_of_one_node_though_nobody_can_vote() {
+    let basin = Basin::of(1);
+    basin.submit("r1", "sol", &[("lens", "broken", "")]).exits(0);
+    basin.run("r1", "wait sol --timeout 60s").exits(1).says("failed");
+    basin.run("r1", "retry sol").exits(0).says("1 task");
+    basin.run("r1", "wait sol --timeout 60s").exits(1);
+    assert_eq!(basin.run("r1", "logs lens").out.matches("== run").count(), 2);
+}
+
+#[test]
 fn check_knows_that_an_input_of_another_plan_is_cancelled() {
     let basin = Basin::of(3);
     basin.submit("r1", "a", &[("a/1", "copy", "inputs = ['raw/none']")]).exits(0);

@@ -52,11 +52,30 @@ impl AcceptanceMut<'_> {
         Chances::of(self.cx, offered.copied().collect())
     }
 
+    /// The only witness of a plan can open no term, so no result can be accepted, and a failure has
+    /// no rival to outvote.
+    fn give_up_alone(&mut self, plan: PlanId, tasks: Range<u32>) {
+        let known = self.plans.get(&plan).filter(|it| it.header.witnesses == [self.cx.me]);
+        let Some(known) = known.filter(|_| !self.plans.standing().is_pending(plan)) else { return };
+        let (chances, mut facts) = (self.chances(), Vec::new());
+        for (tasks, cell) in self.cx.ledger.tasks(plan, tasks).filter(|it| !it.1.is_given_up()) {
+            for (tasks, block) in known.plan.by_block(tasks) {
+                let cause = chances.dead_end(Case { block: Some(block), base: None }, cell);
+                if cause.is_some_and(|cause| cause != DeadEnd::Cancelled) {
+                    facts.push((tasks, TaskCell::of_round(cell.round().given_up())));
+                }
+            }
+        }
+        for (tasks, fact) in facts {
+            self.cx.ledger.add_to_tasks(plan, tasks, fact);
+        }
+    }
+
     /// Unless it is `thorough`, only a task that has gone ill is taken to have a dead end.
     fn vote_and_count(&mut self, plan: PlanId, tasks: Range<u32>, thorough: bool) {
         let (Some(known), Some(terms)) = (self.plans.get(&plan), self.cx.ledger.terms_of(plan))
         else {
-            return;
+            return self.give_up_alone(plan, tasks);
         };
         // A repeat that has not begun can have been run only by a wrong clock.
         let seat = terms.seat_of(self.cx.start).filter(|_| !self.plans.standing().is_pending(plan));
