@@ -67,6 +67,10 @@ The lander's plan and the cut-off rover's own can be the same file, so one of th
 worse than it was. The price is that a cut-off rover's plan for itself alone must name its witnesses. [The other choice](escrow-of-acceptance.one-rover.patch) is one condition.
 The tests of teams had plans near one rover, and gained a task near a second. A lander's first plan for several rovers of a cut-off team still waits, where 0.4.0 did not.
 
+The seats first went back to the team only when every task of the lander's plan was accepted or skipped. On real nodes, one failed or cancelled task kept them at the lander, and the team's next plan
+waited through its cut. They now go back once no task can still be accepted on time. The deadline stands in for tasks that are stuck behind a failure or lack an input, since finding those takes a pass over
+the plan and its suppliers. A late result of the lander's plan then needs the team's votes.
+
 ## Nights and losses
 
 Tests have four losses, each at dusk, among nodes that all restart every night, for a team's plan, a lander's plan near a team, and the fleet's. They passed with no change to the rules of terms.

@@ -6,7 +6,9 @@
 use super::seating::{LEAST_MEMBERS, ORDINARY_GAP};
 use crate::fleet::Role;
 use crate::ids::{NodeId, PlanId};
+use crate::ledger::BatchId;
 use crate::node::access::AcceptanceMut;
+use crate::node::plans::due;
 
 /// The nodes that take seats before any others.
 pub struct Circle {
@@ -17,7 +19,7 @@ pub struct Circle {
 
 impl AcceptanceMut<'_> {
     /// `plan` is the foremost of the panel of `team`. A team that `submits` plans itself gets its
-    /// seats back as soon as another's plan is done, since it may be cut off before its next.
+    /// seats back once another's plan is no longer under way, since it may be cut off before its next.
     pub(super) fn circle(&self, team: &[NodeId], plan: Option<PlanId>, submits: bool) -> Circle {
         let most = self.cx.habits.quorum.deputies + 1;
         // A small team can do without one outsider even after a restart, and with it bears more
@@ -30,8 +32,7 @@ impl AcceptanceMut<'_> {
             }
             Circle { size: nodes.len().max(LEAST_MEMBERS).min(most), nodes }
         };
-        let is_open = |plan| self.plans.get(&plan).is_some_and(|it| !it.open_batches.is_empty());
-        let followed = plan.filter(|&plan| !submits || is_open(plan));
+        let followed = plan.filter(|&plan| !submits || self.is_under_way(plan));
         for home in followed.into_iter().flat_map(|plan| self.homes_by_precedence(plan)) {
             if let Some(its_team) = self.cx.fleet.team_of(home) {
                 return of_team(its_team);
@@ -43,6 +44,22 @@ impl AcceptanceMut<'_> {
             }
         }
         of_team(team.into())
+    }
+
+    /// Whether a task of it can still be accepted on time. One that is stuck behind a failure, or
+    /// lacks an input, stays open for ever, so only its deadline tells.
+    fn is_under_way(&self, plan: PlanId) -> bool {
+        let Some(known) = self.plans.get(&plan) else { return false };
+        let now = self.cx.mission_time();
+        let batches = known.open_batches.iter().map(|&number| BatchId { plan, number }.tasks());
+        let mut cells = batches.flat_map(|tasks| {
+            self.cx.ledger.tasks(plan, tasks.start..tasks.end.min(known.header.tasks))
+        });
+        cells.any(|(tasks, cell)| {
+            let is_ahead = |(_, block)| due(&known.header, block, Some(cell)) >= now;
+            !(cell.is_over() || cell.is_given_up() || cell.cancelled())
+                && known.plan.by_block(tasks).any(is_ahead)
+        })
     }
 
     fn homes_by_precedence(&self, plan: PlanId) -> Vec<NodeId> {

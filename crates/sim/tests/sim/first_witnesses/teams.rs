@@ -1,6 +1,7 @@
 //! Teams and basins have their own witnesses, with none named.
 
 use corvid_core::ids::NodeId;
+use corvid_core::io::{Command, Order};
 use corvid_core::ledger::terms::TermId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
@@ -121,6 +122,52 @@ fn a_team_that_submits_plans_gets_its_seats_back_when_a_landers_plan_is_done() -
     assert!(accepts(&mut world, team[1], "own/1", 2 * HOUR));
     audited(world);
     Ok(())
+}
+
+#[test]
+fn it_gets_them_back_too_when_the_rest_of_that_plan_is_cancelled_or_overdue() -> Outcome {
+    for order in [Order::Cancel, Order::Deadline(4 * HOUR)] {
+        let script = submit(fleet(), "first", "1h", "rover-7", "rover-7", 1);
+        let script = submit(script, "sent", "30h", "lander-1", "rover-7", 2);
+        let mut world = submit(script, "own", "40h", "rover-7", "rover-7", 1).start();
+        let (team, [lander]) = (world.ids(TEAM), world.ids(["lander-1"]));
+        world.connect_all(&everyone(&world), FAST);
+        assert!(accepts(&mut world, team[1], "first/1", 2 * HOUR));
+        world.run_until(32 * HOUR)?;
+        assert!(accepts(&mut world, team[1], "sent/1", HOUR));
+        assert_eq!(voters(&world, lander)[0], lander);
+        let (plan, tasks) = (world.plan_id(1).ok_or("no plan")?, Vec::from_iter(Some(1..2)));
+        world.command(lander, Command::Order { plan, tasks, order: order.clone() })?;
+        world.run_until(39 * HOUR)?;
+        keep_only(&mut world, &team);
+        assert!(accepts(&mut world, team[1], "own/1", 2 * HOUR), "{order:?}");
+        audited(world);
+    }
+    Ok(())
+}
+
+/// An open bug. The landers cannot rule out that the team took the same file, and accepted other results.
+#[test]
+#[should_panic(expected = "it waits for the team")]
+fn a_landers_plan_on_drained_data_is_accepted_though_the_team_that_it_is_near_is_lost() {
+    let plan = "name = 'sent'\n[[tasks]]\nname = 'sent/{r}'\neach = { r = '6..7' }\nkind = 'work'\n\
+        inputs = ['raw/1']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '6h'\nnear = 'rover-{r}'";
+    let block = "[[submit]]\nat = '1h'\nnode = 'lander-1'\nplan = 'sent.toml'";
+    let mut world = fleet().file("sent.toml", plan).with(block).start();
+    let [lander] = world.ids(["lander-1"]);
+    world.connect_all(&everyone(&world), FAST);
+    world.put_now(lander, "raw/1", 1_000).unwrap();
+    world.run_until(HOUR - MINUTE).unwrap();
+    for node in world.ids(TEAM) {
+        world.inject(node, FaultKind::Destroy);
+    }
+    world.run_until(2 * HOUR).unwrap();
+    for node in world.ids(TEAM) {
+        world.command(lander, Command::RetireDestroyed(node)).unwrap();
+    }
+    let is_final = world.wait_for(24 * HOUR, |world| world.audit().is_final("sent/7")).unwrap();
+    assert!(world.node(lander).unwrap().locate("sent/7").is_some());
+    assert!(is_final, "it waits for the team");
 }
 
 #[test]
