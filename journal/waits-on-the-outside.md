@@ -23,6 +23,10 @@ A plain deadline would jam thin links. Messages go first, and 16 MB of them take
 messages came at the slowest link's rate does not count. With scaled data one TLS record stands for up to 1 MB, and a cut loses
 it, so the deadline follows the record's worth. Both were found by reading, and not measured.
 
+The first version waited for bytes that TLS had decrypted. A model tester let seven rovers share 9.6 kbit/s. Each record of 16 kB
+then took 95 s, so every session ended at 72 s and began that record again: five of seven puts of 20 kB were unsaved after 400 s,
+where 0.4.0 saved all in 122 s. More slack would only have moved the edge. Now any byte on the socket counts.
+
 ## Two machines with one identity
 
 A new `life` in a greeting looks like a restart. But a life that was replaced never calls again, unless it is on another

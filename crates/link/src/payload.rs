@@ -23,7 +23,7 @@ pub struct Payload {
 pub(crate) struct Wait(AtomicU32);
 
 impl Wait {
-    /// Gives how many beats the present read has waited.
+    /// Gives how many beats the present read has waited since any byte arrived.
     pub fn count_beat(&self) -> u32 {
         self.0.fetch_update(Relaxed, Relaxed, |beats| (beats > 0).then(|| beats + 1)).unwrap_or(0)
     }
@@ -35,6 +35,13 @@ impl AsyncRead for Payload {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        // TLS gives nothing until a record is whole, which on a shared link can take minutes.
+        if self.wait.0.load(Relaxed) > 1
+            && let Poll::Ready(Ok(1..)) =
+                self.stream.get_ref().0.poll_peek(cx, &mut ReadBuf::new(&mut [0]))
+        {
+            self.wait.0.store(0, Relaxed);
+        }
         let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
         if read.is_pending() {
             self.wait.0.fetch_max(1, Relaxed);

@@ -219,6 +219,31 @@ async fn a_session_whose_payload_stops_in_the_network_gives_way_to_a_new_one() {
 }
 
 #[tokio::test]
+async fn a_session_lasts_while_a_record_of_payload_trickles_in() {
+    let authority = Authority::generate().unwrap();
+    let quick = |me, peers| Config { time_scale: 50.0, ..config(&authority, me, peers) };
+    let mut a = Links::start(quick(A, &[])).await.unwrap();
+    let peers = [(A, a.address().unwrap())];
+    let mut b = Links::start(quick(B, &peers)).await.unwrap();
+    let (mut at_a, mut at_b) = meet(&mut a, &mut b).await;
+    let tokio_rustls::TlsStream::Client(stream) = &mut at_b.payload.stream else {
+        panic!("B has called")
+    };
+    let (socket, tls) = stream.get_mut();
+    let (timing, mut record) = (crate::timing::Timing::new(50.0, 1), Vec::new());
+    std::io::Write::write_all(&mut tls.writer(), &[7; 1_000]).unwrap();
+    tls.write_tls(&mut record).unwrap();
+    let trickle = async {
+        for part in record.chunks(record.len() / (2 * timing.payload_patience_beats() as usize)) {
+            socket.write_all(part).await?;
+            tokio::time::sleep(timing.beat).await;
+        }
+        Ok(())
+    };
+    assert_eq!(tokio::try_join!(at_a.payload.read_u8(), trickle).unwrap().0, 7);
+}
+
+#[tokio::test]
 async fn both_channels_are_kept_alive() {
     let authority = Authority::generate().unwrap();
     let [a, b] = [A, B].map(|it| authority.issue(NAMES[it.index()]).unwrap());
