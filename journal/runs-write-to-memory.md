@@ -66,6 +66,10 @@ A task on a folder of 10,000 files of 4 kB took 0.8 s before and after. One on 1
 The runner's tests pass as root and as `nobody`, with no standard input, on ext4, tmpfs, overlay and a tmpfs that reports no size or inodes. The history and planner
 tests were run with and without namespaces. Fifteen faults were planted in the new code, in two builds, and the tests meant for them failed. No real kill for memory was tried, only files that stand in for the kernel's.
 
+A model tester found that a program which fills a mapped scratch file was killed for memory, in 11 of 90 runs on a busy machine. The files were
+measured first and subtracted from mappings that had grown since. A second measurement would leave a smaller race. So no mapping fails a run in
+memory: it goes to the disk, where the kernel tells mapped files from shared memory. A program that passes its limit by shared memory runs twice for that.
+
 ## Cost
 
 8,000 tiny tasks on four one-slot nodes, seven times in turn, in the test profile on a machine at a load of 27 to 47. The rate says nothing there: 808 to 2,993 a second before, and

@@ -219,16 +219,21 @@ impl Watch<'_> {
         let family = family::descendants()?;
         family::reap_orphans(&family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
-        let file_bytes = self.folder.bytes_in_memory()?;
-        let files = memory::Files {
-            written_bytes: file_bytes + self.shared.used_bytes()?,
-            input_bytes: self.inputs.bytes_in_memory(),
+        let (file_bytes, shared_bytes) =
+            (self.folder.bytes_in_memory()?, self.shared.used_bytes()?);
+        let measure = |written_bytes, input_bytes| {
+            let files = memory::Files { written_bytes, input_bytes };
+            memory::used_bytes(&family, files, self.limits.memory_bytes)
         };
-        let used_bytes = memory::used_bytes(&family, files, self.limits.memory_bytes);
-        self.check_memory(used_bytes.saturating_sub(file_bytes))?;
-        if used_bytes > self.limits.memory_bytes || file_bytes > self.limits.file_bytes {
+        let used_bytes = measure(file_bytes + shared_bytes, self.inputs.bytes_in_memory());
+        let is_over = used_bytes > self.limits.memory_bytes || file_bytes > self.limits.file_bytes;
+        if is_over && self.folder.is_in_memory() {
+            // Any mapping may be of a file that has grown since it was measured. On the disk, those
+            // can be told from shared memory.
+            self.check_memory(measure(shared_bytes, u64::MAX))?;
             return Err(Fault::Outgrown);
         }
+        self.check_memory(used_bytes)?;
         Ok(self.memory_gap(used_bytes, file_bytes))
     }
 

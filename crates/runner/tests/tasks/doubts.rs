@@ -104,6 +104,22 @@ pub async fn a_run_whose_files_outgrow_memory_starts_again_on_the_disk() {
     fails(rig.run_job(&job, &limited(script, limits), &[]).await, "output limit");
 }
 
+/// The program leaves less of its limit free than the file grows by during one check.
+pub async fn a_mapped_scratch_file_is_no_cause_to_fail_however_fast_it_grows() {
+    let code = "import mmap
+own = int(open('/proc/self/status').read().split('RssAnon:')[1].split()[0]) << 10
+held, file = b'1' * (99_400_000 - own), open('scratch', 'w+b')
+file.truncate(100 << 20)
+pages = mmap.mmap(file.fileno(), 0)
+for at in range(0, len(pages), 4096): pages[at] = 1
+print('done')";
+    let limits = Limits { memory_bytes: Some(100_000_000), ..Limits::default() };
+    let (rig, program) = (Rig::new(), Kind { limits, ..kind(&["python3", "-c", code]) });
+    for _ in 0..5 {
+        assert_eq!(text(rig.run(&program, &[]).await), "done\n");
+    }
+}
+
 pub async fn files_may_take_half_of_the_memory_that_the_node_is_allowed() {
     let procs = std::process::id().to_string();
     let meminfo = ("proc/meminfo", "MemTotal:  8000 kB\n");

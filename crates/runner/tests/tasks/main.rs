@@ -104,6 +104,7 @@ fn main() -> ExitCode {
             a_node_knows_whether_its_runs_are_sure,
             a_limit_that_is_passed_between_two_checks_fails_no_single_write,
             a_run_whose_files_outgrow_memory_starts_again_on_the_disk,
+            a_mapped_scratch_file_is_no_cause_to_fail_however_fast_it_grows,
             files_may_take_half_of_the_memory_that_the_node_is_allowed,
             a_run_during_which_the_kernel_killed_for_memory_gives_no_result,
             a_kill_in_another_cgroup_costs_no_run,
