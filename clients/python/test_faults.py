@@ -79,6 +79,19 @@ class FaultTest(unittest.TestCase):
                 self.node.put("changing", path)
         self.assertEqual(self.node.put("changing", FRAME)["size"], len(FRAME))
 
+    def test_a_wrapper_of_a_file_needs_to_flush_and_seek_no_more_than_it_says(self):
+        def wrapper(data, *methods, **more):
+            file = self.enterContext(tempfile.TemporaryFile())
+            file.write(data)
+            file.seek(0)
+            passed = {it: getattr(file, it) for it in ("read", "fileno", *methods)}
+            return type("Wrapper", (), passed | more)()
+
+        unflushed = wrapper(FRAME, "seekable", "seek", "tell")
+        one_way = wrapper(gzip.compress(FRAME), seekable=Pipe.seekable, seek=Pipe.seek)
+        for file in (unflushed, gzip.GzipFile(fileobj=one_way, mode="rb")):
+            self.assertEqual(self.node.put("wrapped", file)["size"], len(FRAME))
+
     def test_a_folder_that_changes_while_it_is_packed_binds_no_name(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (folder / "left").write_bytes(b"left")

@@ -6,6 +6,7 @@ import io
 import os
 import stat
 from collections.abc import Iterator
+from gzip import GzipFile
 from http.client import HTTPResponse, IncompleteRead
 from typing import BinaryIO, Self
 
@@ -39,7 +40,9 @@ class Upload:
         read twice. That misses a writer which adds a little and pauses, so times count too.
         """
         stamp = _stamp(self._file)
-        if self._start is None or stamp is None:
+        # A `GzipFile` says that it can seek, whatever it reads from.
+        source = self._file.fileobj if isinstance(self._file, GzipFile) else self._file
+        if self._start is None or stamp is None or not _can_seek(source):
             yield from self._read()
             return
         first, second = hashlib.sha256(), hashlib.sha256()
@@ -81,13 +84,18 @@ class Upload:
             self._file.close()
 
 
+def _can_seek(file: object) -> bool:
+    return hasattr(file, "seekable") and bool(file.seekable())
+
+
 def _stamp(file: BinaryIO) -> tuple[int, int] | None:
     """The size of a file on a disk, and when it was last written."""
     try:
         descriptor = file.fileno()
     except (AttributeError, OSError):
         return None
-    file.flush()
+    if hasattr(file, "flush"):
+        file.flush()
     status = os.fstat(descriptor)
     is_file = stat.S_ISREG(status.st_mode)
     return (status.st_size, status.st_mtime_ns) if is_file else None
