@@ -35,6 +35,18 @@ installation would end that, and then no fleet file would work without one.
 **The upgrade** vouches for what the notes of 0.4.0 say that the node ran at its last start. It reads no file's time.
 A kind that 0.3.0 ever marked as outdated is held back.
 
+## What a model tester broke
+
+Each of these ran one version as another. All came from believing a first sight that was not the first.
+
+| History | Now |
+| --- | --- |
+| The node's folder is moved, or reached by a link, so `./job` has a new path and passes for a new file. | Files in the fleet file's folder are named from there. The folder is known by its inode, since a command may spell it too. |
+| The vouches are lost, as with a new `keys/`. An old `init --installed` counts again, for the next version's bytes. | Without a vouch, it counts only if it is later than every file that the node has run on. |
+| A node upgrades straight onto the next version, and goes back later. The old vouch had no hashes yet. | The upgrade vouches for no version that the fleet file has left. |
+
+The random histories changed only the script, so nothing showed that the program's own bytes count. They now change either.
+
 ## Deleted
 
 `Seen::stamp`, `look`, `note_start`, `carry_over`, `carry_over_by_hand`, `is_left_behind`, `adopt_notes`, `doubt_unsigned`

@@ -113,14 +113,15 @@ impl Guard {
         }
         let command = format!("corvid installed {name} {}", kind.version);
         let cure = format!("once the right program is here, run `{}`", command.trim_end());
-        let vouch = self.vouches.of(name).filter(|it| it.version.as_ref() == Some(&kind.version));
+        let vouched = self.vouches.of(name).and_then(|it| it.version.as_ref());
         if let Some(signed) = self.charter.terms.programs.get(name) {
             if path(kind).and_then(|path| hash(&path)).as_ref() != Some(signed) {
                 return Some("its program is not the one that was signed".into());
             }
-        } else if let Some(vouch) = vouch {
+        } else if vouched == Some(&kind.version) {
             let present = |path: &PathBuf| path.is_file().then(|| hash(path)).flatten();
-            let differs = |path: &PathBuf| present(path).as_ref() != vouch.files.get(path);
+            let differs =
+                |path: &PathBuf| present(path).as_ref() != self.vouches.hash_of(name, path);
             if let Some(path) = named_paths(kind).find(differs) {
                 return Some(format!("{} is not as it was vouched for; {cure}", path.display()));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use corvid_core::fleet::Kind;
 use corvid_link::write_private;
@@ -26,6 +26,28 @@ pub struct Vouches {
     /// That of a removed kind stays, since it may come back under another version.
     #[serde(default)]
     kinds: BTreeMap<String, Vouch>,
+    #[serde(skip)]
+    home: Home,
+}
+
+/// The device and inode of the fleet file's folder, which may be moved or reached by many paths.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Home(Option<(u64, u64)>);
+
+impl Home {
+    fn at(folder: &Path) -> Self {
+        Self(folder.metadata().ok().map(|it| (it.dev(), it.ino())))
+    }
+
+    fn of(settings: &Settings) -> Self {
+        settings.fleet.parent().map(Self::at).unwrap_or_default()
+    }
+
+    /// The name under which a file's hash is kept. Under a second name it would pass for a new file.
+    fn name(self, path: &Path) -> &Path {
+        let home = path.ancestors().find(|it| self.0.is_some() && Self::at(it) == self);
+        home.and_then(|home| path.strip_prefix(home).ok()).unwrap_or(path)
+    }
 }
 
 /// A kind has one at a time, because a program that is found on `PATH` is known by it alone.
@@ -35,7 +57,7 @@ pub struct Vouch {
     /// `None` if the node has had the kind, and cannot tell at which version.
     pub version: Option<String>,
     /// The hash of each file, as the node first saw it under this vouch.
-    pub files: BTreeMap<PathBuf, String>,
+    files: BTreeMap<PathBuf, String>,
     /// Whether it was given on the node, for a version that the node has yet to start on.
     is_ahead: bool,
     /// The last of the authority's vouches for all nodes that was heard. Each counts once.
@@ -51,10 +73,11 @@ impl Vouch {
         Self { version: Some(version.to_owned()), ..Self::default() }
     }
 
-    fn bind_new_files(&mut self, kind: &Kind) {
+    fn bind_new_files(&mut self, kind: &Kind, home: Home) {
         for path in programs::vouched_files(kind) {
-            if !self.files.contains_key(&path) {
-                self.files.extend(hash(&path).map(|hash| (path, hash)));
+            let name = home.name(&path);
+            if !self.files.contains_key(name) {
+                self.files.extend(hash(&path).map(|hash| (name.to_owned(), hash)));
             }
         }
     }
@@ -65,16 +88,23 @@ impl Vouches {
         self.kinds.get(kind)
     }
 
+    /// The hash that the kind's vouch has for this file.
+    pub fn hash_of(&self, kind: &str, path: &Path) -> Option<&String> {
+        self.of(kind)?.files.get(self.home.name(path))
+    }
+
     /// Brings the node's vouches up to date for a start on this charter.
     pub fn renew(settings: &Settings, charter: &Charter) -> Result<Self, SettingsError> {
+        let latest = read_latest(settings);
         Self::change(settings, charter, |vouches| {
             for (name, kind) in charter.fleet.kinds.iter().filter(|it| it.1.command.is_some()) {
-                vouches.take_up(charter, name, kind);
+                vouches.take_up(charter, name, kind, latest);
             }
         })
     }
 
-    fn take_up(&mut self, charter: &Charter, name: &str, kind: &Kind) {
+    /// `latest` is the time of the latest charter that the node has run on.
+    fn take_up(&mut self, charter: &Charter, name: &str, kind: &Kind, latest: Option<Timestamp>) {
         let is_first = !self.was_lost && !self.kinds.contains_key(name);
         let vouch = self.kinds.entry(name.to_owned()).or_default();
         if is_first {
@@ -87,18 +117,20 @@ impl Vouches {
                 let displaced = if is_first { None } else { hash(&path) };
                 *vouch = Vouch { displaced, ..Vouch::of(&kind.version) };
             }
-            vouch.files = [(path, signed.clone())].into();
+            vouch.files = [(self.home.name(&path).to_owned(), signed.clone())].into();
         } else if let Some(term) = charter.terms.installed.get(name)
             && term.version == kind.version
             && vouch.heard.replace(term.at) != Some(term.at)
             && !vouch.is_ahead
+            // A node that has lost its vouches may have heard this one, and changed programs since.
+            && (vouch.version.is_some() || latest < Some(term.at))
         {
             *vouch = Vouch { heard: vouch.heard, ..Vouch::of(&kind.version) };
         }
         vouch.signed = signed.cloned();
         if is_of_version(vouch) && signed.is_none() {
             vouch.is_ahead = false;
-            vouch.bind_new_files(kind);
+            vouch.bind_new_files(kind, self.home);
         }
     }
 
@@ -122,8 +154,9 @@ impl Vouches {
                     (stored.clone().unwrap_or_else(lost), stored)
                 }
             };
+            vouches.home = Home::of(settings);
             change(&mut vouches);
-            if stored.as_ref() != Some(&vouches) {
+            if stored.is_none_or(|it| Self { home: vouches.home, ..it } != vouches) {
                 let text = toml::to_string(&vouches).map_err(io::Error::other)?;
                 write_private(&path, &text).map_err(io::Error::other)?;
                 // The operator may be root, and the node not.
@@ -144,12 +177,17 @@ impl Vouches {
         let is_later = read_latest(settings).is_some_and(|at| Some(at) < charter.terms.at);
         if let Ok(held) = Charter::read(&held) {
             kinds.extend(held.fleet.kinds.keys().map(|name| (name.clone(), Vouch::default())));
-            for (name, note) in held.notes.programs.iter().filter(|it| !it.1.was_held_back()) {
+            for (name, note) in &held.notes.programs {
+                // Its files are hashed only at a start on that version, which could come much later.
+                let is_left =
+                    charter.fleet.kinds.get(name).is_some_and(|it| it.version != note.version);
                 let signed = held.terms.programs.get(name).cloned();
-                kinds.insert(name.clone(), Vouch { signed, ..Vouch::of(&note.version) });
+                let vouch = Vouch { signed, ..Vouch::of(&note.version) };
+                let is_known = !note.was_held_back() && !is_left;
+                kinds.insert(name.clone(), if is_known { vouch } else { Vouch::default() });
             }
         } else if held.exists() || is_later {
-            return Self { was_lost: true, kinds };
+            return Self { was_lost: true, ..Self::default() };
         } else if read_latest(settings).is_none()
             && let Ok(issued) = Charter::read(&issued_path(&settings.fleet))
         {
@@ -159,7 +197,7 @@ impl Vouches {
             }
         }
         kinds.extend(charter.outdated.keys().map(|name| (name.clone(), Vouch::default())));
-        Self { was_lost: false, kinds }
+        Self { kinds, ..Self::default() }
     }
 }
 
@@ -183,11 +221,10 @@ pub fn vouch(
         return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
     }
     let mut vouch = Vouch { is_ahead: kind.version != version, ..Vouch::of(version) };
-    vouch.bind_new_files(kind);
-    let files = vouch.files.keys().cloned().collect();
+    vouch.bind_new_files(kind, Home::of(settings));
     Vouches::change(settings, &charter, |vouches| {
         vouch.heard = charter.terms.installed.get(name).map(|term| term.at);
         vouches.kinds.insert(name.to_owned(), vouch);
     })?;
-    Ok(files)
+    Ok(programs::vouched_files(kind).collect())
 }

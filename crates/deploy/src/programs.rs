@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ledger::decrees::FILE_BYTES;
@@ -78,11 +79,14 @@ pub fn installed(
     };
     let mut installed = old.map(|old| old.terms.installed.clone()).unwrap_or_default();
     installed.retain(|name, term| version(name).as_ref() == Some(&term.version));
+    // A node tells by this that no earlier file had it, so it must follow them whatever the clock says.
+    let after = old.and_then(|old| old.terms.at).map(|at| at + Duration::from_secs(1));
+    let at = Timestamp::now().max(after.unwrap_or_default());
     for name in kinds {
         let version = version(name).ok_or_else(|| {
             format!("--installed {name} names no kind whose program is installed on each node")
         })?;
-        installed.insert(name.clone(), Installed { version, at: Timestamp::now() });
+        installed.insert(name.clone(), Installed { version, at });
     }
     Ok(installed)
 }

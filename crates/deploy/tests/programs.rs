@@ -1,7 +1,7 @@
 //! Which version a node takes a program for, if that has no signed hash.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
@@ -17,7 +17,7 @@ struct Node(TempDir);
 impl Node {
     fn at_version_1() -> Self {
         let node = Self(TempDir::new().unwrap());
-        node.write("sh", "");
+        node.write("sh", "1");
         node.write("script", "1");
         node.sign(1);
         assert!(node.runs_after_a_start());
@@ -40,9 +40,13 @@ impl Node {
     }
 
     fn sign_command(&self, version: u32, command: &[PathBuf], installed: &[&str]) {
+        self.sign_kind(&format!("k={{version='{version}',command={command:?}}}"), installed);
+    }
+
+    fn sign_kind(&self, kind: &str, installed: &[&str]) {
         let text = format!(
             "name='f'\nmax_drift_ppm=200\nnode=[{{name='a',role='rover',storage='1 GB',slots=1}}]
-            kind.k={{version='{version}',command={command:?}}}"
+            kind.{kind}"
         );
         self.write("fleet.toml", &text);
         let installed = installed.iter().map(|kind| kind.to_string()).collect();
@@ -63,9 +67,15 @@ impl Node {
     }
 
     fn runs_after_a_start(&self) -> bool {
-        let setup = Setup::read(self.settings()).unwrap();
+        self.runs_after_a_start_on(self.settings())
+    }
+
+    fn runs_after_a_start_on(&self, settings: Settings) -> bool {
+        let latest = settings.fleet.with_added_extension("latest");
+        let setup = Setup::read(settings).unwrap();
         fs::write(self.held(), setup.charter.local_text()).unwrap();
-        !setup.fleet.kinds["k"].absent
+        fs::write(latest, setup.charter.terms.at.unwrap().to_string()).unwrap();
+        setup.fleet.kinds.get("k").is_some_and(|kind| !kind.absent)
     }
 
     fn vouch(&self, version: u32) {
@@ -75,7 +85,8 @@ impl Node {
 
 #[test]
 fn no_order_of_events_runs_a_program_as_another_version_or_holds_back_one_that_was_vouched_for() {
-    for seed in 0..12 {
+    let mut outcomes = [0; 2];
+    for (seed, file) in (0..12).flat_map(|seed| [(seed, "script"), (seed, "sh")]) {
         let (node, mut rng) = (Node::at_version_1(), StdRng::seed_from_u64(seed));
         let (mut signed, mut installed, mut vouched) = (1, Some(1), Some(1));
         for step in 0..30 {
@@ -90,7 +101,7 @@ fn no_order_of_events_runs_a_program_as_another_version_or_holds_back_one_that_w
                 }
                 3..6 => {
                     let version = rng.random_range(1..=3);
-                    node.write("script", &version.to_string());
+                    node.write(file, &version.to_string());
                     installed = Some(version);
                 }
                 6..8 if installed.is_some() => {
@@ -98,15 +109,56 @@ fn no_order_of_events_runs_a_program_as_another_version_or_holds_back_one_that_w
                     node.vouch(installed.unwrap());
                 }
                 8 => {
-                    _ = fs::remove_file(node.path("script"));
+                    _ = fs::remove_file(node.path(file));
                     installed = None;
                 }
                 _ => fs::write(node.held(), "rotted").unwrap(),
             }
             if rng.random() {
                 let is_right = installed == Some(signed) && vouched == installed;
-                assert_eq!(node.runs_after_a_start(), is_right, "seed {seed}, step {step}");
+                assert_eq!(node.runs_after_a_start(), is_right, "{file} {seed}, step {step}");
+                outcomes[usize::from(is_right)] += 1;
             }
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count > 20), "{outcomes:?}");
+}
+
+#[test]
+fn an_old_program_stays_old_while_another_file_or_its_kind_is_away() {
+    let node = Node::at_version_1();
+    let command = ["sh", "script", "table"].map(|name| node.path(name));
+    node.write("table", "");
+    node.sign_command(1, &command, &[]);
+    assert!(node.runs_after_a_start());
+    fs::remove_file(&command[2]).unwrap();
+    assert!(!node.runs_after_a_start());
+    node.sign_command(2, &command, &[]);
+    assert!(!node.runs_after_a_start() && !node.runs_after_a_start());
+    for version in [1, 2] {
+        node.sign_kind("other={synthetic=true}", &[]);
+        node.runs_after_a_start();
+        node.sign(version);
+        assert_eq!(node.runs_after_a_start(), version == 1);
+    }
+}
+
+#[test]
+fn a_vouch_holds_by_whichever_path_the_nodes_folder_is_reached() {
+    let node = Node::at_version_1();
+    let (home, link) = (node_dir(&node.path("out"), "a"), node.path("link"));
+    symlink(&home, &link).unwrap();
+    node.write("out/nodes/a/table", "");
+    node.sign_command(1, &["./job".into(), link.join("table")], &[]);
+    let mut new_path = home.clone();
+    for (name, text, runs) in
+        [("job", "1", true), ("job", "2", false), ("job", "1", true), ("table", "2", false)]
+    {
+        node.write(&format!("out/nodes/a/{name}"), text);
+        new_path.push("../a");
+        for folder in [&home, &link, &new_path] {
+            let settings = Settings::load(folder).unwrap();
+            assert_eq!(node.runs_after_a_start_on(settings), runs, "{name} {text} in {folder:?}");
         }
     }
 }
@@ -145,16 +197,22 @@ fn the_authority_vouches_for_what_is_there_once_and_never_against_the_node() {
 
 #[test]
 fn vouches_that_are_lost_hold_work_back_until_they_are_given_again() {
-    for damage in [None, Some("rotted"), Some("")] {
+    let damages = [None, Some("rotted"), Some("")];
+    for (damage, installed) in damages.map(|it| [(it, &[][..]), (it, &["k"])]).concat() {
         let node = Node::at_version_1();
-        node.sign(2);
-        assert!(!node.runs_after_a_start());
+        node.sign_command(2, &[node.path("sh"), node.path("script")], installed);
+        // The authority spoke of what was there then, and not of what has come since.
+        assert_eq!(node.runs_after_a_start(), !installed.is_empty());
         match damage {
             Some(text) => fs::write(node.vouches(), text).unwrap(),
             None => fs::remove_file(node.vouches()).unwrap(),
         }
         assert!(!node.runs_after_a_start() && !node.runs_after_a_start());
-        node.vouch(2);
+        if installed.is_empty() {
+            node.vouch(2);
+        } else {
+            node.sign_command(2, &[node.path("sh"), node.path("script")], installed);
+        }
         assert!(node.runs_after_a_start());
     }
 }
@@ -172,6 +230,8 @@ fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
         fs::remove_file(node.vouches()).unwrap();
         fs::write(node.held(), fs::read_to_string(node.held()).unwrap() + &note).unwrap();
         assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [runs; 2], "{note}");
+        node.sign(0);
+        assert!(!node.runs_after_a_start(), "nothing tells that version 0 is still there");
     }
     // 0.3.0 kept a line in the fleet file itself, and the time of the last one that it ran on.
     for (line, latest, runs) in
@@ -184,5 +244,7 @@ fn an_upgrade_vouches_for_just_the_programs_that_the_node_ran() {
         fs::write(fleet.with_added_extension("latest"), format!("{latest}-01-01T00:00:00Z"))
             .unwrap();
         assert_eq!([node.runs_after_a_start(), node.runs_after_a_start()], [runs; 2], "{line}");
+        node.vouch(1);
+        assert!(node.runs_after_a_start());
     }
 }
