@@ -12,7 +12,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
-| Raw data that is put twice with other bytes [is never flagged](swarm-sees-deletions.md) if two or three landers meet only through rovers, so that neither pack reaches two of them | Seen in the swarm |
+| A sound task fails for good if its only node crashes every minute for hours, and a planner has ever given it a `retry`, even before its first run. `must_put_off` then lets its retrial run at once. `corvid swarm --seeds 2000100415` shows it | Seen in the swarm |
 | If `keys/sent` is lost or damaged, nothing says so or [lists those packs again](book-of-names.md#after-a-wipe-or-restore). After a later wipe, a seal does not wait for an absent holder. Its short list is flagged once that is back | Seen |
 | Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |
 | A node [whose upgrade does not fit](one-migration.md) on a full file system starts again and again, and deletes nothing. The earlier program refuses its store, and the log does not name the upgrade | Seen |

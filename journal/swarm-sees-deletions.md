@@ -30,7 +30,7 @@ Only the last copy is judged. A deletion that leaves held data on one disk passe
 | --- | --- |
 | The core before sweeps and births | 9 of 251 wide seeds lost held data, and 2 brought released data back. So did the old seeds 18, 37 and 181, which had passed for as long as they existed |
 | The first version of sweeps | A wiped lander's retracted token was read as "dropped for room", so no rover took a second copy of a released pack. Four seeds. Fixed |
-| The book of names | Two or three landers that meet only through rovers never compare raw data that rests on one lander and a rover. Open: the manual promises a flag only for data that has drained, and the check asks no more |
+| The book of names | Two or three landers that meet only through rovers never compare raw data that rests on one lander and a rover. Closed by [stems for undrained data](stems-for-undrained-data.md) |
 
 Of 256 further wide seeds, two raised a false alarm: a seal now leaves out a frame that rotted before it was saved, and the audit knew only of lost disks.
 It now allows that for a name which no two disks ever had. A wide seed takes 5.1 CPU-seconds on average, on a crowded machine, and the longest took 131.

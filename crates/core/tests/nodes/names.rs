@@ -1,5 +1,6 @@
 //! Names that get a second source while nodes are out of touch.
 
+mod apart;
 mod book;
 mod growth;
 mod released;

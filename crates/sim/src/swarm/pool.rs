@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_audit::evidence::Evidence;
-use corvid_core::fleet::{Fleet, Role};
+use corvid_core::fleet::Fleet;
 use corvid_core::ids::{Hash, NodeId, PackId, RunId, TaskId};
 use corvid_core::io::Notice;
 use corvid_core::pack::Blob;
@@ -45,21 +45,20 @@ pub fn plan(dice: &mut Dice, fleet: &Fleet) -> PlanDef {
 /// What the disks have held under these names, and which results were accepted.
 #[derive(Default)]
 pub struct Contents {
-    /// Each with the nodes that have had it.
-    raw: BTreeMap<(String, Hash, PackId), BTreeSet<NodeId>>,
+    raw: BTreeSet<(String, Hash, PackId)>,
     results: BTreeMap<(TaskId, RunId), (String, Hash)>,
     accepted: BTreeSet<(TaskId, RunId)>,
 }
 
 impl Contents {
-    pub fn observe(&mut self, node: NodeId, evidence: &Evidence) {
+    pub fn observe(&mut self, evidence: &Evidence) {
         match evidence {
             Evidence::Stored(pack) => {
                 for item in pack.items.iter().filter(|item| item.name.starts_with(FOLDER)) {
                     let (name, hash) = (item.name.to_string(), item.blob.hash);
                     match item.lineage() {
                         Some(made) => _ = self.results.insert((made.task, made.run), (name, hash)),
-                        None => _ = self.raw.entry((name, hash, pack.id)).or_default().insert(node),
+                        None => _ = self.raw.insert((name, hash, pack.id)),
                     }
                 }
             }
@@ -75,14 +74,8 @@ impl Contents {
     /// have a copy. The `nodes` are all that are left, and have long been linked.
     pub fn check_flags(&self, world: &Simulation, nodes: &[NodeId]) -> Result<(), String> {
         let mut contents: BTreeMap<&str, BTreeSet<Hash>> = BTreeMap::new();
-        let fleet = &world.scenario().fleet;
-        let is_carrier = |&node: &NodeId| fleet.role(node) > Role::Rover;
-        // The promise is for raw data that has drained. Two or three landers count on having a
-        // keeper in common, which they lack where only rovers link them.
-        let must_drain = (2..=3).contains(&fleet.ids().filter(is_carrier).count());
-        for ((name, hash, pack), holders) in &self.raw {
-            let has_drained = holders.iter().copied().filter(is_carrier).count() >= 2;
-            if world.audit().was_pack_saved(*pack) && (has_drained || !must_drain) {
+        for (name, hash, pack) in &self.raw {
+            if world.audit().was_pack_saved(*pack) {
                 contents.entry(name).or_default().insert(*hash);
             }
         }

@@ -43,7 +43,7 @@ impl Record {
 
     pub fn catch_up(&mut self, world: &mut Simulation) {
         for (at, node, evidence) in world.take_evidence() {
-            self.contents.observe(node, &evidence);
+            self.contents.observe(&evidence);
             if let Evidence::Produced { name, .. } = evidence {
                 self.puts.insert((name, node), at);
             }

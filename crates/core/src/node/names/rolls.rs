@@ -31,9 +31,9 @@ pub struct Rolls {
     pub clashes: BTreeSet<Box<str>>,
     /// The packs whose rolls are for the whole fleet.
     public: BTreeSet<PackId>,
-    /// Packs to review, and prefixes under which to review all.
+    /// Packs to review, and prefixes under which to review all but those of one maker.
     unreviewed: BTreeSet<PackId>,
-    unsearched: BTreeSet<Box<str>>,
+    unsearched: BTreeSet<(Box<str>, Option<NodeId>)>,
 }
 
 impl Rolls {
@@ -208,10 +208,10 @@ impl NamesMut<'_> {
         }
     }
 
-    pub(super) fn review_under(&mut self, prefix: &str) {
+    pub(super) fn review_under(&mut self, prefix: &str, except: Option<NodeId>) {
         // A start reviews every pack in memory, and the stowed ones were reviewed before it.
         if self.cx.has_recovered() {
-            self.names.rolls.unsearched.insert(prefix.into());
+            self.names.rolls.unsearched.insert((prefix.into(), except));
         }
     }
 
@@ -219,6 +219,7 @@ impl NamesMut<'_> {
     #[inline]
     pub fn publish_rolls(&mut self) -> bool {
         self.check_stems_in_time();
+        self.look_for_undrained();
         let Rolls { unreviewed, unsearched, .. } = &self.names.rolls;
         !(unreviewed.is_empty() && unsearched.is_empty()) && self.review_packs()
     }
@@ -278,23 +279,23 @@ impl NamesMut<'_> {
         if prefixes.is_empty() {
             return;
         }
-        let is_under = |name: &str| prefixes.iter().any(|prefix| name.starts_with(&**prefix));
-        for prefix in &prefixes {
-            let booked = self.cx.book.under(Part::Raw, prefix, "");
-            self.names.rolls.unreviewed.extend(booked.map(|(_, pack)| pack));
+        let (shelf, unreviewed) = (self.storage.shelf(), &mut self.names.rolls.unreviewed);
+        for pack in shelf.packs().map(|stored| &stored.manifest) {
+            let concerns = |(prefix, except): &(Box<str>, Option<NodeId>)| {
+                *except != Some(pack.id.start.node)
+                    && pack.raw().any(|item| item.name.starts_with(&**prefix))
+            };
+            if prefixes.iter().any(concerns) {
+                unreviewed.insert(pack.id);
+            }
         }
-        let concerned = |item: &Item| is_under(&item.name);
-        let packs = self.storage.shelf().packs().map(|stored| &stored.manifest);
-        self.names
-            .rolls
-            .unreviewed
-            .extend(packs.filter(|p| p.raw().any(concerned)).map(|pack| pack.id));
-        let stowed = &self.storage.shelf().stowed;
-        for prefix in prefixes.iter().filter(|_| !stowed.inventory.packs.is_empty()) {
-            self.names
-                .rolls
-                .unreviewed
-                .extend(stowed.vault.under(prefix, "").map(|(_, pack)| pack));
+        for (prefix, except) in &prefixes {
+            let concerned =
+                |(_, pack): (_, PackId)| (*except != Some(pack.start.node)).then_some(pack);
+            unreviewed.extend(self.cx.book.under(Part::Raw, prefix, "").filter_map(concerned));
+            if !shelf.stowed.inventory.packs.is_empty() {
+                unreviewed.extend(shelf.stowed.vault.under(prefix, "").filter_map(concerned));
+            }
         }
     }
 

@@ -173,7 +173,7 @@ impl NamesMut<'_> {
         {
             self.publish_omissions(&replaced, &seal);
         }
-        self.review_under(&seal.prefix);
+        self.review_under(&seal.prefix, None);
         self.names.seals.late.suspect();
         let prefixes = BTreeSet::from([seal.prefix.clone()]);
         for plan in self.plans.makers_under([seal.prefix.as_bytes()]) {

@@ -3,6 +3,9 @@
 //! Where raw data can come to rest on nodes that have none of it in common, its keepers publish
 //! each maker's [`Stems`]. Two nodes that put one name both have a stem of it. The packs of the one
 //! with the shorter stem get a [roll](super::rolls), which the other's keepers compare with theirs.
+//!
+//! In a fleet with few keepers, only data that fails to drain to them gets stems. Whatever else lies
+//! under those then has the shorter stem, or none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -16,7 +19,7 @@ use crate::ledger::rolls::{Audience, Stems};
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
-use crate::time::{Millis, SECOND};
+use crate::time::{HOUR, Millis, SECOND};
 
 /// A stem is a whole name, or ends with one of these, or is empty.
 const JOINTS: [char; 4] = ['/', '-', '_', '.'];
@@ -28,25 +31,32 @@ const AMPLE_STEMS: usize = 1_000;
 /// Among so few nodes, any two pairs of keepers have one in common.
 const FEW_KEEPERS: usize = 3;
 const TURN_GAP: Millis = SECOND;
+/// A pack that is undrained at two looks this far apart may stay where it is.
+const LOOK_GAP: Millis = 2 * HOUR;
 
 /// Who has each stem.
 #[derive(Debug)]
 pub struct StemIndex {
-    /// Whether this node compares its raw data with other nodes'.
-    pub(super) compares: bool,
+    /// Whether all raw data on this node gets stems, also what has drained.
+    covers_all: bool,
     makers: BTreeMap<Box<str>, SmallVec<[NodeId; 1]>>,
     /// The stowed name from which this start has yet to check, and when it will.
     unchecked: Option<(Box<str>, Millis)>,
+    /// The packs that were undrained at the last look, each with whether it was at the one before.
+    undrained: BTreeMap<PackId, bool>,
+    next_look: Millis,
 }
 
 impl StemIndex {
     pub fn new(fleet: &Fleet, me: NodeId) -> Self {
         let carriers = fleet.ids().filter(|&node| fleet.role(node) != Role::Rover).count();
-        let compares = match carriers {
+        let covers_all = match carriers {
             0 => fleet.nodes.len() > FEW_KEEPERS,
             _ => carriers > FEW_KEEPERS && fleet.role(me) != Role::Rover,
         };
-        Self { compares, makers: BTreeMap::new(), unchecked: compares.then(Default::default) }
+        let (makers, undrained) = Default::default();
+        let unchecked = covers_all.then(Default::default);
+        Self { covers_all, makers, unchecked, undrained, next_look: 0 }
     }
 
     fn of(&self, stem: &str) -> &[NodeId] {
@@ -120,10 +130,42 @@ impl NamesMut<'_> {
         }
     }
 
-    /// Gives each of these names of the pack a stem.
+    /// Whether raw data comes to rest on that node: it is a lander or an archive, or none is left.
+    fn is_last_stop(&self, node: NodeId) -> bool {
+        self.cx.fleet.role(node) > Role::Rover
+            || self.storage.custody().highest_role() == Role::Rover
+    }
+
+    /// Finds the raw data that stays undrained while another node may keep a rival, as where only
+    /// rovers link two landers. It asks for no poll, since a node that has a link gets them anyway.
+    pub(super) fn look_for_undrained(&mut self) {
+        if self.names.stems.covers_all || self.cx.now < self.names.stems.next_look {
+            return;
+        }
+        self.names.stems.next_look = self.cx.now + LOOK_GAP;
+        let earlier = std::mem::take(&mut self.names.stems.undrained);
+        let (cx, me) = (&self.cx, self.cx.me);
+        let is_other_stop = |it| it != me && self.is_last_stop(it) && !cx.suspects.is_silent(it);
+        if cx.fleet.nodes.len() <= FEW_KEEPERS
+            || !self.is_last_stop(me)
+            || !cx.fleet.ids().any(is_other_stop)
+        {
+            return;
+        }
+        for stored in self.storage.shelf().packs().filter(|it| it.undrained) {
+            let pack = stored.manifest.id;
+            self.names.stems.undrained.insert(pack, earlier.contains_key(&pack));
+            if earlier.get(&pack) == Some(&false) {
+                self.names.rolls.review(pack);
+            }
+        }
+    }
+
+    /// Gives each of these names of the pack a stem, if it needs them.
     pub(super) fn add_stems<'n>(&mut self, pack: PackId, names: impl Iterator<Item = &'n str>) {
         let maker = pack.start.node;
-        if !self.names.stems.compares || !self.cx.fleet.contains(maker) {
+        let StemIndex { covers_all, undrained, .. } = &self.names.stems;
+        if !(*covers_all || undrained.get(&pack) == Some(&true)) || !self.cx.fleet.contains(maker) {
             return;
         }
         for name in names {
@@ -140,12 +182,19 @@ impl NamesMut<'_> {
     }
 
     pub fn stems_changed(&mut self, maker: NodeId) {
-        let known = self.cx.ledger.stems(maker).filter(|_| self.names.stems.compares).cloned();
+        let known = self.cx.ledger.stems(maker).cloned();
         for stem in known.iter().flat_map(|stems| &stems.0) {
             if !self.names.stems.of(stem).contains(&maker) {
                 self.names.stems.makers.entry(stem.clone()).or_default().push(maker);
-                if stems_of(stem).flat_map(|stem| self.names.stems.of(stem)).any(|&n| n != maker) {
-                    self.review_under(stem);
+                let stems = &self.names.stems;
+                if stems.covers_all {
+                    if stems_of(stem).flat_map(|stem| stems.of(stem)).any(|&it| it != maker) {
+                        self.review_under(stem, None);
+                    }
+                } else if self.is_last_stop(self.cx.me) {
+                    // Other makers' names may lie here without a stem. The maker's own were reviewed
+                    // when another's stem first covered them.
+                    self.review_under(stem, Some(maker));
                 }
             }
         }
@@ -154,7 +203,9 @@ impl NamesMut<'_> {
     /// Whether another node has a stem of this name that is as long as any of its maker's.
     pub(super) fn may_be_shared(&self, name: &str, maker: NodeId) -> bool {
         let stems = &self.names.stems;
-        stems.compares && stems.nearest(name).is_some_and(|makers| makers != [maker])
+        !stems.makers.is_empty()
+            && self.is_last_stop(self.cx.me)
+            && stems.nearest(name).is_some_and(|makers| makers != [maker])
     }
 }
 
