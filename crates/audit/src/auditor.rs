@@ -214,8 +214,9 @@ impl Auditor {
         for (name, raw) in &mut self.tasks.raw {
             let Some(seal) = &mut raw.seal else { continue };
             let mut packs = self.raw_packs.get(name).into_iter().flatten();
+            let has_lasted = |it: &PackCopies| it.doubled_at.is_some() || !it.holders.is_empty();
             seal.has_rotted = self.rots.iter().any(|&(node, at)| node == raw.node && at >= raw.at)
-                && !packs.any(|&it| self.copies.of(it).is_some_and(|it| it.doubled_at.is_some()));
+                && !packs.any(|&it| self.copies.of(it).is_some_and(has_lasted));
         }
     }
 

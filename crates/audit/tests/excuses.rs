@@ -8,6 +8,7 @@ use corvid_core::ids::{Hash, NodeId, PackId};
 use corvid_core::io::Notice;
 use corvid_core::pack::{Manifest, Origin, SharedManifest};
 use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
 use support::*;
 
 const LANDERS: [u16; 2] = [3, 4];
@@ -233,4 +234,26 @@ fn a_gather_may_lack_only_an_input_that_its_node_forgot_before_sealing() {
         audit_of(&Setting { blocks: SEAL, nodes: "", task }, story).violations.wrong_answer
     };
     assert_eq!([broken(2, 3), broken(2, 1), broken(1, 3)], [0, 1, 1]);
+}
+
+#[test]
+fn a_gather_may_lack_only_an_input_whose_one_copy_rotted() {
+    let frame = pack(2, "sol/0", "sol/0", old_raw().items[0].origin.clone());
+    let broken = |holders: &[u16], rot: &[Evidence]| {
+        let put = |node, name: &str| {
+            let (name, hash) = (name.into(), Hash::of(name.as_bytes()));
+            (MINUTE, node, Evidence::Produced { name, hash })
+        };
+        let mut story = vec![put(2, "sol/0"), put(0, "map")];
+        story.extend(holders.iter().map(|&it| (2 * MINUTE, it, Evidence::Stored(frame.clone()))));
+        story.extend(rot.iter().map(|it| (3 * MINUTE, 2, it.clone())));
+        story.push((9 * MINUTE, 0, Evidence::Stored(named_result(0, "t", "t+"))));
+        story.push(is_final(9 * MINUTE, 0, "t+"));
+        let task = "name = 't'\ninputs = ['sol/0', 'map']\ngather = true";
+        audit_of(&Setting { blocks: SEAL, nodes: "", task }, story).violations.wrong_answer
+    };
+    let rot = [Evidence::Fault(FaultKind::Rot { share: 0.5 }), Evidence::Rotted(frame.id)];
+    assert_eq!(broken(&[2], &rot), 0);
+    assert_eq!(broken(&[2], &rot[..1]), 1, "the rot spared it");
+    assert_eq!(broken(&[2, 1], &rot), 1, "another disk had it");
 }

@@ -177,14 +177,12 @@ impl Group<'_> {
         let is_new_home = home != Some(submission.node)
             || lost_data_since(self.world, submission.node, submission.at);
         let is_gone = is_new_home && audit.was_deleted_on_release(&name);
-        let results = audit.held_results(&name);
-        let is_unsure = !results.is_empty() && results.iter().all(|(run, ..)| run.is_unsure());
         // Votes are never reopened, so a flagged task may stay split until a planner steps in.
         let may_be_accepted = self.has_quorum
             && home.is_some_and(|home| self.nodes.contains(&home))
             && !is_gone
             && inputs.iter().all(is_settled)
-            && !(may_fail && (block.verify || is_unsure))
+            && !(may_fail && block.verify)
             && (!block.verify || self.can_confirm(&name, &hosts))
             && !audit.was_flagged(&name);
         if may_be_accepted && !audit.is_final(&name) {

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use corvid_core::fleet::Forecast;
+use corvid_core::fleet::WITNESSES;
 use corvid_core::ids::{NodeId, PlanId};
 use corvid_core::io::{Command, Order, Sealing, Staged};
 use corvid_core::ledger::decrees::FileKind;
@@ -205,9 +206,13 @@ impl Planners<'_> {
                 else {
                     return;
                 };
-                self.dice.pick(&[Command::Retire, Command::RetireDestroyed as fn(_) -> _])(
-                    fault.node,
-                )
+                // Two of three witnesses refuse new plans until the third's disk is vouched gone.
+                let strands_a_plan = self.scenario.fleet.nodes.len() < WITNESSES
+                    && self.scenario.submissions.iter().any(|it| it.at >= self.storm.start);
+                match self.dice.pick(&[false, true]) || strands_a_plan {
+                    true => Command::RetireDestroyed(fault.node),
+                    false => Command::Retire(fault.node),
+                }
             }
             Verb::TakeOver => Command::TakeOver(plan),
         };
