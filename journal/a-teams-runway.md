@@ -59,4 +59,20 @@ In the first case the bound has about 27 GB to spare. Before there is a runway, 
 About 20 GB go to the ends of contacts, and 12 GB to raw data that crosses twice or as cache. Packs of 33 MB refused the same 40 GB as those of 82 MB.
 
 A restart forgets the runway, so a rover that is switched off every night has only the rule for a nearly full disk. The outlook does not know that work is put off.
-A task below priority 9 that only such a rover may run waits until its runway is longer.
+A task below priority 9 waits if several nodes may run it and all of them are short. The rate takes all growth to be from the last ten days, so an older backlog of over half the disk is always short.
+A cut of 40 hours that drains slowly still makes a rover short for up to a day.
+
+## Two cases that a tester found
+
+A task that only one rover may run waited for as long as that rover was short, with nobody to leave it to. Such a task now runs, as does a verified one with only two hosts. It has a lane of its own.
+Sparing all that no lander may run was not tried: it would end the rule wherever landers have no slots.
+
+A rover that took one burst of 750 MB on 1 GB was short three days later, though its backlog had only fallen since. The count now begins again after a day under the peak, if that peak came in the first 72 hours.
+
+| Refused, and on time | Seed 41 | Seed 42 | Seed 43 |
+| --- | --- | --- | --- |
+| Before | 470, 79.7% | 331, 81.1% | 1,033, 76.7% |
+| After a day under any peak | 597, 81.9% | 359, 85.0% | 992, 77.0% |
+| Only under an early peak, as built | 529, 81.2% | 331, 81.1% | 1,012, 76.2% |
+
+So it costs 38 items in all, in one run of each. The case with no loss stays at 97.5%.

@@ -26,6 +26,9 @@ So a lander that starts empty also gives guests only an eighth of its disk, unti
 
 **What is left.** A wiped lander that for over two hours meets only nodes which never heard of its packs cannot tell itself from a new one. Packs above 32 MB get too little room until the first has come back.
 
+A new lander pays for this. With 400 MB, and the fleet's other lander not yet started, it saved 2 of a rover's 12 items of 10 MB on real nodes, where 0.4.0 saved all.
+It takes the rest after the two hours, or once the landers have met. A fleet's only lander, and a lander's own puts, are not held up. A known-issue test shows it.
+
 **Tests.** All four in `crates/sim/tests/sim/repairing.rs` failed without their part of the fix. The lander got back 7 of 30 packs, and the short contact carried 0 of 5 repairs.
 
 ## Two landers lost

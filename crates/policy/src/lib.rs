@@ -85,7 +85,8 @@ impl Policy for Scheduler {
     fn pick(&mut self, view: &View<'_>) -> Option<LaneId> {
         let lanes = view.load.lanes.iter().filter(|lane| lane.ready > 0).map(|lane| lane.id);
         if view.load.is_short_of_links(view.fleet) && self.tuning.work == Work::Shared {
-            let lanes = lanes.filter(|lane| !view.load.puts_off(view.fleet, lane.urgency));
+            let lanes =
+                lanes.filter(|lane| !view.load.puts_off(view.fleet, lane.urgency, lane.is_tied));
             return lanes.max_by_key(|lane| lane.urgency.rank(view.now));
         }
         match self.tuning.pick {
@@ -107,7 +108,7 @@ impl Policy for Scheduler {
             }
             _ => sharing::share(&self.tuning, &mut self.routes, view, peer, load),
         };
-        grants.retain(|(lane, _)| !load.puts_off(view.fleet, lane.urgency));
+        grants.retain(|(lane, _)| !load.puts_off(view.fleet, lane.urgency, lane.is_tied));
         grants
     }
 
@@ -140,7 +141,10 @@ impl Policy for Scheduler {
             (Work::Shared, Claims::Priced) => self.prices.claim(&mut self.routes, view, orphans),
             _ => claiming::claim(&self.tuning, &mut self.routes, view, orphans),
         };
-        picks.retain(|&(orphan, _)| !view.load.puts_off(view.fleet, orphans[orphan].urgency));
+        picks.retain(|&(orphan, _)| {
+            let Orphan { urgency, is_tied, .. } = orphans[orphan];
+            !view.load.puts_off(view.fleet, urgency, is_tied)
+        });
         claiming::leased(&self.tuning, view, orphans, picks)
     }
 

@@ -45,9 +45,11 @@ impl Load {
     }
 
     /// Whether the node should leave this work to others. Its results can be made later or
-    /// elsewhere, and would take links or room from raw data, which cannot.
-    pub fn puts_off(&self, fleet: &Fleet, urgency: Urgency) -> bool {
+    /// elsewhere, and would take links or room from raw data, which cannot. Work that is
+    /// tied to the node has nobody to be left to.
+    pub fn puts_off(&self, fleet: &Fleet, urgency: Urgency, is_tied: bool) -> bool {
         self.is_short_of_links(fleet)
+            && !is_tied
             && urgency.priority < MAX_PRIORITY
             && fleet.contains(urgency.home)
             && fleet.role(urgency.home) > Role::Rover

@@ -33,11 +33,13 @@ pub struct LaneId {
     pub length: u8,
     /// How many slots each task takes. Its work is that many times its runtime.
     pub width: u16,
+    /// No other node may run its tasks in their holder's place.
+    pub is_tied: bool,
 }
 
 impl LaneId {
     pub fn new(urgency: Urgency, runtime: Millis) -> Self {
-        Self { urgency, length: runtime.max(1).ilog2() as u8, width: 1 }
+        Self { urgency, length: runtime.max(1).ilog2() as u8, width: 1, is_tied: false }
     }
 }
 
@@ -113,6 +115,8 @@ pub struct Orphan {
     /// The token's holder, or the node whose result has yet to be saved.
     pub holder: NodeId,
     pub urgency: Urgency,
+    /// As in a [`LaneId`].
+    pub is_tied: bool,
     pub work: Millis,
     /// Of one task.
     pub runtime: Millis,

@@ -120,7 +120,7 @@ fn grouped(lanes: &[Lane], now: Millis, alike: f64) -> Vec<Group> {
     let mut latest: BTreeMap<_, (usize, Option<&Lane>)> = BTreeMap::new();
     let left = |urgency: Urgency| urgency.due.saturating_sub(now) as f64;
     for lane in lanes {
-        let Lane { id: id @ LaneId { urgency, length, width }, ready, waiting, .. } = *lane;
+        let Lane { id: id @ LaneId { urgency, length, width, .. }, ready, waiting, .. } = *lane;
         let is_late = urgency.due <= now;
         let key = (urgency.priority, length, width, (!is_late).then_some(urgency.home));
         let (group, model) = latest.entry(key).or_insert((usize::MAX, None));

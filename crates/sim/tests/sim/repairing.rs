@@ -3,7 +3,7 @@
 use std::error::Error;
 
 use corvid_core::ids::NodeId;
-use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -102,4 +102,30 @@ fn a_wiped_lander_holds_room_though_it_first_meets_a_rover_that_knows_nothing() 
     assert_eq!(count(&world, wiped, "old"), 35);
     audited(world);
     Ok(())
+}
+
+/// How many of 20 items a new lander takes in this time, while the fleet's other one has yet to start.
+fn saved_by_a_new_lander(within: Millis) -> usize {
+    let mut world =
+        Script::new().rovers(1, "1 GB").nodes("lander", 2, "storage = '1 GB'\nslots = 0").start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    world.connect(rover, lander, FAST);
+    for k in 0..20 {
+        world.put_now(rover, &format!("new/{k}"), 20 * MB).unwrap();
+    }
+    world.run_for(within).unwrap();
+    count(&world, lander, "new")
+}
+
+#[test]
+fn a_new_lander_gives_all_its_room_after_two_hours() {
+    assert_eq!(saved_by_a_new_lander(2 * HOUR + 15 * MINUTE), 20);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "it holds its room back")]
+    fn a_new_lander_gives_all_its_room_at_once() {
+        assert_eq!(super::saved_by_a_new_lander(super::HOUR), 20, "it holds its room back");
+    }
 }

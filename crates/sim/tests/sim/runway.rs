@@ -106,7 +106,7 @@ fn a_rover_that_is_short_of_links_says_so_and_runs_only_the_highest_priority() -
         let view = team.world.node(rover).unwrap().inspect(0);
         view.wait(view.producer("mesh/80/0/0").unwrap())
     });
-    assert!(waits.iter().any(|wait| matches!(wait, Wait::Room)), "{waits:?}");
+    assert!(waits.iter().any(|wait| matches!(wait, Wait::Runway)), "{waits:?}");
     team.recover()?;
     assert!(team.world.audit().is_final("mesh/80/0/0"));
     audited(team.world);
@@ -171,6 +171,67 @@ fn a_steady_link_that_is_too_slow_gives_a_runway_though_the_backlog_never_falls(
         world.run_for(MINUTE)?;
     }
     assert!(world.node(rover).unwrap().inspect(0).report(rover).is_short_of_links);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn it_still_runs_what_no_other_node_may() -> Outcome {
+    let plan = tasks("mesh", "80..80", "nodes = ['rover-1']")
+        + &tasks("twice", "80..80", "nodes = ['rover-1', 'rover-2']\nverify = true")
+        + &tasks("other", "80..80", "nodes = ['rover-1', 'rover-2']");
+    let mut team = Team::new(Script::new().submit("lander-1", &plan));
+    team.play(90, [13, 13])?;
+    assert!(team.report(team.lander).is_short_of_links);
+    assert!(team.world.audit().was_saved("mesh/80/0/0"));
+    assert!(team.world.audit().was_saved("twice/80/0/0"));
+    assert!(!team.world.audit().was_saved("other/80/0/0"));
+    team.recover()?;
+    audited(team.world);
+    Ok(())
+}
+
+/// The link carries 110 MB a day, and the instrument makes 24 MB.
+#[test]
+fn a_burst_that_takes_a_week_to_drain_is_no_shortage() -> Outcome {
+    let mut world = Script::new().rovers(1, "1 GB").landers(2).start();
+    let [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(near, far, FAST);
+    world.run_for(HOUR)?;
+    for k in 0..150 {
+        world.put_now(rover, &format!("burst/{k}"), 5 * MB)?;
+        world.run_for(MINUTE)?;
+    }
+    for hour in 0..240 {
+        world.put_now(rover, &format!("raw/{hour}"), MB)?;
+        world.connect(rover, near, 1_000_000);
+        world.run_for(39 * SECOND)?;
+        world.cut(rover, near);
+        world.run_for(HOUR)?;
+        let report = world.node(rover).unwrap().inspect(0).report(rover);
+        assert!(!report.is_short_of_links, "after {hour} h");
+    }
+    assert!(world.audit().was_saved("burst/149"));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn neither_is_a_small_disk_that_each_contact_empties() -> Outcome {
+    let mut world = Script::new().rovers(1, "100 MB").landers(2).start();
+    let [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
+    world.connect(near, far, FAST);
+    for hour in 0..360 {
+        world.put_now(rover, &format!("raw/{hour}"), 3 * MB)?;
+        if hour % 24 == 23 {
+            world.connect(rover, near, FAST);
+            world.run_for(10 * MINUTE)?;
+            world.cut(rover, near);
+        }
+        world.run_for(HOUR)?;
+        let report = world.node(rover).unwrap().inspect(0).report(rover);
+        assert!(!report.is_short_of_links, "after {hour} h");
+    }
     audited(world);
     Ok(())
 }

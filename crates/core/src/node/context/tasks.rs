@@ -9,6 +9,7 @@ use crate::ledger::sites::Site;
 use crate::ledger::task::TaskCell;
 use crate::needs::Demand;
 use crate::pack::Lineage;
+use crate::plan::Block;
 use crate::time::Millis;
 
 /// A task may fail on this many nodes before it is given up on.
@@ -21,6 +22,11 @@ impl Context {
 
     pub fn hosts<'a>(&'a self, demand: Demand<'a>) -> impl Iterator<Item = NodeId> {
         demand.hosts().filter(|&host| !self.is_retired(host))
+    }
+
+    /// Whether a task of the block needs every node that may run it.
+    pub fn is_tied(&self, block: &Block) -> bool {
+        self.hosts(block.demand(&self.fleet)).nth(if block.verify { 2 } else { 1 }).is_none()
     }
 
     pub fn is_closed(&self, task: TaskId) -> bool {

@@ -44,6 +44,8 @@ pub enum Wait {
     Slot,
     /// Room on this node's disk, or a node to hand it to.
     Room,
+    /// A longer runway on this rover, or a node that takes it over.
+    Runway,
     /// A larger node: its inputs alone take more than any that may run it holds.
     LargerNode {
         needed_bytes: u64,
@@ -193,7 +195,10 @@ impl Inspector<'_> {
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
-            Some(State::Ready) if self.lacks_room_for(task) => Wait::Room,
+            Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
+                Wait::Room
+            }
+            Some(State::Ready) if self.puts_off(task) => Wait::Runway,
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
@@ -201,11 +206,9 @@ impl Inspector<'_> {
         }
     }
 
-    /// Whether this node's disk is full, or so near to it that the task is put off.
-    fn lacks_room_for(&self, task: TaskId) -> bool {
-        let (node, duty) = (self.node, self.node.work.agenda().get(task));
-        node.work.is_stalled(&node.cx, &node.storage)
-            || duty.is_some_and(|it| node.summary().load().puts_off(self.fleet(), it.urgency))
+    fn puts_off(&self, task: TaskId) -> bool {
+        let (load, duty) = (self.node.summary().load(), self.node.work.agenda().get(task));
+        duty.is_some_and(|it| load.puts_off(self.fleet(), it.urgency, it.is_tied))
     }
 
     pub fn hold(&self, dataset: &Dataset) -> Hold {

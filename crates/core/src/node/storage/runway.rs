@@ -19,6 +19,8 @@ const MEMORY_SILENCES: u64 = 5;
 pub struct Runway {
     /// When the backlog last began to grow, and its size then.
     low: Option<(Millis, u64)>,
+    /// When it was last near its greatest size since then, and that size.
+    high: (Millis, u64),
     /// The backlog at the last review, and when a pack last left it.
     packs: PackSet,
     drained: Millis,
@@ -73,10 +75,21 @@ impl StorageMut<'_> {
         // Finished tasks may be just what a release is waiting for.
         let is_stuck = is_cut_off || now - runway.drained > silence;
         let low = runway.low.filter(|&(_, bytes)| backlog.bytes > bytes.max(least));
-        let (since, then) = low.filter(|_| !is_stuck).unwrap_or((now, backlog.bytes));
+        if backlog.bytes + least >= runway.high.1 {
+            runway.high = (now, runway.high.1.max(backlog.bytes));
+        }
+        // What a burst or a cut has left can take many days to drain, on links that are ample. A
+        // backlog that grew for longer keeps its count, since a good day does not end a shortage.
+        let (peaked, least_age) = (runway.high.0, silence / 2 * LEAST_HALF_SILENCES);
+        let is_draining = |since| peaked - since <= least_age && now - peaked > silence / 2;
+        let low = low.filter(|&(since, _)| !is_stuck && !is_draining(since));
+        if low.is_none() {
+            runway.high = (now, backlog.bytes);
+        }
+        let (since, then) = low.unwrap_or((now, backlog.bytes));
         runway.low = Some((since, then));
         let age = memory.min(now - since);
-        runway.left = (age > silence / 2 * LEAST_HALF_SILENCES)
+        runway.left = (age > least_age)
             .then(|| (age as f64 * room as f64 / (backlog.bytes - then) as f64) as Millis);
     }
 

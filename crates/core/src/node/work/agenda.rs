@@ -34,12 +34,14 @@ pub struct Duty {
     pub work: Millis,
     /// How many slots it takes here. Its work is that many times its runtime.
     pub width: u16,
+    pub is_tied: bool,
     pub state: State,
 }
 
 impl Duty {
     pub fn lane(&self) -> LaneId {
-        LaneId { width: self.width, ..LaneId::new(self.urgency, self.work / u64::from(self.width)) }
+        let Self { urgency, work, width, is_tied, .. } = *self;
+        LaneId { width, is_tied, ..LaneId::new(urgency, work / u64::from(width)) }
     }
 }
 

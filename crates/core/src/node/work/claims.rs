@@ -164,6 +164,7 @@ impl WorkMut<'_> {
                 plan,
                 holder,
                 urgency,
+                is_tied: self.cx.is_tied(block),
                 work: runtime * tasks.len() as u64,
                 runtime,
                 keepers: heirs.unwrap_or(keepers),

@@ -74,6 +74,7 @@ impl WorkMut<'_> {
                 // The input of a task that cannot run where it lies is fetched. So is that of a claimed
                 // one, since the site may be the very holder that it was claimed from.
                 let is_choosy = demand.is_choosy();
+                let is_tied = self.cx.is_tied(block);
                 let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
                 let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
                 if held && !fits && (is_choosy || cell.sites.is_stranded()) {
@@ -109,7 +110,10 @@ impl WorkMut<'_> {
                             _ => State::Waiting,
                         }),
                     };
-                    updates.push((task, state.map(|state| Duty { urgency, work, width, state })));
+                    updates.push((
+                        task,
+                        state.map(|state| Duty { urgency, work, width, is_tied, state }),
+                    ));
                 }
             }
         }
