@@ -34,3 +34,6 @@ a roll to every pack under it, old and new, as a fourth lander would. Each new s
 | A seal may leave out a frame that rotted unsaved | It covered any unsaved frame of a node that had some rot. Now no disk may still have the frame |
 
 Seed 2000100105 gave a plain `retire` in a fleet of three, and then a plan, which was rightly refused. The swarm now vouches for the disk in such a case.
+
+Of 1,300 new wide seeds, six failed. Four are [still open](open-without-a-test.md). Seed 2000100966 read as lost data, but its client had ended an order in parts before it began it,
+which the daemon never does. A restart three hours later finished that cancel, over a retry.
