@@ -206,7 +206,9 @@ impl World {
             }
             (Ok(_), _) => {}
             (Err(Refusal::UnknownPlan(_)), until) => {
-                if until.is_none_or(|until| self.now() + RETRY < until) {
+                // An order that was begun later could miss its end, which waits for no plan.
+                let may_wait = !matches!(request.command, Command::BeginOrder { .. });
+                if may_wait && until.is_none_or(|until| self.now() + RETRY < until) {
                     let again = self.time + micros(RETRY);
                     self.schedule(again, Happening::Request(id, Box::new(request)));
                 }
