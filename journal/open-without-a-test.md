@@ -12,9 +12,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
-| A sound task fails for good if its only node crashes every minute for hours, and a planner has ever given it a `retry`, even before its first run. `must_put_off` then lets its retrial run at once. `corvid swarm --seeds 2000100415` shows it | Seen in the swarm |
-| Released raw data that nothing holds stays on one disk if a lander is wiped, and the other's only rover is over half full. `would_churn` takes the wipe for a drop. `corvid swarm --seeds 2000200289` shows it | Seen in the swarm |
-| A home never calls a result final if it deleted it while the task was cancelled and released, and it was then accepted elsewhere and retried. `corvid swarm --seeds 2000200112` shows it | Seen in the swarm, and partly traced |
 | The swarm reports released data as back if it was rescued for a task, and landers that meet only through rovers cannot delete it again. `corvid swarm --seeds 2000100654` shows it | Seen in the swarm |
 | If `keys/sent` is lost or damaged, nothing says so or [lists those packs again](book-of-names.md#after-a-wipe-or-restore). After a later wipe, a seal does not wait for an absent holder. Its short list is flagged once that is back | Seen |
 | Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |
@@ -22,3 +19,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | If the first copy of an [unsigned program](programs-are-vouched-for.md) pauses for two seconds, the node vouches for the part that is there and runs it. The whole then needs `corvid installed` | Seen |
 | A put of a file that cannot fit is refused only after the file's first reading: 85 s for 40 GB, where 0.4.0 took 22 s | Seen |
+| Under a flood of puts on a small disk, a node briefly holds 129% to 148% of its `storage`, where 0.4.0 held 110%. It was not traced | Seen in a recorded run |
