@@ -11,6 +11,7 @@ the lints, a second build, the manual and the browser followed in turn.
 | The scripts and the browser use the tests' program | A second build of the workspace is gone. It differed only in the planted bugs, which need a variable to act. Clippy still checks the plain features |
 
 The changes were not timed one by one. With all of them a fresh clone took 9 minutes while other work kept the load at 60 to 80, with 230 more tests than before.
+On a nearly quiet machine it took 323 s: 138 to build, and 185 for 1,492 tests.
 
 `./test` builds `cargo-nextest` if it is missing. A script that ran the test programs in parallel would need no such step, but would wait for the
 slowest program, and would have to be kept.
