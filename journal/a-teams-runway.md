@@ -53,6 +53,17 @@ So 115 GB of double copies were still there while data was refused. `is_crowded`
   Full landers can wait in that way, so there is no runway while nothing leaves.
 - **Telling that something leaves by a fall in the backlog** passed every simulated test. On real nodes with a steady link that was too slow, the backlog never fell and no runway showed. It now looks for a pack that has gone.
 
+## The full run
+
+One simulated run of seed 41, thirty sols at full size, on about 5aaab19, which is before the tester's two fixes. It took 168 CPU minutes. Seed 42 was stopped after an hour with no result.
+
+| | Refused | Saved at the end | On time, of the ceiling | Audit |
+| --- | --: | --: | --: | --- |
+| 119945a | 94,174 (2.7%) | 90.5% | 95.3% | One late agreement |
+| With the runway | 31,802 (0.9%) | 92.4% | 90.8% | Clean |
+
+That misses the aim of 0.3%. The two builds differ in much else. Four tasks failed, which was not traced.
+
 ## What is left
 
 In the first case the bound has about 27 GB to spare. Before there is a runway, results take 16 GB of the links, and the first sol's contacts are under-used.

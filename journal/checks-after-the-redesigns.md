@@ -14,4 +14,4 @@ The testers found about thirty faults, and most came from the new rules. The wor
 on a full lander, three ways for a program to run as another version, and a payload deadline that jammed a shared thin link. The second is mended in part, and the others whole.
 The deadline had been reasoned about and not measured.
 
-Not run: 20,000 seeds, and the two full runs of thirty sols for [the runway](a-teams-runway.md).
+Not run: 20,000 seeds, and the second full run of thirty sols for [the runway](a-teams-runway.md#the-full-run).
