@@ -1,5 +1,6 @@
 //! What every node is told about the fleet and its expected contacts.
 
+mod carriage;
 mod escrow;
 mod grouping;
 
@@ -8,6 +9,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::carriage::LetterPairs;
 pub use self::escrow::{Escrow, Place, Since};
 use crate::ids::NodeId;
 use crate::needs::Needs;
@@ -145,7 +147,8 @@ impl Fleet {
     }
 }
 
-/// A span in which two nodes are linked, in time since the mission's start.
+/// A span in which two nodes are linked, in time since the mission's start. A sender may transmit
+/// from `start` to `end`, and is heard `delay` later. In a one-way contact, one rate is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contact {
     pub start: Millis,
@@ -167,6 +170,26 @@ impl Contact {
     /// How many one-way delays pass from a far link's start until a pack can have crossed it
     /// either way.
     pub const DELAYS_TO_SAVE: u64 = 11;
+
+    /// The rate from one of its ends to the other.
+    pub fn bps_from(&self, sender: NodeId) -> u64 {
+        if sender == self.a { self.a_to_b_bps } else { self.b_to_a_bps }
+    }
+
+    /// The sender, receiver and rate of each direction that carries anything.
+    pub fn directions(&self) -> impl Iterator<Item = (NodeId, NodeId, u64)> + use<> {
+        let both = [(self.a, self.b, self.a_to_b_bps), (self.b, self.a, self.b_to_a_bps)];
+        both.into_iter().filter(|&(.., bps)| bps > 0)
+    }
+
+    pub fn is_two_way(&self) -> bool {
+        self.a_to_b_bps > 0 && self.b_to_a_bps > 0
+    }
+
+    /// Whether an answer comes within seconds, as a session needs.
+    pub fn is_interactive(&self) -> bool {
+        self.is_two_way() && self.delay <= Self::NEAR
+    }
 
     /// Whether it ends before that, because the two nodes are so far apart.
     pub fn is_too_far(&self) -> bool {

@@ -109,14 +109,32 @@ fn the_fastest_of_overlapping_rows_holds() {
 }
 
 #[test]
-fn ccsds_links_need_both_directions() {
+fn a_row_can_give_the_way_back_its_own_rate_or_none() {
+    let rows = "start,end,a,b,rate,rate_back,delay\n0,10,2,3,500,0,600\n5,20,3,2,70,0,600\n\
+                30,40,2,3,500,90,600\n50,60,2,3,500,,600\n70,80,2,3,0,90,600";
+    assert_eq!(
+        listing(&Source::new("t", rows)),
+        [
+            "1-2 0..5 500/0 600000ms",
+            "1-2 5..10 500/70 600000ms",
+            "1-2 10..20 0/70 600000ms",
+            "1-2 30..40 500/90 600000ms",
+            "1-2 50..60 500/500 600000ms",
+            "1-2 70..80 0/90 600000ms"
+        ]
+    );
+}
+
+#[test]
+fn a_ccsds_pair_that_holds_sessions_needs_both_directions() {
     assert_eq!(
         listing(&sample("ccsds.csv")),
-        [
-            "0-3 0..1000 100/200 150ms",
-            "0-1 20.5..60 4000/1000 2000ms",
-            "6: the other direction is never up with it"
-        ]
+        ["0-2 0..50 0/1000 2000ms", "0-3 0..1000 100/200 150ms", "0-1 20.5..60 4000/1000 2000ms"]
+    );
+    let lone = "start,end,a,b,rate,rate_back\n0,10,2,3,500,500\n20,30,2,3,500,0";
+    assert_eq!(
+        listing(&Source::new("t", lone)),
+        ["1-2 0..10 500/500 5ms", "3: the other direction is never up with it"]
     );
 }
 
@@ -360,7 +378,7 @@ proptest! {
         }
         match Scenario::from_files(&files) {
             Ok(scenario) => {
-                prop_assert!(scenario.contacts.iter().all(|c| c.a < c.b && c.start < c.end && c.a_to_b_bps > 0));
+                prop_assert!(scenario.contacts.iter().all(|c| c.a < c.b && c.start < c.end && c.directions().count() > 0));
                 prop_assert!(scenario.production.items(NodeId(0)).is_sorted_by_key(|item| item.at));
             }
             Err(error) => prop_assert!(error.line.is_some() || error.cause.contains("no tasks"), "{error}"),
@@ -374,10 +392,12 @@ proptest! {
             text += &format!("{},{start},{},{rate}\n", if *back { "3,2" } else { "2,3" }, start + length);
         }
         let contacts = trace(&Source::new("t", &text)).unwrap().contacts;
+        let rates = |now| [false, true].map(|back| rows.iter().filter(|r| r.0 == back && (r.1..r.1 + r.2).contains(&now)).map(|r| r.3).max().unwrap_or(0));
+        let holds_sessions = (0..30).any(|now| !rates(now).contains(&0));
         for now in 0..30 {
-            let fastest = |back| rows.iter().filter(|r| r.0 == back && (r.1..r.1 + r.2).contains(&now)).map(|r| r.3).max();
+            let is_linked = if holds_sessions { !rates(now).contains(&0) } else { rates(now) != [0, 0] };
             let live = contacts.iter().filter(|c| (c.start..c.end).contains(&(now * 1_000)));
-            prop_assert_eq!(live.map(|c| (c.a_to_b_bps, c.b_to_a_bps)).collect::<Vec<_>>(), Vec::from_iter(fastest(false).zip(fastest(true))));
+            prop_assert_eq!(live.map(|c| [c.a_to_b_bps, c.b_to_a_bps]).collect::<Vec<_>>(), Vec::from_iter(is_linked.then(|| rates(now))));
         }
     }
 }
@@ -400,7 +420,8 @@ fn an_ion_contact_follows_its_ranges() {
     let gaps = "a range +30 +40 2 3 4\na range +70 +80 2 3 5";
     assert_eq!(with(gaps).unwrap(), [[10, 70, 4], [70, 100, 5]]);
     assert_eq!(with("a range +0 +5 2 3 6").unwrap(), [[10, 100, 6]]);
-    assert_eq!(with("c contact +10 2 3 1 0").unwrap(), [[0; 3]; 0]);
+    let doubted = "a contact +10 +100 2 3 1\na contact +10 +100 3 2 1\nc contact +10 2 3 1 0";
+    assert_eq!(listing(&Source::new("t", doubted))[0], "1-2 10..100 0/8 5ms");
     for garbled in ["add range +0 +5 2 3 6", "a range +0 +5 2 3 -6", "d range +0 2"] {
         assert_eq!(with(garbled).unwrap_err().line, Some(3), "{garbled}");
     }

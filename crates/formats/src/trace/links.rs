@@ -1,8 +1,8 @@
-//! Turns a trace's rows, which may be one-way and may overlap, into two-way contacts that do not.
+//! Turns a trace's rows, which may be one-way and may overlap, into contacts that do not.
 
 use std::collections::BTreeSet;
 
-use corvid_core::fleet::{Contact, Fleet};
+use corvid_core::fleet::{Contact, Fleet, LetterPairs};
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 
@@ -119,9 +119,15 @@ impl<'f> Links<'f> {
     pub fn resolve(mut self, file: String, format: TraceFormat) -> Trace {
         let too_late = self.sift();
         self.spans.sort_by_key(Span::pair);
-        let (mut contacts, mut linked) = (Vec::with_capacity(self.spans.len()), Vec::new());
+        let mut contacts = Vec::with_capacity(self.spans.len());
+        let (mut swept, mut linked) = (Vec::new(), Vec::new());
         for spans in self.spans.chunk_by(|a, b| a.pair() == b.pair()) {
-            sweep(spans, self.end, &mut linked);
+            sweep(spans, self.end, &mut swept);
+            swept.drain(..).for_each(|contact| self.light_times.cut(contact, &mut linked));
+            // A pair that holds sessions can do nothing with one direction.
+            if !LetterPairs::of(&linked).contains(spans[0].from, spans[0].to) {
+                linked.retain(Contact::is_two_way);
+            }
             for span in spans {
                 let next = linked.partition_point(|contact| contact.end <= millis(span.start_s));
                 if linked.get(next).is_none_or(|contact| contact.start >= millis(span.end_s)) {
@@ -129,7 +135,7 @@ impl<'f> Links<'f> {
                     self.skipped.push(Skipped { line: span.line, reason });
                 }
             }
-            linked.drain(..).for_each(|contact| self.light_times.cut(contact, &mut contacts));
+            contacts.append(&mut linked);
         }
         contacts.sort_unstable_by_key(|contact| (contact.start, contact.a, contact.b));
         self.skipped.sort_by_key(|row| row.line);
@@ -154,16 +160,22 @@ fn sweep(spans: &[Span], end: Millis, contacts: &mut Vec<Contact>) {
             }
         }
         let fastest = live.each_ref().map(|(_, rows)| rows.last().map(|&(_, k)| &spans[k]));
-        let ([Some(out), Some(back)], true) = (fastest, start < end) else { continue };
+        let [a_to_b_bps, b_to_a_bps] = fastest.map(|row| row.map_or(0, Span::rate));
+        if start == end || a_to_b_bps.max(b_to_a_bps) == 0 {
+            continue;
+        }
+        let worst = |figure: fn(&Span) -> f64| {
+            fastest.into_iter().flatten().map(figure).fold(0.0, f64::max)
+        };
         let contact = Contact {
             start,
             end,
             a,
             b,
-            a_to_b_bps: out.rate(),
-            b_to_a_bps: back.rate(),
-            delay: millis(out.delay_s.max(back.delay_s)),
-            loss: out.loss.max(back.loss) as f32,
+            a_to_b_bps,
+            b_to_a_bps,
+            delay: millis(worst(|row| row.delay_s)),
+            loss: worst(|row| row.loss) as f32,
         };
         match contacts.last_mut() {
             Some(last) if *last == (Contact { start: last.start, end: start, ..contact }) => {

@@ -69,7 +69,8 @@ pub struct Trace {
     pub file: String,
     pub format: TraceFormat,
     /// Sorted by start, with `a < b`. A pair's contacts never overlap. Where one ends just as the
-    /// next starts, the link stays up and only its rate, delay or loss changes.
+    /// next starts, the link stays up and only its rate, delay or loss changes. Only a pair that
+    /// uses letters has one-way contacts.
     pub contacts: Vec<Contact>,
     /// Sorted by line.
     pub skipped: Vec<Skipped>,

@@ -10,17 +10,21 @@ pub(super) const CCSDS: &[&str] =
     &["source", "destination", "contact_start(s)", "contact_end(s)", "data_rate(bps)"];
 
 pub(super) fn read_native(table: &Table, links: &mut Links) -> Result<(), Error> {
-    table.expect(NATIVE, &["delay", "loss", "notes"])?;
+    table.expect(NATIVE, &["rate_back", "delay", "loss", "notes"])?;
     table.rows(|row| {
-        let with_unit = parse_rate(row.text("rate")?).map(|rate| rate as f64);
+        let rate = |column| {
+            let with_unit = parse_rate(row.text(column)?).map(|rate| rate as f64);
+            with_unit.or_else(|_| row.number(column))
+        };
+        let back_bps = row.get("rate_back").map(|_| rate("rate_back")).transpose()?;
         let span = Span {
             line: row.line,
             from: links.labels.node(row.text("a")?)?,
             to: links.labels.node(row.text("b")?)?,
-            two_way: true,
+            two_way: back_bps.is_none(),
             start_s: row.number("start")?,
             end_s: row.number("end")?,
-            rate_bps: with_unit.or_else(|_| row.number("rate"))?,
+            rate_bps: rate("rate")?,
             delay_s: row.number_or("delay", DEFAULT_DELAY_S)?,
             loss: row.number_or("loss", 0.0)?,
         };
@@ -29,6 +33,9 @@ pub(super) fn read_native(table: &Table, links: &mut Links) -> Result<(), Error>
             Err("the contact ends before it starts".into())
         } else if span.from == span.to {
             Err("a and b are the same node".into())
+        } else if let Some(rate_bps) = back_bps.filter(|&bps| bps != 0.0) {
+            links.add(Span { from: span.to, to: span.from, rate_bps, ..span })?;
+            if span.rate_bps == 0.0 { Ok(()) } else { links.add(span) }
         } else {
             links.add(span)
         }
