@@ -39,6 +39,26 @@ const BETWEEN_LANDERS: Habit = Habit { median_s: 1_800.0, mean_gap_h: 2.0, mbit_
 const BETWEEN_BASINS: Habit = Habit { median_s: 600.0, mean_gap_h: 4.0, mbit_s: &[20.0] };
 const TO_GROUND: Habit = Habit { median_s: 2.0 * HOUR, mean_gap_h: 8.0, mbit_s: &[100.0] };
 
+/// An orbiter rises this often, and comes into each node's view within [`RISING_S`].
+const ORBIT_S: f64 = 2.0 * HOUR;
+const RISING_S: f64 = 120.0;
+const PASS_S: f64 = 600.0;
+/// The share of the passes that fail. No forecast knows which.
+const FAILED_PASSES: f64 = 0.05;
+
+#[derive(Clone, Copy)]
+enum Pattern {
+    Random(Habit),
+    Passes { mbit_s: f64 },
+}
+
+/// A time in which a pair may meet, as it happens and as a typical forecast has it.
+struct Window {
+    real: Option<Range<f64>>,
+    told: Option<Range<f64>>,
+    mbit_s: f64,
+}
+
 /// One end of a link.
 #[derive(Clone, Default)]
 struct End {
@@ -51,7 +71,7 @@ struct End {
 
 struct Link {
     ends: [End; 2],
-    habit: Habit,
+    pattern: Pattern,
 }
 
 struct Row<'l> {
@@ -98,7 +118,7 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
     let mut links = Vec::new();
     let mut link = |a: &End, b: &End, habit| {
         if a.name != b.name {
-            links.push(Link { ends: [a.clone(), b.clone()], habit });
+            links.push(Link { ends: [a.clone(), b.clone()], pattern: Pattern::Random(habit) });
         }
     };
     for (k, (team, crew)) in survey.teams.iter().zip(&crews).enumerate() {
@@ -106,6 +126,9 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
         let nth_lander =
             |n: u32| fixed(lander(landers.start + (team.rank + n) % landers.len() as u32));
         crew.iter().tuple_combinations().for_each(|(a, b)| link(a, b, TEAMMATES));
+        if shape.regime.has_orbiter() {
+            continue;
+        }
         for member in crew {
             // Every fourth team is far out, and needs its neighbours to carry some of its data.
             if team.rank % 4 == 3 {
@@ -121,7 +144,7 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
         }
     }
     for basin in &survey.basins {
-        for (a, b) in basin.landers.clone().tuple_combinations() {
+        for (a, b) in basin.landed().tuple_combinations() {
             link(&fixed(lander(a)), &fixed(lander(b)), BETWEEN_LANDERS);
         }
         if let first @ 2.. = basin.landers.start {
@@ -131,6 +154,16 @@ fn links(shape: &Shape, survey: &Survey) -> Vec<Link> {
     for (archive, number) in (1..=shape.archives).cartesian_product(survey.landers()) {
         link(&fixed(format!("archive-{archive}")), &fixed(lander(number)), TO_GROUND);
     }
+    for (b, basin) in survey.basins.iter().enumerate() {
+        let Some(orbiter) = basin.orbiter else { continue };
+        let crews = survey.teams.iter().zip(&crews).filter(|(team, _)| team.basin == b);
+        let rovers = crews.flat_map(|(_, crew)| crew).map(|member| (member.clone(), 10.0));
+        let landers = basin.landed().map(|number| (fixed(lander(number)), 100.0));
+        for (end, mbit_s) in rovers.chain(landers) {
+            let ends = [end, fixed(lander(orbiter))];
+            links.push(Link { ends, pattern: Pattern::Passes { mbit_s } });
+        }
+    }
     links
 }
 
@@ -139,6 +172,7 @@ impl Link {
         let seats = || self.ends.iter().filter_map(|end| end.seat);
         let away = self.ends.iter().filter_map(|end| end.away.clone());
         let mut cuts: Vec<_> = away.map(|during| Cut { during, foreseen: true }).collect();
+        cuts.extend(terrain.storm.clone());
         let teammates = seats().count() == 2 && seats().map(|(_, team)| team).all_equal();
         for (number, team) in seats() {
             cuts.extend_from_slice(&terrain.of_rover[number as usize - 1]);
@@ -168,29 +202,47 @@ fn rows<'l>(
     let mut rng = shape.rng(stream);
     let (mut real, mut told) = (Vec::new(), Vec::new());
     for link in links {
-        let (cuts, Habit { median_s, mean_gap_h, mbit_s }) = (link.cuts(terrain), link.habit);
-        let mut end = 0.0;
-        loop {
-            let start =
-                end + rng.sample::<f64, _>(Exp1) * mean_gap_h * HOUR / shape.regime.frequency();
-            if start >= shape.duration() {
-                break;
-            }
-            let [spread, slip]: [f64; 2] = [(); 2].map(|()| rng.sample(StandardNormal));
-            end = start + (median_s * (LENGTH_SPREAD * spread).exp()).max(SHORTEST_S);
-            let mbit_s = *mbit_s.choose(&mut rng).expect("every habit has a rate");
-            let row = |during| Row { during, link, mbit_s };
-            let fate: f64 = rng.random();
-            if fate >= ERROR_SHARE {
-                real.extend(until_cut(start..end, cuts.iter()).map(row));
-            }
-            if fate < 1.0 - ERROR_SHARE {
-                let slipped = (start + slip * SLIP_S).max(0.0)..end + slip * SLIP_S;
-                told.extend(until_cut(slipped, cuts.iter().filter(|cut| cut.foreseen)).map(row));
-            }
+        let cuts = link.cuts(terrain);
+        let windows = match link.pattern {
+            Pattern::Random(habit) => meetings(shape, habit, &mut rng),
+            Pattern::Passes { mbit_s } => passes(shape, mbit_s, &mut rng),
+        };
+        for window in windows {
+            let row = |during| Row { during, link, mbit_s: window.mbit_s };
+            let foreseen = cuts.iter().filter(|cut| cut.foreseen);
+            real.extend(window.real.and_then(|it| until_cut(it, cuts.iter())).map(row));
+            told.extend(window.told.and_then(|it| until_cut(it, foreseen)).map(row));
         }
     }
     [real, told]
+}
+
+fn meetings(shape: &Shape, habit: Habit, rng: &mut impl Rng) -> Vec<Window> {
+    let Habit { median_s, mean_gap_h, mbit_s } = habit;
+    let (mut windows, mut end) = (Vec::new(), 0.0);
+    loop {
+        let start = end + rng.sample::<f64, _>(Exp1) * mean_gap_h * HOUR / shape.regime.frequency();
+        if start >= shape.duration() {
+            return windows;
+        }
+        let [spread, slip]: [f64; 2] = [(); 2].map(|()| rng.sample(StandardNormal));
+        end = start + (median_s * (LENGTH_SPREAD * spread).exp()).max(SHORTEST_S);
+        let mbit_s = *mbit_s.choose(rng).expect("every habit has a rate");
+        let fate: f64 = rng.random();
+        let slipped = (start + slip * SLIP_S).max(0.0)..end + slip * SLIP_S;
+        let real = (fate >= ERROR_SHARE).then_some(start..end);
+        windows.push(Window { real, told: (fate < 1.0 - ERROR_SHARE).then_some(slipped), mbit_s });
+    }
+}
+
+fn passes(shape: &Shape, mbit_s: f64, rng: &mut impl Rng) -> Vec<Window> {
+    let rises = (0..).map(|orbit| (f64::from(orbit) + 0.5) * ORBIT_S);
+    let pass = |rise: f64| {
+        let start = rise + rng.random_range(0.0..RISING_S);
+        let real = (!rng.random_bool(FAILED_PASSES)).then_some(start..start + PASS_S);
+        Window { real, told: Some(start..start + PASS_S), mbit_s }
+    };
+    rises.take_while(|&rise| rise < shape.duration()).map(pass).collect()
 }
 
 /// The part of a window before any cut, in whole seconds, if it is long enough for a contact.

@@ -23,6 +23,14 @@ pub struct Survey {
 pub struct Basin {
     pub rovers: Range<u32>,
     pub landers: Range<u32>,
+    /// The last of the landers, if it is a relay in orbit.
+    pub orbiter: Option<u32>,
+}
+
+impl Basin {
+    pub fn landed(&self) -> Range<u32> {
+        self.landers.start..self.orbiter.unwrap_or(self.landers.end)
+    }
 }
 
 pub struct Team {
@@ -52,7 +60,11 @@ fn split(all: Range<u32>, size: u32) -> impl Iterator<Item = Range<u32>> {
 impl Survey {
     pub fn new(shape: &Shape) -> Self {
         let parts = split(1..shape.rovers + 1, BASIN_ROVERS).zip(split(1..u32::MAX, BASIN_LANDERS));
-        let basins: Vec<_> = parts.map(|(rovers, landers)| Basin { rovers, landers }).collect();
+        let basin = |(rovers, landers): (_, Range<u32>)| {
+            let orbiter = shape.regime.has_orbiter().then_some(landers.end - 1);
+            Basin { rovers, landers, orbiter }
+        };
+        let basins: Vec<_> = parts.map(basin).collect();
         let teams = basins.iter().enumerate().flat_map(|(basin, Basin { rovers, .. })| {
             split(rovers.clone(), TEAM_ROVERS).zip(0..).map(move |(rovers, rank)| Team {
                 basin,
@@ -87,8 +99,11 @@ impl Survey {
             }
         }
         for (b, basin) in self.basins.iter().enumerate() {
-            let landers = format!("lander-{{{}}}", range(&basin.landers));
-            text += &(node(&landers, "lander", "8 TB", LANDER_SLOTS, "300 Mbit/s") + &basin_key(b));
+            let landers = |name: &str, slots| {
+                node(name, "lander", "8 TB", slots, "300 Mbit/s") + &basin_key(b)
+            };
+            text += &landers(&format!("lander-{{{}}}", range(&basin.landed())), LANDER_SLOTS);
+            text.extend(basin.orbiter.map(|number| landers(&lander(number), 0)));
         }
         if shape.archives > 0 {
             text += &node(
@@ -107,7 +122,7 @@ impl Survey {
 }
 
 fn rovers(shape: &Shape, name: &str, storage: u64, slots: u32) -> String {
-    let a_sol = work::FRAME_BYTES * 10 * u64::from(shape.groups);
+    let a_sol = work::frame_bytes(shape) * 10 * u64::from(shape.groups);
     // Two sols of frames, which one's own and a teammate's fill, and a few shared inputs.
     let tight = shape.shared_size.saturating_mul(4).saturating_add(a_sol * 2);
     let (storage, produces) = if shape.eviction_storm { (tight, a_sol) } else { (storage, 8 * GB) };

@@ -11,6 +11,8 @@ mod shape;
 mod terrain;
 mod work;
 
+use std::ops::Range;
+
 use rand::prelude::*;
 
 use crate::fleet::Survey;
@@ -56,6 +58,7 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
     }
     scenario += &work::releases(shape);
     scenario += &losses(shape, &survey);
+    scenario.extend(shape.regime.nights(shape.sols).map(|night| switch_off(shape, night)));
     files.insert(0, ("scenario.toml".to_owned(), scenario));
     files
 }
@@ -87,6 +90,16 @@ fn fault(Mishap { at, lander, kind, lasting }: Mishap) -> String {
         ("for", lasting.map(seconds).map(quoted).unwrap_or_default()),
     ];
     block("fault", &keys)
+}
+
+fn switch_off(shape: &Shape, night: Range<f64>) -> String {
+    let keys = [
+        ("at", seconds(night.start)),
+        ("node", format!("rover-{{1..{}}}", shape.rovers)),
+        ("kind", "crash".into()),
+        ("for", seconds(night.end - night.start)),
+    ];
+    block("fault", &keys.map(|(key, text)| (key, quoted(text))))
 }
 
 /// A `[[block]]` of keys and TOML values, leaving out the empty values.

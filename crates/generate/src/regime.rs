@@ -10,6 +10,8 @@ use crate::{HOUR, SOL};
 const PEAK: f64 = 0.3 * SOL;
 const LONG_CUT: f64 = 30.0 * HOUR;
 const SLOWEST_BIT_S: f64 = 250_000.0;
+/// The share of a sol after which night falls.
+const DUSK: f64 = 0.6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Regime {
@@ -31,6 +33,14 @@ pub enum Regime {
     HomeDown,
     /// lander-1 is destroyed at peak load
     HomeLost,
+    /// On the three busiest rovers, each spectral task also reads that of the group before
+    RichChains,
+    /// Teams meet only lander-3, a relay without slots, for ten minutes every two hours
+    OrbiterOnly,
+    /// After a fifth of the run, no link works for half of the sols; no forecast knows of it
+    Storm,
+    /// Rovers are switched off for the last 40% of each sol, as forecast
+    NightsOff,
 }
 
 /// The first teams, when they meet only each other. No forecast knows of it.
@@ -70,6 +80,27 @@ impl Regime {
         }
     }
 
+    /// How many of a basin's busiest rovers have their spectral work in chains.
+    pub(crate) fn chained_rovers(self) -> usize {
+        if self == Self::RichChains { 3 } else { 0 }
+    }
+
+    /// Whether each basin's last lander is in orbit, and is all that joins its teams.
+    pub(crate) fn has_orbiter(self) -> bool {
+        self == Self::OrbiterOnly
+    }
+
+    pub(crate) fn storm(self, sols: u32) -> Option<Range<f64>> {
+        let start = (f64::from(sols) + 0.5) / 5.0 * SOL;
+        (self == Self::Storm).then(|| start..start + f64::from(sols) / 2.0 * SOL)
+    }
+
+    /// When the rovers are off.
+    pub(crate) fn nights(self, sols: u32) -> impl Iterator<Item = Range<f64>> {
+        let count = if self == Self::NightsOff { sols } else { 0 };
+        (0..count).map(f64::from).map(|sol| (sol + DUSK) * SOL..(sol + 1.0) * SOL)
+    }
+
     pub(crate) fn party(self) -> Option<Party> {
         let (teams, from) = match self {
             Self::CutOffTeams => (2, 4.0 * HOUR),
@@ -91,6 +122,6 @@ impl Regime {
 
     /// Whether its own troubles take the place of the destroyed rovers.
     pub(crate) fn spares_rovers(self) -> bool {
-        self.mishap().is_some() || self.party().is_some()
+        self.mishap().is_some() || self.party().is_some() || self == Self::NightsOff
     }
 }

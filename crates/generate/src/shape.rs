@@ -21,6 +21,9 @@ pub struct Shape {
     /// Groups of ten frames that a rover takes in a sol; tasks follow in proportion
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=10_000))]
     pub groups: u32,
+    /// Multiplies frames, runtimes and results; 10 with `--groups 20` is as busy, and quick to play
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=200))]
+    pub grain: u32,
     /// Rovers destroyed in each basin, three sols apart
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(..=60))]
     pub destroy: u32,

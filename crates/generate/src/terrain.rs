@@ -29,6 +29,8 @@ pub struct Terrain {
     pub of_team: Vec<Vec<Cut>>,
     /// No rover meets a lander.
     pub of_landers: Vec<Cut>,
+    /// No link works.
+    pub storm: Option<Cut>,
     pub(crate) party: Option<Party>,
     /// By team and sol, the cut in which the team plans for itself.
     pub excursions: Vec<Vec<Range<f64>>>,
@@ -38,7 +40,10 @@ impl Terrain {
     pub fn new(shape: &Shape, survey: &Survey, stream: Stream) -> Self {
         let mut rng = shape.rng(stream);
         let mut draw = |clear_hours| cuts(&mut rng, clear_hours, shape.duration());
-        let of_rover = (0..shape.rovers).map(|_| draw(ROVER_CLEAR_HOURS)).collect();
+        let nights = shape.regime.nights(shape.sols).map(|during| Cut { during, foreseen: true });
+        let nights = Vec::from_iter(nights);
+        let of_rover =
+            (0..shape.rovers).map(|_| [draw(ROVER_CLEAR_HOURS), nights.clone()].concat()).collect();
         let mut of_team: Vec<_> = survey.teams.iter().map(|_| draw(TEAM_CLEAR_HOURS)).collect();
         let mut excursions = vec![Vec::new(); of_team.len()];
         for (cuts, excursions) in of_team.iter_mut().zip(&mut excursions) {
@@ -55,6 +60,7 @@ impl Terrain {
             of_rover,
             of_team,
             of_landers: storm.into_iter().collect(),
+            storm: shape.regime.storm(shape.sols).map(|during| Cut { during, foreseen: false }),
             party: shape.regime.party(),
             excursions,
         }

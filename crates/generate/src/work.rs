@@ -11,7 +11,7 @@ use crate::shape::{Hints, Shape, Stream};
 use crate::terrain::Terrain;
 use crate::{HOUR, Regime, SOL, block, quoted, seconds};
 
-pub const FRAME_BYTES: u64 = 4_100_000;
+const FRAME_BYTES: u64 = 4_100_000;
 /// Where deadlines follow the frames, a sol's work has this many.
 const SLICES: u32 = 10;
 const LIBRARIES: u32 = 12;
@@ -24,19 +24,19 @@ const SPECTRAL_A_GROUP: f64 = 200_000.0 / 60.0 / REFERENCE_GROUPS - 11.0;
 struct Job {
     kind: &'static str,
     runtime_s: f64,
-    output: &'static str,
+    output_kb: u32,
     due_sols: f64,
     priority: u8,
 }
 
 const MESH: Job =
-    Job { kind: "stereo", runtime_s: 35.0, output: "200 kB", due_sols: 1.0, priority: 7 };
+    Job { kind: "stereo", runtime_s: 35.0, output_kb: 200, due_sols: 1.0, priority: 7 };
 const HAZARD: Job =
-    Job { kind: "hazard", runtime_s: 20.0, output: "50 kB", due_sols: 1.0, priority: 8 };
+    Job { kind: "hazard", runtime_s: 20.0, output_kb: 50, due_sols: 1.0, priority: 8 };
 const SPECTRAL: Job =
-    Job { kind: "classify", runtime_s: 60.0, output: "20 kB", due_sols: 1.5, priority: 4 };
+    Job { kind: "classify", runtime_s: 60.0, output_kb: 20, due_sols: 1.5, priority: 4 };
 const SCOUT: Job = Job { due_sols: 0.25, priority: 9, ..HAZARD };
-const MOSAIC: Job = Job { runtime_s: 120.0, output: "1 MB", due_sols: 1.5, priority: 6, ..HAZARD };
+const MOSAIC: Job = Job { runtime_s: 120.0, output_kb: 1000, due_sols: 1.5, priority: 6, ..HAZARD };
 
 pub struct Submission {
     pub name: String,
@@ -53,7 +53,7 @@ impl Job {
             ("kind", quoted(self.kind)),
             ("inputs", format!("[{}]", inputs.iter().map(quoted).join(", "))),
             ("runtime", quoted(seconds(self.runtime_s))),
-            ("output_size", quoted(self.output)),
+            ("output_size", quoted(format!("{} kB", self.output_kb))),
             ("deadline", quoted(format!("{} sol", self.due_sols))),
             ("priority", self.priority.to_string()),
         ];
@@ -72,6 +72,10 @@ fn groups_of(rovers: &Range<u32>, groups: Range<u32>) -> String {
 
 fn frames_of(rovers: &Range<u32>, groups: Range<u32>) -> String {
     groups_of(rovers, groups) + ", i = \"0..9\""
+}
+
+pub fn frame_bytes(shape: &Shape) -> u64 {
+    FRAME_BYTES * u64::from(shape.grain)
 }
 
 fn frame(sol: u32) -> String {
@@ -94,7 +98,7 @@ pub fn raw_data(shape: &Shape, survey: &Survey) -> String {
     let mut text = String::new();
     for sol in 0..shape.sols {
         let (each, dawn) = (frames_of(&(1..shape.rovers + 1), 0..shape.groups), f64::from(sol));
-        text += &produce("rover-{r}", &frame(sol), &each, FRAME_BYTES, dawn..dawn + 0.5);
+        text += &produce("rover-{r}", &frame(sol), &each, frame_bytes(shape), dawn..dawn + 0.5);
     }
     for (b, basin) in survey.basins.iter().enumerate() {
         let (home, size) = (lander(basin.landers.start), shape.shared_size);
@@ -225,8 +229,9 @@ impl BasinPlan<'_> {
 
     /// The blocks that `write` gives for the first so many groups of frames, under the regime.
     fn blocks(&self, job: Job, groups: u32, write: impl Fn(Job, Range<u32>) -> String) -> String {
-        let Shape { regime, groups: all, .. } = *self.shape;
-        let job = Job { runtime_s: job.runtime_s * regime.runtime_factor(), ..job };
+        let Shape { regime, groups: all, grain, .. } = *self.shape;
+        let runtime_s = job.runtime_s * regime.runtime_factor() * f64::from(grain);
+        let job = Job { runtime_s, output_kb: job.output_kb * grain, ..job };
         let Some(turnaround) = regime.turnaround() else { return write(job, 0..groups) };
         let size = all.div_ceil(SLICES);
         let slice = |first: u32| {
@@ -278,7 +283,7 @@ impl BasinPlan<'_> {
         let total = SPECTRAL_A_GROUP * f64::from(shape.groups) * ranked.len() as f64;
         let a_weight = total / weights.iter().sum::<f64>();
         let popularity = Zipf::new(f64::from(LIBRARIES), 1.0).expect("there are libraries");
-        let write = |(number, weight): (u32, f64)| {
+        let write = |(rank, (number, weight)): (usize, (u32, f64))| {
             let passes = (weight * a_weight / frames).ceil();
             let groups = (weight * a_weight / passes / 10.0).round().max(1.0) as u32;
             let mut job = SPECTRAL;
@@ -288,16 +293,23 @@ impl BasinPlan<'_> {
             }
             let rovers = number..number + 1;
             let library = format!("libs/basin-{b}/{}", rng.sample(popularity));
-            self.blocks(job, groups, |job, groups| {
+            let name = |group: &str| format!("class/sol-{sol}/rover-{{r}}/{group}/{{i}}/{{p}}");
+            let block = |job: Job, groups, before: Option<u32>| {
+                let mut inputs = vec![frame(sol), library.clone()];
+                inputs.extend(before.map(|group| name(&group.to_string())));
                 job.block(
-                    &format!("class/sol-{sol}/rover-{{r}}/{{g}}/{{i}}/{{p}}"),
+                    &name("{g}"),
                     &format!("{}, p = \"1..{passes}\"", frames_of(&rovers, groups)),
-                    &[frame(sol), library.clone()],
+                    &inputs,
                     &[("args", "[\"--pass\", \"{p}\"]".into()), self.near(&rovers)],
                 )
+            };
+            self.blocks(job, groups, |job, groups| match rank < shape.regime.chained_rovers() {
+                true => groups.map(|g| block(job, g..g + 1, g.checked_sub(1))).collect(),
+                false => block(job, groups, None),
             })
         };
-        ranked.into_iter().zip(weights).map(write).collect()
+        ranked.into_iter().zip(weights).enumerate().map(write).collect()
     }
 
     /// Two more tasks a frame, just long enough to bring the work to twice a sol of all slots.

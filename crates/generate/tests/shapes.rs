@@ -175,6 +175,64 @@ fn each_regime_is_the_reference_with_its_own_hardship() {
 }
 
 #[test]
+fn three_rovers_of_rich_chains_have_the_same_tasks_in_chains() {
+    let [plain, chained] =
+        [Regime::Reference, Regime::RichChains].map(|regime| scenario(Shape { regime, ..small() }));
+    let (plain, chained) = (plain.all_tasks(), chained.all_tasks());
+    assert_eq!(plain.task_count(), chained.task_count());
+    let mut rovers = std::collections::BTreeSet::new();
+    for task in (0..plain.task_count()).filter(|&it| plain.inputs(it) != chained.inputs(it)) {
+        let before = chained.producer(&chained.inputs(task)[2]).unwrap();
+        assert_eq!(before + chained.block(task).tasks.len() as u32, task);
+        rovers.insert(chained.near(task));
+    }
+    assert_eq!(rovers.len(), 3);
+}
+
+#[test]
+fn only_an_orbiter_without_slots_joins_the_teams() {
+    let scenario = scenario(Shape { regime: Regime::OrbiterOnly, ..small() });
+    let orbiter = scenario.fleet.find("lander-3").unwrap();
+    assert_eq!(scenario.fleet.node(orbiter).slots, 0);
+    let (passes, others): (Vec<&Contact>, _) =
+        scenario.contacts.iter().partition(|c| c.b == orbiter);
+    assert!(passes.len() > 200 && passes.iter().all(|c| c.start / HOUR % 2 == 1));
+    assert!(others.len() > 200 && others.iter().all(|c| c.a.0 / 5 == c.b.0 / 5));
+}
+
+#[test]
+fn a_storm_is_a_surprise_and_nights_are_not() {
+    let any_in = |contacts: &[Contact], from: u64, to: u64| {
+        contacts.iter().any(|c| c.a.0 < 20 && c.end > from + 1000 && c.start < to - 1000)
+    };
+    let storm = scenario(Shape { regime: Regime::Storm, sols: 6, ..small() });
+    let (from, to) = (13 * SOL / 10, 43 * SOL / 10);
+    assert!(!any_in(&storm.contacts, from, to) && any_in(&storm.forecast.contacts, from, to));
+    assert!(any_in(&storm.contacts, from - HOUR, from) && any_in(&storm.contacts, to, to + HOUR));
+
+    let nights = scenario(Shape { regime: Regime::NightsOff, sols: 2, ..small() });
+    assert_eq!(nights.faults.len(), 2 * 20);
+    for off in nights.faults.iter().map(|fault| fault.outage().unwrap()) {
+        assert!((off.end - off.start).abs_diff(SOL * 2 / 5) <= 1000);
+        assert!(!any_in(&nights.contacts, off.start, off.end));
+        assert!(!any_in(&nights.forecast.contacts, off.start, off.end));
+    }
+}
+
+#[test]
+fn a_coarser_grain_makes_up_for_fewer_groups() {
+    let totals = |groups, grain| {
+        let scenario = scenario(Shape { groups, grain, ..small() });
+        let plan = scenario.all_tasks();
+        let meshes = plan.block(0);
+        let count = meshes.tasks.len() as u64;
+        let raw: u64 = scenario.production.items(NodeId(0)).map(|item| item.size).sum();
+        (count * meshes.runtime, count * meshes.output_bytes, raw)
+    };
+    assert_eq!(totals(2, 10), totals(20, 1));
+}
+
+#[test]
 fn the_forecast_shows_the_basins_and_teams_that_the_fleet_file_names() {
     let groups = |fleet: &Fleet| {
         let first_of = |node, is_alike: fn(&Place, &Place) -> bool| {
