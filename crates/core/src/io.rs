@@ -4,7 +4,7 @@
 //! carries out the [`Step`]. One rule keeps every fact on disk before anyone hears of it:
 //!
 //! > A step's writes become durable atomically, and in the order of the steps. No
-//! > [`Effect::Send`] or [`Effect::Notice`], and no answer to a client, leaves before the steps
+//! > [`Effect::Send`] or [`Effect::Notice`], and no letter or answer to a client, leaves before the steps
 //! > that it could reveal are durable.
 //!
 //! The [`gate`] applies that rule for every driver. Steps may share one fsync. A driver that cannot
@@ -12,6 +12,7 @@
 
 pub mod gate;
 mod limits;
+pub mod mail;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::limits::Limits;
+use self::mail::{MailEffect, MailEvent};
 use crate::fleet::{Fleet, Forecast};
 use crate::ids::{Hash, JobId, NameKey, NodeId, PackId, PlanId, RunId, StartId, TaskId};
 use crate::ledger::decrees::FileKind;
@@ -62,6 +64,7 @@ pub enum Event {
     /// The session ended, and with it every fetch from that peer.
     LinkDown(NodeId),
     Received(NodeId, Message),
+    Mail(MailEvent),
     /// Every byte of the pack is stored and matches the manifest, which has been
     /// [completed](crate::pack::Manifest::completed). They must be durable no later than the next
     /// step's writes.
@@ -310,6 +313,7 @@ pub enum Effect {
     Fetch(NodeId, SharedManifest, u64),
     /// Has a fetch answered at once, whatever the peer does, unless it has been answered already.
     StopFetch(NodeId, PackId),
+    Mail(MailEffect),
     /// Starts a task. It need not wait for the disk, only for its inputs to be readable. Exactly
     /// one of `Finished`, `Failed`, `Aborted` and `Lost` follows.
     Run(Job),

@@ -194,6 +194,7 @@ impl Engine {
             Effect::StopFetch(peer, pack) => {
                 self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
+            Effect::Mail(_) => {}
             Effect::Stop(job) => self.jobs.stop(job),
             Effect::Suspend(job) => self.jobs.suspend(job),
             Effect::Resume(job) => self.jobs.resume(job),

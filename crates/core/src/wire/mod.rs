@@ -126,7 +126,7 @@ pub struct Malformed(Box<str>);
 
 impl Malformed {
     #[cold]
-    fn because(reason: impl Display) -> Self {
+    pub(crate) fn because(reason: impl Display) -> Self {
         Self(reason.to_string().into())
     }
 
@@ -134,7 +134,7 @@ impl Malformed {
         Self::because("it ends too soon")
     }
 
-    fn too_long() -> Self {
+    pub(crate) fn too_long() -> Self {
         Self::because("it goes on past its end")
     }
 }

@@ -283,6 +283,7 @@ impl World {
                 self.fetch(id, session, manifest, rank);
             }
             Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
+            Effect::Mail(_) => {}
             Effect::Run(job) => self.start_job(id, job),
             Effect::Stop(job) => self.stop_job(id, job),
             Effect::Suspend(job) => self.suspend_job(id, job),

@@ -1,0 +1,157 @@
+//! The contract for links without a round trip.
+//!
+//! A [`Letter`] may be lost, repeated, reordered, or held for days. The node deals with all of that.
+//! Its driver only moves letters, vouches for who wrote each and to whom, and keeps a *spool*: the
+//! pieces of packs that are not whole yet. The node sets room aside for all that it has spooled.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, PackId, StartId};
+use crate::pack::SharedManifest;
+use crate::wire::Malformed;
+
+/// No encoded letter is longer. An envelope adds to this.
+pub const MAX_LETTER_BYTES: usize = 1_000_000;
+
+#[derive(Clone, Debug)]
+pub enum MailEvent {
+    /// The carrier can take one letter for the peer. The node answers with one [`MailEffect::Post`] as
+    /// soon as it has something to say, of about two seconds at this rate. The first of these events
+    /// begins a *pass*. Give the next when that letter has nearly left, or has been given up.
+    CanPost { to: NodeId, bytes_per_s: u64 },
+    /// Takes back an unanswered [`Self::CanPost`]. A carrier that is always open never says this.
+    PassEnded(NodeId),
+    /// That node wrote this letter to this one, at some time. It may come outside any pass.
+    Arrived(NodeId, Box<Letter>),
+    /// An earlier start left this piece in the spool. These come before any letter.
+    Spooled(Piece),
+    /// As [`Event::Fetched`](super::Event::Fetched).
+    Assembled(SharedManifest),
+    /// A piece was missing or wrong, or the pack could not be stored.
+    NotAssembled(PackId),
+}
+
+/// Those that concern the spool must be carried out in their order.
+#[derive(Clone, Debug)]
+pub enum MailEffect {
+    /// [Fill](Letter::fill), encode and send it, once the gate lets it out.
+    Post(NodeId, Box<Letter>),
+    /// Keeps these bytes. They overlap no other piece, and need no sync. A failure needs no answer.
+    Spool(Piece, Bytes),
+    /// Stores the pack from its pieces, as a fetch from a peer would, and deletes them whatever comes
+    /// of it. Exactly one of [`MailEvent::Assembled`] and [`MailEvent::NotAssembled`] follows.
+    Assemble(SharedManifest),
+    /// Deletes the pack's pieces.
+    Unspool(PackId),
+}
+
+/// A range of a pack's bytes, as they are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Piece {
+    pub pack: PackId,
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl Piece {
+    pub fn of(pack: PackId, range: Range<u64>) -> Self {
+        Self { pack, offset: range.start, length: range.end - range.start }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length)
+    }
+}
+
+/// Bytes that a trace shows only the number of.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bytes(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+impl fmt::Debug for Bytes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+/// One of the parts into which an *edition* of the writer's state is cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leaf {
+    pub edition: u64,
+    /// The edition has what changed after this one. With 0 it has everything.
+    pub base: u64,
+    pub index: u32,
+    pub count: u32,
+    pub bytes: Bytes,
+}
+
+/// A message that stands alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Letter {
+    pub(crate) writer: StartId,
+    /// Counts the letters of that start to this reader, from 1.
+    pub(crate) serial: u64,
+    pub(crate) bulletin: Option<Bytes>,
+    pub(crate) leaves: Vec<Leaf>,
+    pub(crate) consignments: Vec<(PackId, Bytes)>,
+    /// Their bytes are empty until it is filled, and stay so in a simulation.
+    pub(crate) pieces: Vec<(Piece, Bytes)>,
+}
+
+impl Letter {
+    pub fn writer(&self) -> StartId {
+        self.writer
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = Piece> {
+        self.pieces.iter().map(|&(piece, _)| piece)
+    }
+
+    /// The stored bytes of its pieces. The node has counted each at the fleet's data scale.
+    pub fn payload_bytes(&self) -> u64 {
+        self.pieces().map(|piece| piece.length).sum()
+    }
+
+    /// The packs that it asks its reader to take.
+    pub fn consigned(&self) -> impl Iterator<Item = PackId> {
+        self.consignments.iter().map(|&(pack, _)| pack)
+    }
+
+    /// Puts in the bytes of its pieces, and leaves out those that cannot be read.
+    pub fn fill(&mut self, mut read: impl FnMut(Piece) -> Option<Vec<u8>>) {
+        for (piece, bytes) in &mut self.pieces {
+            bytes.0 = read(*piece).unwrap_or_default();
+        }
+        self.pieces.retain(is_filled);
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every letter has an encoding")
+    }
+
+    /// Takes only a letter that was filled.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.len() > MAX_LETTER_BYTES {
+            return Err(Malformed::because("it is longer than any letter"));
+        }
+        let (letter, rest) =
+            postcard::take_from_bytes::<Self>(bytes).map_err(Malformed::because)?;
+        if !rest.is_empty() {
+            Err(Malformed::too_long())
+        } else if !letter.pieces.iter().all(is_filled) {
+            Err(Malformed::because("a piece is not as long as it says"))
+        } else {
+            Ok(letter)
+        }
+    }
+}
+
+fn is_filled((piece, bytes): &(Piece, Bytes)) -> bool {
+    bytes.0.len() as u64 == piece.length
+}
