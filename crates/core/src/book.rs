@@ -17,7 +17,7 @@ use crate::ledger::posts::Print;
 use crate::ledger::rolls::Fingerprint;
 use crate::pack::Item;
 use crate::record::Record;
-use crate::vault::{Entry, Vault};
+use crate::vault::{Entry, PackSet, Vault};
 
 /// No name can hold it. It begins the key of each line that is not of raw data, so that a search
 /// under a prefix meets only one kind.
@@ -26,7 +26,7 @@ const AFTER_NOT_RAW: &str = "\u{1}";
 /// Short, so that small tests read more than once.
 const ENTRIES_AT_ONCE: usize = 16;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Page(pub Vec<Line>);
 
 pub type SharedPage = Arc<Page>;
@@ -88,6 +88,12 @@ impl Line {
 }
 
 impl Page {
+    /// An estimate of its encoded size, with its pack's id.
+    pub fn most_bytes(&self) -> usize {
+        let lines = self.0.iter().map(|line| line.name.len() + size_of::<Fact>());
+        size_of::<PackId>() + lines.sum::<usize>()
+    }
+
     pub fn raw(&self) -> impl Iterator<Item = (&str, Fingerprint)> {
         self.0.iter().filter_map(|line| match line.fact {
             Fact::Raw(bytes) => Some((&*line.name, bytes)),
@@ -114,6 +120,9 @@ impl Page {
 /// with the records of those that it has not taken.
 pub trait Book: Debug + Send + Sync {
     fn is_empty(&self) -> bool;
+
+    /// The packs that have a page. A node asks only at its start.
+    fn packs(&self) -> PackSet;
 
     fn has(&self, pack: PackId) -> bool;
 
@@ -163,6 +172,12 @@ impl Book for Pages {
         self.pages.is_empty()
     }
 
+    fn packs(&self) -> PackSet {
+        let mut packs = PackSet::default();
+        packs.extend(self.pages.keys().copied());
+        packs
+    }
+
     fn has(&self, pack: PackId) -> bool {
         self.pages.contains_key(&pack)
     }
@@ -187,11 +202,13 @@ pub struct Register {
     fresh: Pages,
     /// The packs of those pages, oldest first.
     queue: VecDeque<PackId>,
+    /// All that have a page.
+    packs: PackSet,
 }
 
 impl Register {
     pub fn new(vault: Arc<dyn Vault>) -> Self {
-        Self { vault, fresh: Pages::new(), queue: VecDeque::new() }
+        Self { packs: vault.book().packs(), vault, fresh: Pages::new(), queue: VecDeque::new() }
     }
 
     fn books(&self) -> impl Iterator<Item = &dyn Book> {
@@ -210,16 +227,17 @@ impl Register {
         self.books().find_map(|book| book.page(pack))
     }
 
-    /// Adds the lines that the pack's page lacks.
-    pub fn enter(&mut self, pack: PackId, mut lines: Vec<Line>, writes: &mut Vec<Write>) {
-        if lines.is_empty() {
-            return;
-        }
-        let old = self.page(pack).unwrap_or_default();
-        lines.extend(old.0.iter().cloned());
+    pub fn packs(&self) -> &PackSet {
+        &self.packs
+    }
+
+    /// Gives the pack a page if it has none, and adds the lines that it lacks.
+    pub fn enter_page(&mut self, pack: PackId, mut lines: Vec<Line>, writes: &mut Vec<Write>) {
+        let old = self.page(pack);
+        lines.extend(old.iter().flat_map(|page| &page.0).cloned());
         lines.sort_unstable();
         lines.dedup();
-        if lines.len() > old.0.len() {
+        if old.is_none_or(|old| lines.len() > old.0.len()) {
             lines.shrink_to_fit();
             let page = Arc::new(Page(lines));
             writes.push(Write::Put(Record::Page(pack, page.clone())));
@@ -232,6 +250,7 @@ impl Register {
             self.queue.push_back(pack);
         }
         self.fresh.insert(pack, page);
+        self.packs.insert(pack);
     }
 
     /// Takes the pages out of memory that the driver now has.

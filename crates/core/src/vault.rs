@@ -146,6 +146,22 @@ impl PackSet {
         self.0.iter().map(|run| (run.start.0, run.start.1 as u32..run.end.1 as u32))
     }
 
+    /// The runs from the one that reaches `first` on, and then those before it.
+    pub fn runs_around(&self, first: PackId) -> impl Iterator<Item = (StartId, Range<u32>)> {
+        let is_before = move |(start, seqs): &(StartId, Range<u32>)| {
+            (*start, seqs.end) <= (first.start, first.seq)
+        };
+        self.runs().skip_while(is_before).chain(self.runs().take_while(is_before))
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().flat_map(|run| other.0.gaps(run)).collect())
+    }
+
+    pub fn within(&self, other: &Self) -> Self {
+        self.without(&self.without(other))
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(|range| (range.end.1 - range.start.1) as usize).sum()
     }

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use corvid_core::book::{Book, Pages, SharedPage};
 use corvid_core::ids::{NameKey, PackId};
 use corvid_core::pack::SharedManifest;
-use corvid_core::vault::{Entry, Inventory, Vault};
+use corvid_core::vault::{Entry, Inventory, PackSet, Vault};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -120,6 +120,10 @@ impl Vault for Index {
 impl Book for Index {
     fn is_empty(&self) -> bool {
         self.tables().pages.is_empty()
+    }
+
+    fn packs(&self) -> PackSet {
+        self.tables().pages.packs()
     }
 
     fn has(&self, pack: PackId) -> bool {

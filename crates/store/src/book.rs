@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use corvid_core::book::{Book, SharedPage};
 use corvid_core::ids::PackId;
 use corvid_core::record::{Record, RecordKey};
-use corvid_core::vault::Entry;
+use corvid_core::vault::{Entry, PackSet};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, params};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -124,6 +124,8 @@ pub struct Reader {
     /// The pages that the index lacks, durable or not. The node keeps those in mind.
     unindexed: Mutex<Pages>,
     has_any: AtomicBool,
+    /// The packs that had a page when the store was opened.
+    packs: Mutex<PackSet>,
 }
 
 impl Reader {
@@ -167,6 +169,10 @@ impl std::fmt::Debug for Reader {
 impl Book for Reader {
     fn is_empty(&self) -> bool {
         !self.has_any.load(Ordering::Acquire)
+    }
+
+    fn packs(&self) -> PackSet {
+        self.packs.lock().clone()
     }
 
     fn has(&self, pack: PackId) -> bool {
@@ -218,6 +224,7 @@ impl Indexer {
             path,
             unindexed: Mutex::default(),
             has_any: AtomicBool::new(false),
+            packs: Mutex::default(),
         });
         let fresh = |reader: &Arc<Reader>| {
             let (connection, waiting, scrubbed, turns) = Default::default();
@@ -250,6 +257,7 @@ impl Indexer {
                 (lowest, self.scrubbed) = (rank, key.into());
             }
             let pack = pack_of(key)?;
+            self.reader.packs.lock().insert(pack);
             if failure.is_none() {
                 match self.has_indexed(pack, checksum) {
                     Ok(true) => continue,

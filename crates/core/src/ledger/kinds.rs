@@ -15,7 +15,7 @@ use super::handover::Handover;
 use super::late::Late;
 use super::pins::{PageId, PinPage};
 use super::posts::{Post, Posts};
-use super::rolls::{Audience, Forgotten, Roll, Stems};
+use super::rolls::{Audience, Forgotten, FoundPages, LostPages, Roll, Stems};
 use super::runs::{Runs, Shared};
 use super::shard::{BatchId, CELL_BYTES, Content, RUN_BYTES, Rank, Reach, SMALL_BYTES, SeriesId};
 use super::standing::StandingOrders;
@@ -221,6 +221,18 @@ shard_kinds! {
     ];
     Unmet(unmet: Shared<Latest<Unmet>>), SMALL_BYTES, [
         Unmet(node: NodeId, page: PageId) => Reach::CarriersAndAround(node), Rank::Ordinary,
+    ];
+    LastHold(last: Shared<Latest<()>>), CELL_BYTES, [
+        /// The number of the last pin or retry that was given on this node.
+        HoldsAnnounced(by: NodeId) => Reach::All, Rank::First,
+        /// The same, where all of them have arrived.
+        HoldsTold(by: NodeId) => Reach::All, Rank::Last,
+    ];
+    LostPages(lost: Shared<LostPages>), SMALL_BYTES + lost.value.len() * size_of::<PackId>(), [
+        LostPages(asker: NodeId) => Reach::CarriersAndAround(asker), Rank::Bulky,
+    ];
+    FoundPages(found: Shared<FoundPages>), found.value.iter().map(|it| it.1.most_bytes()).sum(), [
+        FoundPages(asker: NodeId) => Reach::CarriersAndAround(asker), Rank::Bulky,
     ];
 }
 

@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::cards::Latest;
 use super::copies::PackCell;
 use super::runs::{Lattice, Runs, Shared};
 use super::shard::SERIES_PACKS;
 use super::{Ledger, SeriesId, Shard, ShardKey};
+use crate::book::SharedPage;
 pub use crate::fingerprint::Fingerprint;
-use crate::ids::{NodeId, PackId};
+use crate::ids::{NodeId, PackId, StartId};
 use crate::pack::Manifest;
 
 /// The raw data in one pack. It never changes.
@@ -69,6 +71,12 @@ impl Forgotten {
     }
 }
 
+/// The packs whose pages a node's book lacks: runs, each with its start, its first and its end.
+pub type LostPages = Latest<Vec<(StartId, u32, u32)>>;
+
+/// Some of those pages, under the revision that they answer. Any node may write it.
+pub type FoundPages = Latest<Vec<(PackId, SharedPage)>>;
+
 impl PackCell {
     /// Whether the fleet keeps the pack, and it may be one of raw data, which has no destination.
     pub fn may_hold_raw(&self) -> bool {
@@ -88,6 +96,20 @@ impl Ledger {
         match self.unfolded(ShardKey::Stems(maker))? {
             Shard::Stems(stems) => Some(stems),
             _ => None,
+        }
+    }
+
+    pub fn lost_pages(&self, asker: NodeId) -> Shared<LostPages> {
+        match self.unfolded(ShardKey::LostPages(asker)) {
+            Some(Shard::LostPages(lost)) => lost.clone(),
+            _ => Shared::new(Latest::default()),
+        }
+    }
+
+    pub fn found_pages(&self, asker: NodeId) -> Shared<FoundPages> {
+        match self.unfolded(ShardKey::FoundPages(asker)) {
+            Some(Shard::FoundPages(found)) => found.clone(),
+            _ => Shared::new(Latest::default()),
         }
     }
 

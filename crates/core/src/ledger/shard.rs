@@ -81,6 +81,8 @@ pub enum Reach {
 /// When a contact sends a shard, since it may be cut between any two parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
+    /// Nothing that was known after it may get ahead of it. It is small, and is sent unasked.
+    First,
     /// Tokens are of no use without it.
     Definition,
     Ordinary,

@@ -3,13 +3,28 @@
 use super::Node;
 use super::names::REQUEST_LIFE;
 use crate::ids::NameKey;
-use crate::io::{Command, Refusal, Reply};
+use crate::io::{Command, Order, Refusal, Reply};
 use crate::time::Millis;
+
+/// A plan does too, but its header announces it.
+fn holds_data_back(command: &Command) -> bool {
+    let is_retry = |order: &Order| matches!(order, Order::Retry);
+    match command {
+        Command::Pin { keep, .. } => *keep,
+        Command::Order { order, .. } => is_retry(order),
+        Command::OrderRepeats { orders, .. } => orders.iter().any(is_retry),
+        _ => false,
+    }
+}
 
 impl Node {
     pub fn command(&mut self, now: Millis, command: Command) -> Result<Reply, Refusal> {
         self.cx.now = self.cx.now.max(now);
+        let is_hold = holds_data_back(&command);
         let outcome = self.obey(command);
+        if is_hold && outcome.is_ok() {
+            self.storage_mut().announce_hold();
+        }
         // A put can delete copies, and be refused all the same.
         self.settle();
         outcome

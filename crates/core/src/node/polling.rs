@@ -30,6 +30,7 @@ impl Node {
         self.deliver();
         self.review_names();
         self.names_mut().publish_wants();
+        self.names_mut().copy_pages_in_time();
         self.settle();
         self.acceptance_mut().review_panels();
         self.settle();

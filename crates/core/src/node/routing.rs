@@ -155,6 +155,12 @@ impl Node {
             ShardKey::Retired => self.retired_changed(),
             ShardKey::Destroyed | ShardKey::Handover => self.acceptance_mut().review_all_panels(),
             ShardKey::Release(id) => self.storage_mut().release_heard(id),
+            ShardKey::HoldsAnnounced(by) | ShardKey::HoldsTold(by) => {
+                self.storage_mut().announced_holds_changed(by)
+            }
+            ShardKey::LostPages(asker) | ShardKey::FoundPages(asker) => {
+                self.names_mut().pages_changed(asker)
+            }
             ShardKey::Seal(prefix) => {
                 self.names_mut().seal_heard(prefix);
                 self.plans_mut().apply_new_seal(prefix);

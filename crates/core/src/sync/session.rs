@@ -14,6 +14,7 @@ use super::withheld::Withheld;
 use super::{Parcel, SyncMessage};
 use crate::ids::{NodeId, StartId};
 use crate::io::Limits;
+use crate::ledger::shard::Rank;
 use crate::ledger::{Ledger, Shard, ShardKey};
 
 #[derive(Debug)]
@@ -157,6 +158,10 @@ impl Session {
                 had.scope = had.scope.or_else(|| scope.clone().map(Arc::from));
                 self.known = Known::new(had);
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
+                // Pushes begin now, so these cannot wait for the peer's choice.
+                let keys = mine.iter().map(|&(key, _)| key);
+                let first = Vec::from_iter(keys.filter(|key| key.rank() == Rank::First));
+                send_facts(shards_of(ledger, &first), None, &self.limits, send);
                 self.withheld = Withheld::among(ledger, mine.iter().map(|&(key, _)| key));
                 self.stage = if me.node < self.peer {
                     let listed = match &self.relist_from {

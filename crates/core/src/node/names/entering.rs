@@ -49,7 +49,13 @@ impl NamesMut<'_> {
         }
         let (me, mut lines) = (self.cx.me, self.accepted_lines(pack));
         let was_put_here = pack.raw().any(|item| item.birth(pack.id).start.node == me);
-        if was_put_here || pack.id.start.node == me || self.cx.spec().role > Role::Rover {
+        let is_scribe =
+            self.cx.ledger.pack(pack.id).is_some_and(|it| it.released && it.kept_by(me));
+        if is_scribe
+            || was_put_here
+            || pack.id.start.node == me
+            || self.cx.spec().role > Role::Rover
+        {
             for item in pack.raw() {
                 let fact = Fact::Raw(Fingerprint::of_blob(item.blob));
                 lines.push(Line { name: item.name.clone(), fact });
@@ -57,7 +63,10 @@ impl NamesMut<'_> {
         }
         self.post_deleted(pack, &lines);
         lines.extend(births(pack));
-        self.enter(pack.id, lines);
+        // Without a page, even an empty one, a scribe would ask the others for it.
+        if is_scribe || !lines.is_empty() {
+            self.cx.book.enter_page(pack.id, lines, &mut self.cx.step.writes);
+        }
     }
 
     /// Takes a pack that has come, or has been closed.
@@ -68,7 +77,9 @@ impl NamesMut<'_> {
     }
 
     pub(super) fn enter(&mut self, pack: PackId, lines: Vec<Line>) {
-        self.cx.book.enter(pack, lines, &mut self.cx.step.writes);
+        if !lines.is_empty() {
+            self.cx.book.enter_page(pack, lines, &mut self.cx.step.writes);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Names: which bytes each stands for, which will never exist, and which are asked for.
 
+mod copying;
 mod entering;
 mod invariants;
 mod lookup;
@@ -16,6 +17,7 @@ mod wants;
 
 use std::collections::BTreeSet;
 
+use self::copying::Copying;
 pub use self::lookup::{Unreadable, maker};
 pub use self::old::{Prints, PrintsKey, Remains};
 pub use self::prints::MOST_READS;
@@ -35,6 +37,7 @@ pub struct Names {
     rolls: Rolls,
     stems: StemIndex,
     sent: Sent,
+    copying: Copying,
     /// The tasks without a result that make the name of a skipped one.
     stand_ins: BTreeSet<TaskId>,
 }
@@ -46,6 +49,7 @@ impl Names {
             seals: Seals::default(),
             rolls: Rolls::default(),
             sent: Sent::default(),
+            copying: Copying::default(),
             stand_ins: BTreeSet::new(),
             stems: StemIndex::new(&boot.fleet, boot.start.node),
         }

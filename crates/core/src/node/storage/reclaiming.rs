@@ -117,12 +117,17 @@ impl StorageMut<'_> {
         } else if self.work.slots().reads(pack) {
             return Fate::Held;
         }
+        // Whatever lets the pack go just now may have overtaken a hold that is known to be on its way.
+        let may_be_held = self.storage.releases.announced.is_any_awaited(self.cx)
+            && !self.storage.is_reclaimable(pack);
         if cell.released {
             let is_stuck =
                 needs_acknowledgments && cell.acknowledgments(self.cx.me, |_| false).is_none();
             if is_stuck || manifest.items.iter().any(|item| self.is_wanted_after_all(item)) {
                 // This node may have yet to hear that the need has ended, or of a better mark.
                 return if self.cx.sync.is_level() { Fate::Rescued } else { Fate::Held };
+            } else if may_be_held {
+                return Fate::Held;
             } else if !is_keeper || !self.is_sweeper() {
                 let waits = self.storage.releases.is_blind || self.is_fresh(stored);
                 return match (waits, is_keeper) {
@@ -133,7 +138,7 @@ impl StorageMut<'_> {
                     (true, false) => Fate::Held,
                 };
             }
-        } else if self.is_held(manifest, &Hold::OF_THE_DATA) {
+        } else if may_be_held || self.is_held(manifest, &Hold::OF_THE_DATA) {
             return Fate::Held;
         } else if !self.storage.releases.was_stored(stored) {
             // A mark would say for good that this node's disk has had it.

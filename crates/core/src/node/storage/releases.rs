@@ -2,12 +2,15 @@
 //!
 //! A release names datasets, but copy tokens belong to packs. [`super::reclaiming`] judges each pack.
 
+mod announced;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
+use self::announced::Announced;
 use super::Storage;
 use super::reclaimable::Reclaimable;
 use super::released::{Released, of_known_packs};
@@ -72,6 +75,7 @@ pub struct Releases {
     undefined: BTreeMap<PlanId, (Millis, Option<Ticket>)>,
     /// One of those may yet turn out to need any pack.
     pub(super) is_blind: bool,
+    pub(super) announced: Announced,
     /// When, on the local clock, to take the next turn.
     due: Option<Millis>,
     /// A pack that has arrived since then is not yet in a step that the driver has.
@@ -292,6 +296,7 @@ impl StorageMut<'_> {
     /// The chores of releases: holds end, and come back, without a word to storage.
     pub(super) fn review_holds(&mut self) {
         self.review_pins();
+        self.give_up_lost_holds();
         let (releases, ledger) = (&mut self.storage.releases, &self.cx.ledger);
         if releases.retried.is_empty() {
             releases.retried = std::mem::take(&mut releases.held_back);

@@ -250,13 +250,10 @@ fn data_whose_hold_has_just_ended_goes_after_what_was_reclaimable_before() {
     }
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "the cancel overtook the pin")]
-    fn a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel() {
-        let is_kept = |messages| super::outlives_a_cancel_after_its_pin(messages, false);
-        assert!((1..14).all(is_kept), "the cancel overtook the pin");
-    }
+#[test]
+fn a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel() {
+    let is_kept = |messages| outlives_a_cancel_after_its_pin(messages, false);
+    assert!((1..14).all(is_kept), "the cancel overtook the pin");
 }
 
 #[test]
