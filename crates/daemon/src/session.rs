@@ -68,10 +68,10 @@ pub async fn accept(mut links: Links, handle: Handle) {
 }
 
 async fn run(session: Session, handle: &Handle) {
-    let Session { peer, outbox, inbox, payload, round_trip, is_contested } = session;
+    let Session { peer, outbox, inbox, payload, round_trip, answer_time, is_contested } = session;
     let (time_scale, data_scale) = (handle.settings().time_scale(), handle.settings().data_scale());
     let is_far = round_trip.mul_f64(time_scale) > Duration::from_millis(2 * Contact::NEAR);
-    let credit = Credit::new(round_trip, is_far, time_scale, data_scale);
+    let credit = Credit::new(answer_time, is_far, time_scale, data_scale);
     let (fetcher, router, transfers) = transfer::open(handle, peer, &outbox, payload, credit);
     handle.counters().sessions.add(1);
     handle.counters().contested_sessions.add(is_contested.into());

@@ -1,6 +1,7 @@
 //! Calls over an ordinary network: a listener, and a dialler for each listed peer.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 
 use corvid_core::ids::NodeId;
@@ -60,6 +61,10 @@ pub async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String) {
             let call = async {
                 let first = address.connect(2 * timing.beat).await?;
                 let second = TcpStream::connect(first.peer_addr()?).await?;
+                // The peer's own call got through meanwhile, and this one might take its place.
+                if exchange.is_linked(peer) {
+                    return Err(io::Error::other("its own call came first"));
+                }
                 exchange.call(peer, (first, second)).await
             };
             if let Some(call) = exchange.attempt(Some(peer), timing, call).await {

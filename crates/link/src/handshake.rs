@@ -64,6 +64,8 @@ pub(crate) struct Secured {
     pub fingerprint: String,
     /// The other end was alive at some time after this.
     pub began: Instant,
+    /// How long TLS took, which at either end is one round trip.
+    pub round_trip: Duration,
 }
 
 pub(crate) struct Handshaker {
@@ -112,19 +114,21 @@ impl Handshaker {
         socket::prepare(&socket)?;
         let host = host_of(&self.roster.borrow(), peer)?;
         let mut stream = TlsStream::from(self.connector.connect(host, socket).await?);
+        let round_trip = began.elapsed();
         let fingerprint = self.admit(&stream, peer)?;
         frame::write(&mut stream, self.version, &self.greeting(call, channel)).await?;
         let theirs: Greeting = frame::read(&mut stream, self.version).await?;
         if theirs.node != peer {
             return Err(invalid("its fleet file lists the nodes in another order".into()));
         }
-        self.conclude(stream, theirs, fingerprint, began).await
+        self.conclude(stream, theirs, fingerprint, began, round_trip).await
     }
 
     pub async fn answer(&self, socket: TcpStream) -> io::Result<Secured> {
         let began = Instant::now();
         socket::prepare(&socket)?;
         let mut stream = TlsStream::from(self.acceptor.accept(socket).await?);
+        let round_trip = began.elapsed();
         let theirs: Greeting = match frame::read(&mut stream, self.version).await {
             Ok(greeting) => greeting,
             Err(cause) => {
@@ -136,7 +140,7 @@ impl Handshaker {
         let fingerprint = self.admit(&stream, theirs.node)?;
         frame::write(&mut stream, self.version, &self.greeting(theirs.call, theirs.channel))
             .await?;
-        self.conclude(stream, theirs, fingerprint, began).await
+        self.conclude(stream, theirs, fingerprint, began, round_trip).await
     }
 
     fn greeting(&self, call: u64, channel: Channel) -> Greeting {
@@ -151,6 +155,7 @@ impl Handshaker {
         theirs: Greeting,
         fingerprint: Option<String>,
         began: Instant,
+        round_trip: Duration,
     ) -> io::Result<Secured> {
         let Some(fingerprint) = fingerprint else {
             self.introductions.send_replace(introduction::take(&mut stream).await?);
@@ -161,7 +166,7 @@ impl Handshaker {
             introduction::give(&mut stream, &charter).await?;
             return Err(invalid("its fleet file does not have this node yet".into()));
         }
-        Ok(Secured { stream, theirs, fingerprint, began })
+        Ok(Secured { stream, theirs, fingerprint, began, round_trip })
     }
 
     /// Checks that the certificate, which TLS found to be the fleet's, is `peer`'s and still good.

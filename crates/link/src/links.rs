@@ -221,7 +221,13 @@ impl Exchange {
         let Call { caller, messages, payload } = call;
         let (peer, life, began) = (messages.theirs.node, messages.theirs.life, messages.began);
         let name = self.name(peer);
-        let (session, run) = match session::open(peer, messages.stream, payload.stream, timing) {
+        let (session, run) = match session::open(
+            peer,
+            messages.stream,
+            payload.stream,
+            timing,
+            messages.round_trip.min(payload.round_trip),
+        ) {
             Ok(opened) => opened,
             Err(cause) => return tracing::warn!("no session with {name}: {cause}"),
         };

@@ -36,6 +36,8 @@ pub struct Session {
     pub peer: NodeId,
     /// As the radio ranged it, in real time. It is zero for a session that was dialled.
     pub round_trip: Duration,
+    /// How long the answer to payload may take though no bytes wait to be sent, in real time.
+    pub answer_time: Duration,
     pub outbox: Outbox,
     pub inbox: Inbox,
     pub payload: Payload,
@@ -118,6 +120,7 @@ pub(crate) fn open(
     messages: TlsStream<TcpStream>,
     payload: TlsStream<TcpStream>,
     timing: Timing,
+    handshake_trip: Duration,
 ) -> io::Result<(Session, impl Future<Output = io::Error>)> {
     let state = Arc::new(State::default());
     let teardown =
@@ -128,6 +131,7 @@ pub(crate) fn open(
     let session = Session {
         peer,
         round_trip: timing.round_trip,
+        answer_time: timing.answer_time(handshake_trip),
         outbox: Outbox { queue, state },
         inbox: Inbox(delivered),
         payload: Payload { stream: payload, wait: wait.clone() },

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use corvid_core::ids::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -298,4 +299,34 @@ async fn a_call_that_is_taken_up_after_its_peers_restart_is_no_second_machine() 
     assert!(!soon(a.next()).await.is_contested, "the old start");
     call(&new, 3).await;
     assert!(!soon(a.next()).await.is_contested, "the new start");
+}
+
+#[tokio::test]
+async fn both_ends_of_a_dialled_link_allow_for_its_delay() {
+    const DELAY: Duration = Duration::from_millis(100);
+    async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> std::io::Result<()> {
+        let mut bytes = Vec::with_capacity(1 << 16);
+        while from.read_buf(&mut bytes).await? > 0 {
+            tokio::time::sleep(DELAY).await;
+            to.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        Ok(())
+    }
+    let authority = Authority::generate().unwrap();
+    let mut a = Links::start(config(&authority, A, &[])).await.unwrap();
+    let (wire, far_end) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), a.address().unwrap());
+    let peers = [(A, wire.local_addr().unwrap())];
+    let mut b = Links::start(config(&authority, B, &peers)).await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            let near = wire.accept().await.unwrap().0.into_split();
+            let far = TcpStream::connect(far_end).await.unwrap().into_split();
+            tokio::spawn(delay(near.0, far.1));
+            tokio::spawn(delay(far.0, near.1));
+        }
+    });
+    let (at_a, at_b) = meet(&mut a, &mut b).await;
+    // The repair of a lost packet, and then the confirmation.
+    assert!(at_a.answer_time.min(at_b.answer_time) >= 4 * DELAY);
 }

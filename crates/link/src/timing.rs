@@ -18,6 +18,9 @@ pub const LEAST_BYTES_A_BEAT: usize = 2_048;
 const PAYLOAD_SLACK: u64 = 3;
 /// A handshake costs processor time on both sides, which a busy host hands out slowly.
 const SHORTEST_HANDSHAKE: Duration = Duration::from_secs(5);
+/// TCP repairs a loss in a round trip, and in three if no packet follows it. That can befall a chunk,
+/// its repair and its confirmation.
+const LOSSY_TRIPS: u32 = 8;
 
 /// All in real time.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +55,11 @@ impl Timing {
     /// How many beats may pass without a byte of payload that is on its way.
     pub fn payload_patience_beats(self) -> u64 {
         PAYLOAD_SLACK * self.record_beats.max(self.patience_beats().into())
+    }
+
+    /// A radio ranges its link and repairs its own losses. A dialled link has only its handshake to go by.
+    pub fn answer_time(self, handshake_trip: Duration) -> Duration {
+        if self.round_trip.is_zero() { LOSSY_TRIPS * handshake_trip } else { 2 * self.round_trip }
     }
 
     /// TLS and the greetings take two round trips.

@@ -33,11 +33,11 @@ pub struct Credit {
 
 impl Credit {
     /// A far link may not last for the round trips that a window needs to grow, so it starts wide.
-    pub fn new(round_trip: Duration, is_far: bool, time_scale: f64, data_scale: u64) -> Self {
+    pub fn new(answer_time: Duration, is_far: bool, time_scale: f64, data_scale: u64) -> Self {
         let first = if is_far { MOST_WINDOW_BYTES } else { FIRST_WINDOW_BYTES / data_scale };
         Self {
             window: first.max(LEAST_WINDOW_BYTES),
-            target: QUEUE_TIME.div_f64(time_scale).max(LEAST_QUEUE_TIME) + 2 * round_trip,
+            target: QUEUE_TIME.div_f64(time_scale).max(LEAST_QUEUE_TIME) + answer_time,
             unconfirmed: 0,
             unasked: 0,
             asked: VecDeque::new(),
@@ -82,7 +82,7 @@ mod tests {
     /// and how long the bytes on their way at the end still take.
     fn saturate(bytes_per_s: f64) -> (f64, Duration) {
         let round_trip = Duration::from_millis(40);
-        let (mut credit, began) = (Credit::new(round_trip, false, 1.0, 1), Instant::now());
+        let (mut credit, began) = (Credit::new(2 * round_trip, false, 1.0, 1), Instant::now());
         let (mut now, mut free_at, mut sent) = (began, began, 0);
         let mut confirmations = VecDeque::new();
         while now - began < Duration::from_secs(600) {
