@@ -109,6 +109,7 @@ class PlanStatus(TypedDict):
     submitters: list[str]
     homes: list[Peer]
     submitted_s: float
+    begins_in_s: float | None
     repeat: Repeat | None
     tasks: int
     counts: Counts

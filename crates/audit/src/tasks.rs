@@ -108,7 +108,7 @@ impl Tasks {
         self.plans[place].is_made = true;
         if self.ids.insert(id, place).is_none() && self.plans[place].submitter == node {
             let standing = self.plans[place].plan.def().repeat().map(|repeat| repeat.standing);
-            self.plans[place].at = at;
+            self.plans[place].at = self.plans[place].plan.def().begins(at);
             for submitted in &mut self.plans[place..] {
                 match submitted.plan.def().repeat() {
                     Some(it) if Some(it.standing) == standing => submitted.at = it.begins(at),

@@ -232,8 +232,10 @@ pub struct PlanStatus {
     /// Where its results go: its submitters, and any node that took it over. The first leads it.
     #[serde(default)]
     pub homes: Vec<Peer>,
-    /// Since the mission's start. For a repeat it is when that begins, which may be yet to come.
+    /// Since the mission's start. For a repeat, or a plan with a `start`, it is when that begins.
     pub submitted_s: f64,
+    /// If that is yet to come.
+    pub begins_in_s: Option<f64>,
     pub repeat: Option<Repeat>,
     pub tasks: u32,
     pub counts: Counts,

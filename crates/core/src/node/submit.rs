@@ -11,7 +11,7 @@ use crate::ids::{Hash, NodeId, PlanId};
 use crate::io::{Refusal, Reply};
 use crate::ledger::Header;
 use crate::plan::{Draft, Plan, PlanDef, lies_inside};
-use crate::time::Millis;
+use crate::time::{Millis, SOL};
 
 const SAMPLED_INPUTS: usize = 256;
 const SAMPLED_OF_TASK: u32 = 16;
@@ -93,7 +93,7 @@ impl Node {
             name: plan.def().name.clone(),
             witnesses,
             tasks,
-            submitted: repeat.as_ref().map_or(now, |repeat| repeat.begins(now)),
+            submitted: plan.def().begins(now),
             homes: smallvec![self.cx.me],
         };
         self.plans_mut().launch(id, plan, &bytes, header);
@@ -123,6 +123,13 @@ impl Node {
         warnings.extend(self.storage.releases().warning(plan));
         warnings
             .extend(self.cx.fleet.warn_of_absent(plan.blocks().iter().map(|block| &*block.kind)));
+        let soonest = plan.blocks().iter().map(|block| block.deadline).min();
+        if let (Some(start), Some(soonest)) = (plan.def().start(), soonest)
+            && start.saturating_add(soonest) < self.cx.mission_time()
+        {
+            let sol = self.cx.mission_time() / SOL;
+            warnings.push(format!("a deadline has passed already, since they count from `start` and it is now sol {sol}"));
+        }
         Ok(Choice { witnesses, warnings })
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::PlanError;
-use super::keys::{BlockKeys, PlanKeys, Tail};
+use super::keys::{BlockKeys, PlanKey, PlanKeys, Tail};
 use crate::ids::{Hash, NodeId};
 use crate::packed;
 use crate::time::Millis;
@@ -32,7 +32,7 @@ pub struct BlockDef {
     pub args: Vec<String>,
     pub runtime: Millis,
     pub output_bytes: u64,
-    /// From submission.
+    /// From when the plan [begins](PlanDef::begins).
     pub deadline: Millis,
     pub priority: u8,
     pub near: Option<String>,
@@ -74,6 +74,23 @@ impl Values {
 }
 
 impl PlanDef {
+    pub fn start(&self) -> Option<Millis> {
+        self.keys.iter().find_map(|key| match *key {
+            PlanKey::Start(start) => Some(start),
+            _ => None,
+        })
+    }
+
+    /// When the plan begins, if it or its first repeat was submitted at that mission time.
+    pub fn begins(&self, submitted: Millis) -> Millis {
+        self.repeat().map(|repeat| repeat.begins(submitted)).or(self.start()).unwrap_or(submitted)
+    }
+
+    /// Whether its tasks wait for it to begin. No other plan's wait for a wall clock.
+    pub fn is_timed(&self) -> bool {
+        self.repeat().is_some() || self.start().is_some()
+    }
+
     /// Covers the name, the named witnesses, the blocks and the keys.
     pub fn content_hash(&self) -> Hash {
         Hash::of(&self.encode())

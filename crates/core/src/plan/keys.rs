@@ -19,11 +19,14 @@ use serde::{Deserialize, Serialize};
 use super::{MAX_PLAN_BYTES, PlanError, Repeat};
 use crate::ids::NodeId;
 use crate::packed;
+use crate::time::Millis;
 
 /// A key of the whole plan.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PlanKey {
     Repeat(Repeat),
+    /// The mission time at which a plan without repeats begins.
+    Start(Millis),
 }
 
 /// A key of one `[[tasks]]` block.

@@ -84,7 +84,10 @@ impl Repeat {
 
 impl PlanDef {
     pub fn repeat(&self) -> Option<&Repeat> {
-        self.keys.iter().map(|PlanKey::Repeat(repeat)| repeat).next()
+        self.keys.iter().find_map(|key| match key {
+            PlanKey::Repeat(repeat) => Some(repeat),
+            _ => None,
+        })
     }
 
     /// Makes this the first repeat of a standing plan. Only its schedule is taken from `repeat`.

@@ -108,6 +108,9 @@ pub fn describe(text: &mut Table, status: &PlanStatus) {
         let every = show_duration((every_s * 1e3).round() as Millis);
         text.field("repeat", format!("{number} of {of}, which repeats every {every}"));
     }
+    if let Some(wait) = status.begins_in_s {
+        text.field("begins", format!("in {}", words::span(wait)));
+    }
     text.field("tasks", status.tasks);
     let counts = status.counts;
     let is_finished = counts.accepted > 0 && status.due_in_s.is_none();

@@ -117,3 +117,27 @@ fn an_order_goes_to_the_standing_plan_that_is_going_or_is_refused() {
     basin.run("r1", "cancel survey").exits(2).says(&format!("{new}.."));
     assert_eq!(state(&new), "waiting");
 }
+
+#[test]
+fn a_plan_waits_for_its_start_and_warns_of_one_that_is_long_past() {
+    let basin = Basin::of(4);
+    basin.put("r2", "raw/1", "frame 1");
+    let sheet = |name: &str, start: &str, other: &str, deadline: &str| {
+        let text = format!(
+            "name,kind,inputs,runtime,output_size,deadline,start\n\
+             {name}/1,copy,raw/1,1s,1 kB,{deadline},{start}\n\
+             {name}/2,copy,raw/1,1s,1 kB,{deadline},{other}\n"
+        );
+        basin.write(&format!("{name}.csv"), text);
+        basin.run("r1", &format!("submit {name}.csv"))
+    };
+    sheet("later", "sol 12 06:00", "sol 13", "18:00").exits(2).says("a plan has one");
+    sheet("later", "1h", "", "1h").exits(2).says("is not a mission time");
+    sheet("later", "", "", "sol 12").exits(2).says("has a `start`");
+    sheet("later", "sol 12", "", "sol 11 18:00").exits(2).says("is not after");
+    sheet("later", "sol 12 06:00", "", "18:00").exits(0);
+    sheet("past", "sol 0", "sol 0", "1ms").exits(0).says("a deadline has passed already");
+    basin.run("r1", "wait past --timeout 60s").exits(0);
+    basin.run("r1", "status later").exits(0).says("begins");
+    assert_eq!(basin.run("r1", "status later --json").json()["answer"]["counts"]["waiting"], 2);
+}

@@ -87,6 +87,9 @@ fn plan_status(
         submitters: plan.submitters.iter().map(|&node| peers.peer(node).node).collect(),
         homes: plan.homes.iter().map(|&home| peers.peer(home)).collect(),
         submitted_s: view::seconds(header.submitted),
+        begins_in_s: Some(view::seconds(header.submitted) - as_of.mission_s).filter(|&wait| {
+            wait > 0.0 && plan.definition.as_ref().is_some_and(|it| it.def().is_timed())
+        }),
         repeat: plan.definition.as_ref().and_then(|plan| plan.def().repeat()).map(repeat),
         tasks: header.tasks,
         counts: counts(&progress),

@@ -4,6 +4,7 @@ mod ahead;
 mod pieces;
 mod repeat;
 mod sheet;
+pub(crate) mod times;
 
 use std::borrow::Cow;
 use std::path::Path;
@@ -11,14 +12,16 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::plan::{
-    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, Repeat,
+    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys,
+    Repeat,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
-use self::repeat::{RepeatKeys, parse_deadline};
+use self::repeat::RepeatKeys;
+use self::times::{MissionTime, Start};
 use crate::block::{Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
 use crate::numbers::{keep_in_json, keep_in_toml};
@@ -31,6 +34,7 @@ struct PlanFile<Block> {
     name: String,
     #[serde(default)]
     witnesses: Vec<String>,
+    start: Option<String>,
     repeat: Option<RepeatKeys>,
     tasks: Vec<Block>,
 }
@@ -144,23 +148,21 @@ fn parse(
     finish: impl FnOnce(Draft, String, Vec<NodeId>, &Fleet) -> Result<Plan, PlanError>,
 ) -> Result<(Plan, Origins), Error> {
     let mut blocks = Blocks::default();
-    let read_repeat = |keys: Option<RepeatKeys>| {
-        keys.map(RepeatKeys::read).transpose().map_err(|flaw| locate(source, None, flaw))
-    };
+    let in_head = |flaw| locate(source, None, flaw);
     let (name, witnesses, rows) = if source.is_json() {
         let source = match keep_in_json(&source.text) {
             Cow::Borrowed(_) => source,
             Cow::Owned(text) => &Source { text, path: source.path.clone(), ..*source },
         };
         let file: PlanFile<&RawValue> = source.json()?;
-        blocks.repeat = read_repeat(file.repeat)?;
+        blocks.begin(file.start.as_deref(), file.repeat).map_err(in_head)?;
         let parse =
             |texts: &[&RawValue]| texts.iter().map(|text| source.json_in(text.get())).collect();
         let take = |parsed: Result<_, _>| blocks.take_all(source, parsed?, fleet);
         ahead::try_for_each(file.tasks.chunks(BLOCKS_A_PIECE), parse, take)?;
         (file.name, file.witnesses, None)
     } else if source.has_extension("csv") || source.has_extension("tsv") {
-        let rows = sheet::parse(source, |block| blocks.take(block, fleet))?;
+        let rows = sheet::parse(source, &mut blocks, fleet)?;
         let name = source.path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         (name, Vec::new(), Some(rows))
     } else {
@@ -170,7 +172,7 @@ fn parse(
                 "this looks like a spreadsheet and not TOML; give it as CSV, in a file named *.csv";
             if sheet::has_header(source) { Error { cause: hint.into(), ..error } } else { error }
         })?;
-        blocks.repeat = read_repeat(file.repeat)?;
+        blocks.begin(file.start.as_deref(), file.repeat).map_err(in_head)?;
         blocks.take_all(source, file.tasks, fleet)?;
         let parse = |piece| pieces.get(piece).toml_with::<MoreTasks>(keep_in_toml);
         ahead::try_for_each(1..pieces.count(), parse, |more| {
@@ -178,9 +180,11 @@ fn parse(
         })?;
         (file.name, file.witnesses, None)
     };
-    let witnesses = find_witnesses(&witnesses, fleet).map_err(|flaw| locate(source, None, flaw))?;
+    let witnesses = find_witnesses(&witnesses, fleet).map_err(in_head)?;
     let repeat = blocks.repeat.take();
+    let keys = std::mem::take(&mut blocks.keys);
     let (draft, written) = blocks.grouped();
+    let draft = draft.with_keys(keys);
     let origins = Origins { rows, written };
     let plan = match repeat {
         Some(repeat) => draft.into_standing(name, witnesses, repeat, fleet),
@@ -213,18 +217,40 @@ struct Blocks {
     written: Vec<usize>,
     has_each: bool,
     repeat: Option<Repeat>,
+    start: Start,
+    keys: PlanKeys,
     /// For each block written, the first with the same kind and `near`.
     groups: Vec<usize>,
     firsts: FxHashMap<(String, Option<String>), usize>,
 }
 
 impl Blocks {
+    /// Reads when the plan begins, which must be known before any deadline.
+    fn begin(&mut self, start: Option<&str>, repeat: Option<RepeatKeys>) -> Result<(), Flaw> {
+        match (start, repeat) {
+            (Some(_), Some(_)) => {
+                return Err(Flaw::at("start", "a standing plan gives its `start` inside `repeat`"));
+            }
+            (Some(text), None) => {
+                let start = MissionTime::parse(text).map_err(|cause| Flaw::at("start", cause))?;
+                self.keys.insert(PlanKey::Start(start.since_epoch));
+                self.start = Start::At(start);
+            }
+            (None, Some(keys)) => {
+                let repeat = self.repeat.insert(keys.read()?);
+                self.start = repeat.start.map_or(Start::Submission, Start::Daily);
+            }
+            (None, None) => {}
+        }
+        Ok(())
+    }
+
     fn take(&mut self, block: TaskBlock, fleet: &Fleet) -> Result<(), Flaw> {
         let position = self.groups.len();
         let key = (block.kind.clone(), block.near.clone());
         self.groups.push(*self.firsts.entry(key).or_insert(position));
         self.has_each |= !block.each.0.is_empty();
-        block.define(fleet, self.repeat.as_ref(), &mut self.draft)?;
+        block.define(fleet, self.repeat.as_ref(), self.start, &mut self.draft)?;
         if self.draft.block_count() > position + MAX_REPEATS {
             let cause = format!("the plan splits into more than {MAX_REPEATS} further blocks");
             return Err(Flaw::at("each", cause));
@@ -264,8 +290,13 @@ fn parse_priority(text: &str) -> Result<u8, String> {
 
 impl TaskBlock {
     /// Adds one block, or several if a variable changes what the tasks of a block must share.
-    fn define(self, fleet: &Fleet, repeat: Option<&Repeat>, draft: &mut Draft) -> Result<(), Flaw> {
-        let start = repeat.and_then(|repeat| repeat.start);
+    fn define(
+        self,
+        fleet: &Fleet,
+        repeat: Option<&Repeat>,
+        start: Start,
+        draft: &mut Draft,
+    ) -> Result<(), Flaw> {
         let priority = self.priority.map(|Word(text)| text);
         let shared = [
             &self.kind,
@@ -301,7 +332,7 @@ impl TaskBlock {
                 runtime: filler.value("runtime", &self.runtime, parse_duration)?,
                 output_bytes: filler.value("output_size", &self.output_size, parse_size)?,
                 deadline: filler
-                    .value("deadline", &self.deadline, |text| parse_deadline(text, start))?,
+                    .value("deadline", &self.deadline, |text| start.parse_deadline(text))?,
                 priority: filler
                     .optional("priority", &priority, parse_priority)?
                     .unwrap_or(DEFAULT_PRIORITY),

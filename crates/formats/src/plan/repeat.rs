@@ -1,13 +1,12 @@
-//! The `repeat` table of a standing plan, and its times of day.
+//! The `repeat` table of a standing plan.
 
 use corvid_core::plan::{Repeat, TimeOfDay};
-use corvid_core::time::{HOUR, Millis, SOL};
+use corvid_core::time::{HOUR, SOL};
 use serde::Deserialize;
 
+use super::times::parse_time_of_day;
 use crate::source::Flaw;
 use crate::values::parse_duration;
-
-const MINUTES_A_DAY: u64 = 24 * 60;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,29 +37,4 @@ impl RepeatKeys {
             ..Repeat::default()
         })
     }
-}
-
-/// A duration, or the time from a repeat's `start` until the next `18:00`, or until `18:00 + 1 sol`.
-pub(super) fn parse_deadline(text: &str, start: Option<TimeOfDay>) -> Result<Millis, String> {
-    let duration = |text| parse_duration(text).map_err(|error| error.to_string());
-    if !text.contains(':') {
-        return duration(text);
-    }
-    let TimeOfDay { day, since_midnight } =
-        start.ok_or("a time of day needs a plan that has `repeat`, with a `start`")?;
-    let (time, later) = text.split_once('+').unwrap_or((text, "0s"));
-    let until = (parse_time_of_day(time, day)? + day - since_midnight) % day;
-    Ok(if until == 0 { day } else { until } + duration(later)?)
-}
-
-/// A sol has 24 hours too, each a little longer than on Earth.
-fn parse_time_of_day(text: &str, day: Millis) -> Result<Millis, String> {
-    let below = |digits: &str, limit: u64| {
-        let is_number = (1..=2).contains(&digits.len()) && !digits.starts_with('+');
-        digits.parse::<u64>().ok().filter(|&number| is_number && number < limit)
-    };
-    let minutes = (text.trim().split_once(':'))
-        .and_then(|(hours, minutes)| Some(below(hours, 24)? * 60 + below(minutes, 60)?));
-    let minutes = minutes.ok_or_else(|| format!("{text:?} is not a time from 00:00 to 23:59"))?;
-    Ok(day * minutes / MINUTES_A_DAY)
 }

@@ -2,16 +2,18 @@
 
 use std::ops::Range;
 
-use super::TaskBlock;
+use corvid_core::fleet::Fleet;
+
+use super::{Blocks, TaskBlock};
 use crate::block::{Variables, Word};
 use crate::numbers::keep_in_json;
-use crate::source::{Error, Flaw, Source, json_cause};
+use crate::source::{Error, Source, json_cause};
 use crate::table::{Row, Table};
 
 const REQUIRED: &[&str] = &["name", "kind", "runtime", "output_size", "deadline"];
 const OPTIONAL: &[&str] = &[
     "inputs", "args", "priority", "near", "deliver", "verify", "gather", "cores", "memory",
-    "nodes", "notes",
+    "nodes", "start", "notes",
 ];
 
 /// Whether the text has the header of a spreadsheet, whatever its file is called.
@@ -22,16 +24,23 @@ pub(super) fn has_header(source: &Source) -> bool {
 /// Passes on each row, and gives the line of each.
 pub(super) fn parse(
     source: &Source,
-    mut take: impl FnMut(TaskBlock) -> Result<(), Flaw>,
+    blocks: &mut Blocks,
+    fleet: &Fleet,
 ) -> Result<Vec<usize>, Error> {
     let table = Table::find(source, REQUIRED).ok_or_else(|| {
         source.error(1, format!("no header with the columns {}", REQUIRED.join(", ")))
     })?;
     table.expect(REQUIRED, OPTIONAL)?;
-    let mut lines = Vec::new();
+    let (mut lines, mut start) = (Vec::new(), None);
     table.rows(|row| {
+        if lines.is_empty() {
+            start = row.get("start").map(String::from);
+            blocks.begin(start.as_deref(), None).map_err(|flaw| flaw.describe())?;
+        } else if row.get("start").is_some_and(|own| start.as_deref() != Some(own)) {
+            return Err("start: a plan has one, so repeat the first row's or leave it empty".into());
+        }
         lines.push(row.line);
-        take(task(&row)?).map_err(|flaw| flaw.describe())
+        blocks.take(task(&row)?, fleet).map_err(|flaw| flaw.describe())
     })?;
     Ok(lines)
 }

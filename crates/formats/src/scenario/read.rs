@@ -290,7 +290,9 @@ fn repeats(
     duration: Millis,
     fleet: &Fleet,
 ) -> Result<Vec<(Millis, Arc<Plan>)>, PlanError> {
-    let Some(first) = plan.def().repeat() else { return Ok(vec![(submitted, plan.clone())]) };
+    let Some(first) = plan.def().repeat() else {
+        return Ok(vec![(plan.def().begins(submitted), plan.clone())]);
+    };
     let mut repeats = vec![(first.begins(submitted), plan.clone())];
     for number in (first.number..=u32::MAX).skip(1) {
         let begins = repeats[repeats.len() - 1].0.saturating_add(first.period);

@@ -1,5 +1,6 @@
 //! Plans that repeat, and whose tokens are out before their frames are taken.
 
+mod start;
 mod timing;
 
 use corvid_audit::Report;

@@ -19,7 +19,7 @@ impl Inspector<'_> {
         let (node, now) = (self.node, self.mission_time());
         let header = Header {
             tasks: plan.task_count(),
-            submitted: plan.def().repeat().map_or(now, |repeat| repeat.begins(now)),
+            submitted: plan.def().begins(now),
             homes: [node.cx.me].into_iter().collect(),
             ..Header::default()
         };

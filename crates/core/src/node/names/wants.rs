@@ -1,5 +1,6 @@
 //! Asking the fleet for datasets by name, and noticing what others ask for.
 
+mod ahead;
 mod displaced;
 mod fetches;
 mod missing;
@@ -290,6 +291,7 @@ impl NamesMut<'_> {
         self.names.requests.missing = missing;
         let mut names = inputs;
         names.extend(take_turn(fetches, WANTS - names.len(), turn));
+        names.extend(take_turn(Vec::from_iter(self.inputs_ahead()), WANTS - names.len(), turn));
         names.sort_unstable();
         names.dedup();
         names

@@ -159,6 +159,13 @@ impl Standing {
         self.pending.contains_key(&plan)
     }
 
+    pub fn next_to_begin(&self) -> impl Iterator<Item = PlanId> {
+        let mut pending =
+            Vec::from_iter(self.pending.iter().map(|(&plan, &begins)| (begins, plan)));
+        pending.sort_unstable();
+        pending.into_iter().map(|(_, plan)| plan)
+    }
+
     pub fn chain(&self, standing: StandingId) -> Option<&Chain> {
         self.chains.get(&standing)
     }
@@ -171,7 +178,7 @@ impl Standing {
         self.next_review = 0;
     }
 
-    fn add(&mut self, plan: PlanId, repeat: &Repeat, begins: Millis, now: Millis) {
+    fn add(&mut self, plan: PlanId, repeat: &Repeat, begins: Millis) {
         let latest = (plan, repeat.clone());
         let new = || Chain {
             repeats: BTreeSet::new(),
@@ -186,10 +193,6 @@ impl Standing {
         if chain.repeats.last() == Some(&(repeat.number, plan)) {
             (chain.latest, chain.begins) = (latest, begins);
         }
-        if now < begins || self.is_pending(plan) {
-            self.pending.insert(plan, begins);
-        }
-        self.review_soon();
     }
 }
 
@@ -212,20 +215,28 @@ impl Plans {
 }
 
 impl PlansMut<'_> {
-    /// Takes note of a plan that has just been taken up, or whose header changed, if it is a repeat.
+    /// Takes note of a plan that has just been taken up, or whose header changed, if it is timed.
     pub(super) fn note_repeat(&mut self, plan: PlanId) {
         let Some(known) = self.plans.directory.get(&plan) else { return };
+        if !known.plan.def().is_timed() {
+            return;
+        }
+        let begins = known.header.submitted;
+        if self.cx.sure_time() < begins || self.plans.standing.is_pending(plan) {
+            self.plans.standing.pending.insert(plan, begins);
+        }
+        self.plans.standing.review_soon();
         let Some(repeat) = known.plan.def().repeat() else { return };
         let (standing, number) = (repeat.standing, repeat.number);
-        self.plans.standing.add(plan, repeat, known.header.submitted, self.cx.sure_time());
+        self.plans.standing.add(plan, repeat, begins);
         self.cx.notice(Notice::Repeat { plan, standing, number });
         self.follow_orders(standing, number..=number);
     }
 
-    /// Begins the repeats whose time has come, and makes those that are due to be made.
+    /// Begins the plans whose time has come, and makes the repeats that are due to be made.
     pub fn repeat_in_time(&mut self) {
-        if self.plans.standing.chains.is_empty() || !self.cx.is_due(self.plans.standing.next_review)
-        {
+        let Standing { chains, pending, next_review, .. } = &self.plans.standing;
+        if chains.is_empty() && pending.is_empty() || !self.cx.is_due(*next_review) {
             return;
         }
         let mut next = Millis::MAX;

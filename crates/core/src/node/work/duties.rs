@@ -37,8 +37,11 @@ impl WorkMut<'_> {
     }
 
     pub fn review_duties(&mut self, plan: PlanId, tasks: Range<u32>) {
-        let known = self.plans.get(&plan).filter(|_| !self.plans.standing().is_pending(plan));
-        let Some(known) = known else { return };
+        let Some(known) = self.plans.get(&plan) else { return };
+        if self.plans.standing().is_pending(plan) {
+            // Its shared inputs are fetched meanwhile.
+            return self.cx.signal(Signal::DatasetLacking);
+        }
         let mut updates: SmallVec<[(TaskId, Option<Duty>); 4]> = SmallVec::new();
         let mut strays: Vec<(Range<u32>, NodeId)> = Vec::new();
         let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
