@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The first five hold for every run on a node, and their text says how to end that.
+/// The first four hold for every run on a node, and their text says how to end that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Doubt {
     #[error("tasks can write anywhere; remove `sandbox = false` from the node's settings")]
@@ -11,12 +11,12 @@ pub enum Doubt {
     NoNamespace,
     #[error("this kernel can refuse a write to memory; set vm.overcommit_memory to 0 or 1")]
     StrictMemory,
-    #[error("the node has a hard limit on file size or processor time; lift `ulimit -f` and `-t`")]
-    Limited,
     #[error("/proc/vmstat does not count the processes killed for lack of memory; let it be read")]
     UncountedKills,
     #[error("its files did not fit in its memory, so it wrote to the disk")]
     OnDisk,
     #[error("its openings were held up, as those of a program that opens /dev/stdout are")]
     HeldUp,
+    #[error("a signal may have ended one of its processes, and the others went on")]
+    Killed,
 }

@@ -31,6 +31,7 @@ use tokio::sync::watch;
 pub use crate::doubt::Doubt;
 use crate::protocol::Verdict;
 use crate::slot::Slot;
+pub use crate::warden::bar_to_unchecked_programs;
 
 /// The environment variable that names the folder of a scenario's world, for synthetic tasks.
 pub const WORLD_VARIABLE: &str = "CORVID_WORLD";

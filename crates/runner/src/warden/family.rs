@@ -78,10 +78,19 @@ fn all_by_parent() -> io::Result<HashMap<Pid, Vec<Pid>>> {
 }
 
 fn parent_of(pid: Pid) -> Option<Pid> {
+    Pid::from_raw(stat_field(pid, 4)?)
+}
+
+/// The wait status of a process that has begun to end, and is not yet reaped. It is 0 for one that runs.
+pub fn status_of(pid: Pid) -> Option<i32> {
+    stat_field(pid, 52)
+}
+
+fn stat_field(pid: Pid, number: usize) -> Option<i32> {
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
     // The fields of proc_pid_stat(5) from the third on. The name before them can hold any bytes.
     let after_name = stat.rsplit(|&byte| byte == b')').next()?;
-    parse_pid(str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(1)?)
+    str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(number - 3)?.parse().ok()
 }
 
 fn parse_pid(text: &str) -> Option<Pid> {
@@ -118,13 +127,18 @@ pub fn reap_orphans(family: &[Process], leader: Pid) {
 }
 
 /// Kills the orphans if each is a `sleep`, as a watchdog leaves. Nothing follows on their end, and
-/// they write nothing. Any children of theirs become orphans in turn.
-pub fn end_idle_timers(family: &[Process], leader: Pid) {
+/// they write nothing. Any children of theirs become orphans in turn. Gives those that it killed.
+pub fn end_idle_timers(family: &[Process], leader: Pid) -> Vec<Pid> {
     let warden = getpid();
     let orphans = family.iter().filter(|it| it.parent == warden && it.pid != leader);
-    if orphans.clone().all(Process::is_timer) {
-        orphans.for_each(|timer| _ = kill_process(timer.pid, Signal::KILL));
+    if !orphans.clone().all(Process::is_timer) {
+        return Vec::new();
     }
+    let timers = Vec::from_iter(orphans.map(|timer| timer.pid));
+    for &timer in &timers {
+        let _ = kill_process(timer, Signal::KILL);
+    }
+    timers
 }
 
 /// Kills whatever is left of the task, and returns how its first process ended.

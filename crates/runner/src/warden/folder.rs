@@ -14,7 +14,7 @@ use super::{Fault, namespaces};
 use crate::protocol::INPUTS;
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
-const ENTRY_BYTES: u64 = 512;
+pub const ENTRY_BYTES: u64 = 512;
 /// What the folders have that a task is given, whatever the one before did to them.
 const MODE: u32 = 0o755;
 /// The folder of [`WRITTEN`], which the sandbox lets a task open but not replace.

@@ -17,6 +17,7 @@ mod room;
 mod sandbox;
 mod shared;
 mod stdout;
+mod steps;
 mod sys;
 mod watch;
 
@@ -40,6 +41,7 @@ use self::sandbox::Sandbox;
 pub use self::sandbox::available as landlock_available;
 use self::shared::SharedFolders;
 use self::stdout::{Stdout, Terms};
+use self::steps::Steps;
 use self::sys::Launch;
 use self::watch::Watch;
 use crate::Doubt;
@@ -48,6 +50,8 @@ use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, Program, Verdi
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
     be given it here; have it write to {output} instead";
+const LIMITED: &str = "the node has a hard limit on file size or processor time, which would cut every \
+    run alike; lift `ulimit -f` and `-t`, or give the kind `checks_writes = true`";
 
 /// Why a run gave no output.
 enum Fault {
@@ -79,7 +83,8 @@ impl From<rustix::io::Errno> for Fault {
 
 /// How a try ended that kept within its limits.
 enum Try {
-    Last { was_held_up: bool },
+    /// With what makes it unsure, beyond what its machine and folder do.
+    Last(Option<Doubt>),
     Another(Terms),
 }
 
@@ -106,13 +111,17 @@ pub fn probe(folder: &Path, machine: &Path) -> io::Result<Option<Doubt>> {
     Ok(find_doubt(namespaces::enter_for_mounts(folder), machine))
 }
 
+/// Why this machine must not run a program that does not check its writes. No second run would help.
+pub fn bar_to_unchecked_programs() -> Option<&'static str> {
+    sys::is_limited().then_some(LIMITED)
+}
+
 fn find_doubt(has_mounts: bool, machine: &Path) -> Option<Doubt> {
     let mut kills = Kills::default();
     kills.note(machine);
     let doubts = [
         (!has_mounts, Doubt::NoNamespace),
         (machine::refuses_memory(machine), Doubt::StrictMemory),
-        (sys::is_limited(), Doubt::Limited),
         (!kills.are_counted(), Doubt::UncountedKills),
     ];
     doubts.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
@@ -224,14 +233,19 @@ impl Warden {
     }
 
     fn run(&mut self, order: &Order, log: &mut Log) -> Result<Verdict, Fault> {
+        if !order.checks_writes
+            && let Some(cause) = bar_to_unchecked_programs()
+        {
+            return Err(io::Error::other(cause).into());
+        }
         let (name, search_path) = (order.program.name(), &order.search_path);
         let program = find_program(name, search_path).ok_or_else(|| {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
-        let ended = self.supervise_until_settled(order, &program, log).and_then(|was_held_up| {
+        let ended = self.supervise_until_settled(order, &program, log).and_then(|of_try| {
             self.folder.unlock()?;
             let (blob, bytes) = output::collect(order.output, &self.folder.beside(&order.spool))?;
-            Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, was_held_up) })
+            Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, of_try) })
         });
         match ended {
             Err(Fault::Task(reason))
@@ -251,25 +265,25 @@ impl Warden {
     }
 
     /// Why a write of the run that has just ended could have failed unseen.
-    fn doubt_of(&self, order: &Order, was_held_up: bool) -> Option<Doubt> {
+    fn doubt_of(&self, order: &Order, of_try: Option<Doubt>) -> Option<Doubt> {
         let doubts = [
             order.access.is_none().then_some(Doubt::NoSandbox),
             self.doubt,
             (!self.folder.is_in_memory()).then_some(Doubt::OnDisk),
-            was_held_up.then_some(Doubt::HeldUp),
+            of_try,
         ];
         doubts.into_iter().flatten().next().filter(|_| !order.checks_writes)
     }
 
     /// Starts the program again if its files outgrow memory, and for as long as a try leaves its
     /// standard output in doubt. Each of those has stricter terms than the last. Openings are held up
-    /// only once the program is known to need that, or if that cannot be told. Gives whether they were.
+    /// only once the program is known to need that, or if that cannot be told.
     fn supervise_until_settled(
         &mut self,
         order: &Order,
         program: &Path,
         log: &mut Log,
-    ) -> Result<bool, Fault> {
+    ) -> Result<Option<Doubt>, Fault> {
         let (mut terms, prints) = (Terms::default(), order.output == OutputForm::Stdout);
         if prints {
             self.events = self.events.take().or_else(stdout::events);
@@ -278,7 +292,7 @@ impl Warden {
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
             match self.supervise(order, program, terms, log) {
-                Ok(Try::Last { was_held_up }) => return Ok(was_held_up),
+                Ok(Try::Last(doubt)) => return Ok(doubt),
                 Ok(Try::Another(next)) => terms = next,
                 Err(Fault::Reopened) if self.openings.is_some() => {
                     terms = terms.stricter().ok_or(Fault::Reopened)?;
@@ -357,7 +371,7 @@ impl Warden {
             _ => Fault::Task(format!("cannot start {program:?}: {error}")),
         })?;
         drop(redirected);
-        let was_held_up = listener.is_some();
+        let (held_up, mut steps) = (listener.is_some().then_some(Doubt::HeldUp), Steps::default());
         let watch = Watch {
             leader,
             printed,
@@ -372,7 +386,10 @@ impl Warden {
             limits: &order.limits,
             shared: &self.shared,
             log,
+            steps: &mut steps,
         };
-        Ok(watch.until_over()?.map_or(Try::Last { was_held_up }, Try::Another))
+        let next = watch.until_over()?;
+        let doubt = held_up.or(steps.may_be_killed().then_some(Doubt::Killed));
+        Ok(next.map_or(Try::Last(doubt), Try::Another))
     }
 }

@@ -286,7 +286,31 @@ impl Launch<'_> {
 /// Whether the node was started under a limit at which the kernel fails a write, or kills one process
 /// of a task, and that a warden cannot lift.
 pub fn is_limited() -> bool {
-    KILLING_LIMITS.iter().any(|&resource| process::getrlimit(resource).current.is_some())
+    KILLING_LIMITS.iter().any(|&resource| process::getrlimit(resource).maximum.is_some())
+}
+
+/// The wait status of a process that anybody has reaped. The kernel keeps it since Linux 6.15.
+pub fn status_after_reaping(process: BorrowedFd) -> Option<i32> {
+    // SAFETY: it holds only numbers.
+    let mut info: libc::pidfd_info = unsafe { mem::zeroed() };
+    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+    info.mask = wanted;
+    // SAFETY: the request fills a value of this type.
+    let result = unsafe { libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) };
+    (result == 0 && info.mask & wanted != 0).then_some(info.exit_code)
+}
+
+/// The quotas of this user and of its group, on the file system that has this file.
+pub fn quotas(file: BorrowedFd) -> impl Iterator<Item = libc::dqblk> {
+    let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
+    [(libc::USRQUOTA, user), (libc::GRPQUOTA, group)].into_iter().filter_map(move |(kind, id)| {
+        // SAFETY: it holds only numbers.
+        let mut quota: libc::dqblk = unsafe { mem::zeroed() };
+        let (call, request) = (libc::SYS_quotactl_fd, libc::QCMD(libc::Q_GETQUOTA, kind));
+        // SAFETY: the request fills a value of this type.
+        let result = unsafe { libc::syscall(call, file.as_raw_fd(), request, id, &raw mut quota) };
+        (result == 0).then_some(quota)
+    })
 }
 
 fn mask_signals(fill: unsafe extern "C" fn(*mut libc::sigset_t) -> c_int) -> io::Result<()> {

@@ -19,6 +19,7 @@ use super::log::Log;
 use super::room::Room;
 use super::shared::SharedFolders;
 use super::stdout::{Stdout, Terms};
+use super::steps::Steps;
 use super::{Fault, family, folder, memory, open, openings};
 use crate::machine::Kills;
 use crate::protocol::{Limits, RESUME, SUSPEND};
@@ -61,6 +62,7 @@ pub struct Watch<'a> {
     pub limits: &'a Limits,
     pub shared: &'a SharedFolders,
     pub log: &'a mut Log,
+    pub steps: &'a mut Steps,
 }
 
 impl Watch<'_> {
@@ -68,6 +70,7 @@ impl Watch<'_> {
     /// That holds the terms of another try, if one is needed.
     pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
         let watched = self.watch();
+        self.steps.conclude();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         if let Err(Fault::Outgrown) = watched {
             // Another try would only pass the limit again.
@@ -147,7 +150,9 @@ impl Watch<'_> {
                         return Err(io::Error::other(UNWATCHED).into());
                     }
                 }
-                family::end_idle_timers(&family, self.leader);
+                for timer in family::end_idle_timers(&family, self.leader) {
+                    self.steps.forget(timer);
+                }
                 leftovers_at =
                     now + ((started.elapsed() - now) * 10).clamp(LEFTOVER_GAP, PATROL_GAP);
             }
@@ -215,8 +220,9 @@ impl Watch<'_> {
     }
 
     /// Returns how soon to check again.
-    fn check_processes(&self) -> Result<Duration, Fault> {
+    fn check_processes(&mut self) -> Result<Duration, Fault> {
         let family = family::descendants()?;
+        self.steps.follow(&family, self.leader);
         family::reap_orphans(&family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
         let (file_bytes, shared_bytes) =

@@ -111,6 +111,12 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     let outcome = Rig::on_disk(&disk.join("other")).run(&bash(tiles), &[]).await;
     // A kernel may take the limit and not keep to it.
     assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
+    // No check sees them used up, and a second run would be cut alike.
+    let (folder, work) = (tempfile::tempdir_in(disk).unwrap(), format!("{tiles}; rm tile.*"));
+    let rig = Rig::on_disk(folder.path());
+    let outcome = between_two_checks(&rig, folder.path(), bash, &work, || ()).await;
+    assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
+    assert_eq!(text(rig.run(&bash("echo 1 > tile; cat tile"), &[]).await), "1\n");
 }
 
 pub async fn a_file_system_that_reports_no_room_or_inodes_is_not_taken_for_full() {
@@ -221,7 +227,7 @@ pub async fn full_of_files(disk: &Path) {
 }
 
 /// Waits for two seconds in which the warden wakes twenty times, or until the task is gone.
-async fn patrols_pass(warden: &Path, disk: &Path) {
+pub async fn patrols_pass(warden: &Path, disk: &Path) {
     let wakings = || status(warden, "voluntary_ctxt_switches").parse::<u64>().unwrap();
     let (enough, since) = (wakings() + 20, Instant::now());
     let have_passed = || wakings() >= enough && since.elapsed() > Duration::from_secs(2);

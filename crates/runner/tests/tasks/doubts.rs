@@ -5,12 +5,14 @@ use std::path::Path;
 
 use corvid_core::fleet::{Kind, Limits};
 use corvid_runner::{Doubt, Outcome, Settings};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, setrlimit};
 
-use crate::disks::{between_two_checks, warden_of_waiting_task};
+use crate::descendants::pid;
+use crate::disks::{between_two_checks, patrols_pass, warden_of_waiting_task};
 use crate::job::job;
 use crate::rig::{
-    Rig, awaiting, bash, bytes, doubt, fails, is_given_up, kind, limited, play, sh, sure, text,
+    Rig, awaiting, bash, bytes, doubt, fails, is_given_up, is_named, kind, limited, play,
+    processes_under, sh, sure, text,
 };
 
 /// The node says so at its start, each run says so, and a kind that checks its writes is spared.
@@ -62,7 +64,40 @@ pub async fn under_limits(folder: &Path) {
     let outcome = Rig::working_in(folder).sh("head -c 2M /dev/zero > f; wc -c < f > $0").await;
     assert_eq!(sure(outcome), b"2097152\n");
     limit(Some(1 << 20)).unwrap();
-    assert_doubts(&Rig::working_in(folder), Some(Doubt::Limited)).await;
+    let rig = Rig::working_in(folder);
+    let program = bash("dd if=/dev/zero of=f bs=1 count=1 seek=2M && echo second; rm f; echo last");
+    let outcome = rig.run(&program, &[]).await;
+    assert!(is_given_up(&outcome), "a second run would be cut alike: {outcome:?}");
+    let careful = Kind { checks_writes: true, ..bash("echo done") };
+    assert_eq!(sure(rig.run(&careful, &[]).await), b"done\n");
+}
+
+pub async fn a_run_is_unsure_if_somebody_killed_one_of_its_steps() {
+    for (script, signal) in [
+        ("sleep 600 && echo second; echo last", Signal::TERM),
+        ("(sleep 600 && echo second) | cat; echo last", Signal::KILL),
+    ] {
+        let (rig, program) = (Rig::new(), bash(script));
+        let kill = async {
+            let root = rig.root.path();
+            patrols_pass(&warden_of_waiting_task(root).await, root).await;
+            let step = processes_under(root).into_iter().find(|it| is_named(it, "sleep"));
+            kill_process(pid(&step.unwrap()), signal).unwrap();
+        };
+        let (outcome, ()) = tokio::join!(rig.run(&program, &[]), kill);
+        assert_eq!(doubt(&outcome), Some(Doubt::Killed), "{script}");
+        assert_eq!(sure(rig.run(&bash("sleep 0.3; echo next"), &[]).await), b"next\n");
+    }
+}
+
+pub async fn neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure() {
+    for program in [
+        bash("yes | (sleep 0.3; head -n 1)"),
+        bash("tail -f /dev/null > /dev/null & sleep 0.3; echo y"),
+        sh("sleep 600 & sleep 0.3; echo y > $0"),
+    ] {
+        assert_eq!(sure(Rig::new().run(&program, &[]).await), b"y\n");
+    }
 }
 
 pub async fn a_limit_that_is_passed_between_two_checks_fails_no_single_write() {

@@ -108,6 +108,8 @@ fn main() -> ExitCode {
             files_may_take_half_of_the_memory_that_the_node_is_allowed,
             a_run_during_which_the_kernel_killed_for_memory_gives_no_result,
             a_kill_in_another_cgroup_costs_no_run,
+            a_run_is_unsure_if_somebody_killed_one_of_its_steps,
+            neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure,
             a_run_whose_openings_were_held_up_is_unsure,
             joblib_keeps_its_arrays_out_of_a_small_memory_limit,
         ],
