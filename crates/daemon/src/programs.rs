@@ -30,7 +30,7 @@ pub fn hash(path: &Path) -> Option<String> {
 
 /// The paths that the command names, whether or not anything is there. A program that is found on
 /// `PATH` is not among them, so that an update of the system stops nothing.
-fn named_paths(kind: &Kind) -> impl Iterator<Item = PathBuf> {
+pub(crate) fn named_paths(kind: &Kind) -> impl Iterator<Item = PathBuf> {
     let mut words = kind.command.iter().flatten();
     let program = words.next().filter(|word| word.contains('/')).and_then(|_| path(kind));
     let others = words.filter(|word| word.starts_with('/')).map(PathBuf::from);
@@ -40,6 +40,18 @@ fn named_paths(kind: &Kind) -> impl Iterator<Item = PathBuf> {
 /// The files whose bytes a vouch that was given now would cover.
 pub fn vouched_files(kind: &Kind) -> impl Iterator<Item = PathBuf> {
     named_paths(kind).filter(|path| path.is_file())
+}
+
+/// Whether a process has the file open for writing, of those that this user may look into.
+pub(crate) fn is_being_written(path: &Path) -> bool {
+    let Ok(path) = path.canonicalize() else { return false };
+    let entries = |at: PathBuf| at.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let mut descriptors = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
+    // Such a link has the modes of its opening. Following each could hang on another's mount.
+    descriptors.any(|link| {
+        link.read_link().is_ok_and(|target| target == path)
+            && link.symlink_metadata().is_ok_and(|it| !it.permissions().readonly())
+    })
 }
 
 /// Tells apart any two states of a file, even if one was given the other's times.
@@ -105,6 +117,11 @@ impl Guard {
     /// Why this node cannot run the kind while its files have these identities, if it cannot.
     pub fn lack(&self, name: &str, identities: &Identities) -> Option<String> {
         let kind = self.charter.fleet.kinds.get(name).filter(|kind| kind.command.is_some())?;
+        if !kind.checks_writes
+            && let Some(cause) = corvid_runner::bar_to_unchecked_programs()
+        {
+            return Some(cause.into());
+        }
         if self.verified.lock().get(name) == Some(identities) {
             return None;
         }
@@ -123,7 +140,11 @@ impl Guard {
             let differs =
                 |path: &PathBuf| present(path).as_ref() != self.vouches.hash_of(name, path);
             if let Some(path) = named_paths(kind).find(differs) {
-                return Some(format!("{} is not as it was vouched for; {cure}", path.display()));
+                let flaw = match self.vouches.hash_of(name, &path) {
+                    Some(_) => "is not as it was vouched for",
+                    None => "came after the last vouch, and may not be whole",
+                };
+                return Some(format!("{} {flaw}; {cure}", path.display()));
             }
         } else {
             return Some(format!("nobody has vouched for this version of its program; {cure}"));

@@ -3,7 +3,7 @@
 //! A charter can arrive before its program does, or after. Either way one version's program must not
 //! run under another's name, and no file says which version it is. So somebody must vouch for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, chown};
@@ -56,8 +56,12 @@ impl Home {
 pub struct Vouch {
     /// `None` if the node has had the kind, and cannot tell at which version.
     pub version: Option<String>,
-    /// The hash of each file, as the node first saw it under this vouch.
+    /// The hash of each file, as it was when a command first named it under this vouch.
     files: BTreeMap<PathBuf, String>,
+    /// The paths that had no file then, or one that was being written. Nothing tells when a copy is
+    /// whole, so what comes there takes another vouch.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    missing: BTreeSet<PathBuf>,
     /// Whether it was given on the node, for a version that the node has yet to start on.
     is_ahead: bool,
     /// The last of the authority's vouches for all nodes that was heard. Each counts once.
@@ -74,10 +78,15 @@ impl Vouch {
     }
 
     fn bind_new_files(&mut self, kind: &Kind, home: Home) {
-        for path in programs::vouched_files(kind) {
+        for path in programs::named_paths(kind) {
             let name = home.name(&path);
-            if !self.files.contains_key(name) {
+            if self.files.contains_key(name) || self.missing.contains(name) {
+                continue;
+            }
+            if path.is_file() && !programs::is_being_written(&path) {
                 self.files.extend(hash(&path).map(|hash| (name.to_owned(), hash)));
+            } else {
+                self.missing.insert(name.to_owned());
             }
         }
     }
@@ -219,6 +228,9 @@ pub fn vouch(
     let kind = kind.ok_or_else(|| refuse(format!("it has no kind {name} with a command")))?;
     if charter.terms.programs.contains_key(name) {
         return Err(refuse(format!("it has the hash of {name}'s program, so copy that one here")));
+    }
+    if let Some(path) = programs::vouched_files(kind).find(|it| programs::is_being_written(it)) {
+        return Err(SettingsError::new(&path, "it is still being written; let the copy end first"));
     }
     let mut vouch = Vouch { is_ahead: kind.version != version, ..Vouch::of(version) };
     vouch.bind_new_files(kind, Home::of(settings));

@@ -164,6 +164,32 @@ fn a_vouch_holds_by_whichever_path_the_nodes_folder_is_reached() {
 }
 
 #[test]
+fn no_part_of_a_first_copy_runs_however_long_it_pauses() {
+    for (file, is_begun) in [("sh", false), ("script", false), ("sh", true), ("script", true)] {
+        let node = Node(TempDir::new().unwrap());
+        node.write("sh", "half");
+        node.write("script", "half");
+        let copy = fs::File::options().append(true).open(node.path(file)).unwrap();
+        if !is_begun {
+            fs::remove_file(node.path(file)).unwrap();
+        }
+        node.sign(1);
+        node.runs_after_a_start();
+        node.write(file, "half");
+        assert!(!node.runs_after_a_start(), "{file} {is_begun}");
+        if is_begun {
+            vouches::vouch(&node.settings(), "k", "1").unwrap_err();
+        }
+        // A copy that is cut off looks like one that has ended.
+        drop(copy);
+        assert!(!node.runs_after_a_start(), "{file} {is_begun}");
+        node.write(file, "whole");
+        node.vouch(1);
+        assert!(node.runs_after_a_start());
+    }
+}
+
+#[test]
 fn a_program_on_the_path_is_vouched_for_by_one_version_at_a_time() {
     let node = Node::at_version_1();
     let sign = |version| node.sign_command(version, &["sort".into()], &[]);
