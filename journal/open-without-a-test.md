@@ -7,8 +7,8 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
-| Two unsure runs [are cut alike](runs-write-to-memory.md) by a hard limit on every node, or by a task that uses up inodes or a quota and frees them within 100 ms | Read |
-| A script goes on, and its output is accepted, after a killer outside the kernel has ended one of its steps, or the sandbox a 32-bit one on ARM | Read |
+| Two unsure runs [are cut alike](what-a-second-run-cannot-catch.md) by a task that uses up the inodes with empty files, and removes them within 100 ms | Read |
+| A script goes on, and its output is accepted, after [a signal has ended a step](what-a-second-run-cannot-catch.md#a-step-that-somebody-kills) in its first 100 ms, or at any time before Linux 6.15 | Read |
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
@@ -17,6 +17,5 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |
 | A node [whose upgrade does not fit](one-migration.md) on a full file system starts again and again, and deletes nothing. The earlier program refuses its store, and the log does not name the upgrade | Seen |
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
-| If the first copy of an [unsigned program](programs-are-vouched-for.md) pauses for two seconds, the node vouches for the part that is there and runs it. The whole then needs `corvid installed` | Seen |
 | A put of a file that cannot fit is refused only after the file's first reading: 85 s for 40 GB, where 0.4.0 took 22 s | Seen |
 | Under a flood of puts on a small disk, a node briefly holds 129% to 148% of its `storage`, where 0.4.0 held 110%. It was not traced | Seen in a recorded run |

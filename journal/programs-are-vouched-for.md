@@ -30,7 +30,7 @@ said nothing about a version that arrived the day before.
 
 **What is left.** A node believes its first sight of a file under a vouch. If version 2 is installed on a node that has
 only ever had version 1 of the kind, and never its program, it runs as version 1. Only a command at every first
-installation would end that, and then no fleet file would work without one.
+installation would end that, and then no fleet file would work without one. [A later rule](a-copy-that-pauses.md) ends it.
 
 **The upgrade** vouches for what the notes of 0.4.0 say that the node ran at its last start. It reads no file's time.
 A kind that 0.3.0 ever marked as outdated is held back.

@@ -80,5 +80,5 @@ Files take memory. A run that outgrows it does its work up to three times. Progr
 
 **Deleted:** the file limit, the bound on `/dev/shm`, and the room set aside in standard output. Runs in memory make no check of the disk.
 
-**Open.** Two unsure runs can be cut alike by a hard limit on every node, or by a task that uses up inodes or a quota and frees them between two checks. A killer outside the kernel,
+**Open,** until [a later fix](what-a-second-run-cannot-catch.md). Two unsure runs can be cut alike by a hard limit on every node, or by a task that uses up inodes or a quota and frees them between two checks. A killer outside the kernel,
 such as earlyoom, goes unseen. Without namespaces, inputs are listed in the disk's order. On ARM a 32-bit program is still killed, and a script may go on without it.
