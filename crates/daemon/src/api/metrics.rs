@@ -12,6 +12,9 @@ use super::refusal::Result;
 use super::{Api, view};
 use crate::handle::on_disk;
 
+/// How many plans keep series of their own with no task on its way.
+const ENDED_PLANS: usize = 20;
+
 /// Read Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String, content_type = "text/plain")))]
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
@@ -21,7 +24,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     let (unsaved, unsaved_bytes) = on_disk(u64::MAX, move || catalog.unsaved()).await;
     page.gauge("unsaved_datasets", "Datasets of which only this node's copy is known.", unsaved);
     page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
-    add_plans(&mut page, &api.all_plans(true).await?.answer);
+    add_plans(&mut page, api.all_plans(true).await?.answer.into_iter().map(Series::of).collect());
     for (name, kind, help, value) in api.handle.counters().all() {
         // Prometheus asks for base units.
         let (name, value) = match name.strip_suffix("_microseconds") {
@@ -75,16 +78,51 @@ fn of_node(node: &Inspector) -> Page {
     page
 }
 
-fn add_plans(page: &mut Page, plans: &[PlanStatus]) {
+/// The figures of one plan, or the sum of several.
+#[derive(Default)]
+struct Series {
+    plan: String,
+    name: String,
+    tasks: [u64; TaskState::ALL.len()],
+    flagged: u64,
+    is_open: bool,
+}
+
+impl Series {
+    fn of(PlanStatus { plan, name, counts, flagged, .. }: PlanStatus) -> Self {
+        let tasks = TaskState::ALL.map(|state| counts.of(state).into());
+        let is_open = counts.waiting + counts.local + counts.saved + counts.failing > 0;
+        Self { plan, name, tasks, flagged: flagged.into(), is_open }
+    }
+}
+
+/// Takes the plans oldest first. Those that ended long ago are added up, so that sums stay right.
+fn add_plans(page: &mut Page, all: Vec<Series>) {
+    let (mut plans, mut ended) = (Vec::new(), 0);
+    let mut earlier = Series { plan: "earlier".into(), ..Series::default() };
+    for plan in all.into_iter().rev() {
+        ended += usize::from(!plan.is_open);
+        if plan.is_open || ended <= ENDED_PLANS {
+            plans.push(plan);
+            continue;
+        }
+        earlier.flagged += plan.flagged;
+        for (sum, tasks) in earlier.tasks.iter_mut().zip(plan.tasks) {
+            *sum += tasks;
+        }
+    }
+    if ended > ENDED_PLANS {
+        plans.push(earlier);
+    }
     page.family("tasks", "gauge", "A plan's tasks in each state, as this node knows them.");
-    for plan in plans {
-        for state in TaskState::ALL {
+    for plan in &plans {
+        for (state, tasks) in TaskState::ALL.into_iter().zip(plan.tasks) {
             let labels = [("plan", &*plan.plan), ("name", &plan.name), ("state", state.as_str())];
-            page.sample("tasks", &labels, plan.counts.of(state));
+            page.sample("tasks", &labels, tasks);
         }
     }
     page.family("flagged_tasks", "gauge", "A plan's tasks whose runs gave different bytes.");
-    for plan in plans {
+    for plan in &plans {
         page.sample("flagged_tasks", &[("plan", &plan.plan), ("name", &plan.name)], plan.flagged);
     }
 }
@@ -116,6 +154,26 @@ impl Page {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn plans_that_ended_long_ago_add_no_series_and_still_count() {
+        let page = |plans: usize| {
+            let plan = |number: usize| Series {
+                plan: number.to_string(),
+                flagged: 1,
+                is_open: number == 0,
+                ..Series::default()
+            };
+            let mut page = Page::default();
+            add_plans(&mut page, (0..plans).map(plan).collect());
+            page.0
+        };
+        let many = page(1000);
+        assert_eq!(many.lines().count(), page(30).lines().count());
+        for (plan, flagged) in [("0", 1), ("999", 1), ("earlier", 979)] {
+            assert!(many.contains(&format!("{{plan=\"{plan}\",name=\"\"}} {flagged}\n")), "{plan}");
+        }
+    }
 
     #[test]
     fn a_plan_name_stays_inside_its_label() {
