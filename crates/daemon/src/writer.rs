@@ -15,6 +15,8 @@ use crate::holding::{Holding, Turn};
 
 /// How often freed room is given back, and the node told what the file system has left.
 pub const HOUSEKEEPING_GAP: Duration = Duration::from_millis(500);
+/// Room is given back sooner once it is one part in this many of the node's `storage`.
+const GARBAGE_SHARE: u64 = 50;
 
 pub struct Writer {
     committer: Committer,
@@ -43,6 +45,7 @@ impl Writer {
             match self.holding.next_turn(housekeeping_at, self.full) {
                 Turn::Commit(step) => {
                     self.commit()?;
+                    self.bound_garbage();
                     self.holding.release(step);
                 }
                 Turn::Last(step) => {
@@ -74,6 +77,17 @@ impl Writer {
             self.handle.note_commit(took);
         }
         Ok(())
+    }
+
+    /// The node fills the room of what it has deleted as soon as the step is released.
+    fn bound_garbage(&mut self) {
+        self.committer.retire();
+        let handle = &self.handle;
+        let storage =
+            handle.fleet().node(handle.me()).storage_bytes / handle.settings().data_scale();
+        if let Err(error) = handle.store().sweep_if_over(storage / GARBAGE_SHARE) {
+            tracing::warn!(%error, "cannot give freed room back");
+        }
     }
 
     /// The planted bug shows only on a disk that is slower than the peer who hears the receipt.

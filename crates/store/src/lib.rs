@@ -15,6 +15,7 @@ mod commit;
 mod directory;
 mod durable;
 mod error;
+mod garbage;
 mod heap;
 mod incoming;
 mod inspect;
