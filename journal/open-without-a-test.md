@@ -17,5 +17,3 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |
 | A node [whose upgrade does not fit](one-migration.md) on a full file system starts again and again, and deletes nothing. The earlier program refuses its store, and the log does not name the upgrade | Seen |
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
-| A put of a file that cannot fit is refused only after the file's first reading: 85 s for 40 GB, where 0.4.0 took 22 s | Seen |
-| Under a flood of puts on a small disk, a node briefly holds 129% to 148% of its `storage`, where 0.4.0 held 110%. It was not traced | Seen in a recorded run |

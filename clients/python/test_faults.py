@@ -55,6 +55,13 @@ class FaultTest(unittest.TestCase):
         for _ in range(2):
             self.assertEqual(self.node.put("again/file", file)["size"], len(FRAME) - 7)
 
+    def test_a_file_that_cannot_fit_is_refused_before_it_is_read(self):
+        with tempfile.TemporaryFile() as file:
+            file.truncate(8 << 40)
+            with self.assertRaises(client.Refused) as refused:
+                self.node.put("vast", file)
+        self.assertEqual(refused.exception.code, "full")
+
     def test_a_file_that_changes_while_it_is_sent_binds_no_name(self):
         path = Path(self.enterContext(tempfile.TemporaryDirectory()), "frame")
 

@@ -487,7 +487,7 @@ class Client:
             try:
                 url = f"/v1/{path}?{urlencode(pairs)}"
                 headers = self._headers | upload.headers
-                connection.request(method, url, upload.chunks(), headers)
+                connection.request(method, url, upload.chunks(connection.sock), headers)
             except (BrokenPipeError, ConnectionResetError):
                 if upload.is_reading:
                     raise

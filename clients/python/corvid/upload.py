@@ -4,6 +4,8 @@ import contextlib
 import hashlib
 import io
 import os
+import select
+import socket
 import stat
 from collections.abc import Iterator
 from gzip import GzipFile
@@ -32,8 +34,12 @@ class Upload:
         else:
             self._file = body
         self._start = self._file.tell() if self._file.seekable() else None
+        # A wrapper may give fewer bytes than its file has.
+        is_plain = type(getattr(self._file, "raw", self._file)) is io.FileIO
+        if is_plain and self._start is not None and (stamp := _stamp(self._file)):
+            self.headers["corvid-least-size"] = str(max(stamp[0] - self._start, 0))
 
-    def chunks(self) -> Iterator[bytes]:
+    def chunks(self, node: socket.socket) -> Iterator[bytes]:
         """A file's bytes as they were at one moment. Raises before their end if it changes.
 
         Times miss a write that is under way or goes through a mapping, so a file is
@@ -46,7 +52,11 @@ class Upload:
             yield from self._read()
             return
         first, second = hashlib.sha256(), hashlib.sha256()
+        answer = select.poll()
+        answer.register(node, select.POLLIN)
         for chunk in self._read():
+            if answer.poll(0):
+                raise BrokenPipeError("the node has answered already")
             first.update(chunk)
         self._file.seek(self._start)
         self.sent = 0

@@ -76,9 +76,21 @@ impl Client {
 
     /// Stores one dataset of any size. Returns once it is fsynced on this node.
     pub async fn put(&self, new: &NewDataset, tree: bool, body: impl Into<Body>) -> Result<Stored> {
+        self.put_at_least(new, tree, 0, body).await
+    }
+
+    /// The same, but the node refuses at once if it has no room for `size` bytes.
+    pub async fn put_at_least(
+        &self,
+        new: &NewDataset,
+        tree: bool,
+        size: u64,
+        body: impl Into<Body>,
+    ) -> Result<Stored> {
         let attributes = Some(serde_json::json!(new.attributes).to_string());
         let query = PutQuery { name: new.name.clone(), priority: new.priority, attributes, tree };
-        json(self.request(Method::PUT, &["data"]).query(&query).body(body)).await
+        let request = self.request(Method::PUT, &["data"]).header(headers::LEAST_SIZE, size);
+        json(request.query(&query).body(body)).await
     }
 
     /// Stores many small datasets under one fsync, within [`limits`](crate::limits).
@@ -273,6 +285,12 @@ impl Client {
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
         json(self.request(Method::POST, path).json(body)).await
+    }
+
+    /// In Prometheus's text format.
+    pub async fn metrics(&self) -> Result<String> {
+        let url = self.base.join("/metrics").expect("it is a valid path");
+        Ok(send(self.http.get(url).bearer_auth(&self.credential)).await?.text().await?)
     }
 
     fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {

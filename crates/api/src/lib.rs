@@ -33,7 +33,7 @@ pub mod limits {
     pub const WAIT_MS: u64 = 60_000;
 }
 
-/// The headers that describe a downloaded dataset.
+/// The headers that describe a dataset on its way.
 pub mod headers {
     pub const HASH: &str = "corvid-hash";
     /// A [`State`](crate::State).
@@ -43,4 +43,6 @@ pub mod headers {
     pub const FLAGGED: &str = "corvid-flagged";
     pub const TREE: &str = "corvid-tree";
     pub const WITHDRAWN: &str = "corvid-withdrawn";
+    /// Of a put that is sent in chunks: the least that it will take, in bytes.
+    pub const LEAST_SIZE: &str = "corvid-least-size";
 }

@@ -3,7 +3,7 @@
 #[path = "../../store/tests/store/tmpfs.rs"]
 mod tmpfs;
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -89,6 +89,11 @@ async fn until_it_has(node: &LocalNode, names: &[String], size: u64) {
         until(&format!("{} has {name}", node.name()), async || reads(&client, name, size).await)
             .await;
     }
+}
+
+async fn gauge(client: &Client, name: &str) -> u64 {
+    let (page, name) = (client.metrics().await.unwrap(), format!("corvid_{name} "));
+    page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
 }
 
 fn count(node: &LocalNode, wanted: impl Fn(&Event) -> bool) -> usize {
@@ -212,6 +217,33 @@ async fn released_data_makes_way_for_every_kind_of_put_on_a_file_system_that_has
 }
 
 #[tokio::test]
+async fn a_flood_of_puts_over_released_data_stays_near_the_nodes_storage() {
+    let dir = tempfile::tempdir().unwrap();
+    let fleet = "name = 'basin'\nmax_drift_ppm = 200\nnode = [
+        { name = 'lander-{1..2}', role = 'lander', storage = '50 MB', slots = 1 },
+        { name = 'rover', role = 'rover', storage = '1 GB', slots = 1 }]";
+    let fleet = LocalFleet::start(dir.path(), fleet, quick()).await.unwrap();
+    // No sweep ends without it.
+    fleet.isolate("rover");
+    let lander = fleet.node("lander-1");
+    let (client, old) = (lander.client().await.unwrap(), names("old", 30));
+    for name in &old {
+        put(&client, name, MB).await.unwrap();
+        client.flush().await.unwrap();
+    }
+    until_it_has(fleet.node("lander-2"), &old, MB).await;
+    client.release(&Release { names: old, ..Release::default() }).await.unwrap();
+    until("all is reclaimable", async || gauge(&client, "reclaimable_bytes").await == 30 * MB)
+        .await;
+    for name in names("new", 35) {
+        put(&client, &name, MB).await.unwrap();
+        let files = lander.settings().data.join("bytes").read_dir().unwrap().flatten();
+        let used: u64 = files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum();
+        assert!(used <= 52 * MB, "{used} bytes after {name}");
+    }
+}
+
+#[tokio::test]
 async fn a_full_file_system_is_cleared_of_stowed_copies() {
     if !in_own_namespace() {
         return;
@@ -232,8 +264,7 @@ async fn a_full_file_system_is_cleared_of_stowed_copies() {
     }
     until_it_has(fleet.node("archive-1"), &all, MB / 2).await;
     until_it_has(fleet.node("archive-2"), &all, MB / 2).await;
-    // Packs are stowed after two idle hours.
-    tokio::time::sleep(Duration::from_secs(40)).await;
+    until("all is stowed", async || gauge(&client, "datasets_in_memory").await == 0).await;
     tmpfs.fill();
     until("it takes a put", async || put(&client, "raw/new", 4 * MB).await.is_ok()).await;
 }
@@ -269,12 +300,17 @@ async fn what_has_come_of_a_pack_does_not_count_against_its_rest() {
     let links = Links::Trace(corvid_emulator::always_up(2, 100_000));
     let options = Options { links, time_scale: 200.0, ..Options::new(CORVID) };
     let Basin { fleet, _dir } = basin("1 GB", 1, options).await;
-    let (_tmpfs, _) = move_to_tmpfs(&fleet).await;
+    let (_tmpfs, client) = move_to_tmpfs(&fleet).await;
+    until("it has measured its disk", async || gauge(&client, "free_bytes").await > 0).await;
+    let free = gauge(&client, "free_bytes").await;
     put(&fleet.node("lander-1").client().await.unwrap(), "raw/large", 8 * MB).await.unwrap();
     fleet.rejoin("rover");
     until("most has crossed", async || fleet.emulator().traffic().payload_bytes >= 7 * MB).await;
     fleet.isolate("rover");
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    until("it has measured what came", async || {
+        gauge(&client, "links").await == 0 && gauge(&client, "free_bytes").await < free - 6 * MB
+    })
+    .await;
     fleet.rejoin("rover");
     until_it_has(fleet.node("rover"), &["raw/large".into()], 8 * MB).await;
 }

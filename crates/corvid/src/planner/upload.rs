@@ -20,6 +20,7 @@ use super::output;
 use crate::exit::OrBadInput;
 
 const CHUNK_BYTES: usize = 256 << 10;
+const UNREAD: &str = "the node stopped reading";
 
 static SPENT: AtomicBool = AtomicBool::new(false);
 
@@ -91,6 +92,22 @@ impl Source {
         path.metadata().ok().filter(|file| file.is_file()).map(|file| file.len())
     }
 
+    /// A pipe tells nothing, and a folder's archive takes more than its files.
+    fn least_size(&self) -> u64 {
+        let left = |stdin: Redirected| stdin.file.metadata().ok()?.len().checked_sub(stdin.offset);
+        match self {
+            Self::Stdin => Redirected::stdin().and_then(left).unwrap_or(0),
+            Self::File(_) => self.size().unwrap_or(0),
+            Self::Folder(path) => {
+                let entries = WalkDir::new(path).into_iter().flatten().flat_map(|it| it.metadata());
+                entries
+                    .filter(|it| it.is_file())
+                    .map(|file| file.len())
+                    .fold(0, u64::saturating_add)
+            }
+        }
+    }
+
     fn check_is_open(&self) -> anyhow::Result<()> {
         let is_closed = match self {
             Self::Stdin => is_stdin_closed(),
@@ -120,7 +137,7 @@ impl Source {
         if self.is_read_once() {
             return self.write_hashed(sink);
         }
-        let before = (self.stamp(), self.write_hashed(&mut io::sink())?);
+        let before = (self.stamp(), self.write_hashed(&mut Withheld(&mut *sink))?);
         let hash = self.write_hashed(sink)?;
         let name = match self {
             Self::Stdin => Path::new("standard input"),
@@ -194,6 +211,19 @@ impl<W: Write> Write for Hashing<W> {
     }
 }
 
+/// Passes nothing on, but fails once the sink would.
+struct Withheld<W>(W);
+
+impl<W: Write> Write for Withheld<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.flush().map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
 /// Passes what is written to the request.
 struct Pipe {
     chunks: mpsc::Sender<io::Result<Bytes>>,
@@ -202,11 +232,11 @@ struct Pipe {
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let sent = self.chunks.blocking_send(Ok(Bytes::copy_from_slice(bytes)));
-        sent.map(|()| bytes.len()).map_err(|_| io::Error::other("the node stopped reading"))
+        sent.map(|()| bytes.len()).map_err(|_| io::Error::other(UNREAD))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        if self.chunks.is_closed() { Err(io::Error::other(UNREAD)) } else { Ok(()) }
     }
 }
 
@@ -217,7 +247,7 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
         client.health().await?;
         SPENT.store(true, Ordering::Relaxed);
     }
-    let tree = matches!(source, Source::Folder(_));
+    let (tree, size) = (matches!(source, Source::Folder(_)), source.least_size());
     let bar = output::byte_bar(source.size());
     let (chunks, body) = mpsc::channel(4);
     let (report, mut read) = tokio::sync::oneshot::channel();
@@ -234,7 +264,8 @@ pub async fn upload(client: &Client, new: &NewDataset, source: Source) -> anyhow
             _ = pipe.chunks.blocking_send(Err(io::Error::other("the source failed")));
         }
     });
-    let stored = client.put(new, tree, Body::wrap_stream(ReceiverStream::new(body))).await;
+    let stored =
+        client.put_at_least(new, tree, size, Body::wrap_stream(ReceiverStream::new(body))).await;
     let hash = read.try_recv().ok().transpose().or_bad_input()?;
     let stored = stored?;
     let intact = hash.is_some_and(|hash| hash.to_hex().as_str() == stored.hash);

@@ -213,6 +213,17 @@ fn what_does_not_fit_is_refused_by_name() {
     basin.put("r1", "small", "still works");
 }
 
+/// Reading it would take hours.
+#[test]
+fn what_cannot_fit_is_refused_before_it_is_read() {
+    let basin = Basin::of(1);
+    std::fs::create_dir(basin.path("frames")).unwrap();
+    std::fs::File::create(basin.path("frames/vast")).unwrap().set_len(8 << 40).unwrap();
+    for source in ["frames/vast", "frames", "frames --each"] {
+        basin.run("r1", &format!("put vast {source}")).exits(1).says("no room for vast");
+    }
+}
+
 #[test]
 fn damaged_bytes_are_never_written_out() {
     let basin = Basin::of(1);

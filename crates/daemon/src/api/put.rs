@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE};
 use bytes::Bytes;
+use corvid_api::headers::LEAST_SIZE;
 use corvid_api::{
     Done, Names, NewDataset, Pin, Pinned, PutOutcome, PutQuery, Stored, frames, limits,
 };
@@ -28,7 +29,11 @@ use crate::{Put, StageError};
 ///
 /// Answers once it is fsynced on this node. A body that is cut short stores nothing.
 #[utoipa::path(
-    put, path = "/v1/data", params(PutQuery),
+    put, path = "/v1/data",
+    params(
+        PutQuery,
+        ("corvid-least-size" = Option<u64>, Header, description = "Has a body in chunks refused at once if so many bytes do not fit"),
+    ),
     request_body(content = inline(Binary), content_type = "application/octet-stream"),
     responses((status = 200, body = Stored)),
 )]
@@ -45,7 +50,7 @@ pub async fn put(
 
     let handle = &api.handle;
     let mut room = Room::new(&api, &new.name);
-    room.admit(body.size_hint().lower()).await?;
+    room.admit(body.size_hint().lower().max(least_size(&headers)?)).await?;
     let arriving = (body.into_data_stream(), room);
     let parts = stream::try_unfold(arriving, async |(mut parts, mut room)| {
         let Some(part) = room.hold_for(parts.next()).await? else { return Ok(None) };
@@ -139,6 +144,12 @@ impl Batch {
         }
         all
     }
+}
+
+fn least_size(headers: &HeaderMap) -> Result<u64> {
+    let Some(value) = headers.get(LEAST_SIZE) else { return Ok(0) };
+    let size = value.to_str().ok().and_then(|text| text.parse().ok());
+    size.ok_or_else(|| invalid(format!("{LEAST_SIZE} must be a number of bytes")))
 }
 
 /// Each of these headers says that the body is not the dataset's bytes.
