@@ -39,6 +39,8 @@ const CHAIN_STORMS: u64 = 4;
 pub const FIRST_TWISTED_SEED: u64 = 1_000_000_000;
 /// Seeds from this one on also draw whims, small limits, full landers and lasting holds.
 pub const FIRST_WIDE_SEED: u64 = 2_000_000_000;
+/// Seeds from this one on also give some plans a `start`, before or after their submission.
+const FIRST_TIMED_SEED: u64 = 2_002_000_000;
 
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
@@ -218,6 +220,17 @@ impl Case {
             files.push(("forecast.csv".into(), forecast));
         }
         files.insert(0, ("scenario.toml".into(), scenario + &work.blocks + &weather.faults));
+        if seed >= FIRST_TIMED_SEED {
+            let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(32)));
+            for (_, plan) in work.plans.iter_mut().filter(|(_, plan)| !plan.contains("repeat =")) {
+                if dice.chance(0.3) {
+                    plan.insert_str(
+                        0,
+                        &format!("start = \"sol 0 + {}ms\"\n", dice.moment(&(0..now))),
+                    );
+                }
+            }
+        }
         files.extend(work.plans);
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
             needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
