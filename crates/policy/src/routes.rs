@@ -206,7 +206,7 @@ fn latest_departures(forecast: &Forecast, nodes: usize, home: NodeId, due: Milli
     let mut improved = true;
     while std::mem::take(&mut improved) {
         for contact in before.iter().rev().filter(|contact| contact.end + LOOKBACK > due) {
-            for (from, to) in [(contact.a, contact.b), (contact.b, contact.a)] {
+            for (from, to, _) in contact.directions() {
                 let onward = latest
                     .get(to.index())
                     .map_or(0, |onward| onward.saturating_sub(contact.delay + MINUTE));

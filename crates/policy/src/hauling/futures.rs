@@ -66,6 +66,8 @@ struct Meeting {
     at: f32,
     delay: f32,
     ends: [NodeId; 2],
+    /// Otherwise only the first end sends.
+    is_mutual: bool,
     futures: u16,
     begins: bool,
 }
@@ -97,10 +99,6 @@ struct Arrivals {
 
 fn seconds(time: Millis) -> f32 {
     time as f32 / SECOND as f32
-}
-
-fn bytes_per_s(contact: &Contact) -> f64 {
-    contact.a_to_b_bps.min(contact.b_to_a_bps).max(1) as f64 / 8.0
 }
 
 fn draw(key: impl std::hash::Hash) -> u64 {
@@ -163,16 +161,27 @@ impl Futures {
                 break;
             }
             last_end = last_end.max(contact.end);
-            let futures = self.futures_with(contact, *backlog_bytes);
-            // A pack waits for half of what the contact carries of the backlog.
-            let length = seconds(contact.end.saturating_sub(contact.start));
-            let turn = (*backlog_bytes as f32 / bytes_per_s(contact) as f32).min(length) / 2.0;
-            let (ends, delay) = ([contact.a, contact.b], seconds(contact.delay) + turn);
-            let mut at = contact.start.max(*now);
-            while at < contact.end.min(horizon) {
-                let begins = at == contact.start;
-                self.meetings.push(Meeting { at: seconds(at - now), delay, ends, futures, begins });
-                at += SLIP.max((at - now) / TICK_SHARE);
+            let is_mutual = contact.a_to_b_bps == contact.b_to_a_bps;
+            for (from, to, bps) in contact.directions().take(if is_mutual { 1 } else { 2 }) {
+                let bytes_per_s = bps as f64 / 8.0;
+                let futures = self.futures_with(contact, bytes_per_s, *backlog_bytes);
+                // A pack waits for half of what the contact carries of the backlog.
+                let length = seconds(contact.end.saturating_sub(contact.start));
+                let turn = (*backlog_bytes as f32 / bytes_per_s as f32).min(length) / 2.0;
+                let (ends, delay) = ([from, to], seconds(contact.delay) + turn);
+                let mut at = contact.start.max(*now);
+                while at < contact.end.min(horizon) {
+                    let begins = at == contact.start;
+                    self.meetings.push(Meeting {
+                        at: seconds(at - now),
+                        delay,
+                        ends,
+                        is_mutual,
+                        futures,
+                        begins,
+                    });
+                    at += SLIP.max((at - now) / TICK_SHARE);
+                }
             }
         }
         self.horizon = seconds(horizon.min(last_end) - now);
@@ -181,9 +190,8 @@ impl Futures {
     }
 
     /// The futures in which the contact happens, and has room for a given pack of the backlog.
-    fn futures_with(&self, contact: &Contact, backlog_bytes: u64) -> u16 {
-        let volume =
-            bytes_per_s(contact) * f64::from(seconds(contact.end.saturating_sub(contact.start)));
+    fn futures_with(&self, contact: &Contact, bytes_per_s: f64, backlog_bytes: u64) -> u16 {
+        let volume = bytes_per_s * f64::from(seconds(contact.end.saturating_sub(contact.start)));
         let chance = RELIABILITY * (volume / backlog_bytes.max(1) as f64).min(1.0);
         let luck = draw((contact.start, contact.a, contact.b));
         // The same share of the futures, but other ones for each contact.
@@ -258,7 +266,8 @@ impl Futures {
         });
         let lands = meeting.at + meeting.delay;
         for (from, to) in [(a, b), (b, a)] {
-            if to != self.me && (from != self.me || meeting.begins) {
+            let sends = from == a || meeting.is_mutual;
+            if sends && to != self.me && (from != self.me || meeting.begins) {
                 let onward = &best[to.index()];
                 let via = std::array::from_fn(|k| {
                     cost[k] + if onward[k] > lands { onward[k] } else { lands }
@@ -348,6 +357,17 @@ mod tests {
         assert_eq!(within(futures.delays(NEAR, HOME, 0), 10), 0);
         assert_eq!(futures.delays(OTHER, HOME, 0), NEVER);
         assert_eq!(futures.delays(NEAR, HOME, 16 * MINUTE), NEVER);
+    }
+
+    #[test]
+    fn a_one_way_pass_serves_its_own_direction_after_its_delay() {
+        let pass = |a, b| Contact { b_to_a_bps: 0, delay: 20 * MINUTE, ..contact(a, b, 10) };
+        let forecast = [pass(NEAR, HOME), pass(HOME, OTHER)];
+        let crowded = Knowledge { backlog_bytes: 1_000_000, ..knowledge(&forecast) };
+        let mut futures = Futures::draw(&crowded);
+        let delays = futures.delays(NEAR, HOME, 0);
+        assert!(within(delays, 30) == 0 && within(delays, 31) >= 13);
+        assert_eq!(futures.delays(OTHER, HOME, 0), NEVER);
     }
 
     #[test]
