@@ -128,8 +128,10 @@ impl Absences {
             // it is: by default three hours for a lander, and thirty for the others.
             let (usual, assumed) = match fleet.role(node) {
                 Role::Rover => (of_any_rover, fleet.silence / 8 * 5),
-                Role::Lander => (longest[node.index()], fleet.silence / 16),
-                Role::Archive => (longest[node.index()], fleet.silence / 8 * 5),
+                Role::Lander if !fleet.is_relay(node) => {
+                    (longest[node.index()], fleet.silence / 16)
+                }
+                Role::Lander | Role::Archive => (longest[node.index()], fleet.silence / 8 * 5),
             };
             let assumed = assumed.saturating_sub(watched.saturating_sub(age.unwrap_or(0)));
             absence.allowed = (usual + usual / 2 + margin).max(assumed).min(fleet.silence);
@@ -201,6 +203,7 @@ mod tests {
                 nodes: roles.into_iter().flatten().map(node).collect(),
                 founders: 9,
                 escrow: Default::default(),
+                relays: Default::default(),
                 kinds: [].into(),
             };
             let (ages, absences) = (vec![Some(0); 9], Absences::default());

@@ -83,6 +83,16 @@ pub struct Limits {
     pub log_bytes: Option<u64>,
 }
 
+/// What only carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relays {
+    /// Copies drain through these as through landers, whose [`Role`] they have. They run no tasks,
+    /// witness nothing and take no plan over.
+    pub nodes: BTreeSet<NodeId>,
+    /// The labels in traces of relays that do not run Corvid.
+    pub foreign: Vec<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
     pub name: String,
@@ -94,6 +104,7 @@ pub struct Fleet {
     /// How many of them the fleet began with.
     pub founders: usize,
     pub escrow: Escrow,
+    pub relays: Relays,
     pub kinds: BTreeMap<String, Kind>,
 }
 
@@ -107,6 +118,20 @@ impl Fleet {
         self.nodes.get(id.index()).map_or(Role::Rover, |node| node.role)
     }
 
+    pub fn is_relay(&self, id: NodeId) -> bool {
+        self.relays.nodes.contains(&id)
+    }
+
+    /// As the fleet file has it.
+    pub fn role_name(&self, id: NodeId) -> &'static str {
+        match self.role(id) {
+            Role::Rover => "rover",
+            Role::Lander if self.is_relay(id) => "relay",
+            Role::Lander => "lander",
+            Role::Archive => "archive",
+        }
+    }
+
     pub fn contains(&self, id: NodeId) -> bool {
         id.index() < self.nodes.len()
     }
@@ -118,12 +143,13 @@ impl Fleet {
     /// The same on every node: landers, then archives, then rovers, in the fleet file's order.
     /// Some nodes have yet to hear of one that was added, so that counts only beside a lone founder.
     pub fn first_witnesses(&self) -> Vec<NodeId> {
-        let mut nodes: Vec<NodeId> = self.ids().collect();
+        let mut nodes: Vec<NodeId> = self.ids().filter(|&node| !self.is_relay(node)).collect();
+        let founders = nodes.iter().filter(|&&node| self.is_founder(node)).count();
         nodes.sort_by_key(|&node| match self.is_founder(node) {
             true => self.role(node).rank_as_witness(),
             false => u8::MAX,
         });
-        nodes.truncate(self.founders.clamp(2, WITNESSES));
+        nodes.truncate(founders.clamp(2, WITNESSES));
         nodes
     }
 

@@ -27,6 +27,7 @@ fn fleet(nodes: &[(Role, Place)], founders: usize) -> Fleet {
         nodes: nodes.iter().enumerate().map(spec).collect(),
         founders,
         escrow: Escrow { places, ..Escrow::default() },
+        relays: Default::default(),
         kinds: BTreeMap::new(),
     }
 }

@@ -29,6 +29,7 @@ fn fleet() -> Fleet {
         nodes: Vec::new(),
         founders: 0,
         escrow: Default::default(),
+        relays: Default::default(),
         kinds,
     }
 }

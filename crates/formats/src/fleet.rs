@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 
-use corvid_core::fleet::{Escrow, Fleet, Kind, Limits, NodeSpec, Place, Role};
+use corvid_core::fleet::{Escrow, Fleet, Kind, Limits, NodeSpec, Place, Relays, Role};
 use corvid_core::ids::NodeId;
 use corvid_core::needs::Demand;
 use corvid_core::plan::{BlockKeys, Each};
@@ -18,6 +18,7 @@ use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_rate, parse_size};
 
 pub const MAX_NODES: usize = 10_000;
+const MAX_FOREIGN_RELAYS: usize = 32;
 pub(crate) const MAX_SLOTS: u32 = 4_096;
 const MAX_DRIFT_PPM: u32 = 100_000;
 /// A node's name is also a host's and a folder's.
@@ -30,6 +31,8 @@ struct FleetFile {
     name: String,
     max_drift_ppm: u32,
     silence: Option<String>,
+    #[serde(default)]
+    foreign_relays: Vec<String>,
     node: Vec<NodeBlock>,
     #[serde(default)]
     kind: BTreeMap<String, KindTable>,
@@ -41,7 +44,7 @@ struct NodeBlock {
     name: String,
     #[serde(default)]
     each: Variables,
-    role: Role,
+    role: RoleKey,
     storage: String,
     slots: Option<u32>,
     memory: Option<String>,
@@ -50,6 +53,15 @@ struct NodeBlock {
     produces: Option<String>,
     basin: Option<String>,
     team: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum RoleKey {
+    Rover,
+    Lander,
+    Archive,
+    Relay,
 }
 
 #[derive(Deserialize)]
@@ -125,7 +137,7 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
     let silence = plain.optional("silence", &file.silence, positive(parse_duration))?;
 
     let (mut nodes, mut escrow) = (Vec::new(), Escrow::default());
-    let mut taken = FxHashSet::default();
+    let (mut taken, mut relays) = (FxHashSet::default(), Relays::default());
     each_block("node", &file.node, |_, block| {
         block.each.repeat(|filler| {
             let (spec, names) = (block.spec(filler)?, filler.names("name", &block.name)?);
@@ -141,6 +153,9 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
                 if place != Place::default() {
                     escrow.places.insert(NodeId(nodes.len() as u16), place.clone());
                 }
+                if block.role == RoleKey::Relay {
+                    relays.nodes.insert(NodeId(nodes.len() as u16));
+                }
                 nodes.push(NodeSpec { name, ..spec.clone() });
             }
             Ok(())
@@ -149,11 +164,36 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
     if nodes.is_empty() {
         return Err(Flaw::at("node", "the fleet has no nodes"));
     }
+    if relays.nodes.len() == nodes.len() {
+        return Err(Flaw::at("node", "the fleet has only relays"));
+    }
+    for pattern in &file.foreign_relays {
+        for label in plain.names("foreign_relays", pattern)? {
+            if !taken.insert(label.clone()) {
+                return Err(Flaw::at(
+                    "foreign_relays",
+                    format!("the name {label:?} is used twice"),
+                ));
+            }
+            relays.foreign.push(label);
+        }
+        if relays.foreign.len() > MAX_FOREIGN_RELAYS {
+            return Err(Flaw::at("foreign_relays", format!("the limit is {MAX_FOREIGN_RELAYS}")));
+        }
+    }
 
     let silence = silence.unwrap_or(DEFAULT_SILENCE);
     let (name, max_drift_ppm, founders) = (file.name, file.max_drift_ppm, nodes.len());
-    let mut fleet =
-        Fleet { name, max_drift_ppm, silence, nodes, founders, escrow, kinds: BTreeMap::new() };
+    let mut fleet = Fleet {
+        name,
+        max_drift_ppm,
+        silence,
+        nodes,
+        founders,
+        escrow,
+        relays,
+        kinds: BTreeMap::new(),
+    };
     check_teams(&fleet).map_err(|cause| Flaw::at("node", cause))?;
     for (name, table) in file.kind {
         let add = || {
@@ -184,7 +224,7 @@ fn check_teams(fleet: &Fleet) -> Result<(), String> {
 
 impl NodeBlock {
     fn place(&self, filler: Filler) -> Result<Place, Flaw> {
-        if self.team.is_some() && self.role != Role::Rover {
+        if self.team.is_some() && self.role != RoleKey::Rover {
             return Err(Flaw::at("team", "only a rover is in a team"));
         }
         let label = |text: &str| check_label(text).map(|()| text.to_owned());
@@ -195,8 +235,11 @@ impl NodeBlock {
     /// All but the name.
     fn spec(&self, filler: Filler) -> Result<NodeSpec, Flaw> {
         let slots = match (self.role, self.slots) {
-            (Role::Archive, None | Some(0)) => 0,
-            (Role::Archive, _) => return Err(Flaw::at("slots", "an archive runs no tasks; use 0")),
+            (RoleKey::Archive | RoleKey::Relay, None | Some(0)) => 0,
+            (RoleKey::Relay, _) => return Err(Flaw::at("slots", "a relay runs no tasks; use 0")),
+            (RoleKey::Archive, _) => {
+                return Err(Flaw::at("slots", "an archive runs no tasks; use 0"));
+            }
             (_, None) => return Err(Flaw::new("missing field `slots`")),
             (_, Some(slots @ ..=MAX_SLOTS)) => slots,
             (_, Some(_)) => return Err(Flaw::at("slots", format!("the limit is {MAX_SLOTS}"))),
@@ -207,7 +250,11 @@ impl NodeBlock {
         }
         Ok(NodeSpec {
             name: String::new(),
-            role: self.role,
+            role: match self.role {
+                RoleKey::Rover => Role::Rover,
+                RoleKey::Lander | RoleKey::Relay => Role::Lander,
+                RoleKey::Archive => Role::Archive,
+            },
             storage_bytes: filler.value("storage", &self.storage, positive(parse_size))?,
             slots,
             memory_bytes: filler.optional("memory", &self.memory, positive(parse_size))?,

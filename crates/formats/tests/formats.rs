@@ -109,6 +109,56 @@ fn the_fastest_of_overlapping_rows_holds() {
 }
 
 #[test]
+fn foreign_relays_are_folded_into_contacts_between_nodes() {
+    let mut fleet = fleet();
+    fleet.relays.foreign = vec!["orbiter".into(), "dish".into()];
+    let folded =
+        |rows: &str| {
+            let source = Source::new("t", &format!("start,end,a,b,rate,rate_back,delay\n{rows}"));
+            let contacts = parse_trace(&source, &fleet, &TraceOptions::default()).unwrap().contacts;
+            assert!(contacts.iter().all(|c| (c.a, c.b) == (NodeId(1), NodeId(2))));
+            Vec::from_iter(contacts.iter().map(|c| {
+                [c.start / 1000, c.end / 1000, c.a_to_b_bps, c.b_to_a_bps, c.delay / 1000]
+            }))
+        };
+    // The first bit waits for the pass at 1,000 s, which has room for half of what could be sent.
+    let kept = "0,100,2,orbiter,800,0,0\n1000,1100,orbiter,dish,400,0,600\n0,9000,dish,3,9999,,0";
+    assert_eq!(folded(kept), [[0, 100, 400, 0, 1600]]);
+    assert_eq!(
+        folded(&format!("{kept}\n200,300,2,orbiter,800,0,0")),
+        [[0, 100, 200, 0, 1600], [200, 300, 200, 0, 1400]]
+    );
+    assert_eq!(folded(&kept.replace("0,100,2", "2000,2100,2")), [[0; 5]; 0]);
+    let slow = "0,100,2,orbiter,700,0,0\n1000,2000,orbiter,3,100,0,0";
+    assert_eq!(folded(slow), [[0, 50, 700, 0, 1300], [50, 100, 700, 0, 1600]]);
+    // A direct link holds while it lasts, and only it can have a session.
+    assert_eq!(
+        folded("0,100,2,orbiter,800,,0\n0,100,orbiter,3,400,,0\n40,60,2,3,10,,0"),
+        [[0, 40, 400, 400, 3], [40, 60, 10, 10, 0], [60, 100, 400, 400, 3]]
+    );
+}
+
+#[test]
+fn a_relay_runs_nothing_and_is_no_witness() {
+    let parse = |keys: &str| {
+        let nodes = format!(
+            "{{ name = 'orbiter', role = 'relay', storage = '1 GB'{keys} }}, \
+            {{ name = 'r-{{1..3}}', role = 'rover', storage = '1 GB', slots = 1 }}"
+        );
+        parse_fleet(&Source::new(
+            "f",
+            &format!("name = 'f'\nmax_drift_ppm = 1\nkind.k.synthetic = true\nnode = [{nodes}]"),
+        ))
+    };
+    assert!(parse(", slots = 1").unwrap_err().cause.contains("a relay runs no tasks"));
+    let fleet = parse("").unwrap();
+    assert_eq!(fleet.first_witnesses(), [1, 2, 3].map(NodeId));
+    let plan = "name = 'p'\nwitnesses = ['orbiter', 'r-1']\n\
+        tasks = [{ name = 't', kind = 'k', runtime = '1s', output_size = '1 B', deadline = '1h' }]";
+    assert!(parse_plan(&Source::new("p", plan), &fleet).unwrap_err().cause.contains("is a relay"));
+}
+
+#[test]
 fn a_row_can_give_the_way_back_its_own_rate_or_none() {
     let rows = "start,end,a,b,rate,rate_back,delay\n0,10,2,3,500,0,600\n5,20,3,2,70,0,600\n\
                 30,40,2,3,500,90,600\n50,60,2,3,500,,600\n70,80,2,3,0,90,600";
@@ -126,16 +176,19 @@ fn a_row_can_give_the_way_back_its_own_rate_or_none() {
 }
 
 #[test]
-fn a_ccsds_pair_that_holds_sessions_needs_both_directions() {
+fn a_link_is_one_way_while_only_one_direction_is_up() {
     assert_eq!(
         listing(&sample("ccsds.csv")),
-        ["0-2 0..50 0/1000 2000ms", "0-3 0..1000 100/200 150ms", "0-1 20.5..60 4000/1000 2000ms"]
+        [
+            "0-2 0..50 0/1000 2000ms",
+            "0-3 0..1000 100/200 150ms",
+            "0-1 10..20.5 4000/0 2000ms",
+            "0-1 20.5..60 4000/1000 2000ms",
+            "0-1 60..90 0/1000 2000ms"
+        ]
     );
     let lone = "start,end,a,b,rate,rate_back\n0,10,2,3,500,500\n20,30,2,3,500,0";
-    assert_eq!(
-        listing(&Source::new("t", lone)),
-        ["1-2 0..10 500/500 5ms", "3: the other direction is never up with it"]
-    );
+    assert_eq!(listing(&Source::new("t", lone)), ["1-2 0..10 500/500 5ms", "1-2 20..30 500/0 5ms"]);
 }
 
 #[test]
@@ -151,7 +204,10 @@ fn ion_counts_bytes_and_moves_its_reference_cumulatively() {
     );
     let dated = "a contact 2031/04/01-00:00:00 2031/04/01-00:02:00 2 3 1\n\
                  a contact 2031/04/01-00:01:00 2031/04/01-00:03:00 3 2 1";
-    assert_eq!(listing(&Source::new("t", dated)), ["1-2 60..120 8/8 5ms"]);
+    assert_eq!(
+        listing(&Source::new("t", dated)),
+        ["1-2 0..60 8/0 5ms", "1-2 60..120 8/8 5ms", "1-2 120..180 0/8 5ms"]
+    );
     assert_eq!(
         listing(&Source::new("t", "a contact +0 2009/01/01-00:00:00 2 3 1")),
         ["1: over before the run starts"]
@@ -190,7 +246,12 @@ fn a_one_id_is_any_prefix_and_a_number() {
 fn hdtn_has_two_rate_keys_and_unlimited_links() {
     assert_eq!(
         listing(&sample("hdtn.json")),
-        ["1-2 5..20 2000000/100000000000 1000ms", "4: end before start"]
+        [
+            "1-2 0..5 2000000/0 1000ms",
+            "1-2 5..20 2000000/100000000000 1000ms",
+            "1-2 20..30 0/100000000000 1000ms",
+            "4: end before start"
+        ]
     );
 }
 
@@ -393,9 +454,8 @@ proptest! {
         }
         let contacts = trace(&Source::new("t", &text)).unwrap().contacts;
         let rates = |now| [false, true].map(|back| rows.iter().filter(|r| r.0 == back && (r.1..r.1 + r.2).contains(&now)).map(|r| r.3).max().unwrap_or(0));
-        let holds_sessions = (0..30).any(|now| !rates(now).contains(&0));
         for now in 0..30 {
-            let is_linked = if holds_sessions { !rates(now).contains(&0) } else { rates(now) != [0, 0] };
+            let is_linked = rates(now) != [0, 0];
             let live = contacts.iter().filter(|c| (c.start..c.end).contains(&(now * 1_000)));
             prop_assert_eq!(live.map(|c| [c.a_to_b_bps, c.b_to_a_bps]).collect::<Vec<_>>(), Vec::from_iter(is_linked.then(|| rates(now))));
         }
@@ -443,8 +503,11 @@ fn unix_times_count_from_the_epoch_in_every_format() {
             let options = TraceOptions { epoch_s, default_rate_bps: Some(1), ..Default::default() };
             parse_trace(&Source::new("t", &text), &fleet(), &options).unwrap()
         };
-        let times =
-            |epoch_s| Vec::from_iter(read(epoch_s).contacts.iter().map(|c| (c.start, c.end)));
+        let times = |epoch_s| {
+            Vec::from_iter(
+                read(epoch_s).contacts.iter().filter(|c| c.is_two_way()).map(|c| (c.start, c.end)),
+            )
+        };
         assert_eq!(times(Some(1_800_000_000)), [(100_000, 200_000)], "{text}");
         assert_eq!(times(None), [(0, 100_000)], "{text}");
         assert!(read(Some(1_000_000_000)).warnings()[0].contains("trace_epoch"), "{text}");

@@ -76,7 +76,7 @@ impl Auditor {
         let parted = last.map(|span| span.end).max();
         NodeStatus {
             node: spec.name.clone(),
-            role: format!("{:?}", spec.role).to_lowercase(),
+            role: self.fleet.role_name(id).into(),
             linked: parted == Some(self.end),
             heard_s: parted.map(|parted| seconds(self.end - parted)),
             slots: spec.slots,

@@ -5,20 +5,15 @@ use std::collections::BTreeSet;
 use super::Contact;
 use crate::ids::NodeId;
 
-/// The pairs that are linked, but never [interactively](Contact::is_interactive). Every other pair
-/// holds sessions, so the promise of agreement covers each contact that could keep it.
+/// The pairs with a contact that is not [interactive](Contact::is_interactive). Such a contact carries
+/// letters and any other a session, so one pair may have both.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LetterPairs(BTreeSet<(NodeId, NodeId)>);
 
 impl LetterPairs {
     pub fn of(contacts: &[Contact]) -> Self {
         let ends = |contact: &Contact| pair(contact.a, contact.b);
-        let mut pairs: BTreeSet<_> =
-            contacts.iter().filter(|it| !it.is_interactive()).map(ends).collect();
-        for contact in contacts.iter().filter(|it| it.is_interactive()) {
-            pairs.remove(&ends(contact));
-        }
-        Self(pairs)
+        Self(contacts.iter().filter(|it| !it.is_interactive()).map(ends).collect())
     }
 
     /// Whether these two, in either order, use letters.
@@ -47,7 +42,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pair_writes_letters_unless_it_is_ever_near_and_two_way() {
+    fn a_pair_writes_letters_unless_it_is_always_near_and_two_way() {
         let contact = |b, b_to_a_bps, delay| {
             let (a, b) = (NodeId(0), NodeId(b));
             Contact { start: 0, end: 1, a, b, a_to_b_bps: 1, b_to_a_bps, delay, loss: 0.0 }
@@ -59,7 +54,7 @@ mod tests {
             contact(4, 0, 5),
             contact(4, 1, 5),
         ]);
-        assert_eq!(Vec::from_iter(pairs.correspondents(NodeId(0))), [NodeId(2), NodeId(3)]);
+        assert_eq!(Vec::from_iter(pairs.correspondents(NodeId(0))), [2, 3, 4].map(NodeId));
         assert!(pairs.contains(NodeId(3), NodeId(0)) && !pairs.contains(NodeId(2), NodeId(3)));
     }
 }

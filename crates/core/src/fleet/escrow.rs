@@ -122,7 +122,9 @@ impl Fleet {
     }
 
     fn basin_at(&self, place: &Place) -> Vec<NodeId> {
-        self.ids().filter(|&node| self.place(node).basin == place.basin).collect()
+        let is_member =
+            |&node: &NodeId| self.place(node).basin == place.basin && !self.is_relay(node);
+        self.ids().filter(is_member).collect()
     }
 
     fn local_panel(&self, near: &BTreeSet<NodeId>) -> Option<Vec<NodeId>> {
@@ -163,7 +165,8 @@ impl Fleet {
 
     /// `None` too for a basin with all the founders, which the fleet's panel serves.
     fn basin_panel(&self, place: &Place, known: usize) -> Option<Vec<NodeId>> {
-        if self.ids().take(self.founders).all(|node| self.place(node).basin == place.basin) {
+        let mut founders = self.ids().take(self.founders).filter(|&node| !self.is_relay(node));
+        if founders.all(|node| self.place(node).basin == place.basin) {
             return None;
         }
         let mut panel = self.founders_of_basin(place, NodeId(0), known)?;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::escrow::TEAM_WITNESSES;
-use super::{Fleet, Forecast, Place, Role, WITNESSES};
+use super::{Contact, Fleet, Forecast, Place, Role, WITNESSES};
 use crate::ids::NodeId;
 use crate::time::Millis;
 
@@ -24,7 +24,9 @@ impl Fleet {
             return false;
         }
         let mut times = Times::new();
-        for contact in forecast.contacts.iter().filter(|contact| !contact.is_too_far()) {
+        let binds =
+            |it: &&Contact| it.is_interactive() && !self.is_relay(it.a) && !self.is_relay(it.b);
+        for contact in forecast.contacts.iter().filter(binds) {
             for (node, peer) in [(contact.a, contact.b), (contact.b, contact.a)] {
                 let time = times.entry(node).or_default().entry(peer).or_default();
                 *time = time.saturating_add(contact.end.saturating_sub(contact.start));

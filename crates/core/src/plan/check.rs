@@ -130,6 +130,12 @@ impl Plan {
             if !fleet.contains(witness) {
                 return Err(format!("witness number {} is not in the fleet", witness.0));
             }
+            if fleet.is_relay(witness) {
+                return Err(format!(
+                    "{:?} is a relay, which only carries",
+                    fleet.node(witness).name
+                ));
+            }
             if witnesses[..k].contains(&witness) {
                 return Err(format!("the witness {:?} is named twice", fleet.node(witness).name));
             }

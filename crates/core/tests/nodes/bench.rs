@@ -85,6 +85,7 @@ impl Bench {
             nodes: (0..NODES).map(spec).collect(),
             founders,
             escrow: Default::default(),
+            relays: Default::default(),
             kinds: [(KIND.into(), Kind::default())].into(),
         });
         let (hosts, lanes, runs, accepted, finals, slow_jobs, unsure) = Default::default();

@@ -76,7 +76,7 @@ pub async fn nodes(
             let (spec, report) = (node.fleet().node(id), node.report(id));
             NodeStatus {
                 node: spec.name.clone(),
-                role: format!("{:?}", spec.role).to_lowercase(),
+                role: node.fleet().role_name(id).into(),
                 linked: report.linked,
                 retired: node.is_retired(id),
                 lost_packs: lost.get(&id).copied().unwrap_or(0),

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::block::Nodes;
 
 pub(super) struct Labels<'f> {
-    fleet: &'f Fleet,
+    pub fleet: &'f Fleet,
     mapped: &'f BTreeMap<String, NodeId>,
     named: Nodes<'f>,
     /// The nodes whose names end in `-n`, by n.
@@ -40,6 +40,10 @@ impl<'f> Labels<'f> {
     }
 
     fn node_or_number(&self, label: &str, digits: &str) -> Result<NodeId, String> {
+        // Foreign relays are numbered after the nodes, until they are folded away.
+        if let Some(k) = self.fleet.relays.foreign.iter().position(|relay| relay == label) {
+            return Ok(NodeId((self.fleet.nodes.len() + k) as u16));
+        }
         let unknown =
             match self.mapped.get(label).map_or_else(|| self.named.find(label), |&id| Ok(id)) {
                 Ok(id) => return Ok(id),

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use corvid_core::fleet::{Contact, Fleet, LetterPairs};
+use corvid_core::fleet::{Contact, Fleet};
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
 
 use super::labels::Labels;
 use super::ranges::LightTimes;
-use super::{Skipped, Trace, TraceFormat, TraceOptions};
+use super::{Skipped, Trace, TraceFormat, TraceOptions, relays};
 use crate::values::MAX_RATE_BPS;
 
 pub(super) const DEFAULT_DELAY_S: f64 = 0.005;
@@ -120,23 +120,12 @@ impl<'f> Links<'f> {
         let too_late = self.sift();
         self.spans.sort_by_key(Span::pair);
         let mut contacts = Vec::with_capacity(self.spans.len());
-        let (mut swept, mut linked) = (Vec::new(), Vec::new());
+        let mut swept = Vec::new();
         for spans in self.spans.chunk_by(|a, b| a.pair() == b.pair()) {
             sweep(spans, self.end, &mut swept);
-            swept.drain(..).for_each(|contact| self.light_times.cut(contact, &mut linked));
-            // A pair that holds sessions can do nothing with one direction.
-            if !LetterPairs::of(&linked).contains(spans[0].from, spans[0].to) {
-                linked.retain(Contact::is_two_way);
-            }
-            for span in spans {
-                let next = linked.partition_point(|contact| contact.end <= millis(span.start_s));
-                if linked.get(next).is_none_or(|contact| contact.start >= millis(span.end_s)) {
-                    let reason = "the other direction is never up with it";
-                    self.skipped.push(Skipped { line: span.line, reason });
-                }
-            }
-            contacts.append(&mut linked);
+            swept.drain(..).for_each(|contact| self.light_times.cut(contact, &mut contacts));
         }
+        relays::fold(&mut contacts, self.labels.fleet);
         contacts.sort_unstable_by_key(|contact| (contact.start, contact.a, contact.b));
         self.skipped.sort_by_key(|row| row.line);
         Trace { file, format, contacts, skipped: self.skipped, too_late }
@@ -144,7 +133,7 @@ impl<'f> Links<'f> {
 }
 
 /// Adds one pair's contacts in time order. In each direction the fastest live row holds.
-fn sweep(spans: &[Span], end: Millis, contacts: &mut Vec<Contact>) {
+pub(super) fn sweep(spans: &[Span], end: Millis, contacts: &mut Vec<Contact>) {
     let (a, b) = spans[0].pair();
     let ends =
         |(k, span): (usize, &Span)| [(millis(span.start_s), k), (millis(span.end_s).min(end), k)];

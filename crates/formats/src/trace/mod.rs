@@ -6,6 +6,7 @@ mod labels;
 mod links;
 mod one;
 mod ranges;
+mod relays;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -69,8 +70,7 @@ pub struct Trace {
     pub file: String,
     pub format: TraceFormat,
     /// Sorted by start, with `a < b`. A pair's contacts never overlap. Where one ends just as the
-    /// next starts, the link stays up and only its rate, delay or loss changes. Only a pair that
-    /// uses letters has one-way contacts.
+    /// next starts, the link stays up and only its rate, delay or loss changes.
     pub contacts: Vec<Contact>,
     /// Sorted by line.
     pub skipped: Vec<Skipped>,

@@ -95,7 +95,10 @@ impl PlansMut<'_> {
         }
         let vacant_for = self.cx.now - *self.plans.homes.vacant.entry(plan).or_insert(self.cx.now);
         // A lander keeps many of the results anyway, so only a lander acts on a mere suspicion.
-        let may_act = |node| are_absent || self.cx.fleet.role(node) == Role::Lander;
+        let may_act = |node| {
+            (are_absent || self.cx.fleet.role(node) == Role::Lander)
+                && !self.cx.fleet.is_relay(node)
+        };
         let place = || {
             let ahead = ahead_in_line(
                 self.cx.me,

@@ -107,6 +107,10 @@ impl Storage {
         let spec = cx.spec();
         // A share of the fleet file's figure could be more than a smaller file system has in all.
         let storage = spec.storage_bytes.min(self.disk.file_system_bytes.unwrap_or(u64::MAX));
+        // Raw data would fill any relay, and what is awaited or asked for must still get through.
+        if cx.fleet.is_relay(cx.me) {
+            return storage / 2;
+        }
         let is_undeclared = spec.role == Role::Rover && spec.produces_bytes == 0;
         let daily = if is_undeclared { storage / UNDECLARED_SHARE } else { spec.produces_bytes };
         let raw = daily.saturating_mul(DAYS_KEPT_FREE);

@@ -43,7 +43,8 @@ impl Ceilings {
         meetings: &Meetings,
         edges: &[f64],
     ) -> Self {
-        let (volumes, mut all) = (Volumes::of(view), BTreeMap::<_, BTreeMap<_, Tier>>::new());
+        let [sent, received] = [true, false].map(|is_sent| Volumes::of(view, is_sent));
+        let mut all = BTreeMap::<_, BTreeMap<_, Tier>>::new();
         for (place, (kind, tasks)) in pending.iter().enumerate() {
             let Urgency { due, priority, home } = kind.lane.urgency;
             let (travels, bytes) = (kind.node != home, kind.output_bytes as f64);
@@ -70,7 +71,8 @@ impl Ceilings {
                         let all: f64 = shifts.map(|(volumes, _)| volumes[team]).sum();
                         if all > 0.0 { all * FOR_RESULTS } else { f64::INFINITY }
                     }
-                    Ceiling::From(node) | Ceiling::To(node) => volumes.by(view, node, due),
+                    Ceiling::From(node) => sent.by(view, node, due),
+                    Ceiling::To(node) => received.by(view, node, due),
                 };
                 let tier = all.entry(ceiling).or_default().entry((Reverse(priority), due));
                 let tier =
@@ -109,22 +111,22 @@ impl Ceilings {
     }
 }
 
-/// For each node, the forecast's contacts from now on: when each is, and its bytes in a millisecond.
+/// For each node, the forecast's contacts from now on: when each is heard, and its bytes in a millisecond.
 struct Volumes {
     contacts: Vec<Vec<(Millis, Millis, f64)>>,
     end: Millis,
 }
 
 impl Volumes {
-    fn of(view: &View<'_>) -> Self {
+    fn of(view: &View<'_>, is_sent: bool) -> Self {
         let mut volumes = Self { contacts: vec![Vec::new(); view.fleet.nodes.len()], end: 0 };
         for contact in view.forecast.contacts.iter().filter(|it| it.end > view.now) {
-            let rate = bytes_in(1.0, contact.a_to_b_bps.max(contact.b_to_a_bps));
-            for node in [contact.a, contact.b] {
+            let [start, end] = [contact.start.max(view.now), contact.end]
+                .map(|at| at.saturating_add(contact.delay));
+            for (from, to, bps) in contact.directions() {
+                let node = if is_sent { from } else { to };
                 let contacts = volumes.contacts.get_mut(node.index());
-                contacts
-                    .into_iter()
-                    .for_each(|it| it.push((contact.start.max(view.now), contact.end, rate)));
+                contacts.into_iter().for_each(|it| it.push((start, end, bytes_in(1.0, bps))));
             }
             volumes.end = volumes.end.max(contact.end);
         }

@@ -1,5 +1,7 @@
 //! Which nodes meet in each shift, but for cuts that nobody foresees.
 
+use std::collections::BTreeSet;
+
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::policy::View;
@@ -20,6 +22,8 @@ pub type Pair = [usize; 2];
 pub struct Meetings {
     /// For each shift.
     pub pairs: Vec<Vec<Pair>>,
+    /// For each shift, the sender and receiver of the letters that leave in it. They share no work.
+    pub passes: Vec<Vec<Pair>>,
     /// For each node, one rover that stands for those that it mostly meets.
     pub teams: Vec<usize>,
     /// By shift and team, the bytes that its contacts with other nodes can carry.
@@ -41,13 +45,21 @@ impl Meetings {
         let windows = Vec::from_iter(windows);
         let (mut pairs, mut last_end) = (vec![Vec::new(); windows.len()], 0.0_f64);
         let mut closeness = FxHashMap::<Pair, f64>::default();
+        let (mut passes, mut usual_passes) = (pairs.clone(), BTreeSet::new());
         for (contact, pair) in contacts.iter().filter_map(|it| Some((it, pair(it.a, it.b)?))) {
             let (start, end) = (contact.start as f64, contact.end as f64);
             last_end = last_end.max(end);
-            *closeness.entry(pair).or_default() += 1.0;
             let later = windows.partition_point(|&(_, to)| to <= start);
             let within = windows[later..].iter().take_while(|&&(from, _)| from < end).count();
-            pairs[later..later + within].iter_mut().for_each(|pairs| pairs.push(pair));
+            if contact.is_interactive() {
+                *closeness.entry(pair).or_default() += 1.0;
+                pairs[later..later + within].iter_mut().for_each(|pairs| pairs.push(pair));
+                continue;
+            }
+            for pass in contact.directions().map(|(from, to, _)| [from.index(), to.index()]) {
+                usual_passes.insert(pass);
+                passes[later..later + within].iter_mut().for_each(|passes| passes.push(pass));
+            }
         }
         if closeness.is_empty() {
             for node in view.fleet.ids() {
@@ -61,7 +73,8 @@ impl Meetings {
         closeness.sort_by_key(|&(pair, _)| pair);
         let mut usual = Vec::from_iter(closeness.iter().map(|&(pair, _)| pair));
         // Where nothing tells how a node is linked to this one, it is taken to be linked directly.
-        let (me, linked) = (view.me.index(), components(nodes, usual.iter().copied()));
+        let (me, linked) =
+            (view.me.index(), components(nodes, usual.iter().chain(&usual_passes).copied()));
         let guessed =
             Vec::from_iter((0..nodes).filter(|&it| linked[it] != linked[me]).map(|it| [me, it]));
         usual.extend(&guessed);
@@ -70,9 +83,12 @@ impl Meetings {
             pairs.sort_unstable();
             pairs.dedup();
         }
+        for (passes, _) in passes.iter_mut().zip(&windows).filter(|(_, at)| at.1 > last_end) {
+            passes.extend(&usual_passes);
+        }
         let teams = teams(view, &closeness);
         let volumes = volumes(view, edges, &teams, last_end);
-        Self { pairs, teams, volumes, is_foreseen: last_end > now }
+        Self { pairs, passes, teams, volumes, is_foreseen: last_end > now }
     }
 }
 

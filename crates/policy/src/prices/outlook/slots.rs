@@ -7,7 +7,7 @@ use corvid_core::policy::{Limit, NextStep, View};
 use corvid_core::time::Millis;
 
 use super::cuts::Cuts;
-use super::meetings::Meetings;
+use super::meetings::{Meetings, components};
 use super::weather::Weather;
 use super::{luck, news_age};
 use crate::prices::demand::{Group, Weights};
@@ -71,6 +71,8 @@ impl Verdict {
 /// What all futures share.
 pub struct Shop {
     me: usize,
+    /// Where work is shared out: this node, unless only letters join it to those with slots.
+    centre: usize,
     /// For each group: its home, its worth with the time to its deadline, and the time to its beginning.
     homes: Vec<NodeId>,
     bids: Vec<(f64, f64)>,
@@ -124,6 +126,22 @@ fn sooner(a: (f64, f64), b: (f64, f64)) -> std::cmp::Ordering {
     a.1.total_cmp(&b.1).then(b.0.total_cmp(&a.0))
 }
 
+fn centre(view: &View<'_>, groups: &[Group]) -> usize {
+    let (contacts, me) = (&view.forecast.contacts, view.me.index());
+    if contacts.iter().all(|it| it.is_interactive()) {
+        return me;
+    }
+    let sessions = contacts.iter().filter(|it| it.is_interactive());
+    let sides = components(view.fleet.nodes.len(), sessions.map(|it| [it.a.index(), it.b.index()]));
+    let works = |&node: &usize| {
+        let mut all = view.fleet.nodes.iter().zip(&sides);
+        all.any(|(spec, side)| spec.slots > 0 && sides.get(node) == Some(side))
+    };
+    let homes = groups.iter().map(|group| group.urgency.home.index());
+    let largest = view.fleet.ids().max_by_key(|&node| view.fleet.node(node).slots);
+    [me].into_iter().chain(homes).chain(largest.map(NodeId::index)).find(works).unwrap_or(me)
+}
+
 impl Shop {
     pub fn new(
         view: &View<'_>,
@@ -132,6 +150,7 @@ impl Shop {
         (begins, edges): (Vec<f64>, Vec<f64>),
         stocks: BTreeMap<Holding, Stock>,
     ) -> Self {
+        let centre = centre(view, groups);
         let rates = |at: &[f64]| {
             let middle = view.now + ((at[0] + at[1]) / 2.0) as Millis;
             let rate = |node| f64::from(view.slots_at(node, middle)) * view.fleet.node(node).speed;
@@ -154,6 +173,7 @@ impl Shop {
         by_deadline.sort_by(|&a, &b| sooner(bids[holdings[a].0.group], bids[holdings[b].0.group]));
         Self {
             me: view.me.index(),
+            centre,
             homes: groups.iter().map(|group| group.urgency.home).collect(),
             bids,
             begins,
@@ -172,8 +192,10 @@ impl Shop {
 
     /// A verdict for each holding.
     pub fn play(&self, meetings: &Meetings, cuts: &Cuts, future: usize) -> Vec<Verdict> {
-        let (weather, nodes) =
-            (Weather::of(meetings, cuts, future, &self.edges, &self.homes), self.silences.len());
+        let (weather, nodes) = (
+            Weather::of(meetings, cuts, future, &self.edges, &self.homes, self.me),
+            self.silences.len(),
+        );
         let used = (USED * (1.0 + USED_SPREAD * (2.0 * luck(future) - 1.0))).min(1.0);
         let open = |&(Holding { group, node, step, .. }, Stock { work, .. }): &(Holding, Stock)| {
             match step {
@@ -207,10 +229,8 @@ impl Shop {
         }));
         self.sell(&weather, &mut books, (0, true), (&cuts.company, &unheard), offers);
 
-        let mut has_heard = vec![false; nodes];
         for (shift, companies) in weather.companies.iter().enumerate() {
-            let here = companies[self.me];
-            (0..nodes).for_each(|node| has_heard[node] |= companies[node] == here);
+            let (here, has_heard) = (companies[self.centre], &weather.has_heard[shift]);
             let length = (self.edges[shift + 1] - self.edges[shift]) * used;
             let capacities = Vec::from_iter(self.rates[shift].iter().map(|rate| rate * length));
             self.export(meetings, &mut books, shift, companies, future);
@@ -269,7 +289,7 @@ impl Shop {
             let (Holding { group, node, .. }, Stock { work, bytes }) = self.holdings[index];
             let (span, account) =
                 (self.bids[group].1 - self.begins[group], &mut books.accounts[index]);
-            if companies[node.index()] == companies[self.me] && self.is_on(group, shift) {
+            if companies[node.index()] == companies[self.centre] && self.is_on(group, shift) {
                 let volume = &mut volumes[meetings.teams[node.index()]];
                 let appeared =
                     work * (self.edges[shift + 1] - self.begins[group]) / (span * SPREADING);
@@ -329,7 +349,7 @@ impl Shop {
             let rate = USED * nodes.iter().map(|&node| self.rates[shift][node]).sum::<f64>();
             let from = if past { -capacity / rate } else { self.edges[shift] };
             let done = self.share_out((&coming, &wanted), &usable, capacity, (rate, from));
-            let is_here = !past && company == companies[self.me];
+            let is_here = !past && company == companies[self.centre];
             for group in (0..done.len()).filter(|&it| is_here && usable[it] > 0.0) {
                 // If all that could get to the slots was run, they were not what it lacked.
                 let share =

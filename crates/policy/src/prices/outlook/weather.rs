@@ -6,13 +6,15 @@ use corvid_core::ids::NodeId;
 use corvid_core::policy::Limit;
 
 use super::cuts::{Cuts, Side};
-use super::meetings::{Meetings, components};
+use super::meetings::{Meetings, Pair, components};
 
 pub struct Weather {
     /// By shift and node.
     sides: Vec<Vec<Side>>,
     /// For each shift and node, the lowest node that it shares work with.
     pub companies: Vec<Vec<usize>>,
+    /// By shift and node, whether what this node knows now has reached it.
+    pub has_heard: Vec<Vec<bool>>,
     /// By home, shift and node, the first shift from then on in which the node is in touch with it.
     touches: BTreeMap<NodeId, Vec<Vec<usize>>>,
 }
@@ -24,6 +26,7 @@ impl Weather {
         future: usize,
         edges: &[f64],
         homes: &[NodeId],
+        me: usize,
     ) -> Self {
         let middles = edges.windows(2).map(|at| (at[0] + at[1]) / 2.0);
         let sides = Vec::from_iter(middles.map(|at| cuts.sides(future, at)));
@@ -31,14 +34,34 @@ impl Weather {
             let uncut = pairs.iter().copied().filter(|&[a, b]| sides[a].mark == sides[b].mark);
             components(sides.len(), uncut)
         }));
+        let passes = |shift: usize| {
+            let sides = &sides[shift];
+            meetings.passes[shift]
+                .iter()
+                .copied()
+                .filter(move |&[a, b]| sides[a].mark == sides[b].mark)
+        };
+        let mut has_heard = Vec::<Vec<bool>>::new();
+        for (shift, companies) in companies.iter().enumerate() {
+            let knows = |&node: &usize| has_heard.last().map_or(node == me, |it| it[node]);
+            has_heard.push(reached((0..companies.len()).filter(knows), companies, passes(shift)));
+        }
         let next_touch = |home: NodeId| {
             let mut next = vec![vec![companies.len(); meetings.teams.len()]; companies.len() + 1];
             for (shift, companies) in companies.iter().enumerate().rev() {
                 let at_home = companies.get(home.index());
                 // A result counts once it is saved and accepted, which home cannot do alone.
                 let is_alone = companies.iter().filter(|&it| Some(it) == at_home).nth(1).is_none();
+                // A letter may wait on its way. The ways home tell whether it is in time.
+                let onward = (0..companies.len())
+                    .filter(|&it| it == home.index() || next[shift + 1][it] < edges.len() - 1);
+                let onward = reached(onward, companies, passes(shift).map(|[from, to]| [to, from]));
+                let posting = Vec::from_iter(
+                    passes(shift).filter(|it| onward[it[1]]).map(|it| companies[it[0]]),
+                );
                 for (node, company) in companies.iter().enumerate() {
-                    let touches = Some(company) == at_home && !is_alone;
+                    let touches =
+                        Some(company) == at_home && !is_alone || posting.contains(company);
                     next[shift][node] = if touches { shift } else { next[shift + 1][node] };
                 }
             }
@@ -48,7 +71,7 @@ impl Weather {
         for &home in homes {
             touches.entry(home).or_insert_with(|| next_touch(home));
         }
-        Self { sides, companies, touches }
+        Self { sides, companies, has_heard, touches }
     }
 
     /// The first shift from this one on in which the node is in touch with home, or one past the last.
@@ -82,4 +105,19 @@ impl Weather {
         }
         counts.into_iter().max_by_key(|&(_, count)| count).map(|(limit, _)| limit)
     }
+}
+
+/// For each node, whether word from the sources reaches it in one shift.
+fn reached(
+    sources: impl Iterator<Item = usize>,
+    companies: &[usize],
+    passes: impl Iterator<Item = Pair> + Clone,
+) -> Vec<bool> {
+    let mut knows = vec![false; companies.len()];
+    sources.for_each(|node| knows[companies[node]] = true);
+    let between = passes.map(|pass| pass.map(|node| companies[node]));
+    while let Some([_, to]) = between.clone().find(|&[from, to]| knows[from] && !knows[to]) {
+        knows[to] = true;
+    }
+    companies.iter().map(|&company| knows[company]).collect()
 }
