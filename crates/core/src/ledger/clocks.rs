@@ -63,6 +63,10 @@ impl Clocks {
         }
     }
 
+    pub fn knows(&self, start: StartId) -> bool {
+        start == self.me || self.others.contains_key(&start)
+    }
+
     pub fn hear(&mut self, beacon: Beacon, now: Millis) {
         if beacon.start == self.me {
             return;

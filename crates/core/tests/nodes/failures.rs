@@ -8,6 +8,7 @@ use corvid_core::needs::Needs;
 use corvid_core::node::inspect::{Stage, Wait};
 use corvid_core::pack::Blob;
 use corvid_core::plan::BlockDef;
+use corvid_core::record::{Record, RecordKey};
 use corvid_core::time::{HOUR, SECOND};
 
 use crate::bench::{Bench, KIND, NODES};
@@ -60,7 +61,7 @@ fn play(bench: &mut Bench, rounds: u32, end: impl Fn(usize, &Job) -> End) -> u32
                 End::Kills => {
                     let mut disk = bench.hosts[node].disk.clone();
                     if !job.after_sync {
-                        let unlisted = corvid_core::record::Record::Running(Vec::new());
+                        let unlisted = Record::Running(Vec::new());
                         disk.insert(unlisted.key(), unlisted);
                     }
                     bench.restart(node, disk);
@@ -231,6 +232,40 @@ fn a_second_storm_does_not_use_up_that_round() {
     storm(&mut bench, 12, false);
     assert_eq!(bench.hosts[2].node.inspect(0).wait(task), Wait::Retrial);
     play_for_hours(&mut bench, 2, |_, _| End::Well);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+}
+
+#[test]
+fn nor_does_it_after_a_retry() {
+    let (mut bench, task) = in_its_second_round();
+    let retry = Command::Order { plan: task.plan, tasks: vec![task.alone()], order: Order::Retry };
+    bench.command(2, retry).unwrap();
+    storm(&mut bench, 12, false);
+    play_for_hours(&mut bench, 2, |_, _| End::Well);
+    assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
+}
+
+/// Node 2 goes down, and its disk is as after starts that were all too short to write down their time.
+fn crash_before_time_is_written(bench: &mut Bench) {
+    let mut disk = bench.hosts[2].disk.clone();
+    let Some(Record::Clocks(beacons)) = disk.get_mut(&RecordKey::Clocks) else { panic!() };
+    for beacon in beacons {
+        (beacon.reading_s, beacon.age_s) = (0, 0);
+    }
+    bench.restart(2, disk);
+}
+
+#[test]
+fn a_storm_of_short_starts_puts_that_round_off_until_peers_say_that_a_day_has_passed() {
+    let (mut bench, task) = in_its_second_round();
+    for _ in 0..12 {
+        crash_before_time_is_written(&mut bench);
+        assert!(bench.hosts[2].jobs.is_empty(), "it uses up an attempt");
+    }
+    bench.now += 24 * HOUR;
+    crash_before_time_is_written(&mut bench);
+    bench.link_all();
+    play(&mut bench, 10, |_, _| End::Well);
     assert_eq!(count(&bench, task.plan, Stage::Accepted), 1);
 }
 

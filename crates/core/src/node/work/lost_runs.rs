@@ -123,22 +123,43 @@ impl WorkMut<'_> {
         found.into_iter().for_each(|(task, fact)| self.cx.ledger.add_to_task(task, fact));
     }
 
-    /// Whether the task is in its retrial, and this node has yet to stay up. A planner's retry does
-    /// not wait, nor does the run after one that was excused, which settles whether the task is to blame.
+    /// Whether the task has been given lost runs back, and this node has yet to stay up. The first run
+    /// after a planner's retry does not wait, nor does the run after one that was excused, which settles
+    /// whether the task is to blame.
     pub(super) fn must_put_off(&self, cell: &TaskCell) -> bool {
         if !self.work.roster.follows_crash || self.cx.now >= STEADY {
             return false;
         }
-        let retried = lost_runs(cell).filter(|(_, loss)| loss.retried);
-        let ages = retried.map(|(run, _)| self.cx.clocks.bound(run.id.start, self.cx.now));
-        ages.max().is_some_and(|age| (1..LONGEST_WAIT).contains(&age))
-            && !cell.is_retried()
+        let ages = |test: fn(Failure) -> bool| {
+            let runs = lost_runs(cell).filter(move |&(_, loss)| test(loss));
+            runs.map(|(run, _)| self.age_of(run.id.start))
+        };
+        let last_round_ended = ages(|loss| loss.retried).min();
+        let waited = match cell.is_retried() {
+            true => last_round_ended.and(ages(Failure::counts).max()),
+            false => last_round_ended,
+        };
+        waited.is_some_and(|span| span < LONGEST_WAIT)
             && !lost_runs(cell).any(|(run, loss)| loss.excused && run.id.start == self.cx.start)
     }
 
+    /// A clock is forgotten only once it is old. One that is known can read 0 for hours, since starts
+    /// that last a minute write down no time.
+    fn age_of(&self, start: StartId) -> Millis {
+        match self.cx.clocks.knows(start) {
+            true => self.cx.clocks.bound(start, self.cx.now),
+            false => Millis::MAX,
+        }
+    }
+
+    /// Their wait ends once this node has stayed up, or a peer's clocks show that it has been too long.
     pub(super) fn take_up_put_off_tasks(&mut self) {
-        if !self.work.agenda.put_off.is_empty() && self.cx.is_due(STEADY) {
-            for task in self.work.agenda.put_off.clone() {
+        if self.work.agenda.put_off.is_empty() {
+            return;
+        }
+        self.cx.wake_at(STEADY);
+        for task in self.work.agenda.put_off.clone() {
+            if self.cx.ledger.task(task).is_none_or(|cell| !self.must_put_off(cell)) {
                 self.review_duties(task.plan, task.alone());
             }
         }
