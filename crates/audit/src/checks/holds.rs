@@ -302,6 +302,18 @@ impl Auditor {
         pins
     }
 
+    /// Whether a release took the last copy of a result of the task while a cancel stood.
+    pub fn was_purged_while_cancelled(&self, name: &str) -> bool {
+        let Some(task) = self.tasks.named(name) else { return false };
+        let was_cancelled = |at: Millis| {
+            self.holds.lifts.iter().any(|(asked, lifted)| *asked <= at && lifted.covers(task))
+                && !self.holds_of(task, at).any(|given| self.binds(given, name, at))
+        };
+        let packs = self.packs_of(name).into_iter().filter_map(|pack| self.holds.packs.get(&pack));
+        let mut voids = packs.flat_map(|deletions| &deletions.voids);
+        voids.any(|(void, on_release)| *on_release && was_cancelled(void.start))
+    }
+
     /// Whether the task has had a cancel, and no later retry at one of these nodes that still stands.
     pub fn may_be_cancelled(&self, name: &str, nodes: &[NodeId], now: Millis) -> bool {
         self.tasks.named(name).is_some_and(|task| {

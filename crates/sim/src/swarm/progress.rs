@@ -114,7 +114,7 @@ impl Group<'_> {
                 {
                     continue;
                 }
-                self.check_task(submission, index, home)
+                self.check_task(submission, TaskId { plan: id, index }, home)
                     .map_err(|stuck| format!("{stuck}; its state is {cell:?}"))?;
             }
         }
@@ -141,10 +141,10 @@ impl Group<'_> {
     fn check_task(
         &self,
         submission: &Submission,
-        task: u32,
+        id: TaskId,
         home: Option<NodeId>,
     ) -> Result<(), String> {
-        let plan = &submission.plan;
+        let (plan, task) = (&submission.plan, id.index);
         let (name, block, audit) = (plan.name(task), plan.block(task), self.world.audit());
         let runners = audit.runners(&name);
         let may_fail = block.kind == BROKEN || block.kind == FLAKY;
@@ -154,7 +154,11 @@ impl Group<'_> {
         }
         let demand = block.demand(&self.world.scenario().fleet);
         let hosts = Vec::from_iter(self.nodes.iter().copied().filter(|&node| demand.fits(node)));
-        if audit.may_be_cancelled(&name, self.nodes, self.world.now())
+        // A cancel does not keep a result that the group knows as accepted from its home.
+        let is_accepted = |node: &Node| node.ledger().task(id).is_some_and(|cell| cell.closed);
+        let is_stopped = audit.may_be_cancelled(&name, self.nodes, self.world.now())
+            && !self.members().any(is_accepted);
+        if is_stopped
             || (may_fail && !runners.is_empty() && !self.has(&name))
             || !inputs.iter().all(|input| self.has(input))
             || hosts.is_empty()
@@ -185,7 +189,11 @@ impl Group<'_> {
             && !(may_fail && block.verify)
             && (!block.verify || self.can_confirm(&name, &hosts))
             && !audit.was_flagged(&name);
-        if may_be_accepted && !audit.is_final(&name) {
+        // A cancelled task holds nothing back from a release, so its home may have only the verdict.
+        let is_final = audit.is_final(&name)
+            || audit.was_purged_while_cancelled(&name)
+                && home.and_then(|home| self.world.node(home)).is_some_and(is_accepted);
+        if may_be_accepted && !is_final {
             return stuck("is saved, but not accepted and readable at its home");
         }
         Ok(())

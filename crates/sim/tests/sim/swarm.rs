@@ -92,8 +92,7 @@ fn a_takeover_counts_though_its_node_crashes_as_it_makes_the_repeat() {
 }
 
 #[test]
-#[should_panic(expected = "sweep/0/3/1 has its inputs, but no saved result")]
-fn known_issue_a_sound_task_that_was_once_retried_outlasts_a_crash_loop() {
+fn a_sound_task_outlasts_hours_in_which_its_node_crashes_every_minute() {
     check(2_000_100_415..=2_000_100_415);
 }
 
@@ -104,8 +103,7 @@ fn known_issue_released_data_is_repaired_by_a_rover_that_is_half_full() {
 }
 
 #[test]
-#[should_panic(expected = "free/0/14 is saved, but not accepted and readable at its home")]
-fn known_issue_a_result_that_was_cancelled_released_and_retried_is_final_at_its_home() {
+fn a_result_that_was_deleted_while_it_was_cancelled_reads_as_accepted_at_its_home() {
     check(2_000_200_112..=2_000_200_112);
 }
 
