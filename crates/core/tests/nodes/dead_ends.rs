@@ -60,24 +60,62 @@ fn a_task_that_is_cancelled_before_its_second_run_is_cancelled() {
     assert_eq!(stages(&bench, id), [Stage::Cancelled], "it is not shown as cancelled");
 }
 
-#[test]
-fn a_task_fails_once_all_nodes_that_are_not_retired_disagree() {
+/// The stages of a task whose runs differ, once all but its two runners are retired. After each
+/// retirement, the fleet goes on until the node has lost its seat if the operator `waits`.
+fn after_all_others_are_retired(waits: bool) -> Vec<Stage> {
     let (mut bench, id) = half_verified(vec![]);
     let idle = |&node: &usize| {
         bench.hosts[node].jobs.is_empty()
             && bench.runs.keys().all(|(_, run)| run.start.node != NodeId(node as u16))
     };
-    let retired: Vec<usize> = (1..NODES).rev().filter(idle).take(NODES - 2).collect();
-    for node in retired {
-        bench.command(0, Command::Retire(NodeId(node as u16))).unwrap();
-        // Those that are left take over its seat.
-        for _ in 0..10 {
-            bench.wait(MINUTE);
-            bench.drain();
+    let retired = (1..NODES).rev().filter(idle).take(NODES - 2).map(|node| NodeId(node as u16));
+    for node in Vec::from_iter(retired) {
+        bench.command(0, Command::Retire(node)).unwrap();
+        if waits {
+            let parties = |it: &Bench| it.hosts[0].node.ledger().terms_of(id).unwrap().parties();
+            assert!(bench.run_until(|bench| !parties(bench).contains(&node)));
         }
     }
     disagree(&mut bench);
-    assert_eq!(stages(&bench, id), [Stage::Failed], "it has not failed");
+    stages(&bench, id)
+}
+
+#[test]
+fn a_task_fails_once_all_nodes_that_are_not_retired_disagree() {
+    assert_eq!(after_all_others_are_retired(true), [Stage::Failed]);
+}
+
+/// Those may have accepted a result, so it cannot fail for good.
+#[test]
+fn it_is_disputed_if_most_witnesses_were_retired_at_once() {
+    assert_eq!(after_all_others_are_retired(false), [Stage::Disputed]);
+}
+
+#[test]
+fn a_plan_has_lost_its_witnesses_exactly_if_it_can_accept_nothing_more() {
+    let mut outcomes = Vec::new();
+    for (left, restarts) in (2..=NODES).flat_map(|left| [(left, false), (left, true)]) {
+        let mut bench = Bench::new();
+        bench.link_all();
+        let id = bench.submit(0, &plan(0..4, vec![block("t", 1, &["go"], false)]));
+        bench.run_until(|bench| bench.now > 60 * MINUTE);
+        (left..NODES).for_each(|gone| (0..NODES).for_each(|peer| bench.cut(gone, peer)));
+        for node in (0..left).filter(|_| restarts) {
+            bench.restart(node, bench.hosts[node].disk.clone());
+        }
+        for gone in left..NODES {
+            bench.command(0, Command::Retire(NodeId(gone as u16))).unwrap();
+        }
+        bench.link_among(0..left);
+        bench.drain();
+        let says_so = |it: &Bench| it.hosts[0].node.inspect(0).has_lost_witnesses(id);
+        let at_first = says_so(&bench);
+        bench.put(0, "go", "go");
+        let is_lost = !bench.run_until(|bench| !bench.finals.is_empty());
+        assert_eq!([at_first, says_so(&bench)], [is_lost; 2], "{left} left, restarts: {restarts}");
+        outcomes.push(is_lost);
+    }
+    assert_eq!(outcomes[..5], [true, true, false, true, false]);
 }
 
 /// If that run were never saved, a claim would give up on it and the task would run again.

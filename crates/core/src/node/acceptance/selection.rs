@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use super::seating::{ORDINARY_GAP, Sighting};
 use crate::fleet::{Contact, Role, WITNESSES};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, PlanId};
 use crate::io::Refusal;
 use crate::ledger::terms::{PanelId, Terms};
 use crate::node::access::Selection;
@@ -104,6 +104,26 @@ impl Selection<'_> {
         };
         !terms.voters().into_iter().any(is_retired)
             || terms.are_settled_by(answer, |node| self.cx.ledger.is_destroyed(node))
+    }
+
+    /// Whether so many of a plan's witnesses are retired that no term can vote on it again. Those may
+    /// have accepted results that nobody else has heard of, so no others can take their place.
+    pub fn has_lost_witnesses(&self, plan: PlanId) -> bool {
+        let ledger = &self.cx.ledger;
+        let Some(header) = ledger.header(plan).filter(|_| ledger.retired().next().is_some()) else {
+            return false;
+        };
+        let founding = Terms::of(header.witnesses.to_vec());
+        let terms = ledger.terms_of(plan).map_or(&founding, |terms| &**terms);
+        // A member that has restarted counts for less, and no later start makes up for that.
+        let answer = |node| {
+            let heard = || Some(self.cx.clocks.last_heard(node, self.cx.now)?.0);
+            let seated = || terms.opened()?.start_of(node);
+            let start = self.cx.sync.start_of(node).or_else(heard).or_else(seated);
+            (!self.cx.is_retired(node)).then(|| start.unwrap_or(Sighting::unknown_start(node)))
+        };
+        terms.parties().into_iter().any(|node| self.cx.is_retired(node))
+            && !terms.are_settled_by(answer, |node| ledger.is_destroyed(node))
     }
 
     /// This node and the three that it reaches most reliably, sorted.

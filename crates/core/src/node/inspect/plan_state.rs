@@ -27,6 +27,8 @@ pub struct PlanState {
     pub header: Shared<Header>,
     /// The nodes that vote on its results now.
     pub voters: Vec<NodeId>,
+    /// Too many of them are retired for any more of its tasks to become final.
+    pub has_lost_witnesses: bool,
     pub submitters: Vec<NodeId>,
     /// The acting one first.
     pub homes: Vec<NodeId>,
@@ -146,6 +148,7 @@ impl Inspector<'_> {
             id,
             header: Shared::new(Header { tasks, ..Header::default() }),
             voters: Vec::new(),
+            has_lost_witnesses: false,
             submitters: Vec::new(),
             homes: Vec::new(),
             definition: Some(plan),
@@ -189,6 +192,7 @@ impl Inspector<'_> {
             id,
             header,
             voters,
+            has_lost_witnesses: self.has_lost_witnesses(id),
             submitters,
             homes,
             definition: None,
@@ -242,7 +246,7 @@ impl PlanState {
                 tasks.step_by(step).map(move |index| {
                     let base = self.base.as_ref().zip(Some(TaskId { plan: self.id, index }));
                     let stage = self.chances.stage(Case { block, base }, cell);
-                    (index..index + step as u32, cell, stage)
+                    (index..index + step as u32, cell, stage.among(|| self.has_lost_witnesses))
                 })
             })
         })

@@ -21,7 +21,8 @@ pub enum Stage {
     Waiting,
     /// It seems to have come to a dead end, and its witnesses have yet to vote on that.
     Failing,
-    /// The same, but votes for a result are in the way, so it may yet be settled.
+    /// The same, but no vote can make that final: a result has votes, or may have had those of
+    /// witnesses that are retired.
     Disputed,
     /// Its witnesses have given up on it. It is never accepted without a retry.
     Failed,
@@ -41,6 +42,11 @@ impl Stage {
     /// Whether it is stopped, or about to be.
     pub fn is_ailing(self) -> bool {
         self.is_stopped() || self == Self::Failing
+    }
+
+    /// The stage in a plan that may have too few witnesses left for any vote.
+    pub(super) fn among(self, has_lost_witnesses: impl FnOnce() -> bool) -> Self {
+        if self == Self::Failing && has_lost_witnesses() { Self::Disputed } else { self }
     }
 
     pub fn is_on_its_way(self) -> bool {

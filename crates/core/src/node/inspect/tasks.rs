@@ -100,7 +100,13 @@ impl<'a> Inspector<'a> {
     }
 
     pub(super) fn stage(&self, task: TaskId) -> Stage {
-        self.chances.stage(self.case(task), self.cell(task))
+        let stage = self.chances.stage(self.case(task), self.cell(task));
+        stage.among(|| self.has_lost_witnesses(task.plan))
+    }
+
+    /// Whether too many of the plan's witnesses are retired for any more of its tasks to become final.
+    pub fn has_lost_witnesses(&self, plan: PlanId) -> bool {
+        self.node.selection().has_lost_witnesses(plan)
     }
 
     pub(super) fn case(&self, task: TaskId) -> Case<'a> {
