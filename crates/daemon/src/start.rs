@@ -169,11 +169,10 @@ fn open(
         let (records, salvaged_packs) = (records.len(), salvaged.len());
         tracing::warn!(records, salvaged_packs, "going on with what verifies");
     }
-    match committer.list_sent_in(&settings.keys.join(SENT)) {
-        Ok(sent) => records.extend(sent),
-        Err(error) => {
-            tracing::warn!(%error, "after a wipe or restore, a seal may not know to wait")
-        }
+    let (sent, flaws) = committer.list_sent_in(&settings.keys.join(SENT));
+    records.extend(sent);
+    for flaw in flaws {
+        tracing::warn!(%flaw, "the list that tells a seal what a wipe has taken is faulty");
     }
     let counters = Counters::default();
     counters.damage_found.set(damage.len() as u64);

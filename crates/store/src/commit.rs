@@ -1,19 +1,21 @@
 //! Making the pending writes durable: bytes, then their files' names, then the records.
 
-use std::path::Path;
+mod upgrade;
+
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use corvid_core::ids::PackId;
 use corvid_core::pack::SharedManifest;
 use corvid_core::record::Record;
 
+pub(crate) use self::upgrade::Upgrade;
 use crate::backup::{self, OpenItem};
 use crate::book::Indexer;
 use crate::durable;
 use crate::error::{Error, Result};
 use crate::heap::Span;
 use crate::reserve::Reserve;
-use crate::sent::SentFile;
+use crate::sent::{SentFlaw, SentList};
 use crate::store::{Pack, Store};
 use crate::table::{Changes, Table};
 use crate::tally::Tally;
@@ -25,7 +27,9 @@ pub struct Committer {
     reserve: Reserve,
     tally: Tally,
     indexer: Indexer,
-    sent: Option<SentFile>,
+    sent: SentList,
+    /// Until the first commit of a start that has raised the format.
+    upgrade: Option<Upgrade>,
     /// Spans that no durable record claims, each with the readers that may still use them.
     retired: Vec<(Arc<Users>, Vec<Span>)>,
     poisoned: bool,
@@ -56,17 +60,22 @@ impl Committer {
         reserve: Reserve,
         tally: Tally,
         indexer: Indexer,
+        upgrade: Option<Upgrade>,
     ) -> Self {
         let (sent, retired, poisoned) = Default::default();
-        Self { table, reserve, tally, indexer, sent, retired, poisoned, store }
+        Self { table, reserve, tally, indexer, sent, upgrade, retired, poisoned, store }
     }
 
     /// Keeps each [`Record::Sent`] in this file, which should outlive the store, and gives those that
-    /// it has. Without a file they are dropped.
-    pub fn list_sent_in(&mut self, path: &Path) -> Result<Vec<Record>> {
-        let (file, records) = SentFile::open(path)?;
-        self.sent = Some(file);
-        Ok(records)
+    /// it has, and what was wrong with it. Without a file they are dropped.
+    pub fn list_sent_in(&mut self, path: &Path) -> (Vec<Record>, Vec<SentFlaw>) {
+        let (list, records, flaws) = SentList::open(path, &self.dir());
+        self.sent = list;
+        (records, flaws)
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.store.0.heap.dir.with_file_name("")
     }
 
     /// Makes everything applied so far durable, all of it or none, and says if there was anything.
@@ -117,7 +126,7 @@ impl Committer {
         self.store.0.failed_sync.lock().take().map_or(Ok(()), Err)?;
         (changes.records, changes.stowed) = (pending.records, pending.stowed);
         if changes.records.is_empty() && changes.layouts.is_empty() && changes.stowed.is_empty() {
-            self.list_sent(pending.sent);
+            self.sent.add(&pending.sent);
             return Ok(false);
         }
         for manifest in need_backups {
@@ -127,16 +136,21 @@ impl Committer {
         durable::sync(&self.store.0.heap.dir, pending.files.values())?;
         changes.commits = (!changes.layouts.is_empty()).then_some(self.tally.commits + 1);
         let table = &mut self.table;
-        self.reserve.spend_on(|| match table.write(&changes) {
+        let written = self.reserve.spend_on(|| match table.write(&changes) {
             // Starting the log over usually makes room without touching the reserve.
             Err(Error::Full(_)) => table.checkpoint().and_then(|()| table.write(&changes)),
             outcome => outcome,
-        })?;
+        });
+        if let Err(Error::Full(path)) = written {
+            return Err(self.lack_of_room(path, &changes));
+        }
+        written?;
+        self.upgrade = None;
         if let Some(commits) = changes.commits {
             self.reserve.spend_on(|| self.tally.write(commits))?;
         }
         // After the records, or a crash between the two would pass for a loss.
-        self.list_sent(pending.sent);
+        self.sent.add(&pending.sent);
         changes.records.values().flatten().for_each(|record| self.indexer.note(record));
         self.retired.extend(pending.retired);
         self.store.0.heap.erase(pending.obsolete);
@@ -144,10 +158,16 @@ impl Committer {
         Ok(true)
     }
 
-    fn list_sent(&mut self, packs: Vec<PackId>) {
-        if let Some(file) = &mut self.sent {
-            file.add(packs);
+    /// The error for records that found no room.
+    fn lack_of_room(&mut self, path: PathBuf, changes: &Changes) -> Error {
+        if self.upgrade.is_none() && !upgrade::converts(changes) {
+            return Error::Full(path);
         }
+        // The log may hold all of a commit that failed, and the earlier program must not find that.
+        let is_unchanged = self.table.empty_log().is_ok();
+        let is_undone = is_unchanged && self.upgrade.take().is_some_and(Upgrade::undo);
+        _ = self.reserve.refill();
+        Error::Upgrade { path: self.dir(), bytes: upgrade::room_for(changes), is_undone }
     }
 
     /// Gives the backups that this one replaces. If the disk is full, it is left for

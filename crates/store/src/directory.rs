@@ -22,6 +22,8 @@ pub const RESERVE: &str = "reserve";
 pub const TALLY: &str = "commits";
 /// A file in which the scrub may keep its place.
 pub const SCRUB_PLACE: &str = "scrubbed";
+/// A copy of the [list of sent packs](crate::sent).
+pub const SENT_COPY: &str = "sent.copy";
 const SPARE: &str = ".spare";
 /// The first `DISK_VERSION` whose `FORMAT` ends in a checksum.
 const CHECKSUM_SINCE: u32 = 5;
@@ -183,7 +185,8 @@ pub fn has_foreign_files(dir: &Path) -> Result<bool> {
     for entry in fs::read_dir(dir).at(dir)? {
         let name = entry.at(dir)?.file_name();
         let name = name.to_string_lossy();
-        let ours = [FORMAT, DATABASE, BOOK, HEAP, RESERVE, TALLY, SCRUB_PLACE, "lost+found"];
+        let ours =
+            [FORMAT, DATABASE, BOOK, HEAP, RESERVE, TALLY, SCRUB_PLACE, SENT_COPY, "lost+found"];
         if !ours.iter().any(|known| name.starts_with(known)) {
             return Ok(true);
         }

@@ -14,6 +14,13 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the file system under {} is full", .0.display())]
     Full(PathBuf),
+    #[error(
+        "the upgrade of {} does not fit on its file system: free {} MB there, and start the node again. {}",
+        path.display(),
+        bytes.div_ceil(1_000_000),
+        if *is_undone { "Until then the earlier program can run on it" } else { "Nothing is lost" }
+    )]
+    Upgrade { path: PathBuf, bytes: u64, is_undone: bool },
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error("{}: {cause}", path.display())]

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::book::Indexer;
 use crate::census::Census;
-use crate::commit::Committer;
+use crate::commit::{Committer, Upgrade};
 use crate::directory::{self, DATABASE, HEAP, RESERVE};
 use crate::error::{At, Damage, Error, Result};
 use crate::heap::{self, Heap};
@@ -78,6 +78,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
         mark_repair(&mut reserve)?;
         survey::mend_header(&database)?;
     }
+    let upgrade = owner.as_ref().and_then(|_| Upgrade::begin(dir));
     if owner.is_none_or(|owner| owner.is_old) {
         // A store of this version must have a tally.
         reserve.spend_on(|| Tally::set(dir, tally::read(dir).unwrap_or(0)))?;
@@ -146,7 +147,7 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
     let store =
         Store(Arc::new(Shared { heap, state, lookups, book, failed_sync, on_rot, _lock: lock }));
     reserve.refill()?;
-    let committer = Committer::new(store.clone(), table, reserve, tally, indexer);
+    let committer = Committer::new(store.clone(), table, reserve, tally, indexer, upgrade);
     Ok(Opened { store, committer, records: contents.records, damage, salvaged })
 }
 

@@ -126,26 +126,55 @@ fn a_repair_of_the_records_loses_only_the_damaged_page() {
     assert!(!disk.store.book().has(id(7)), "the node must know to ask for it");
 }
 
+/// Starts on that store and list, and offers these packs. Gives those that it found, and the flaws.
+fn start_and_send(dir: &Path, list: &Path, seqs: &[u32]) -> (Vec<u32>, Vec<String>) {
+    let mut disk = Disk::open(dir);
+    let (sent, flaws) = disk.committer.list_sent_in(list);
+    seqs.iter().for_each(|&seq| disk.commit(vec![Write::Put(Record::Sent(id(seq), 1))]));
+    let seqs = |record| match record {
+        Record::Sent(first, count) => first.seq..first.seq + count,
+        other => panic!("{other:?}"),
+    };
+    (sent.into_iter().flat_map(seqs).collect(), flaws.iter().map(|it| it.to_string()).collect())
+}
+
+#[test]
+fn a_lost_or_damaged_list_of_sent_packs_is_reported_and_mended() {
+    let harms: [fn(&Path); 4] = [
+        |list| overwrite(list, 40, &[0xff]),
+        |list| std::fs::remove_file(list).unwrap(),
+        |list| std::fs::write(list, []).unwrap(),
+        |list| std::fs::write(list, &std::fs::read(list).unwrap()[..45]).unwrap(),
+    ];
+    for (harm, comes_with_a_wipe) in harms.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let [keys, old, new, newer] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let (list, copy) = (keys.path().join("sent"), keys.path().join("sent.copy"));
+        assert_eq!(start_and_send(old.path(), &list, &[0, 1, 4]), (vec![], vec![]));
+        harm(&list);
+        if !comes_with_a_wipe {
+            harm(&copy);
+        }
+        let dir = if comes_with_a_wipe { new.path() } else { old.path() };
+        let (sent, flaws) = start_and_send(dir, &list, &[7]);
+        assert_eq!(sent, [0, 1, 4]);
+        assert!(flaws[0].starts_with(&format!("{} had", list.display())), "{flaws:?}");
+        assert_eq!(start_and_send(dir, &list, &[]), (vec![0, 1, 4, 7], vec![]));
+        std::fs::remove_file(copy).unwrap();
+        assert_eq!(start_and_send(newer.path(), &list, &[]).0, [0, 1, 4, 7]);
+    }
+}
+
 #[test]
 fn the_list_of_sent_packs_outlives_the_store() {
     let keys = tempfile::tempdir().unwrap();
     let list = keys.path().join("sent");
-    let send = |seqs: &[u32]| {
-        let dir = tempfile::tempdir().unwrap();
-        let mut disk = Disk::open(dir.path());
-        let sent = disk.committer.list_sent_in(&list).unwrap();
-        seqs.iter().for_each(|&seq| disk.commit(vec![Write::Put(Record::Sent(id(seq), 1))]));
-        let seqs = |record| match record {
-            Record::Sent(first, count) => first.seq..first.seq + count,
-            other => panic!("{other:?}"),
-        };
-        Vec::from_iter(sent.into_iter().flat_map(seqs))
-    };
+    let send = |seqs: &[u32]| start_and_send(tempfile::tempdir().unwrap().path(), &list, seqs).0;
     assert_eq!(send(&[0, 1, 2, 4]), []);
     assert_eq!(send(&[5, u32::MAX - 1]), [0, 1, 2, 4]);
     assert_eq!(send(&[]), [0, 1, 2, 4, 5, u32::MAX - 1]);
     assert_eq!(list.metadata().unwrap().len(), 4 * 32, "a run of packs takes one slot");
     overwrite(&list, 40, &[0xff]);
+    std::fs::remove_file(keys.path().join("sent.copy")).unwrap();
     assert_eq!(send(&[]), [0, 1, 2, 5, u32::MAX - 1]);
 }
 

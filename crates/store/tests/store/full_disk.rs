@@ -209,3 +209,33 @@ fn one_failed_commit_fails_all_later_ones_and_changes_nothing() {
     let disk = Disk::open(&dir);
     assert_eq!((disk.records.len(), disk.read(id(0)).unwrap().len()), (1, KB));
 }
+
+#[test]
+fn an_upgrade_that_does_not_fit_says_what_it_needs_and_leaves_the_earlier_format() {
+    if !in_own_namespace() {
+        return;
+    }
+    let mount = tempfile::tempdir().unwrap();
+    let (tmpfs, dir) = (Tmpfs::mount(mount.path()), mount.path().join("data"));
+    Disk::open(&dir).put(&Sample::new(0, &[KB]));
+    let text = "corvid store 1.5\nrover-1\n";
+    let earlier = format!("{text}{:016x}\n", xxhash_rust::xxh3::xxh3_64(text.as_bytes()));
+    std::fs::write(dir.join("FORMAT"), &earlier).unwrap();
+    tmpfs.fill();
+    let upgrade = || {
+        let mut disk = Disk::open(&dir);
+        assert_eq!((disk.records.len(), disk.damage), (1, vec![]));
+        let record = |number| Write::Put(Record::DepartedBundle(number, 1, vec![7; 3 * KB]));
+        disk.store.apply((0..700).map(record).collect());
+        disk.committer.commit()
+    };
+    let error = upgrade().unwrap_err();
+    assert!(!error.may_pass(), "the node would start again and again");
+    assert_eq!(std::fs::read_to_string(dir.join("FORMAT")).unwrap(), earlier);
+
+    let Error::Upgrade { bytes, is_undone: true, .. } = error else { panic!("{error}") };
+    let filler = std::fs::File::options().write(true).open(tmpfs.filler()).unwrap();
+    filler.set_len(filler.metadata().unwrap().len() - bytes).unwrap();
+    upgrade().unwrap();
+    assert_ne!(std::fs::read_to_string(dir.join("FORMAT")).unwrap(), earlier);
+}
