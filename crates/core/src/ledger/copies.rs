@@ -54,6 +54,15 @@ pub enum Arrived {
     Lost,
     /// It had the pack, and gave up the room.
     Evicted,
+    /// It is no destination, but a keeper that gave up its copy of released data for the room. The
+    /// revision is the number of the token that it retracted.
+    Dropped,
+}
+
+impl CopyToken {
+    fn dropping(self) -> Arrival {
+        Arrival { node: self.node, revision: self.number, state: Arrived::Dropped }
+    }
 }
 
 impl Lattice for PackCell {
@@ -128,6 +137,23 @@ impl PackCell {
     pub fn retract(&self, node: NodeId) -> Option<Self> {
         let token = self.top.iter().find(|token| token.node == node && !token.retracted)?;
         Some(Self::token(CopyToken { retracted: true, ..*token }))
+    }
+
+    /// The same, for a keeper that deletes its copy on purpose.
+    pub fn drop_for_room(&self, node: NodeId) -> Option<Self> {
+        let mut fact = self.retract(node)?;
+        fact.arrivals.push(fact.top[0].dropping());
+        Some(fact)
+    }
+
+    /// Whether it lacks a keeper because one had no room for it. A loss does not count.
+    pub fn was_dropped(&self) -> bool {
+        self.top.iter().any(|token| token.retracted && self.arrivals.contains(&token.dropping()))
+    }
+
+    /// Whether any destination has reported on it, which shows that it is not raw data.
+    pub fn has_destination(&self) -> bool {
+        self.arrivals.iter().any(|arrival| arrival.state != Arrived::Dropped)
     }
 
     /// The fact that ends the obligation to keep the pack.

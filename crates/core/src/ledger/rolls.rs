@@ -80,7 +80,7 @@ pub type FoundPages = Latest<Vec<(PackId, SharedPage)>>;
 impl PackCell {
     /// Whether the fleet keeps the pack, and it may be one of raw data, which has no destination.
     pub fn may_hold_raw(&self) -> bool {
-        !self.released && self.arrivals.is_empty()
+        !self.released && !self.has_destination()
     }
 }
 

@@ -532,6 +532,9 @@ fn nothing_that_lets_data_go_overrides_an_earlier_hold_wherever_a_contact_ends()
             }
             bench.cut(keeper, giver);
             rest(&mut bench);
+            if hold.is_some() {
+                (0..2).for_each(|lander| bench.squeeze(lander));
+            }
             bench.link(keeper, giver);
             (0..2).for_each(|_| rest(&mut bench));
             let kept = [0, 1].map(|lander| bench.hosts[lander].node.locate("raw/1").is_some());

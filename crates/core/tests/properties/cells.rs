@@ -170,7 +170,7 @@ fn pack_cells() {
         top: smallvec![CopyToken { number, node, retracted }],
         ..PackCell::default()
     });
-    let states = select(&[Arrived::Here, Arrived::Lost, Arrived::Evicted][..]);
+    let states = select(&[Arrived::Here, Arrived::Lost, Arrived::Evicted, Arrived::Dropped][..]);
     let arrival = (node(), 0..2u32, states).prop_map(|(node, revision, state)| PackCell {
         arrivals: smallvec![Arrival { node, revision, state }],
         ..PackCell::default()

@@ -118,14 +118,6 @@ fn saved_by_a_new_lander(within: Millis) -> usize {
 }
 
 #[test]
-fn a_new_lander_gives_all_its_room_after_two_hours() {
-    assert_eq!(saved_by_a_new_lander(2 * HOUR + 15 * MINUTE), 20);
-}
-
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "it holds its room back")]
-    fn a_new_lander_gives_all_its_room_at_once() {
-        assert_eq!(super::saved_by_a_new_lander(super::HOUR), 20, "it holds its room back");
-    }
+fn a_new_lander_gives_all_its_room_at_once() {
+    assert_eq!(saved_by_a_new_lander(15 * MINUTE), 20, "it holds its room back");
 }

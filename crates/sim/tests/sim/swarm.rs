@@ -97,8 +97,7 @@ fn a_sound_task_outlasts_hours_in_which_its_node_crashes_every_minute() {
 }
 
 #[test]
-#[should_panic(expected = "repair: after the calm")]
-fn known_issue_released_data_is_repaired_by_a_rover_that_is_half_full() {
+fn released_data_is_repaired_by_a_rover_that_is_half_full() {
     check(2_000_200_289..=2_000_200_289);
 }
 

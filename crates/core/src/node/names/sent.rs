@@ -4,13 +4,14 @@
 //! outlives a wipe or a restore. A pack that is noted there, and is neither on the shelf nor in the
 //! book, is *missing*. So is one that a peer tells of. Its holders publish its [roll](super::rolls),
 //! and a seal waits for that. If no holder is known, the seal waits until sweeps show that there is
-//! none, but no longer than the fleet's `silence`.
+//! none. It waits for no absent node for longer than the fleet's `silence`.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{PackId, StartId};
+use crate::fleet::Role;
+use crate::ids::{NodeId, PackId, StartId};
 use crate::io::{Effect, Write};
 use crate::node::access::{Lookup, NamesMut};
 use crate::record::Record;
@@ -30,12 +31,19 @@ pub struct Missing {
 #[derive(Debug, Default)]
 pub struct Sent {
     packs: PackSet,
+    has_sign_of_use: bool,
     missing: PackSet,
     since: Millis,
     /// The same on the local clock, or 0 if that was before this start.
     noticed_at: Millis,
     /// For the sweeps that a seal has asked for since then.
     ticket: Option<Ticket>,
+}
+
+/// No pack has this id. A lander or archive lists it once it stores anything, so that it can later tell
+/// a wiped disk from a new one.
+fn sign_of_use(node: NodeId) -> PackId {
+    PackId { start: StartId { node, nonce: [0; 6] }, seq: u32::MAX - 1 }
 }
 
 impl Lookup<'_> {
@@ -56,6 +64,13 @@ impl Lookup<'_> {
 impl NamesMut<'_> {
     /// Call at the end of each step.
     pub fn note_offers(&mut self) {
+        if !self.names.sent.has_sign_of_use
+            && self.cx.spec().role > Role::Rover
+            && self.storage.shelf().used_bytes > 0
+        {
+            self.names.sent.has_sign_of_use = true;
+            self.cx.write(Write::Put(Record::Sent(sign_of_use(self.cx.me), 1)));
+        }
         for effect in &self.cx.step.effects {
             if let Effect::Send(_, Message::Consign { manifest, .. }) = effect
                 && let pack = manifest.pack()
@@ -68,8 +83,11 @@ impl NamesMut<'_> {
         }
     }
 
-    pub fn load_sent(&mut self, PackId { start, seq }: PackId, count: u32) {
-        if start.node == self.cx.me && count > 0 {
+    pub fn load_sent(&mut self, first @ PackId { start, seq }: PackId, count: u32) {
+        if first == sign_of_use(self.cx.me) {
+            self.names.sent.has_sign_of_use = true;
+            self.storage.note_earlier_use();
+        } else if start.node == self.cx.me && count > 0 {
             self.names.sent.packs.insert_run(start, seq..seq.saturating_add(count));
         }
     }
@@ -110,6 +128,10 @@ impl NamesMut<'_> {
                 "this node has met no other since it started, so its disk may be old".into(),
             );
         }
+        let waited = (cx.now - sent.noticed_at).max(cx.sure_time().saturating_sub(sent.since));
+        // A keeper that is silent only because this node is cut off will tell, and the list is known to be short.
+        let is_given_up =
+            |it| cx.is_retired(it) || waited >= cx.fleet.silence && cx.suspects.is_gone(it);
         let (mut untold, mut keeper) = (Vec::new(), None);
         for pack in sent.missing.iter() {
             let cell = cx.ledger.pack(pack);
@@ -118,11 +140,10 @@ impl NamesMut<'_> {
                 continue;
             }
             let mut keepers = cell.into_iter().flat_map(|cell| cell.keepers());
-            let may_tell = |&it: &_| it != cx.me && cx.fleet.contains(it) && !cx.is_retired(it);
+            let may_tell = |&it: &_| it != cx.me && cx.fleet.contains(it) && !is_given_up(it);
             keeper = keeper.or(keepers.find(may_tell));
             untold.push(pack);
         }
-        let waited = (cx.now - sent.noticed_at).max(cx.sure_time().saturating_sub(sent.since));
         // Only a pack that was offered can have a holder of which nothing is known.
         let may_be_held = untold.iter().any(|&pack| sent.packs.contains(pack));
         // A pack whose tokens were no news, or have not come, has yet to be asked about.

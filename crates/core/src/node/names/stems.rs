@@ -114,7 +114,7 @@ impl NamesMut<'_> {
         let mut ends = Vec::new();
         for mut entries in sources {
             for (name, pack) in entries.by_ref().take(self.cx.limits.turn_names) {
-                if ledger.pack(pack).is_none_or(|it| it.arrivals.is_empty())
+                if ledger.pack(pack).is_none_or(|it| !it.has_destination())
                     && is_neglected(&name, pack)
                 {
                     packs.insert(pack);

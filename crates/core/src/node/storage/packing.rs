@@ -72,6 +72,9 @@ pub(super) enum Stream {
     },
     /// Repeated puts of what is in this pack.
     Standby(PackId),
+    /// What is moved out of this rotten pack. A pack goes only once all of it is released, so other
+    /// data would keep these from their release.
+    Salvage(PackId),
 }
 
 impl Stream {
@@ -234,12 +237,17 @@ impl StorageMut<'_> {
 
     /// Adds a dataset that was made here to the open pack of its stream.
     pub fn append(&mut self, item: Item, label: Label, bytes: Staged) {
+        self.append_from(None, item, label, bytes);
+    }
+
+    fn append_from(&mut self, rotten: Option<PackId>, item: Item, label: Label, bytes: Staged) {
         let size = self.cx.full_size(item.blob.size);
         let policy::Packing { grade, limit, patience } =
             self.cx.policy.borrow_mut().pack(&self.summary().view(), &label, size);
-        let stream = match label.is_results() {
-            true => Stream::Results { to: label.to.clone(), grade },
-            false => Stream::Raw { priority: label.priority },
+        let stream = match rotten {
+            Some(pack) => Stream::Salvage(pack),
+            None if label.is_results() => Stream::Results { to: label.to.clone(), grade },
+            None => Stream::Raw { priority: label.priority },
         };
         let listed = item.listed_bytes();
         // The others' lines cannot fill the manifest, unless some have more than their share.
@@ -405,7 +413,8 @@ impl StorageMut<'_> {
         };
         // A release of the new pack would cover a put that rested on the old.
         self.storage.packing.unshared.remove(pack);
-        self.append(manifest.items[index].moved_from(pack), manifest.label.clone(), bytes);
+        let item = manifest.items[index].moved_from(pack);
+        self.append_from(Some(pack), item, manifest.label.clone(), bytes);
     }
 
     fn close_if_open(&mut self, pack: PackId) {

@@ -268,7 +268,7 @@ impl StorageMut<'_> {
         if !cell.released {
             // A mark would leave the rover one acknowledgment short for good.
             let is_undrained = self.is_undrained(stored, &cell);
-            let fact = if is_undrained { cell.retract(me) } else { Some(cell.release()) };
+            let fact = if is_undrained { cell.drop_for_room(me) } else { Some(cell.release()) };
             self.cx.ledger.add_to_pack(pack, fact.expect("only a keeper deletes an unmarked pack"));
         }
         self.unshelve(pack);
@@ -284,10 +284,11 @@ impl StorageMut<'_> {
                 && !self.is_held(manifest, &Hold::OF_THE_DATA)
         };
         if is_rover(self.cx, self.cx.me) {
-            // What a full lander may have dropped gets a second rover only if that is half empty.
-            let was_dropped = cell.top.iter().any(|it| it.retracted && !is_rover(self.cx, it.node));
+            // What a full lander has dropped gets a second rover only if that is half empty.
             let room = || self.storage.room_for(self.cx, Tenant::Guest);
-            return was_dropped && room() < self.storage.capacity(self.cx) / 2 && is_worthless();
+            return cell.was_dropped()
+                && room() < self.storage.capacity(self.cx) / 2
+                && is_worthless();
         }
         let Bytes { done, undrained, .. } = self.storage.reclaimable();
         // What is kept free on a small file system would be cleared again.

@@ -148,7 +148,7 @@ impl StorageMut<'_> {
             && !cell.keepers().any(|keeper| self.cx.is_retired(keeper))
             && !suspects.calls_on(cell, self.cx.me, &self.cx.fleet)
             && cell.arrivals.iter().all(|arrival| match arrival.state {
-                Arrived::Here => true,
+                Arrived::Here | Arrived::Dropped => true,
                 Arrived::Evicted => arrival.node != self.cx.me,
                 Arrived::Lost => self.cx.suspects.is_overdue(arrival.node),
             })

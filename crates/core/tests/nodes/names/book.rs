@@ -1,6 +1,6 @@
 //! No name is forgotten, and a put is the same put in whichever pack it lies.
 
-use corvid_core::ids::{Hash, PackId};
+use corvid_core::ids::{Hash, NodeId, PackId};
 use corvid_core::io::{Command, Event, Order, Refusal, Reply, Sealing, Staged};
 use corvid_core::ledger::posts::Print;
 use corvid_core::ledger::runs::digest_of;
@@ -159,6 +159,95 @@ fn a_seal_waits_for_an_absent_node_for_one_silence_however_often_its_own_restart
 }
 
 #[test]
+fn a_seal_waits_for_an_absent_keeper_that_is_known_for_one_silence_too() {
+    let mut bench = Bench::new();
+    bench.put(ROVER, "raw/1", "one");
+    bench.link(ROVER, 4);
+    bench.link_among(0..4);
+    pass(&mut bench, 1);
+    bench.messages_of_a_meeting(4, 0);
+    bench.cut(4, 0);
+    replace_disk(&mut bench, Disk::new());
+    bench.link(0, ROVER);
+    bench.put(ROVER, "raw/2", "two");
+    pass(&mut bench, 47);
+    let refusal = seal(&mut bench, "raw/").unwrap_err().to_string();
+    assert!(refusal.contains("node-4 has yet to tell"), "{refusal}");
+    pass(&mut bench, 2);
+    assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"]);
+    bench.link(4, 0);
+    assert!(bench.run_until(|it| it.hosts[ROVER].node.inspect(0).has_flag("raw/.sealed")));
+}
+
+/// Wipes each of these nodes in turn, with some hours of these links after each.
+fn wipe_in_turn(bench: &mut Bench, nodes: &[usize], links: &[(usize, usize)]) {
+    (0..NODES).for_each(|a| (0..a).for_each(|b| bench.cut(a, b)));
+    for &node in nodes {
+        bench.restart(node, Disk::new());
+        links.iter().for_each(|&(a, b)| bench.link(a, b));
+        pass(bench, 4);
+    }
+}
+
+/// Enough released raw data for several answers. Gives its names.
+fn release_many(bench: &mut Bench) -> Vec<String> {
+    let names = Vec::from_iter((0..3_000).map(|k| format!("raw/{k}")));
+    names.iter().for_each(|name| bench.put(2, name, "first"));
+    bench.link_all();
+    pass(bench, 1);
+    release_raw(bench);
+    assert!(bench.run_until_full(|bench| names.iter().all(|name| is_gone(name)(bench))));
+    names
+}
+
+fn knows_all(bench: &mut Bench, node: usize, names: &[String]) -> bool {
+    names.iter().all(|it| matches!(bench.try_put(node, it, "second"), Err(Refusal::NameTaken(_))))
+}
+
+#[test]
+fn raw_fingerprints_outlive_the_wipe_of_every_holder_in_turn() {
+    let (direct, by_a_rover) = ([(0, 1), (0, 2)], [(0, 3), (3, 1)]);
+    for (mut bench, links) in
+        [(Bench::new(), direct), (Bench::new(), by_a_rover), (Bench::in_a_large_fleet(), direct)]
+    {
+        let names = release_many(&mut bench);
+        wipe_in_turn(&mut bench, &[2, 0, 1, 0], &links);
+        assert!((0..2).all(|lander| knows_all(&mut bench, lander, &names)), "{links:?}");
+        assert!(
+            (0..2).all(|it| bench.hosts[1].node.ledger().found_pages(NodeId(it)).value.is_empty())
+        );
+        bench.put(ROVER, "raw/1", "second");
+        bench.link_all();
+        assert!(bench.run_until(|it| it.hosts[ROVER].node.inspect(0).has_flag("raw/1")));
+    }
+}
+
+#[test]
+fn they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last() {
+    let mut bench = Bench::new();
+    let names = release_many(&mut bench);
+    (0..NODES).for_each(|peer| bench.cut(1, peer));
+    pass(&mut bench, 56);
+    wipe_in_turn(&mut bench, &[2, 0], &[(0, 2)]);
+    assert!(knows_all(&mut bench, 0, &names));
+}
+
+#[test]
+fn a_late_duplicate_is_compared_though_every_other_node_was_wiped_in_turn() {
+    for wrong in [false, true] {
+        let mut bench = Bench::new();
+        let id = run_on_both_sides(&mut bench, wrong);
+        release(&mut bench, MAP, ROVER);
+        let links = Vec::from_iter((0..ROVER).flat_map(|a| (0..a).map(move |b| (a, b))));
+        wipe_in_turn(&mut bench, &[0, 1, 2, 3, 4], &links);
+        bench.link_all();
+        pass(&mut bench, 2);
+        assert_eq!(bench.hosts[0].node.inspect(0).is_flagged(task(id, 0)), wrong);
+        assert_eq!(read(&bench, ROVER, MAP).is_ok(), !wrong);
+    }
+}
+
+#[test]
 fn a_seal_after_a_restart_waits_for_no_absent_node() {
     let mut bench = Bench::new();
     bench.link_among(0..4);
@@ -295,6 +384,18 @@ fn what_is_moved_out_of_a_rotten_pack_stays_released() {
     bench.handle(0, Event::Rotten(pack));
     order(&mut bench, task(plan, 0), Order::Cancel);
     assert!(bench.run_until(is_gone("raw/2")), "it has escaped its release");
+}
+
+#[test]
+fn so_does_what_is_moved_out_of_a_restored_one_beside_a_new_put() {
+    let mut bench = restored_after_a_release(false);
+    let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+    bench.handle(ROVER, Event::Salvaged { pack, index: 0, bytes: Staged(0) });
+    bench.handle(ROVER, Event::Rotten(pack));
+    bench.put(ROVER, "new/1", "new");
+    bench.link_all();
+    assert!(bench.run_until(is_gone("raw/1")), "released data is back");
+    assert!(bench.hosts[0].node.locate("new/1").is_some());
 }
 
 /// A value of a type whose fields are private, from the same fields in a tuple.

@@ -1,7 +1,7 @@
 //! Released data stays until every node has had its say, or its room is needed.
 
-use corvid_core::ids::{NodeId, TaskId};
-use corvid_core::io::{Command, Event, Order};
+use corvid_core::ids::{NameKey, NodeId, TaskId};
+use corvid_core::io::{Command, Event, Order, Sealing};
 use corvid_core::plan::Values;
 use corvid_core::time::{HOUR, MINUTE, Millis};
 
@@ -256,6 +256,103 @@ fn a_keeper_with_nothing_else_to_delete_hears_of_a_pin_before_a_later_cancel() {
     assert!((1..14).all(is_kept), "the cancel overtook the pin");
 }
 
+#[derive(Clone, Copy, Debug)]
+enum LettingGo {
+    Cancel,
+    Seal,
+    Unpin,
+    Retirement,
+}
+
+/// A rover pins released data, and then ends its other hold. Its contact with `peer` begins before that
+/// or after, and is cut after so many messages. `None` unless the end has come without the pin.
+fn overtaken(by: LettingGo, peer: usize, is_in_contact: bool, messages: usize) -> Option<Bench> {
+    let mut bench = landed(Bench::new(), &["a"]);
+    bench.link(peer, AWAY);
+    let on_rover = |keep| Command::Pin { node: NodeId(3), names: vec!["a".into()], keep };
+    let is_read = matches!(by, LettingGo::Cancel | LettingGo::Seal);
+    let input = if is_read { "a" } else { "other" };
+    let plan = bench.submit(0, &plan(0..4, vec![block("out", 1, &[input, "never/1"], false)]));
+    if !is_read {
+        bench.command(0, on_rover(true)).unwrap();
+    }
+    release(&mut bench, "a");
+    pass(&mut bench, HOUR);
+    bench.cut(peer, AWAY);
+
+    let names = (0..20_000).map(|k| format!("later/{k}")).collect();
+    bench.command(AWAY, Command::Pin { node: NodeId(4), names, keep: true }).unwrap();
+    let names = vec!["a".into()];
+    bench.command(AWAY, Command::Pin { node: NodeId(4), names, keep: true }).unwrap();
+    if is_in_contact {
+        bench.link(peer, AWAY);
+        while bench.deliver(peer, AWAY) {}
+    }
+    let task = TaskId { plan, index: 0 };
+    let end = match by {
+        LettingGo::Cancel => {
+            Command::Order { plan, tasks: vec![task.alone()], order: Order::Cancel }
+        }
+        LettingGo::Seal => {
+            Command::Seal(Sealing { prefix: "never/".into(), empty: true, partial: true })
+        }
+        LettingGo::Unpin => on_rover(false),
+        LettingGo::Retirement => Command::Retire(NodeId(3)),
+    };
+    bench.command(AWAY, end).unwrap();
+    bench.link(peer, AWAY);
+    for _ in 0..messages {
+        while bench.deliver(peer, AWAY) {}
+        bench.deliver(AWAY, peer);
+    }
+    bench.cut(peer, AWAY);
+    pass(&mut bench, HOUR);
+    let ledger = bench.hosts[0].node.ledger();
+    let is_pinned_on = |node| ledger.is_pinned(NodeId(node), NameKey::of("a"));
+    let has_ended = match by {
+        LettingGo::Cancel => ledger.task(task).unwrap().cancelled(),
+        LettingGo::Seal => ledger.task(task).unwrap().skipped(),
+        LettingGo::Unpin => !is_pinned_on(3),
+        LettingGo::Retirement => ledger.retired_at(NodeId(3)).is_some(),
+    };
+    (has_ended && !is_pinned_on(4)).then_some(bench)
+}
+
+#[test]
+fn a_full_keeper_waits_for_an_overtaken_pin_also_across_a_relay_and_a_restart() {
+    for by in [LettingGo::Cancel, LettingGo::Seal, LettingGo::Unpin, LettingGo::Retirement] {
+        for (peer, is_in_contact) in [(0, false), (0, true), (2, false)] {
+            let cuts =
+                Vec::from_iter((1..14).filter_map(|it| overtaken(by, peer, is_in_contact, it)));
+            assert!(!cuts.is_empty(), "{by:?} never overtook the pin");
+            for mut bench in cuts {
+                bench.restart(1, bench.hosts[1].disk.clone());
+                pass(&mut bench, HOUR);
+                (0..2).for_each(|lander| bench.squeeze(lander));
+                assert!(
+                    has(&bench, 0, "a") && has(&bench, 1, "a"),
+                    "{by:?} {peer} {is_in_contact}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn it_waits_until_the_pin_is_known_to_be_lost_and_for_no_longer_than_one_silence() {
+    for is_wiped in [false, true] {
+        let mut bench = (1..14).find_map(|it| overtaken(LettingGo::Cancel, 0, false, it)).unwrap();
+        let began = bench.now;
+        if is_wiped {
+            bench.restart(AWAY, Disk::new());
+            bench.link(0, AWAY);
+        }
+        assert!(bench.run_until_full(|bench| !has(bench, 0, "a")));
+        let span = if is_wiped { 0..HOUR } else { 46 * HOUR..bench.fleet.silence };
+        assert!(span.contains(&(bench.now - began)), "{}", bench.now - began);
+    }
+}
+
 #[test]
 fn the_keeper_that_has_room_saves_what_the_full_one_deleted() {
     let mut bench = landed(Bench::new(), &["a"]);
@@ -287,6 +384,28 @@ fn a_rover_deletes_no_raw_data_that_only_a_full_lander_had() {
     bench.limit_room(0, 1_000_000_000 * 9);
     bench.link_all();
     assert!(bench.run_until(|bench| copies(bench, "a") == 0));
+}
+
+#[test]
+fn a_rover_that_is_over_half_full_repairs_released_data_that_a_lander_has_lost() {
+    for keeper in [1, 2] {
+        let mut bench = Bench::new();
+        bench.link(0, keeper);
+        bench.put(keeper, "a", "a");
+        pass(&mut bench, HOUR);
+        release(&mut bench, "a");
+        pass(&mut bench, HOUR);
+        bench.restart(0, Disk::new());
+        for _ in 0..3 {
+            bench.messages_of_a_meeting(0, keeper);
+            bench.wait(MINUTE);
+        }
+        bench.cut(0, keeper);
+        bench.limit_room(3, 4_000_000_000);
+        bench.link(keeper, 3);
+        pass(&mut bench, 6 * HOUR);
+        assert!(has(&bench, keeper, "a") && has(&bench, 3, "a"), "{keeper}");
+    }
 }
 
 /// The lander's mark names only itself, so the rover can never have two acknowledgments of that pack.

@@ -18,10 +18,10 @@ use crate::vault::PackSet;
 
 /// The ledger has no sizes, so a pack is taken to be a full one until some have come back.
 const USUAL_PACK_BYTES: u64 = 32_000_000;
-/// A lander that starts empty may have been wiped, and a rover may know nothing of what it had. So it
-/// gives guests one part in this many of its disk, until it has heard from a lander or an archive.
+/// A rover may know nothing of what a wiped lander had. So that gives guests one part in this many of its
+/// disk, until it has heard from a lander or an archive.
 const UNSURE_SHARE: u64 = 8;
-/// It waits for that for no longer than this share of the `silence`, since it may just be new.
+/// It waits for that for no longer than this share of the `silence`, since none may come.
 const UNSURE_SILENCE_SHARE: u64 = 24;
 
 #[derive(Debug, Default)]
@@ -32,6 +32,8 @@ pub struct Losses {
     restored: (u64, u64),
     /// Whether this start found no packs. It is set in its first step.
     pub began_empty: Option<bool>,
+    /// Whether an earlier start is known to have stored any, on whichever disk.
+    had_packs: bool,
 }
 
 impl Losses {
@@ -65,9 +67,14 @@ impl Losses {
 }
 
 impl Storage {
+    pub fn note_earlier_use(&mut self) {
+        self.repairs.losses.had_packs = true;
+    }
+
     /// What no guest may have unless it is a repair. Nothing is held for a keeper that is silent.
     pub fn room_held_for_repairs(&self, cx: &Context, transport: &Transport) -> u64 {
-        let Losses { packs, restored: (bytes, count), began_empty } = &self.repairs.losses;
+        let Losses { packs, restored: (bytes, count), began_empty, had_packs } =
+            &self.repairs.losses;
         let each = bytes.checked_div(*count).unwrap_or(USUAL_PACK_BYTES);
         // A full lander leaves released packs to their rovers, and their tokens then read like losses.
         let may_be_released =
@@ -78,7 +85,8 @@ impl Storage {
             count.saturating_mul(each).min(most_on(cx, transport, keeper))
         });
         let held = held.fold(0, u64::saturating_add);
-        if *began_empty == Some(true) && is_unsure(cx, transport) {
+        let was_wiped = *began_empty == Some(true) && (*had_packs || !packs.is_empty());
+        if was_wiped && is_unsure(cx, transport) {
             return held.max(self.capacity(cx) - self.capacity(cx) / UNSURE_SHARE);
         }
         held
