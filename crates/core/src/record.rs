@@ -82,6 +82,7 @@ pub enum Record {
     Sent(PackId, u32),
     /// How many releases a keeper had heard of before this one, so that it deletes the oldest first.
     ReleaseRank(ReleaseId, u32),
+    Trend(Trend),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -113,6 +114,7 @@ pub enum RecordKey {
     Missing,
     Sent(PackId),
     ReleaseRank(ReleaseId),
+    Trend,
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -122,6 +124,19 @@ pub struct Gaps {
     pub open: Millis,
     /// Between two meetings.
     pub longest: Millis,
+}
+
+/// How a rover's backlog has grown, over all its starts. Times are mission times.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Trend {
+    /// When it last began to grow, and its size then.
+    pub since: Millis,
+    pub low_bytes: u64,
+    /// When it was last near its greatest size since then, and that size.
+    pub peaked: Millis,
+    pub high_bytes: u64,
+    /// When a pack last left it.
+    pub drained: Millis,
 }
 
 impl Record {
@@ -148,6 +163,7 @@ impl Record {
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
+            Self::Trend(_) => RecordKey::Trend,
             Self::Gaps(_) => RecordKey::Gaps,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),

@@ -48,7 +48,7 @@ pub struct BlockOutlook {
 pub struct Loss {
     pub limit: Limit,
     pub tasks: u32,
-    /// For a silent or unaware holder, no way home or the links, up to five nodes that lose the most.
+    /// For a silent or unaware holder, no way home, the links or a runway, up to five nodes that lose the most.
     pub nodes: Vec<Peer>,
     /// The same in a sentence, with what would help.
     pub text: String,
@@ -63,6 +63,7 @@ pub enum Limit {
     Unaware,
     NoWayHome,
     Links,
+    Runway,
     MissingInputs,
     UnforeseenCuts,
     FullDisk,

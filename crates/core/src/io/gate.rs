@@ -85,6 +85,7 @@ impl<T> Gate<T> {
                 | Record::Clocks(_)
                 | Record::Gaps(_)
                 | Record::Waits(_)
+                | Record::Trend(_)
                 | Record::ReleaseRank(..)
                 | Record::Running(_) => {}
                 _ => self.opaque = step,

@@ -40,6 +40,7 @@ impl Node {
                 Record::NewHome(plan) => taken_over.push(plan),
                 Record::Waits(earlier) => waits = earlier,
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
+                Record::Trend(trend) => self.storage.resume_runway(trend),
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)

@@ -2,16 +2,29 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Figures, Lane, Urgency};
+use super::{Figures, Lane, Urgency, View};
 use crate::fleet::{Fleet, Role};
 use crate::plan::MAX_PRIORITY;
 use crate::time::Millis;
 
 /// A runway is short if it is under this many times the `silence`: by default, about ten sols.
 const SHORT_SILENCES: u64 = 5;
+/// No work is put off for more than this many times the `silence` past its deadline.
+const OVERDUE_SILENCES: u64 = 5;
 
 pub fn is_short_runway(fleet: &Fleet, runway: Option<Millis>) -> bool {
     runway.is_some_and(|left| left / SHORT_SILENCES < fleet.silence)
+}
+
+/// Whether a rover that is short of links leaves this work to others. Its results can be made later
+/// or elsewhere, and would take links or room from raw data, which cannot. Work that is tied to the
+/// rover has nobody to be left to, and evidently neither has work that is long overdue.
+pub fn may_be_put_off(fleet: &Fleet, now: Millis, urgency: Urgency, is_tied: bool) -> bool {
+    !is_tied
+        && urgency.priority < MAX_PRIORITY
+        && now.saturating_sub(urgency.due) / OVERDUE_SILENCES < fleet.silence
+        && fleet.contains(urgency.home)
+        && fleet.role(urgency.home) > Role::Rover
 }
 
 /// How busy and how full a node is. Sizes are at full scale.
@@ -44,15 +57,8 @@ impl Load {
         is_short_runway(fleet, self.runway)
     }
 
-    /// Whether the node should leave this work to others. Its results can be made later or
-    /// elsewhere, and would take links or room from raw data, which cannot. Work that is
-    /// tied to the node has nobody to be left to.
-    pub fn puts_off(&self, fleet: &Fleet, urgency: Urgency, is_tied: bool) -> bool {
-        self.is_short_of_links(fleet)
-            && !is_tied
-            && urgency.priority < MAX_PRIORITY
-            && fleet.contains(urgency.home)
-            && fleet.role(urgency.home) > Role::Rover
+    pub fn puts_off(&self, view: &View<'_>, urgency: Urgency, is_tied: bool) -> bool {
+        self.is_short_of_links(view.fleet) && may_be_put_off(view.fleet, view.now, urgency, is_tied)
     }
 
     /// Caps a peer's figures far above any true ones, so that no sum of them overflows.

@@ -18,11 +18,19 @@ pub struct Pending {
     pub step: NextStep,
     /// The node has not been heard of since the plan was made, so it may not know of it.
     pub unaware: bool,
+    pub put_off: Option<PutOff>,
     /// For one task, at full scale: what must move for it to run elsewhere, and what it gives.
     pub lead_bytes: u64,
     pub output_bytes: u64,
     /// If only some nodes can run them, the slots of those at speed 1.
     pub fitting_slots: Option<u32>,
+}
+
+/// Which nodes leave tasks to others, since they are short of links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PutOff {
+    ByHolder,
+    ByAllHosts,
 }
 
 /// What tasks wait for.
@@ -50,6 +58,8 @@ pub enum Limit {
     NoWayHome,
     /// The links from their holder, or to their home, cannot carry the inputs or the results.
     Links,
+    /// Their holder is short of links, and leaves them to others.
+    Runway,
     MissingInputs,
     /// Their holders may yet be cut off by surprise.
     UnforeseenCuts,

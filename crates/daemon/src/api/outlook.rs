@@ -207,8 +207,10 @@ fn loss(
     limit: Limit,
     tasks: u32,
 ) -> Loss {
-    let is_local =
-        matches!(limit, Limit::SilentHolder | Limit::Unaware | Limit::NoWayHome | Limit::Links);
+    let is_local = matches!(
+        limit,
+        Limit::SilentHolder | Limit::Unaware | Limit::NoWayHome | Limit::Links | Limit::Runway
+    );
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
     let mut places = Vec::from_iter(places.map(|(&(_, id), &tasks)| (tasks, id)));
     places.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -247,6 +249,10 @@ fn loss(
         Limit::Links => (
             model::Limit::Links,
             format!("the links cannot carry the inputs or results of {named}"),
+        ),
+        Limit::Runway => (
+            model::Limit::Runway,
+            format!("put off, below priority 9, by rovers that are short of links: {named}"),
         ),
         Limit::NoWayHome => (model::Limit::NoWayHome, format!("no way home in time from {named}")),
         Limit::MissingInputs => (model::Limit::MissingInputs, "missing inputs".into()),

@@ -223,9 +223,9 @@ fn about_task(
         Wait::Room => {
             format!("waits for room on this node's disk, or for a node that has some{held}")
         }
-        Wait::Runway => format!(
-            "is left to other nodes while this rover is short of links, since its priority is \
-             below 9{held}"
+        Wait::Runway(rover) => format!(
+            "is left to other nodes while {} is short of links, since its priority is below 9{held}",
+            who(node, rover)
         ),
         Wait::LargerNode { needed_bytes, most_bytes } => format!(
             "cannot fit on any node that may run it: its inputs take {}, and \

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{
-    FUTURES, Lane, LaneId, Limit, NextStep, Pending, Prospect, Reckoning, Urgency, View,
+    FUTURES, Lane, LaneId, Limit, NextStep, Pending, Prospect, PutOff, Reckoning, Urgency, View,
 };
 use corvid_core::time::{MINUTE, Millis};
 
@@ -108,6 +108,12 @@ impl Desk<'_> {
             // Plans are written ahead of their data, so only a long wait says that none will come.
             let hope = left / kind.span.max(1) as f64;
             prospect.narrow(Limit::MissingInputs, |future| hope / (1.0 - luck(future)).min(0.5));
+        }
+        match kind.put_off {
+            // They are on time if their inputs are among those that leave soon, which can be any share.
+            Some(PutOff::ByHolder) => prospect.narrow(Limit::Runway, luck),
+            Some(PutOff::ByAllHosts) => prospect.narrow(Limit::Runway, |_| 0.0),
+            None => {}
         }
         let fastest = view.fleet.nodes.iter().map(|spec| spec.speed).fold(0.0, f64::max);
         let longest = (left + news_age(view, kind.node) as f64).min(kind.span as f64) * fastest;

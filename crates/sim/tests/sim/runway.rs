@@ -2,7 +2,9 @@
 
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::{NodeReport, Wait};
+use corvid_core::policy::Limit;
 use corvid_core::time::{HOUR, MINUTE, SECOND};
+use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -102,11 +104,16 @@ fn a_rover_that_is_short_of_links_says_so_and_runs_only_the_highest_priority() -
     }
     assert!(team.report(far).is_short_of_links);
     assert!(team.world.audit().is_final("alert/80/0/0"));
-    let waits = team.rovers.map(|rover| {
-        let view = team.world.node(rover).unwrap().inspect(0);
-        view.wait(view.producer("mesh/80/0/0").unwrap())
-    });
-    assert!(waits.iter().any(|wait| matches!(wait, Wait::Runway)), "{waits:?}");
+    for at in [team.rovers[0], team.rovers[1], team.lander] {
+        let view = team.world.node(at).unwrap().inspect(0);
+        let wait = view.wait(view.producer("mesh/80/0/0").unwrap());
+        assert!(team.rovers.map(Wait::Runway).contains(&wait), "{wait:?}");
+    }
+    let home = team.world.node(team.lander).unwrap().inspect(0);
+    let outlook = home.outlook(team.world.plan_id(0).unwrap()).unwrap();
+    assert!(outlook.by_priority[&8].on_time < 0.5, "{outlook:?}");
+    assert!(outlook.by_priority[&8].losses[&Limit::Runway] > 7.5, "{outlook:?}");
+    assert!(outlook.by_priority[&9].on_time > 7.5, "{outlook:?}");
     team.recover()?;
     assert!(team.world.audit().is_final("mesh/80/0/0"));
     audited(team.world);
@@ -233,5 +240,36 @@ fn neither_is_a_small_disk_that_each_contact_empties() -> Outcome {
         assert!(!report.is_short_of_links, "after {hour} h");
     }
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_is_off_every_night_remembers_its_runway() -> Outcome {
+    let mut team = Team::new(Script::new());
+    for day in 0..10 {
+        team.play(6, [6, 6])?;
+        for rover in team.rovers {
+            team.world.inject(rover, FaultKind::Crash { lasting: 12 * HOUR });
+        }
+        team.world.run_for(12 * HOUR + MINUTE)?;
+        assert!(day < 4 || team.report(team.rovers[0]).is_short_of_links, "on day {day}");
+    }
+    team.recover()?;
+    assert_eq!(team.report(team.rovers[0]).runway, None);
+    audited(team.world);
+    Ok(())
+}
+
+#[test]
+fn a_task_whose_hosts_are_all_short_runs_once_it_is_long_overdue() -> Outcome {
+    let plan = tasks("mesh", "80..80", "nodes = ['rover-1', 'rover-2']").replace("20d", "1d");
+    let mut team = Team::new(Script::new().submit("lander-1", &plan));
+    team.play(130, [13, 13])?;
+    assert!(!team.world.audit().was_saved("mesh/80/0/0"));
+    team.play(15, [13, 13])?;
+    assert!(team.report(team.lander).is_short_of_links);
+    assert!(team.world.audit().was_saved("mesh/80/0/0"));
+    team.recover()?;
+    audited(team.world);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Asking the policy about a plan. The ledger's runs of tasks are gathered into a few kinds, on the
 //! node's thread, and the [`Inquiry`] that this gives is answered elsewhere.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -16,7 +17,9 @@ use crate::ledger::task::TaskCell;
 use crate::node::plans::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
 use crate::plan::{Block, Plan};
-use crate::policy::{LaneId, Limit, Load, NextStep, Pending, Urgency, View};
+use crate::policy::{
+    LaneId, Limit, Load, NextStep, Pending, PutOff, Urgency, View, may_be_put_off,
+};
 use crate::time::{Millis, SECOND};
 
 /// The names that are looked up to learn the sizes of lead inputs: of one block, and in all.
@@ -133,6 +136,9 @@ impl<'a> Inspector<'a> {
         let Subject { known, runs, loans, stuck, .. } = subject;
         let base = subject.id.and_then(|plan| self.base(plan));
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
+        let short =
+            Vec::from_iter(view.fleet.ids().filter(|&it| self.report(it).is_short_of_links));
+        let is_short = |node| short.binary_search(&node).is_ok();
         for block in known.plan.blocks() {
             let Range { start, end } = block.tasks;
             runs = &runs[runs.partition_point(|(tasks, _)| tasks.end <= start)..];
@@ -149,6 +155,13 @@ impl<'a> Inspector<'a> {
                     })
                 });
             let mut model = None;
+            let is_tied = LazyCell::new(|| self.node.cx.is_tied(block));
+            let put_off_by = LazyCell::new(|| {
+                match self.node.cx.hosts(block.demand(view.fleet)).all(is_short) {
+                    true => PutOff::ByAllHosts,
+                    false => PutOff::ByHolder,
+                }
+            });
             for (tasks, cell, lent, inputs) in within {
                 let amended = cell.orders.as_ref().and_then(|orders| orders.priority);
                 let priority = amended.map_or(block.priority, |(_, priority)| priority);
@@ -167,12 +180,16 @@ impl<'a> Inspector<'a> {
                         };
                         let unaware =
                             step != NextStep::Trip && self.may_be_unaware(view, node, known);
+                        let is_put_off = step != NextStep::Trip
+                            && is_short(node)
+                            && may_be_put_off(view.fleet, view.now, lane.urgency, *is_tied);
                         Fate::Pending(Pending {
                             lane,
                             span: due - known.header.submitted,
                             node,
                             step,
                             unaware,
+                            put_off: is_put_off.then(|| *put_off_by),
                             ..model
                         })
                     },
@@ -213,6 +230,7 @@ impl<'a> Inspector<'a> {
             node: view.me,
             step: NextStep::RunThere,
             unaware: false,
+            put_off: None,
             lead_bytes: sizes.of(self, &known.plan, block),
             output_bytes: expected.output_bytes,
             fitting_slots: demand

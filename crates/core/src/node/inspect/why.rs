@@ -8,8 +8,10 @@ use crate::ids::{NameKey, NodeId, TaskId};
 use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
 use crate::node::Node;
+use crate::node::plans::{due, pieces};
 use crate::node::work::State;
 use crate::plan::Plan;
+use crate::policy::{Urgency, may_be_put_off};
 
 /// The most inputs of a task that are searched for one that is missing.
 pub(super) const SEARCHED_INPUTS: u32 = 10_000;
@@ -44,8 +46,8 @@ pub enum Wait {
     Slot,
     /// Room on this node's disk, or a node to hand it to.
     Room,
-    /// A longer runway on this rover, or a node that takes it over.
-    Runway,
+    /// A longer runway on this rover, which may be another node, or a node that takes it over.
+    Runway(NodeId),
     /// A larger node: its inputs alone take more than any that may run it holds.
     LargerNode {
         needed_bytes: u64,
@@ -108,6 +110,12 @@ impl Inspector<'_> {
             Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
             _ if let Some(input) = self.doubted_input(task, cell) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
+                Wait::Slot if self.puts_off(self.node.cx.me, task) => Wait::Runway(self.node.cx.me),
+                Wait::Holder
+                    if let Some(holder) = cell.holder().filter(|&it| self.puts_off(it, task)) =>
+                {
+                    self.outgrows_hosts(task).unwrap_or(Wait::Runway(holder))
+                }
                 wait @ (Wait::Holder | Wait::Room | Wait::Input(_) | Wait::OtherNode) => {
                     self.outgrows_hosts(task).unwrap_or(wait)
                 }
@@ -198,7 +206,6 @@ impl Inspector<'_> {
             Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
                 Wait::Room
             }
-            Some(State::Ready) if self.puts_off(task) => Wait::Runway,
             Some(State::Ready) => Wait::Slot,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
@@ -206,9 +213,21 @@ impl Inspector<'_> {
         }
     }
 
-    fn puts_off(&self, task: TaskId) -> bool {
-        let (load, duty) = (self.node.summary().load(), self.node.work.agenda().get(task));
-        duty.is_some_and(|it| load.puts_off(self.fleet(), it.urgency, it.is_tied))
+    /// Whether that node leaves the task to others, by what it last told of its runway.
+    fn puts_off(&self, node: NodeId, task: TaskId) -> bool {
+        let (cx, known) = (&self.node.cx, &self.node.plans[&task.plan]);
+        let block = known.plan.block(task.index);
+        let lent = pieces(&known.loans, task.index..task.index + 1).next().and_then(|it| it.1);
+        let priority = self.cell(task).and_then(|cell| cell.orders.as_ref()?.priority);
+        let priority = priority.map_or(block.priority, |(_, priority)| priority);
+        let urgency = Urgency {
+            due: due(&known.header, block, self.cell(task)),
+            priority: lent.map_or(priority, |lent| lent.priority.max(priority)),
+            home: known.home,
+        };
+        cx.fleet.contains(node)
+            && self.report(node).is_short_of_links
+            && may_be_put_off(&cx.fleet, self.mission_time(), urgency, cx.is_tied(block))
     }
 
     pub fn hold(&self, dataset: &Dataset) -> Hold {

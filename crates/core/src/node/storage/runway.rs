@@ -3,7 +3,9 @@
 use super::Storage;
 use super::room::Tenant;
 use crate::fleet::Role;
+use crate::io::Write;
 use crate::node::access::StorageMut;
+use crate::record::{Record, RecordKey, Trend};
 use crate::time::Millis;
 use crate::vault::PackSet;
 
@@ -13,23 +15,26 @@ const LEAST_SHARE: u64 = 32;
 const LEAST_HALF_SILENCES: u64 = 3;
 /// The past counts for this many times the `silence`, so that it does not hide a new shortage.
 const MEMORY_SILENCES: u64 = 5;
+/// A crash loses at most this share of the `silence` of a trend.
+const WRITE_SHARE: u64 = 48;
 
-/// Times are on the local clock.
 #[derive(Debug, Default)]
 pub struct Runway {
-    /// When the backlog last began to grow, and its size then.
-    low: Option<(Millis, u64)>,
-    /// When it was last near its greatest size since then, and that size.
-    high: (Millis, u64),
-    /// The backlog at the last review, and when a pack last left it.
+    trend: Option<Trend>,
+    /// When the trend was written, in mission time, if it is on the disk.
+    written: Option<Millis>,
+    /// The backlog at the last review.
     packs: PackSet,
-    drained: Millis,
     /// Until raw data is refused, if the backlog goes on growing as it has.
     left: Option<Millis>,
     doubled_bytes: u64,
 }
 
 impl Storage {
+    pub fn resume_runway(&mut self, trend: Trend) {
+        (self.runway.trend, self.runway.written) = (Some(trend), Some(trend.peaked));
+    }
+
     pub fn runway(&self) -> Option<Millis> {
         self.runway.left
     }
@@ -55,7 +60,7 @@ impl StorageMut<'_> {
         if self.cx.spec().role != Role::Rover {
             return;
         }
-        let (now, silence) = (self.cx.now, self.cx.fleet.silence);
+        let (now, silence) = (self.cx.mission_time(), self.cx.fleet.silence);
         let (least, memory) =
             (self.cx.spec().storage_bytes / LEAST_SHARE, silence.saturating_mul(MEMORY_SILENCES));
         let is_small = self.storage.shelf.used_bytes <= least;
@@ -67,30 +72,49 @@ impl StorageMut<'_> {
 
         let runway = &mut self.storage.runway;
         runway.doubled_bytes = 2 * backlog.other_halves;
+        let (low_bytes, high_bytes) = (backlog.bytes, backlog.bytes);
+        let fresh = Trend { since: now, low_bytes, peaked: now, high_bytes, drained: now };
+        let trend = runway.trend.get_or_insert(fresh);
         if runway.packs.iter().any(|pack| !backlog.packs.contains(pack)) {
-            runway.drained = now;
+            trend.drained = now;
         }
         runway.packs = backlog.packs;
+        if backlog.bytes + least >= trend.high_bytes {
+            (trend.peaked, trend.high_bytes) = (now, trend.high_bytes.max(backlog.bytes));
+        }
+        // A clock can be set back.
+        for time in [&mut trend.since, &mut trend.peaked, &mut trend.drained] {
+            *time = now.min(*time);
+        }
         // Where nothing leaves, as in a long cut or beside full landers, links are not what is short.
         // Finished tasks may be just what a release is waiting for.
-        let is_stuck = is_cut_off || now - runway.drained > silence;
-        let low = runway.low.filter(|&(_, bytes)| backlog.bytes > bytes.max(least));
-        if backlog.bytes + least >= runway.high.1 {
-            runway.high = (now, runway.high.1.max(backlog.bytes));
-        }
+        let is_stuck = is_cut_off || now - trend.drained > silence;
         // What a burst or a cut has left can take many days to drain, on links that are ample. A
         // backlog that grew for longer keeps its count, since a good day does not end a shortage.
-        let (peaked, least_age) = (runway.high.0, silence / 2 * LEAST_HALF_SILENCES);
-        let is_draining = |since| peaked - since <= least_age && now - peaked > silence / 2;
-        let low = low.filter(|&(since, _)| !is_stuck && !is_draining(since));
-        if low.is_none() {
-            runway.high = (now, backlog.bytes);
+        let least_age = silence / 2 * LEAST_HALF_SILENCES;
+        let is_draining =
+            trend.peaked - trend.since <= least_age && now - trend.peaked > silence / 2;
+        if is_stuck || is_draining || backlog.bytes <= trend.low_bytes.max(least) {
+            *trend = Trend { drained: trend.drained, ..fresh };
         }
-        let (since, then) = low.unwrap_or((now, backlog.bytes));
-        runway.low = Some((since, then));
-        let age = memory.min(now - since);
-        runway.left = (age > least_age)
-            .then(|| (age as f64 * room as f64 / (backlog.bytes - then) as f64) as Millis);
+        let (age, growth) = (memory.min(now - trend.since), backlog.bytes - trend.low_bytes);
+        runway.left =
+            (age > least_age).then(|| (age as f64 * room as f64 / growth as f64) as Millis);
+        self.save_trend(backlog.bytes > least);
+    }
+
+    /// A rover with no backlog writes nothing.
+    fn save_trend(&mut self, has_backlog: bool) {
+        let Runway { trend, written, .. } = &mut self.storage.runway;
+        let now = self.cx.mission_time();
+        if let Some(trend) = trend.filter(|_| has_backlog) {
+            if written.is_none_or(|at| now.abs_diff(at) > self.cx.fleet.silence / WRITE_SHARE) {
+                *written = Some(now);
+                self.cx.write(Write::Put(Record::Trend(trend)));
+            }
+        } else if written.take().is_some() {
+            self.cx.write(Write::Delete(RecordKey::Trend));
+        }
     }
 
     fn backlog(&self) -> Backlog {
