@@ -113,6 +113,8 @@ fn a_plan_has_lost_its_witnesses_exactly_if_it_can_accept_nothing_more() {
         bench.put(0, "go", "go");
         let is_lost = !bench.run_until(|bench| !bench.finals.is_empty());
         assert_eq!([at_first, says_so(&bench)], [is_lost; 2], "{left} left, restarts: {restarts}");
+        let state = bench.hosts[0].node.inspect(0).plan_state(id).unwrap();
+        assert_eq!(state.stuck_tasks().len(), usize::from(is_lost));
         outcomes.push(is_lost);
     }
     assert_eq!(outcomes[..5], [true, true, false, true, false]);

@@ -13,8 +13,8 @@ const RESTART: Duration = Duration::from_secs(5);
 /// Wait until a plan is finished
 ///
 /// Exits 0 when every task has its result or is skipped, and 3 when time is up. Exits 1 when the
-/// only tasks left are failed, disputed or cancelled, or depend on one that is. It goes on while a task
-/// is only failing.
+/// only tasks left are failed, disputed or cancelled, or depend on one that is, or have lost their
+/// witnesses. It goes on while a task is only failing.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   corvid wait sol-3 && corvid get --plan sol-3 -o results/
@@ -108,6 +108,8 @@ pub fn run(args: Args) -> Outcome {
         match exit {
             Exit::Failed if view.answer.counts.disputed > 0 => output
                 .note("The plan cannot finish as things are. A disputed task may yet be settled; see `corvid why`."),
+            Exit::Failed if stopped(view.answer.counts) == 0 => output
+                .note("The plan cannot finish as things are; see `corvid tasks PLAN --stuck` and `corvid why`."),
             Exit::Failed => output
                 .note("The plan cannot finish unless its failed or cancelled tasks are retried or redone."),
             Exit::NotYet => output.note("The time is up, and the plan is not finished."),

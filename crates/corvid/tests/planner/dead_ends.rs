@@ -33,6 +33,33 @@ fn a_task_fails_in_a_fleet_of_one_node_though_nobody_can_vote() {
 }
 
 #[test]
+fn a_plan_whose_witnesses_are_retired_says_so_and_can_be_redone() {
+    let basin = Basin::of(7);
+    basin.until("r1", "nodes --json", |ran| ran.code == 0 && ran.json()["as_of"]["links"] == 6);
+    let gone = ["r5", "r6", "r7"];
+    gone.iter().for_each(|node| basin.fleet.node(node).kill());
+    let task = |name, kind| {
+        format!(
+            "[[tasks]]\nname = '{name}'\nkind = '{kind}'\ninputs = ['raw/1']\nruntime = '1s'\n\
+             output_size = '1 kB'\ndeadline = '1h'\nnodes = ['r1']\n"
+        )
+    };
+    let tasks = task("map", "copy") + &task("lens", "broken");
+    basin.write("sol.toml", format!("name = 'sol'\nwitnesses = ['r1', 'r5', 'r6', 'r7']\n{tasks}"));
+    basin.put("r1", "raw/1", "frame");
+    basin.run("r1", "submit sol.toml").exits(0);
+    basin.until("r1", "status sol", |ran| ran.mentions("failing"));
+    basin.run("r1", "wait sol --timeout 0s").exits(3);
+
+    for node in gone {
+        basin.run("r1", &format!("retire {node} --linked")).exits(0);
+    }
+    basin.run("r1", "wait sol --timeout 60s").exits(1).says("disputed");
+    basin.run("r1", "redo sol --prefix map --as again").exits(0);
+    basin.run("r1", "wait again --timeout 60s").exits(0);
+}
+
+#[test]
 fn check_knows_that_an_input_of_another_plan_is_cancelled() {
     let basin = Basin::of(3);
     basin.submit("r1", "a", &[("a/1", "copy", "inputs = ['raw/none']")]).exits(0);
