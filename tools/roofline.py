@@ -5,11 +5,12 @@
 
 The bound is a linear program over nodes and steps of time. A task starts where its raw lead input
 appears, may travel as that input, takes slot time on a node that has heard of its plan, and then
-travels as its output. It counts if that is home by the deadline.
+travels as its output. It counts if that is home by the deadline. With `--delivered-to NODE` after
+`corvid ceiling`, only outputs that name that node under `deliver` count, once they are there.
 
 The program knows every contact and fault ahead. Tasks can be split, and take their mean runtime.
-Within a step, data may cross any number of contacts. Storage, votes, second copies, tasks' needs
-and all other inputs are free, and a task that reads results needs only that they were computed.
+Within a step, data may cross any number of near contacts. Storage, votes, second copies, tasks'
+needs and all other inputs are free, and a task that reads results needs only that they were computed.
 """
 
 import argparse
@@ -17,7 +18,7 @@ import json
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from heapq import heappop, heappush
@@ -38,6 +39,7 @@ class Contact(NamedTuple):
     sender: int
     receiver: int
     bytes_s: float
+    delay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -67,28 +69,45 @@ class TaskClass:
     arrivals: list[tuple[int, float, int]]
     unbound: int
     needs: dict[str, float]
+    told: Sequence[tuple[int, float]] = ()
 
 
-def directed(rows: list[tuple[float, float, int, int, float, float]]) -> list[Contact]:
-    """Both directions of each of a workload's contacts."""
+def directed(
+    rows: list[tuple[float, float, int, int, float, float]],
+    delays: Mapping[str, float] | None = None,
+) -> list[Contact]:
+    """Each direction of a workload's contacts that carries anything."""
     return [
-        contact
-        for start, end, a, b, out, back in rows
-        for contact in (Contact(start, end, a, b, out), Contact(start, end, b, a, back))
+        Contact(start, end, sender, receiver, rate, (delays or {}).get(str(k), 0.0))
+        for k, (start, end, a, b, out, back) in enumerate(rows)
+        for sender, receiver, rate in ((a, b, out), (b, a, back))
+        if rate > 0
     ]
+
+
+def crossings(
+    contacts: Iterable[Contact], step_s: float
+) -> dict[tuple[int, int, int, int], float]:
+    """The megabytes that can cross, by sender, receiver, and the steps of leaving and landing."""
+    carried: dict[tuple[int, int, int, int], float] = defaultdict(float)
+    for start, end, sender, receiver, bytes_s, delay in contacts:
+        for step in range(int(start // step_s), int(end // step_s) + 1):
+            soonest = step + int(delay // step_s)
+            for lands in (soonest, soonest + 1):
+                first = max(start, step * step_s, lands * step_s - delay)
+                last = min(end, (step + 1) * step_s, (lands + 1) * step_s - delay)
+                if last > first:
+                    megabytes = (last - first) * bytes_s / MEGABYTE
+                    carried[sender, receiver, step, lands] += megabytes
+    return carried
 
 
 def volumes(
     contacts: Iterable[Contact], step_s: float
 ) -> dict[tuple[int, int, int], float]:
-    """The megabytes that can cross, by sender, receiver and step."""
-    carried: dict[tuple[int, int, int], float] = defaultdict(float)
-    for start, end, sender, receiver, bytes_s in contacts:
-        for step in range(int(start // step_s), int(end // step_s) + 1):
-            lasts = min(end, (step + 1) * step_s) - max(start, step * step_s)
-            if lasts > 0:
-                carried[sender, receiver, step] += lasts * bytes_s / MEGABYTE
-    return carried
+    """The megabytes that can leave, by sender, receiver and step."""
+    at_once = crossings((it._replace(delay=0.0) for it in contacts), step_s)
+    return {key[:3]: megabytes for key, megabytes in at_once.items()}
 
 
 def earliest(contacts: Iterable[Contact], starts: dict[int, float]) -> dict[int, float]:
@@ -104,7 +123,8 @@ def earliest(contacts: Iterable[Contact], starts: dict[int, float]) -> dict[int,
             reached[node] = at
             for contact in leaving[node]:
                 if at <= contact.end and contact.receiver not in reached:
-                    heappush(queue, (max(at, contact.start), contact.receiver))
+                    lands = max(at, contact.start) + contact.delay
+                    heappush(queue, (lands, contact.receiver))
     return reached
 
 
@@ -158,11 +178,11 @@ class Roofline:
         workload = json.loads(text)
         self.machines = [Machine(**node) for node in workload["nodes"]]
         self.classes = [TaskClass(**each) for each in workload["classes"]]
-        self.contacts = directed(workload["contacts"])
+        self.contacts = directed(workload["contacts"], workload["delays_s"])
         self.step_s, self.standing = step_s, standing
         self.program = Program()
-        self.links: dict[int, set[tuple[int, int]]] = defaultdict(set)
-        self.heard = cache(lambda home, at: earliest(self.contacts, {home: at}))
+        self.links: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
+        self.heard = cache(lambda told: earliest(self.contacts, dict(reversed(told))))
         self.last_call = cache(self.find_last_call)
 
     def step(self, at: float) -> int:
@@ -171,7 +191,10 @@ class Roofline:
     def find_last_call(self, home: int, due: float) -> dict[int, float]:
         """When something must leave each node to be home in time: the same search, backwards."""
         mirrored = (
-            Contact(-c.end, -c.start, c.receiver, c.sender, 0) for c in self.contacts
+            Contact(
+                -c.end - c.delay, -c.start - c.delay, c.receiver, c.sender, 0, c.delay
+            )
+            for c in self.contacts
         )
         return {node: -at for node, at in earliest(mirrored, {home: -due}).items()}
 
@@ -193,10 +216,10 @@ class Roofline:
         return until
 
     def limit_links(self) -> None:
-        carried = volumes(self.contacts, self.step_s)
-        for (sender, receiver, step), megabytes in carried.items():
-            self.links[step].add((sender, receiver))
-            self.program.limits["link", sender, receiver, step] = megabytes
+        carried = crossings(self.contacts, self.step_s)
+        for (sender, receiver, step, lands), megabytes in carried.items():
+            self.links[step].add((sender, receiver, lands))
+            self.program.limits["link", sender, receiver, step, lands] = megabytes
 
     def add_travel(
         self, cargo: Row, size: float, first: dict[int, float], last: dict[int, float]
@@ -211,21 +234,22 @@ class Roofline:
             for step in window[:-1]:
                 self.program.add({(cargo, node, step): 1, (cargo, node, step + 1): -1})
         for step, pairs in self.links.items():
-            for sender, receiver in sorted(pairs):
-                if step in windows.get(sender, ()) and step in windows.get(
+            for sender, receiver, lands in sorted(pairs):
+                if step in windows.get(sender, ()) and lands in windows.get(
                     receiver, ()
                 ):
                     terms: dict[Row, float] = {
-                        ("link", sender, receiver, step): size / MEGABYTE
+                        ("link", sender, receiver, step, lands): size / MEGABYTE
                     }
-                    for way, node in (("sent", sender), ("received", receiver)):
+                    ends = (("sent", sender, step), ("received", receiver, lands))
+                    for way, node, at in ends:
                         if radio := self.machines[node].radio_bytes_s:
-                            self.program.limits[way, node, step] = (
+                            self.program.limits[way, node, at] = (
                                 radio * self.step_s / MEGABYTE
                             )
-                            terms[way, node, step] = size / MEGABYTE
+                            terms[way, node, at] = size / MEGABYTE
                     self.program.add(
-                        terms | {(cargo, sender, step): 1, (cargo, receiver, step): -1}
+                        terms | {(cargo, sender, step): 1, (cargo, receiver, lands): -1}
                     )
 
     def add_class(self, number: int, tasks: TaskClass) -> None:
@@ -247,9 +271,11 @@ class Roofline:
         fed = earliest(self.contacts, origins)
         self.add_travel(inputs, tasks.input_bytes, fed, until)
 
-        heard = (
-            everywhere if self.standing else self.heard(tasks.home, tasks.submitted_s)
-        )
+        told = tuple(map(tuple, tasks.told)) or ((tasks.home, tasks.submitted_s),)
+        begun = {
+            node: max(at, tasks.submitted_s) for node, at in self.heard(told).items()
+        }
+        heard = everywhere if self.standing else begun
         ready = {
             node: max(at, 0 if tasks.unbound else fed.get(node, math.inf))
             for node, at in heard.items()

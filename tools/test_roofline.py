@@ -13,6 +13,7 @@ max_drift_ppm = 1
 node = [
     { name = "rover", role = "rover", storage = "1 GB", slots = 1 },
     { name = "lander", role = "lander", storage = "1 GB", slots = 2 },
+    { name = "earth", role = "archive", storage = "1 GB" },
 ]
 kind.k.synthetic = true
 """
@@ -37,17 +38,25 @@ deadline = "1h"
 def bound(start: int, bit_s: int, *options: str, plan: str = PLAN) -> int:
     """For a link that is up from `start` until the deadline."""
     contacts = f"start,end,a,b,rate\n{start},3600,rover,lander,{bit_s}\n"
-    files = {
-        "fleet.toml": FLEET,
-        "s.toml": SCENARIO,
-        "plan.toml": plan,
-        "contacts.csv": contacts,
-    }
+    return solve({"plan.toml": plan, "contacts.csv": contacts}, [], list(options))
+
+
+def from_earth(passes: str, *asked: str) -> int:
+    """For a plan of 1 MB outputs that Earth submits and wants, with the lander as its home."""
+    head = "start,end,a,b,rate,rate_back,delay\n0,3600,rover,lander,100000000,,\n"
+    plan = 'home = "lander"\n' + PLAN.replace("0 B", "1 MB") + 'deliver = ["earth"]'
+    scenario = SCENARIO.replace('node = "lander"', 'node = "earth"')
+    files = {"s.toml": scenario, "plan.toml": plan, "contacts.csv": head + passes}
+    return solve(files, list(asked), [])
+
+
+def solve(files: dict[str, str], asked: list[str], options: list[str]) -> int:
+    files = {"fleet.toml": FLEET, "s.toml": SCENARIO} | files
     with tempfile.TemporaryDirectory() as folder:
         for name, text in files.items():
             Path(folder, name).write_text(text)
         ceiling = [os.environ["CORVID"], "ceiling", f"{folder}/s.toml", "--workload"]
-        workload = subprocess.check_output(ceiling)
+        workload = subprocess.check_output(ceiling + asked)
     roofline = [sys.executable, Path(__file__).with_name("roofline.py"), *options]
     return json.loads(subprocess.check_output(roofline, input=workload))[
         "on_time_roofline"
@@ -65,6 +74,15 @@ class Roofline(unittest.TestCase):
         self.assertEqual(
             [bound(1800, 10**8), bound(1800, 10**8, "--standing")], [15, 20]
         )
+
+    def test_work_begins_when_the_uplink_is_heard(self):
+        self.assertEqual(from_earth("600,700,earth,lander,1000,0,1200"), 15)
+        self.assertEqual(from_earth("600,700,lander,earth,1000,0,1200"), 0)
+
+    def test_earth_gets_what_the_downlink_lands_by_the_deadline(self):
+        passes = "0,10,earth,lander,1000,0,600\n2400,3600,lander,earth,80000,0,600"
+        self.assertEqual(from_earth(passes), 25)
+        self.assertEqual(from_earth(passes, "--delivered-to", "earth"), 6)
 
     def test_a_quick_reader_counts_only_after_its_slow_input(self):
         reader = PLAN.split("\n", 1)[1].replace('"t/', '"u/').replace("raw/", "t/")

@@ -11,20 +11,30 @@ use crate::report::Deliveries;
 use crate::tasks::{Source, Task};
 
 impl Auditor {
-    pub(crate) fn deliveries(&self) -> Deliveries {
-        let (mut wanted, mut on_time) = (0, 0);
+    /// In all, and for each node.
+    pub(crate) fn deliveries(&self) -> (Deliveries, BTreeMap<String, Deliveries>) {
+        let mut counts = BTreeMap::<NodeId, Deliveries>::new();
         let mut late = BTreeMap::<NodeId, Vec<Task>>::new();
         for task in self.tasks.all() {
             for node in self.tasks.plans[task.plan].plan.deliver(task.index) {
-                wanted += 1;
+                let count = counts.entry(node).or_default();
+                count.wanted += 1;
                 match self.progress.delivered.get(&(task, node)) {
-                    Some(&at) if at <= self.tasks.due(task) => on_time += 1,
+                    Some(&at) if at <= self.tasks.due(task) => count.on_time += 1,
                     _ => late.entry(node).or_default().push(task),
                 }
             }
         }
-        let missed: u64 = late.iter().map(|(&node, tasks)| self.count_paths(node, tasks)).sum();
-        Deliveries { wanted, with_path: on_time + missed, on_time }
+        let (mut all, mut by_node) = (Deliveries::default(), BTreeMap::new());
+        for (node, mut count) in counts {
+            count.with_path =
+                count.on_time + late.get(&node).map_or(0, |tasks| self.count_paths(node, tasks));
+            all.wanted += count.wanted;
+            all.with_path += count.with_path;
+            all.on_time += count.on_time;
+            by_node.insert(self.fleet.node(node).name.clone(), count);
+        }
+        (all, by_node)
     }
 
     /// Counts the tasks whose plans and raw data could all have reached `node` by their deadlines.

@@ -1,7 +1,7 @@
 //! The one node at which each plan's results are counted.
 //!
-//! That is where the plan was submitted. If that node is destroyed, it is the first other home
-//! that is not, and what only the destroyed node had announced no longer counts.
+//! That is the home that it names, or else where it was submitted. If that node is destroyed, it is the
+//! first other home that is not, and what only the destroyed node had announced no longer counts.
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
@@ -18,7 +18,7 @@ pub struct Homes {
     /// For each plan, its homes besides the counted one, in the order in which they joined.
     spares: Vec<Vec<Spare>>,
     destroyed: Vec<NodeId>,
-    /// Kept if it destroys a submitting node, since the ceiling then moves with the plan.
+    /// Kept if it destroys a first home, since the ceiling then moves with the plan.
     scenario: Option<Scenario>,
 }
 
@@ -34,7 +34,7 @@ struct Spare {
 impl Homes {
     pub fn of(scenario: &Scenario) -> Self {
         let destroyed = scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Destroy);
-        let submits = |node| scenario.submissions.iter().any(|it| it.node == node);
+        let submits = |node| scenario.submissions.iter().any(|it| it.home() == node);
         let mut homes = Self {
             spares: scenario.submissions.iter().map(|_| Vec::new()).collect(),
             destroyed: Vec::new(),
@@ -44,6 +44,7 @@ impl Homes {
             if let Ask::Submit(plan) = request.ask
                 && let submission = &scenario.submissions[plan]
                 && submission.node != request.node
+                && submission.plan.def().home().is_none()
             {
                 for plan in scenario.repeats(plan, 0..=u32::MAX) {
                     homes.join(plan, request.node, submission.plan.task_count());
@@ -153,8 +154,8 @@ impl Auditor {
         let Some(next) = next else { return };
         submitted.home = next.node;
         if let Some(scenario) = scenario {
-            scenario.submissions[plan].node = next.node;
-            self.ceiling = Ceiling::of(scenario);
+            let homes = self.tasks.plans.iter().map(|plan| plan.home).collect();
+            self.ceiling = Ceiling::at(scenario, homes, false);
         }
     }
 }

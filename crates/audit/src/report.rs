@@ -22,6 +22,7 @@ pub struct Report {
     pub by_plan: BTreeMap<String, PlanTally>,
     pub by_priority: BTreeMap<u8, PriorityTally>,
     pub deliveries: Deliveries,
+    pub deliveries_by_node: BTreeMap<String, Deliveries>,
     pub flagged: u64,
     pub wait_s: Percentiles,
     pub failures: Vec<Failure>,

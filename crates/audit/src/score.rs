@@ -13,6 +13,7 @@ use crate::tasks::{PerTask, Source, Task};
 impl Auditor {
     pub fn finish(mut self, totals: Totals) -> Report {
         self.check_the_end();
+        let (deliveries, deliveries_by_node) = self.deliveries();
         let mut report = Report {
             nodes: self.fleet.nodes.len(),
             ceiling: Bound {
@@ -21,7 +22,8 @@ impl Auditor {
                 least_wait_s: self.ceiling.least_wait_s,
             },
             failures: self.describe_failures(),
-            deliveries: self.deliveries(),
+            deliveries,
+            deliveries_by_node,
             raw: self.raw_data(),
             leases: self.lease.totals,
             payload_bytes: totals.payload_bytes,

@@ -92,7 +92,8 @@ impl Tasks {
             let output = |index| (NameKey::of(&plan.name(index)), (place as u32, index));
             tasks.outputs.extend((0..plan.task_count()).map(output));
             let (plan, submitter, at) = (plan.clone(), *node, *at);
-            tasks.plans.push(Submitted { plan, submitter, home: submitter, at, is_made: false });
+            let home = scenario.submissions[place].home();
+            tasks.plans.push(Submitted { plan, submitter, home, at, is_made: false });
         }
         for (task, order) in orders(scenario) {
             match *order {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::prelude::*;
 
 use crate::shape::{Shape, Stream};
-use crate::{block, quoted, work};
+use crate::{Regime, block, earth, quoted, work};
 
 const BASIN_ROVERS: u32 = 60;
 const BASIN_LANDERS: u32 = 3;
@@ -114,6 +114,9 @@ impl Survey {
                 "10 Gbit/s",
             );
         }
+        if shape.regime == Regime::Earth {
+            text += &earth::nodes();
+        }
         for kind in ["stereo", "hazard", "classify"] {
             text += &format!("\n[kind.{kind}]\nsynthetic = true\n");
         }
@@ -131,7 +134,7 @@ fn rovers(shape: &Shape, name: &str, storage: u64, slots: u32) -> String {
         + &format!("produces = \"{}\"\n", megabytes(produces))
 }
 
-fn node(name: &str, role: &str, storage: &str, slots: u32, radio: &str) -> String {
+pub fn node(name: &str, role: &str, storage: &str, slots: u32, radio: &str) -> String {
     let keys = [
         ("name", quoted(name)),
         ("role", quoted(role)),

@@ -5,6 +5,7 @@
 //! few rovers at rich sites draw most of the spectral work. [`Shape`] varies all of this.
 
 mod contacts;
+mod earth;
 mod fleet;
 mod regime;
 mod shape;
@@ -31,7 +32,11 @@ const SOL: f64 = 88_775.0;
 pub fn generate(shape: &Shape) -> Vec<(String, String)> {
     let survey = Survey::new(shape);
     let terrain = Terrain::new(shape, &survey, Stream::Terrain);
-    let (real, forecast) = contacts::draw(shape, &survey, &terrain);
+    let (mut real, mut forecast) = contacts::draw(shape, &survey, &terrain);
+    let is_from_earth = shape.regime == Regime::Earth;
+    if is_from_earth {
+        earth::add_passes(shape, &survey, &mut real, forecast.as_mut());
+    }
     let mut files = vec![
         ("fleet.toml".to_owned(), survey.fleet_file(shape)),
         ("contacts.csv".to_owned(), real),
@@ -50,7 +55,10 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
         shape.seed,
     );
     scenario += &work::raw_data(shape, &survey);
-    for plan in work::plans(shape, &survey, &terrain) {
+    for mut plan in work::plans(shape, &survey, &terrain) {
+        if is_from_earth {
+            earth::submit_from_earth(&mut plan);
+        }
         let file = format!("{}.toml", plan.name);
         let keys = [("at", &seconds(plan.at)), ("node", &plan.node), ("plan", &file)];
         scenario += &block("submit", &keys.map(|(key, text)| (key, quoted(text))));

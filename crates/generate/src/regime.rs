@@ -33,6 +33,8 @@ pub enum Regime {
     HomeDown,
     /// lander-1 is destroyed at peak load
     HomeLost,
+    /// Plans come from Earth and hazard maps go back, by two orbiters that carry 3 GB a sol
+    Earth,
     /// On the three busiest rovers, each spectral task also reads that of the group before
     RichChains,
     /// Teams meet only lander-3, a relay without slots, for ten minutes every two hours

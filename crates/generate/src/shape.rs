@@ -111,6 +111,7 @@ pub(crate) enum Stream {
     Work,
     Urgency,
     Losses,
+    Passes,
 }
 
 impl Shape {

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rand::prelude::*;
 use rand_distr::Zipf;
 
+use crate::earth::EARTH;
 use crate::fleet::{Basin, LANDER_SLOTS, ROVER_SLOTS, Survey, lander, range, rover};
 use crate::shape::{Hints, Shape, Stream};
 use crate::terrain::Terrain;
@@ -265,7 +266,9 @@ impl BasinPlan<'_> {
         let meshes = format!("mesh/sol-{sol}/rover-{{r}}/{{g}}");
         let inputs = [format!("{meshes}/{{0..9}}"), format!("maps/basin-{b}/dem")];
         let name = format!("hazard/sol-{sol}/rover-{{r}}/{{g}}");
-        let deliver = [("deliver", "[\"rover-{r}\"]".into())];
+        let earth = (shape.regime == Regime::Earth).then_some(EARTH);
+        let readers = ["rover-{r}"].into_iter().chain(earth).map(quoted).join(", ");
+        let deliver = [("deliver", format!("[{readers}]"))];
         let hazard = |job: Job, groups| {
             job.block(&name, &groups_of(&basin.rovers, groups), &inputs, &deliver)
         };

@@ -1,6 +1,6 @@
 //! The most that any scheduler could achieve over a scenario's contacts.
 //!
-//! A task counts if all the raw data behind it can reach the submitting node in time. Compute,
+//! A task counts if its plan and all the raw data behind it can reach its home in time. Compute,
 //! link rates, storage and acceptance are taken as free, and time is rounded in the task's favour.
 
 mod capacity;
@@ -41,14 +41,16 @@ pub struct Ceiling {
     pub compute_load: f64,
     #[serde(skip)]
     submissions: Vec<Submitted>,
-    /// To each submitting node.
+    /// To each home.
     #[serde(skip)]
     arrivals: BTreeMap<NodeId, Arrivals>,
     #[serde(skip)]
     groups: Groups,
+    #[serde(skip)]
+    only_delivered: bool,
 }
 
-/// From when a task's plan and raw data all exist until the data can be at the submitting node.
+/// From when a task's plan and raw data all exist until the data can be at its home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct LeastWaits {
     pub p50: u64,
@@ -58,6 +60,8 @@ pub struct LeastWaits {
 
 #[derive(Debug, Default)]
 struct Submitted {
+    /// Where its results count.
+    home: NodeId,
     earliest: Vec<Millis>,
     on_time: Vec<bool>,
     /// When each node can first hear of it. Only late tasks need that.
@@ -66,19 +70,28 @@ struct Submitted {
 
 impl Ceiling {
     pub fn of(scenario: &Scenario) -> Self {
+        Self::at(scenario, scenario.submissions.iter().map(|it| it.home()).collect(), false)
+    }
+
+    /// The same for the outputs that name `node` under `deliver`, counted there.
+    pub fn of_deliveries(scenario: &Scenario, node: NodeId) -> Self {
+        Self::at(scenario, vec![node; scenario.submissions.len()], true)
+    }
+
+    pub(crate) fn at(scenario: &Scenario, homes: Vec<NodeId>, only_delivered: bool) -> Self {
         let Scenario { fleet, duration, .. } = scenario;
         let outages =
             scenario.faults.iter().filter_map(|fault| Some((fault.node, fault.outage()?)));
         let groups = Groups::new(fleet.nodes.len(), &scenario.contacts, outages, *duration);
         let mut arrivals = BTreeMap::new();
-        for submission in &scenario.submissions {
-            arrivals.entry(submission.node).or_insert_with(|| groups.arrivals(submission.node));
+        for &home in &homes {
+            arrivals.entry(home).or_insert_with(|| groups.arrivals(home));
         }
 
         let (raw, amended) = (raw_items(scenario), amended_deadlines(scenario));
         let mut submissions: Vec<Submitted> = Vec::new();
         submissions.resize_with(scenario.submissions.len(), Submitted::default);
-        let mut waits = Vec::new();
+        let (mut waits, told) = (Vec::new(), tellings(scenario));
         let mut walk = Walk::new(scenario.all_tasks());
         for (&home, arrivals) in &arrivals {
             // When the raw data can be at home, and when it exists.
@@ -90,7 +103,18 @@ impl Ceiling {
             };
             walk.forget();
             let all = scenario.submissions.iter().zip(&mut submissions).enumerate();
-            for (plan, (submission, result)) in all.filter(|(_, (it, _))| it.node == home) {
+            for (plan, (submission, result)) in all.filter(|&(plan, _)| homes[plan] == home) {
+                result.home = home;
+                // A home that took over has evidently heard of the plan.
+                let must_hear =
+                    home != submission.node && (only_delivered || home == submission.home());
+                let heard = if must_hear {
+                    let ways =
+                        told[plan].iter().filter_map(|&(node, at)| arrivals.earliest(node, at));
+                    ways.min().unwrap_or(NEVER)
+                } else {
+                    0
+                };
                 for block in submission.plan.blocks() {
                     for task in block.tasks.clone() {
                         let deadline = amended.get(&Task { plan, index: task });
@@ -98,9 +122,12 @@ impl Ceiling {
                             submission.at.saturating_add(*deadline.unwrap_or(&block.deadline));
                         let [at, exists] =
                             walk.times(submission.first_task + task, of_raw, |_, t| t);
+                        let at = at.max(heard);
+                        let counts =
+                            !only_delivered || submission.plan.deliver(task).contains(&home);
                         result.earliest.push(at);
-                        result.on_time.push(at <= due.min(*duration));
-                        if at <= *duration {
+                        result.on_time.push(counts && at <= due.min(*duration));
+                        if counts && at <= *duration {
                             waits.push(at.saturating_sub(exists.max(submission.at)));
                         }
                     }
@@ -121,6 +148,7 @@ impl Ceiling {
             submissions,
             arrivals,
             groups,
+            only_delivered,
         }
     }
 
@@ -129,7 +157,7 @@ impl Ceiling {
         self.submissions[submission].on_time[task as usize]
     }
 
-    /// When all the raw data behind the task can be at the submitting node. `None` if some never
+    /// When all the raw data behind the task can be at its home. `None` if some never
     /// appears, or has no path there.
     pub fn earliest(&self, submission: usize, task: u32) -> Option<Millis> {
         Some(self.submissions[submission].earliest[task as usize]).filter(|&at| at != NEVER)
@@ -157,10 +185,23 @@ impl Ceiling {
         self.arrivals.get(&home)?.latest(from, by)
     }
 
-    /// When something that `from` has at time `at` can be at `home`, a submitting node.
+    /// When something that `from` has at time `at` can be at the `home` of some plan.
     pub fn arrival(&self, from: NodeId, at: Millis, home: NodeId) -> Option<Millis> {
         self.arrivals.get(&home)?.earliest(from, at)
     }
+}
+
+/// Where and when each plan is submitted. That can be before it begins.
+fn tellings(scenario: &Scenario) -> Vec<Vec<(NodeId, Millis)>> {
+    let mut told = vec![Vec::new(); scenario.submissions.len()];
+    for request in &scenario.requests {
+        if let Ask::Submit(first) = request.ask {
+            for plan in scenario.repeats(first, 0..=u32::MAX) {
+                told[plan].push((request.node, request.at));
+            }
+        }
+    }
+    told
 }
 
 /// Where and when each item appears.

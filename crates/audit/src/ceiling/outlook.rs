@@ -58,6 +58,8 @@ impl Outlook {
     /// `route` is a forecast, the submitting node and the mission time of submission. A task's
     /// first input, if no task makes it, is taken to appear at its `near` node at that time.
     pub fn of(plan: &Plan, fleet: &Fleet, route: Option<(&Forecast, NodeId, Millis)>) -> Self {
+        let route =
+            route.map(|(forecast, from, at)| (forecast, plan.def().home().unwrap_or(from), at));
         let paths = route.map(|(forecast, home, at)| {
             let groups =
                 Groups::new(fleet.nodes.len(), &forecast.contacts, [].into_iter(), MAX_SPAN);

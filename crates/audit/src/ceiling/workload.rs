@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use corvid_core::fleet::Role;
+use corvid_core::fleet::{Contact, Role};
 use corvid_core::ids::{NameKey, NodeId};
 use corvid_core::time::{Millis, SECOND};
 use corvid_formats::Scenario;
@@ -24,6 +24,8 @@ pub struct Workload {
     nodes: Vec<Machine>,
     /// Start, end, the two nodes, and bytes a second each way, while both nodes are up.
     contacts: Vec<(f64, f64, NodeId, NodeId, f64, f64)>,
+    /// The one-way delays of the far contacts, by their positions.
+    delays_s: BTreeMap<usize, f64>,
     classes: Vec<Class>,
     /// In the order of `nodes`.
     disks: Vec<Disk>,
@@ -49,6 +51,9 @@ struct Machine {
 #[derive(Debug, Serialize)]
 struct Class {
     home: NodeId,
+    /// Where and when the plan is submitted, if not at its home as it begins.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    told: Vec<(NodeId, f64)>,
     submitted_s: f64,
     due_s: f64,
     runtime_s: f64,
@@ -79,7 +84,9 @@ impl Workload {
                 down: scenario.outages(node).map(|it| [it.start, it.end].map(seconds)).collect(),
             }
         };
-        let contacts = usable_contacts(scenario, scenario.duration).into_iter().map(|it| {
+        let usable = usable_contacts(scenario, scenario.duration);
+        let far = usable.iter().enumerate().filter(|(_, it)| it.delay > Contact::NEAR);
+        let contacts = usable.iter().map(|it| {
             let [out, back] = [it.a_to_b_bps, it.b_to_a_bps].map(|bps| bps as f64 / 8.0);
             (seconds(it.start), seconds(it.end), it.a, it.b, out, back)
         });
@@ -87,6 +94,7 @@ impl Workload {
             end_s: seconds(scenario.duration),
             nodes: scenario.fleet.ids().map(machine).collect(),
             contacts: contacts.collect(),
+            delays_s: far.map(|(position, it)| (position, seconds(it.delay))).collect(),
             classes: classes(scenario, ceiling),
             disks: scenario.fleet.ids().map(|node| disk(scenario, node)).collect(),
         }
@@ -119,9 +127,14 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
         all.consumers(name, |tasks, _| count += tasks.len());
         count as f64
     };
+    let tellings = super::tellings(scenario);
     let (mut classes, mut positions) = (Vec::<Class>::new(), BTreeMap::new());
     let (mut class_of, mut arrivals) = (Vec::new(), BTreeMap::<_, u32>::new());
     for (k, submission) in scenario.submissions.iter().enumerate() {
+        let home = ceiling.submissions[k].home;
+        let is_plain = tellings[k] == [(home, submission.at)];
+        let told = tellings[k].iter().filter(|_| !is_plain);
+        let told = Vec::from_iter(told.map(|&(node, at)| (node, seconds(at))));
         for task in 0..submission.plan.task_count() {
             let block = submission.plan.block(task);
             let lead = (block.input_count > 0 && !block.gather)
@@ -133,10 +146,12 @@ fn classes(scenario: &Scenario, ceiling: &Ceiling) -> Vec<Class> {
             let (due, bytes) = (submission.at + block.deadline, origin.map_or(0.0, |it| it.1));
             // Tasks whose inputs are within a factor of two share a class, at the least of them.
             let key = (k, due, block.runtime, block.output_bytes, (bytes as u64).checked_ilog2());
-            let position = *positions.entry(key).or_insert(classes.len());
+            let counts = !ceiling.only_delivered || submission.plan.deliver(task).contains(&home);
+            let position = *positions.entry((key, counts)).or_insert(classes.len());
             if position == classes.len() {
                 classes.push(Class {
-                    home: submission.node,
+                    home,
+                    told: told.clone(),
                     submitted_s: seconds(submission.at),
                     due_s: seconds(due.min(scenario.duration)),
                     runtime_s: seconds(block.runtime) * scenario.bias.runtime,

@@ -47,15 +47,30 @@ impl Takeovers {
         header.homes.contains(&node) && self.of(node).is_none_or(|takeover| takeover.submitter)
     }
 
+    /// The fact that a plan which names another home was submitted at this node.
+    pub fn submitted_at(node: NodeId, at: Millis) -> Self {
+        Self([(node, Takeover { number: 0, ordered: false, submitter: true, at })].into())
+    }
+
+    /// Where the plan was submitted.
+    pub fn submitters(&self, header: &Header) -> Vec<NodeId> {
+        let is_away = |node: &NodeId| self.0[node].submitter && !header.homes.contains(node);
+        let mut nodes = Vec::from_iter(self.0.keys().copied().filter(is_away));
+        if nodes.is_empty() {
+            nodes.extend(header.homes.iter().filter(|&&home| self.is_submitter(header, home)));
+        }
+        nodes
+    }
+
     /// Whether a planner made this node a home, as opposed to its standing in for absent ones.
     pub fn is_chosen(&self, node: NodeId) -> bool {
         self.of(node).is_none_or(|takeover| takeover.submitter || takeover.ordered)
     }
 
-    /// Those of these homes, if there are any.
+    /// Those of these homes and of the submitters, if there are any.
     pub fn among(&self, header: &Header) -> Option<Self> {
         let mut kept = self.clone();
-        kept.0.retain(|node, _| header.homes.contains(node));
+        kept.0.retain(|node, it| header.homes.contains(node) || it.submitter);
         (!kept.0.is_empty()).then_some(kept)
     }
 

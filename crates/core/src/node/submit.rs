@@ -76,9 +76,10 @@ impl Node {
         let chain =
             plan.def().repeat().and_then(|repeat| self.plans.standing().chain(repeat.standing));
         let current = chain.map(|chain| chain.current(self.cx.mission_time()));
+        let home = plan.def().home().unwrap_or(self.cx.me);
         if let Some(plan) = self.find_plan(&plan) {
-            // The planner expects its results here, whether or not this node heard of it first.
-            self.plans_mut().become_home(current.unwrap_or(plan));
+            // The planner expects the same, whether or not this node heard of it first.
+            self.plans_mut().note_submitted(current.unwrap_or(plan), home);
             self.cx.push_soon();
             self.settle();
             return Ok(Reply::Submitted { plan, tasks, known_before: true, warnings: Vec::new() });
@@ -94,9 +95,10 @@ impl Node {
             witnesses,
             tasks,
             submitted: plan.def().begins(now),
-            homes: smallvec![self.cx.me],
+            homes: smallvec![home],
         };
         self.plans_mut().launch(id, plan, &bytes, header);
+        self.plans_mut().note_submitted(id, home);
         if let Some(repeat) = repeat {
             self.plans_mut().make_repeats(repeat.standing);
         }
@@ -116,6 +118,10 @@ impl Node {
     fn weigh(&self, plan: &Plan, apart: &BTreeSet<PlanId>) -> Result<Choice, Refusal> {
         self.lookup().check_names(plan, apart)?;
         self.check_inputs_outside(plan)?;
+        if let Some(home) = plan.def().home().filter(|&home| self.cx.is_retired(home)) {
+            let name = &self.cx.fleet.node(home).name;
+            return Err(Refusal::Invalid(format!("home: {name} is retired; name another node")));
+        }
         let Choice { witnesses, mut warnings } = match self.witnesses_in_header(plan) {
             Some(witnesses) => Choice { witnesses, warnings: Vec::new() },
             None => self.selection().choose_witnesses(plan)?,

@@ -109,16 +109,21 @@ impl Plan {
             );
             return Err(PlanError::of_key("name", cause));
         }
+        if let Some(home) = self.def.home() {
+            check_party(home, fleet).map_err(|cause| PlanError::of_key("home", cause))?;
+        }
         self.check_witnesses(fleet).map_err(|cause| PlanError::of_key("witnesses", cause))
     }
 
-    /// The nodes that any of its tasks is `near`.
+    /// The nodes that any of its tasks is `near`, and the `home` that it names.
     pub fn nears(&self) -> BTreeSet<NodeId> {
+        let home = self.def.home();
         if self.table.is_some() {
-            return self.blocks.iter().filter_map(|block| self.near(block.tasks.start)).collect();
+            let nears = self.blocks.iter().filter_map(|block| self.near(block.tasks.start));
+            return nears.chain(home).collect();
         }
         let names = self.templates.iter().flat_map(|block| &block.near).flat_map(|near| near.all());
-        names.filter_map(|name| self.nodes.get(&name).copied()).collect()
+        names.filter_map(|name| self.nodes.get(&name).copied()).chain(home).collect()
     }
 
     fn check_witnesses(&self, fleet: &Fleet) -> Result<(), String> {
@@ -127,15 +132,7 @@ impl Plan {
             return Err("one witness is a single point of failure; name four, or none".into());
         }
         for (k, &witness) in witnesses.iter().enumerate() {
-            if !fleet.contains(witness) {
-                return Err(format!("witness number {} is not in the fleet", witness.0));
-            }
-            if fleet.is_relay(witness) {
-                return Err(format!(
-                    "{:?} is a relay, which only carries",
-                    fleet.node(witness).name
-                ));
-            }
+            check_party(witness, fleet)?;
             if witnesses[..k].contains(&witness) {
                 return Err(format!("the witness {:?} is named twice", fleet.node(witness).name));
             }
@@ -276,4 +273,15 @@ impl Plan {
         names.push(self.name(start));
         PlanError::of_key("inputs", format!("a cycle: {}", names.join(" needs ")))
     }
+}
+
+/// Refuses a node that can be neither a home nor a witness.
+fn check_party(node: NodeId, fleet: &Fleet) -> Result<(), String> {
+    if !fleet.contains(node) {
+        return Err(format!("node number {} is not in the fleet", node.0));
+    }
+    if fleet.is_relay(node) {
+        return Err(format!("{:?} is a relay, which only carries", fleet.node(node).name));
+    }
+    Ok(())
 }

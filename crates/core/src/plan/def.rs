@@ -81,6 +81,13 @@ impl PlanDef {
         })
     }
 
+    pub fn home(&self) -> Option<NodeId> {
+        self.keys.iter().find_map(|key| match *key {
+            PlanKey::Home(home) => Some(home),
+            _ => None,
+        })
+    }
+
     /// When the plan begins, if it or its first repeat was submitted at that mission time.
     pub fn begins(&self, submitted: Millis) -> Millis {
         self.repeat().map(|repeat| repeat.begins(submitted)).or(self.start()).unwrap_or(submitted)

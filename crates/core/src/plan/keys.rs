@@ -27,6 +27,8 @@ pub enum PlanKey {
     Repeat(Repeat),
     /// The mission time at which a plan without repeats begins.
     Start(Millis),
+    /// Where the results are gathered, in place of the node where the plan is submitted.
+    Home(NodeId),
 }
 
 /// A key of one `[[tasks]]` block.

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::template::{escape_argument, escape_name};
-use super::{BlockDef, Draft, Plan, PlanError};
+use super::{BlockDef, Draft, Plan, PlanError, PlanKey};
 use crate::fleet::Fleet;
 use crate::ids::NodeId;
 
@@ -55,7 +55,8 @@ impl Plan {
             }
         };
         let draft: Draft = tasks.iter().map(block).collect();
-        draft.into_compact(name.into(), witnesses, fleet)
+        let keys = self.def().home().map(PlanKey::Home).into_iter().collect();
+        draft.with_keys(keys).into_compact(name.into(), witnesses, fleet)
     }
 
     /// The output that stands for this dataset, if this plan is a redo of the task that makes it.

@@ -104,7 +104,8 @@ impl PlanDef {
     fn numbered(mut self, repeat: Repeat) -> Self {
         self.blocks.iter_mut().for_each(|block| repeat.fill_in(&mut block.each, &repeat.value().1));
         self.name = format!("{}-{}", repeat.name, repeat.number);
-        self.keys = [PlanKey::Repeat(repeat)].into();
+        self.keys.retain(|key| !matches!(key, PlanKey::Repeat(_)));
+        self.keys.insert(PlanKey::Repeat(repeat));
         self
     }
 }

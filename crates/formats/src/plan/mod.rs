@@ -34,6 +34,7 @@ struct PlanFile<Block> {
     name: String,
     #[serde(default)]
     witnesses: Vec<String>,
+    home: Option<String>,
     start: Option<String>,
     repeat: Option<RepeatKeys>,
     tasks: Vec<Block>,
@@ -156,6 +157,7 @@ fn parse(
         };
         let file: PlanFile<&RawValue> = source.json()?;
         blocks.begin(file.start.as_deref(), file.repeat).map_err(in_head)?;
+        blocks.name_home(file.home.as_deref(), fleet).map_err(in_head)?;
         let parse =
             |texts: &[&RawValue]| texts.iter().map(|text| source.json_in(text.get())).collect();
         let take = |parsed: Result<_, _>| blocks.take_all(source, parsed?, fleet);
@@ -173,6 +175,7 @@ fn parse(
             if sheet::has_header(source) { Error { cause: hint.into(), ..error } } else { error }
         })?;
         blocks.begin(file.start.as_deref(), file.repeat).map_err(in_head)?;
+        blocks.name_home(file.home.as_deref(), fleet).map_err(in_head)?;
         blocks.take_all(source, file.tasks, fleet)?;
         let parse = |piece| pieces.get(piece).toml_with::<MoreTasks>(keep_in_toml);
         ahead::try_for_each(1..pieces.count(), parse, |more| {
@@ -225,6 +228,14 @@ struct Blocks {
 }
 
 impl Blocks {
+    fn name_home(&mut self, name: Option<&str>, fleet: &Fleet) -> Result<(), Flaw> {
+        if let Some(name) = name {
+            let home = Nodes::of(fleet).find(name).map_err(|cause| Flaw::at("home", cause))?;
+            self.keys.insert(PlanKey::Home(home));
+        }
+        Ok(())
+    }
+
     /// Reads when the plan begins, which must be known before any deadline.
     fn begin(&mut self, start: Option<&str>, repeat: Option<RepeatKeys>) -> Result<(), Flaw> {
         match (start, repeat) {

@@ -13,7 +13,7 @@ use crate::table::{Row, Table};
 const REQUIRED: &[&str] = &["name", "kind", "runtime", "output_size", "deadline"];
 const OPTIONAL: &[&str] = &[
     "inputs", "args", "priority", "near", "deliver", "verify", "gather", "cores", "memory",
-    "nodes", "start", "notes",
+    "nodes", "start", "home", "notes",
 ];
 
 /// Whether the text has the header of a spreadsheet, whatever its file is called.
@@ -31,13 +31,20 @@ pub(super) fn parse(
         source.error(1, format!("no header with the columns {}", REQUIRED.join(", ")))
     })?;
     table.expect(REQUIRED, OPTIONAL)?;
-    let (mut lines, mut start) = (Vec::new(), None);
+    let (mut lines, mut start, mut home) = (Vec::new(), None, None);
     table.rows(|row| {
         if lines.is_empty() {
             start = row.get("start").map(String::from);
             blocks.begin(start.as_deref(), None).map_err(|flaw| flaw.describe())?;
-        } else if row.get("start").is_some_and(|own| start.as_deref() != Some(own)) {
-            return Err("start: a plan has one, so repeat the first row's or leave it empty".into());
+            home = row.get("home").map(String::from);
+            blocks.name_home(home.as_deref(), fleet).map_err(|flaw| flaw.describe())?;
+        }
+        for (key, first) in [("start", &start), ("home", &home)] {
+            if row.get(key).is_some_and(|own| first.as_deref() != Some(own)) {
+                return Err(format!(
+                    "{key}: a plan has one, so repeat the first row's or leave it empty"
+                ));
+            }
         }
         lines.push(row.line);
         blocks.take(task(&row)?, fleet).map_err(|flaw| flaw.describe())

@@ -33,6 +33,13 @@ pub struct Submission {
     pub first_task: u32,
 }
 
+impl Submission {
+    /// Where its results are gathered at first.
+    pub fn home(&self) -> NodeId {
+        self.plan.def().home().unwrap_or(self.node)
+    }
+}
+
 /// It waits until the node is up.
 #[derive(Clone, Debug)]
 pub struct Request {

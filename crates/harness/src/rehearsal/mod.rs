@@ -215,8 +215,8 @@ async fn play(stage: &Arc<Stage>, mut show: impl FnMut(Progress)) -> Result<()> 
     }
     show(Progress { now: stage.clock.now().min(stage.scenario.duration), ..stage.progress() });
     players.shutdown().await;
-    let submitters: BTreeSet<_> = stage.scenario.submissions.iter().map(|it| it.node).collect();
-    for node in submitters {
+    let homes: BTreeSet<_> = stage.scenario.submissions.iter().map(|it| it.home()).collect();
+    for node in homes {
         // Without an answer the audit has only the log, which can make it stricter but not laxer.
         let _ = tokio::time::timeout(LAST_CALL, results::ask_for_flags(stage, node)).await;
     }

@@ -17,10 +17,11 @@ impl Inspector<'_> {
     /// its first repeat. `stuck` are the sorted ranges of its tasks that [would be](Self::state_if_submitted).
     pub fn preview_plan(&self, plan: Arc<Plan>, stuck: &[Range<u32>]) -> Option<[Inquiry; 2]> {
         let (node, now) = (self.node, self.mission_time());
+        let home = plan.def().home().unwrap_or(node.cx.me);
         let header = Header {
             tasks: plan.task_count(),
             submitted: plan.def().begins(now),
-            homes: [node.cx.me].into_iter().collect(),
+            homes: [home].into_iter().collect(),
             ..Header::default()
         };
         let known = Known::new(plan, Shared::new(header), &node.cx.fleet);
@@ -29,8 +30,7 @@ impl Inspector<'_> {
             TaskCell { token: Some(token), ..TaskCell::default() }
         };
         let lots = node.plans.likely_holders(&node.cx, &node.storage, &known).into_iter();
-        let lots =
-            Vec::from_iter(lots.map(|(tasks, site)| (tasks, cell(site.unwrap_or(node.cx.me)))));
+        let lots = Vec::from_iter(lots.map(|(tasks, site)| (tasks, cell(site.unwrap_or(home)))));
         let runs = lots.iter().map(|(tasks, cell)| (tasks.clone(), cell)).collect();
         let loans = Loans::from_iter(known.plan.blocks().iter().map(|block| {
             (block.tasks.clone(), Need { priority: block.urgent_priority, ..Need::NONE })

@@ -11,6 +11,7 @@ use crate::ids::{NodeId, PlanId};
 use crate::io::{Notice, Refusal, Write};
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
+use crate::ledger::takeovers::Takeovers;
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::PlansMut;
 use crate::node::context::{Context, Suspects};
@@ -94,11 +95,20 @@ impl PlansMut<'_> {
             return false;
         }
         let vacant_for = self.cx.now - *self.plans.homes.vacant.entry(plan).or_insert(self.cx.now);
+        // A plan names a home to keep its results off the links to the ground.
+        let is_archive = |node| self.cx.fleet.role(node) == Role::Archive;
+        let names_home = self
+            .cx
+            .ledger
+            .takeovers(plan)
+            .submitters(&known.header)
+            .iter()
+            .any(|it| !homes.contains(it));
+        let stays_afield = names_home && !homes.iter().copied().any(is_archive);
+        let is_barred = |node| self.cx.fleet.is_relay(node) || stays_afield && is_archive(node);
         // A lander keeps many of the results anyway, so only a lander acts on a mere suspicion.
-        let may_act = |node| {
-            (are_absent || self.cx.fleet.role(node) == Role::Lander)
-                && !self.cx.fleet.is_relay(node)
-        };
+        let may_act =
+            |node| (are_absent || self.cx.fleet.role(node) == Role::Lander) && !is_barred(node);
         let place = || {
             let ahead = ahead_in_line(
                 self.cx.me,
@@ -194,6 +204,18 @@ impl PlansMut<'_> {
         self.cx.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
         self.cx.notice(Notice::TookOver(plan));
         self.become_home(plan);
+    }
+
+    /// A node where a plan is submitted follows all of it, and is a home unless the plan names another.
+    pub fn note_submitted(&mut self, plan: PlanId, home: NodeId) {
+        if home == self.cx.me {
+            return self.become_home(plan);
+        }
+        self.cx.sync.take_plan(plan);
+        if self.cx.ledger.takeovers(plan).of(self.cx.me).is_none() {
+            let fact = Takeovers::submitted_at(self.cx.me, self.cx.mission_time());
+            self.cx.ledger.add(ShardKey::Takeovers(plan), Shard::Takeovers(Shared::new(fact)));
+        }
     }
 
     /// Has the plan's results brought here too. Its tasks, tokens and deadlines stay as they are.

@@ -170,6 +170,9 @@ impl PlansMut<'_> {
             lot.urgency.due = lot.urgency.due.saturating_sub(wait);
             let (holder, length) = self.cx.policy.borrow_mut().place(&view, &lot);
             let holder = if self.cx.is_retired(holder) { self.cx.me } else { holder };
+            // Letters share no work, so tokens that stayed here would wait out their leases.
+            let is_idle = holder == self.cx.me && self.cx.spec().slots == 0;
+            let holder = if is_idle { known.home } else { holder };
             let holder = match hosts.filter(|hosts| !hosts.is_empty() && !hosts.contains(&holder)) {
                 Some(hosts) => self.cx.policy.borrow_mut().host(&view, &lot, &hosts),
                 None => holder,
