@@ -235,6 +235,8 @@ class Roofline:
                 self.program.add({(cargo, node, step): 1, (cargo, node, step + 1): -1})
         for step, pairs in self.links.items():
             for sender, receiver, lands in sorted(pairs):
+                if lands > step and lands * self.step_s >= last.get(receiver, 0):
+                    continue
                 if step in windows.get(sender, ()) and lands in windows.get(
                     receiver, ()
                 ):

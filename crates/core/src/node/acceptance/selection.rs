@@ -129,8 +129,10 @@ impl Selection<'_> {
     /// This node and the three that it reaches most reliably, sorted.
     pub(super) fn nearest(&self) -> Vec<NodeId> {
         let mut nodes = self.by_nearness(&self.expected_waits());
-        nodes.truncate(WITNESSES - 1);
-        nodes.push(self.cx.me);
+        if !self.cx.fleet.is_relay(self.cx.me) {
+            nodes.insert(0, self.cx.me);
+        }
+        nodes.truncate(WITNESSES);
         nodes.sort_unstable();
         nodes
     }
@@ -144,6 +146,7 @@ impl Selection<'_> {
             .fleet
             .ids()
             .filter(|&node| node != self.cx.me && !self.cx.is_retired(node))
+            .filter(|&node| !self.cx.fleet.is_relay(node))
             .collect();
         others.sort_by_key(|&node| {
             let role = self.cx.fleet.role(node);
