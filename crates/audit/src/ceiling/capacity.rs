@@ -65,7 +65,8 @@ pub(super) fn at_home(
     let bytes_by = |deadline: Millis| {
         let bytes = |millis: Millis, bps: u64| millis as f64 * bps as f64 / 8e3;
         let on_links = inbound.iter().map(|&(contact, bps)| {
-            let last = contact.end.min((at + deadline).saturating_sub(contact.delay));
+            let delay = if contact.is_interactive() { 0 } else { contact.delay };
+            let last = contact.end.min((at + deadline).saturating_sub(delay));
             bytes(last.saturating_sub(contact.start.max(at)), bps)
         });
         let radio = fleet.node(home).radio_bps.map_or(f64::INFINITY, |bps| bytes(deadline, bps));
