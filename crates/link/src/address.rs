@@ -45,7 +45,7 @@ impl Address {
     }
 
     /// Waits for the name server only while no address is known.
-    async fn resolve(&mut self) -> Found {
+    pub async fn resolve(&mut self) -> Found {
         if let Ok(address) = self.text.parse() {
             return Ok(vec![address]);
         }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use corvid_core::ids::NodeId;
 use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
@@ -199,7 +201,7 @@ fn host_of(roster: &Roster, node: NodeId) -> io::Result<ServerName<'static>> {
     host.try_into().map_err(io::Error::other)
 }
 
-fn check_name<'r>(
+pub(crate) fn check_name<'r>(
     certificate: &CertificateDer<'_>,
     roster: &'r Roster,
     node: NodeId,
@@ -213,36 +215,53 @@ fn check_name<'r>(
 
 /// A flat battery can reset a node's wall clock, so certificates are judged at a fixed time. They
 /// end by revocation only.
+pub(crate) fn fixed_time() -> UnixTime {
+    UnixTime::since_unix_epoch(Duration::from_secs(1 << 31))
+}
+
 #[derive(Debug)]
 struct FixedTime;
 
 impl TimeProvider for FixedTime {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(1 << 31)))
+        Some(fixed_time())
     }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "a post-quantum key exchange adds 2 kB to every handshake")]
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn roots(credentials: &Credentials) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(credentials.authority()).map_err(io::Error::other)?;
+    Ok(Arc::new(roots))
+}
+
+/// Takes the certificates that the fleet's authority has issued.
+pub(crate) fn certificate_checker(
+    credentials: &Credentials,
+) -> io::Result<Arc<dyn ClientCertVerifier>> {
+    let builder = WebPkiClientVerifier::builder_with_provider(roots(credentials)?, provider());
+    builder.build().map_err(io::Error::other)
 }
 
 fn tls_configs(credentials: &Credentials) -> io::Result<(ClientConfig, ServerConfig)> {
     let build = || -> Result<_, Box<dyn std::error::Error + Send + Sync>> {
-        #[allow(deprecated, reason = "a post-quantum key exchange adds 2 kB to every handshake")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut roots = RootCertStore::empty();
-        roots.add(credentials.authority())?;
-        let roots = Arc::new(roots);
+        let provider = provider();
         let chain = vec![credentials.certificate()];
 
         let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots.clone())
+            .with_root_certificates(roots(credentials)?)
             .with_client_auth_cert(chain.clone(), credentials.key())?;
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
 
-        let callers =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(callers)
+            .with_client_cert_verifier(certificate_checker(credentials)?)
             .with_single_cert(chain, credentials.key())?;
         server.send_tls13_tickets = 0;
         Ok((client, server))

@@ -145,15 +145,13 @@ impl Credentials {
 
     /// Whether this is what [`Authority::sign`] gives for the text.
     pub fn authority_signed(&self, text: &str, signature: &str) -> bool {
-        let check = || {
-            let info =
-                ParsedCertificate::try_from(&self.authority()).ok()?.subject_public_key_info();
-            // An Ed25519 key's encoding ends with the key itself (RFC 8410).
-            let key =
-                UnparsedPublicKey::new(&ED25519, info.last_chunk::<ED25519_PUBLIC_KEY_LEN>()?);
-            key.verify([SIGNED_TEXT, text].concat().as_bytes(), &hex::decode(signature).ok()?).ok()
-        };
-        check().is_some()
+        let bytes = [SIGNED_TEXT, text].concat();
+        hex::decode(signature).is_ok_and(|it| has_signed(&self.authority(), bytes.as_bytes(), &it))
+    }
+
+    /// The private key, from which the node's other keys are derived.
+    pub fn secret(&self) -> Vec<u8> {
+        self.key().secret_der().to_vec()
     }
 
     pub(crate) fn authority(&self) -> CertificateDer<'static> {
@@ -167,6 +165,15 @@ impl Credentials {
     pub(crate) fn key(&self) -> PrivateKeyDer<'static> {
         checked_pem(&self.key)
     }
+}
+
+/// Whether the certificate's key made this signature.
+pub(crate) fn has_signed(certificate: &CertificateDer<'_>, bytes: &[u8], signature: &[u8]) -> bool {
+    let Ok(parsed) = ParsedCertificate::try_from(certificate) else { return false };
+    // An Ed25519 key's encoding ends with the key itself (RFC 8410).
+    let info = parsed.subject_public_key_info();
+    let key = info.last_chunk::<ED25519_PUBLIC_KEY_LEN>();
+    key.is_some_and(|key| UnparsedPublicKey::new(&ED25519, key).verify(bytes, signature).is_ok())
 }
 
 /// The DNS name in a node's certificate. It is a hash, because a node's own name need not be a

@@ -71,6 +71,10 @@ impl RosterHandle {
     pub fn revoke(&self, entries: impl IntoIterator<Item = String>) {
         self.0.send_modify(|roster| roster.revoked.extend(entries));
     }
+
+    pub fn watch(&self) -> watch::Receiver<Roster> {
+        self.0.subscribe()
+    }
 }
 
 impl Links {

@@ -34,6 +34,8 @@ pub enum Request {
     Attach(NodeId),
     /// Makes this connection one channel of an offered call.
     Join { node: NodeId, peer: NodeId, ticket: u64, channel: Channel },
+    /// Makes this connection carry the node's datagrams. A radio that has none hangs up.
+    Mail(NodeId),
 }
 
 /// There is a carrier to `peer`.
@@ -64,7 +66,8 @@ pub async fn request(
     ask(TcpStream::connect(radio).await?, request).await
 }
 
-async fn ask(mut socket: TcpStream, request: Request) -> io::Result<TcpStream> {
+/// The same, on a connection that is open.
+pub async fn ask(mut socket: TcpStream, request: Request) -> io::Result<TcpStream> {
     socket::prepare(&socket)?;
     write(&mut socket, &request).await?;
     Ok(socket)

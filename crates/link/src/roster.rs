@@ -24,7 +24,7 @@ impl Roster {
         Self { names, revoked, charter: Vec::new() }
     }
 
-    pub(crate) fn name(&self, node: NodeId) -> Option<&str> {
+    pub fn name(&self, node: NodeId) -> Option<&str> {
         self.names.get(node.index()).map(String::as_str)
     }
 }
@@ -85,7 +85,7 @@ impl Revoked {
         self.0.iter().map(String::as_str)
     }
 
-    pub(crate) fn bars(&self, name: &str, fingerprint: &str) -> bool {
+    pub fn bars(&self, name: &str, fingerprint: &str) -> bool {
         self.contains(name) || self.contains(fingerprint)
     }
 }

@@ -1,0 +1,265 @@
+//! Letters as files, which any tool or a carried disk can move.
+//!
+//! A call on a folder that is mounted from elsewhere may never return, and cannot be cancelled. So
+//! each folder has a thread that nothing else needs and nobody joins. Nothing here is synced: a
+//! letter that a power cut takes is just a lost letter.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use corvid_core::ids::NodeId;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Arrivals;
+use crate::envelope::{Label, MAX_LETTER_BYTES};
+use crate::spool::BLOCK_BYTES;
+use crate::warning::Warning;
+
+const SUFFIX: &str = ".letter";
+const LOOK_GAP: Duration = Duration::from_millis(100);
+/// Looks at a crowded folder take no more than one part in this many of the time.
+const REST_FACTOR: u32 = 20;
+/// A file that is no whole letter, and has not changed for this long, is not being copied.
+const COPY_PATIENCE: Duration = Duration::from_secs(600);
+
+/// Lists the folder, no more often than is cheap.
+struct Listing {
+    dir: PathBuf,
+    took: Duration,
+}
+
+impl Listing {
+    /// In order of name. Tools hide what they are still writing behind a dot or another suffix.
+    fn letters(&mut self, prefix: &str) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
+        let (began, mut files) = (Instant::now(), Vec::new());
+        fs::create_dir_all(&self.dir)?;
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let name = name.to_string_lossy();
+            if name.starts_with(prefix)
+                && name.ends_with(SUFFIX)
+                && !name.starts_with('.')
+                && let Ok(file) = entry.metadata()
+                && file.is_file()
+            {
+                files.push((entry.path(), file));
+            }
+        }
+        files.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        self.took = began.elapsed();
+        Ok(files)
+    }
+
+    fn rest(&self) {
+        thread::sleep((self.took * REST_FACTOR).clamp(LOOK_GAP, 100 * LOOK_GAP));
+    }
+}
+
+/// With no letter, it only tries the folder.
+type Job = (Option<Vec<u8>>, oneshot::Sender<io::Result<()>>);
+
+pub struct Outbox(mpsc::Sender<Job>);
+
+impl Outbox {
+    pub fn open(
+        dir: PathBuf,
+        pair: [NodeId; 2],
+        limit: u64,
+        lifetime: Duration,
+    ) -> io::Result<Self> {
+        let [from, to] = pair.map(|node| node.index() + 1);
+        let (listing, prefix) = (Listing { dir, took: Duration::ZERO }, format!("{from}-to-{to}-"));
+        let mut writer = Writer { listing, prefix, limit, lifetime, held_bytes: u64::MAX };
+        let (jobs, mut queue) = mpsc::channel::<Job>(1);
+        thread::Builder::new().name("outbox".into()).spawn(move || {
+            while let Some((letter, answer)) = queue.blocking_recv() {
+                let done = match letter {
+                    Some(letter) => writer.put(&letter, || answer.is_closed()),
+                    None => writer.check(),
+                };
+                let dir = writer.listing.dir.display();
+                answer
+                    .send(done.map_err(|it| io::Error::new(it.kind(), format!("{dir}: {it}"))))
+                    .ok();
+            }
+        })?;
+        Ok(Self(jobs))
+    }
+
+    pub async fn check(&self) -> io::Result<()> {
+        self.ask(None).await
+    }
+
+    /// Waits for as long as the folder is full.
+    pub async fn put(&self, letter: Vec<u8>) -> io::Result<()> {
+        self.ask(Some(letter)).await
+    }
+
+    async fn ask(&self, letter: Option<Vec<u8>>) -> io::Result<()> {
+        let (tell, answer) = oneshot::channel();
+        self.0.send((letter, tell)).await.ok();
+        answer.await.map_err(io::Error::other)?
+    }
+}
+
+struct Writer {
+    listing: Listing,
+    /// Other routes may share the folder.
+    prefix: String,
+    limit: u64,
+    lifetime: Duration,
+    /// No less than what the route has in the folder.
+    held_bytes: u64,
+}
+
+impl Writer {
+    fn draft(&self) -> PathBuf {
+        self.listing.dir.join(format!(".{}draft", self.prefix))
+    }
+
+    fn check(&mut self) -> io::Result<()> {
+        self.recount()?;
+        let written = fs::write(self.draft(), [0]);
+        fs::remove_file(self.draft()).ok();
+        written
+    }
+
+    /// Letters that nobody took in their lifetime make room.
+    fn recount(&mut self) -> io::Result<()> {
+        let mut held_bytes = 0;
+        for (path, file) in self.listing.letters(&self.prefix)? {
+            let age = file.modified().ok().and_then(|at| at.elapsed().ok());
+            if age <= Some(self.lifetime) || fs::remove_file(path).is_err() {
+                held_bytes += file.len().next_multiple_of(BLOCK_BYTES);
+            }
+        }
+        self.held_bytes = held_bytes;
+        Ok(())
+    }
+
+    fn put(&mut self, letter: &[u8], is_given_up: impl Fn() -> bool) -> io::Result<()> {
+        let bytes = (letter.len() as u64).next_multiple_of(BLOCK_BYTES);
+        let most_before = self.limit.saturating_sub(bytes);
+        if self.held_bytes > most_before {
+            self.recount()?;
+        }
+        while self.held_bytes > most_before {
+            if is_given_up() {
+                return Ok(());
+            }
+            self.listing.rest();
+            self.recount()?;
+        }
+        // Names sort by time, and a clock that was set back overwrites nothing.
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+        let name = format!("{}{time:017}-{:08x}{SUFFIX}", self.prefix, rand::random::<u32>());
+        self.held_bytes += bytes;
+        fs::write(self.draft(), letter)?;
+        fs::rename(self.draft(), self.listing.dir.join(name))
+    }
+}
+
+/// Passes on what comes into the folder, and deletes it there.
+pub fn watch(dir: PathBuf, me: NodeId, arrivals: Arrivals) -> io::Result<()> {
+    let listing = Listing { dir, took: Duration::ZERO };
+    let mut inbox = Inbox { listing, me, arrivals, left: HashMap::new() };
+    let run = move || {
+        let mut warning = Warning::default();
+        while !inbox.arrivals.is_closed() {
+            if let Err(fault) = inbox.look(Instant::now()) {
+                let dir = inbox.listing.dir.display();
+                warning.give(format_args!(
+                    "cannot read letters, and will keep trying: {dir}: {fault}"
+                ));
+            }
+            inbox.listing.rest();
+        }
+    };
+    thread::Builder::new().name("inbox".into()).spawn(run).map(drop)
+}
+
+/// A file's size, and when it last changed.
+type Stamp = (u64, i64, i64);
+
+struct Inbox {
+    listing: Listing,
+    me: NodeId,
+    arrivals: Arrivals,
+    /// The files that were read and are still there, and when to give up on those that are not whole.
+    left: HashMap<PathBuf, (Stamp, Option<Instant>)>,
+}
+
+impl Inbox {
+    fn look(&mut self, now: Instant) -> io::Result<()> {
+        let files = self.listing.letters("")?;
+        let (mut before, mut outcome) = (std::mem::take(&mut self.left), Ok(()));
+        for (path, file) in files {
+            let stamp = (file.len(), file.ctime(), file.ctime_nsec());
+            let deadline = match before.remove(&path).filter(|(old, _)| *old == stamp) {
+                Some((_, Some(deadline))) if deadline <= now => self.take(&path, None),
+                Some((_, deadline)) => Ok(deadline),
+                None => self.take(&path, Some(now + COPY_PATIENCE)),
+            };
+            match deadline {
+                Ok(deadline) => _ = self.left.insert(path, (stamp, deadline)),
+                Err(fault) if fault.kind() == io::ErrorKind::NotFound => {}
+                Err(fault) => outcome = Err(fault),
+            }
+            if self.arrivals.is_closed() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Gives `deadline` back for a file that may yet become a letter.
+    fn take(&self, path: &Path, deadline: Option<Instant>) -> io::Result<Option<Instant>> {
+        // It may have become a pipe or a link since it was listed.
+        let flags = libc::O_NONBLOCK | libc::O_NOFOLLOW;
+        let (file, mut bytes) =
+            (File::options().read(true).custom_flags(flags).open(path)?, Vec::new());
+        file.take(MAX_LETTER_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        let label = Label::read(&bytes);
+        if label.is_some_and(|label| label.to != self.me.0) {
+            return Ok(None);
+        }
+        // Some tools give a file its full size first. No signature ends in so many zeros.
+        let is_short = bytes.len() < label.map_or(Label::BYTES, |label| label.length as usize)
+            || bytes.ends_with(&[0; 16]);
+        if is_short && bytes.len() <= MAX_LETTER_BYTES && deadline.is_some() {
+            return Ok(deadline);
+        }
+        if self.arrivals.blocking_send(bytes).is_ok() {
+            // A disk that is mounted read-only keeps its letters.
+            fs::remove_file(path).ok();
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_never_ends_is_given_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let (arrivals, mut arrived) = mpsc::channel(1);
+        let listing = Listing { dir: dir.path().into(), took: Duration::ZERO };
+        let mut inbox = Inbox { listing, me: NodeId(0), arrivals, left: HashMap::new() };
+        let (file, began) = (dir.path().join("a.letter"), Instant::now());
+        fs::write(&file, "CVDL").unwrap();
+        for at in [began, began + COPY_PATIENCE / 2] {
+            inbox.look(at).unwrap();
+            assert!(file.exists() && arrived.is_empty());
+        }
+        inbox.look(began + COPY_PATIENCE).unwrap();
+        assert_eq!((file.exists(), arrived.try_recv().unwrap()), (false, b"CVDL".into()));
+    }
+}

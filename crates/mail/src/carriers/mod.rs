@@ -1,0 +1,122 @@
+//! A node's carriers, behind one pair of queues.
+
+mod bundles;
+mod datagrams;
+mod folder;
+pub mod radio;
+mod route;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use corvid_core::ids::NodeId;
+use corvid_core::time::Millis;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+pub use self::bundles::{Agent, Endpoint};
+use self::route::Outlet;
+use crate::pass::{Oracle, Pass, Scales};
+
+/// Beyond this, letters wait where they are: in a folder, an agent or a socket's buffer.
+const WAITING_LETTERS: usize = 8;
+
+pub struct Config {
+    pub me: NodeId,
+    pub routes: Vec<Route>,
+    /// Where datagrams come in.
+    pub listen: Option<SocketAddr>,
+    /// They carry letters for the peers that have no route.
+    pub radios: Vec<String>,
+    pub oracle: Oracle,
+    /// How long a letter is worth carrying.
+    pub lifetime: Millis,
+    pub time_scale: f64,
+    pub data_scale: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Route {
+    /// `None` for one that has yet to join the fleet. Such a route only receives.
+    pub peer: Option<NodeId>,
+    pub way: Way,
+    /// With this, the route is always open, whatever the forecast says.
+    pub bps: Option<u64>,
+    /// Takes the place of the forecast's.
+    pub loss: Option<f32>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Way {
+    Folder {
+        outbox: PathBuf,
+        inbox: PathBuf,
+        outbox_bytes: u64,
+    },
+    Bundles {
+        agent: Agent,
+        to: Endpoint,
+    },
+    /// To this `host:port`.
+    Datagrams(String),
+}
+
+/// Dropping it stops them all.
+pub struct Carriers {
+    pub passes: mpsc::UnboundedReceiver<Pass>,
+    /// Whatever came, unchecked. Each is at most a little over the size of a letter.
+    pub arrivals: mpsc::Receiver<Vec<u8>>,
+    _tasks: JoinSet<()>,
+}
+
+type Arrivals = mpsc::Sender<Vec<u8>>;
+type Passes = mpsc::UnboundedSender<Pass>;
+
+impl Carriers {
+    /// Needs a tokio runtime. Fails only if it cannot listen, or start a thread.
+    pub fn start(config: Config) -> io::Result<Self> {
+        let Config { me, routes, oracle, .. } = config;
+        let scales = Scales { time: config.time_scale, data: config.data_scale };
+        let lifetime = scales.real(config.lifetime);
+        let (announce, passes) = mpsc::unbounded_channel();
+        let (deliver, arrivals) = mpsc::channel(WAITING_LETTERS);
+        let mut tasks = JoinSet::new();
+        if let Some(address) = config.listen {
+            tasks.spawn(datagrams::receive(datagrams::listen(address)?, deliver.clone()));
+        }
+        for address in config.radios {
+            let routed = routes.iter().filter_map(|route| route.peer).collect();
+            let (passes, arrivals) = (announce.clone(), deliver.clone());
+            tasks.spawn(radio::Attachment { me, routed, scales, passes, arrivals }.run(address));
+        }
+        let (mut inboxes, mut agents) = (BTreeSet::new(), BTreeSet::new());
+        for route in routes {
+            let outlet = match route.way.clone() {
+                Way::Folder { outbox, inbox, outbox_bytes } => {
+                    if inboxes.insert(inbox.clone()) {
+                        folder::watch(inbox, me, deliver.clone())?;
+                    }
+                    let Some(peer) = route.peer else { continue };
+                    Outlet::Folder(folder::Outbox::open(
+                        outbox,
+                        [me, peer],
+                        outbox_bytes,
+                        lifetime,
+                    )?)
+                }
+                Way::Bundles { agent, to } => {
+                    let client = bundles::Client::new(agent.clone(), lifetime)?;
+                    if agents.insert(agent) {
+                        tasks.spawn(client.clone().receive(deliver.clone()));
+                    }
+                    Outlet::Bundles(client, to)
+                }
+                Way::Datagrams(address) => Outlet::Datagrams(datagrams::Transmitter::new(address)),
+            };
+            tasks.spawn(route::serve(route, outlet, oracle.clone(), scales, announce.clone()));
+        }
+        Ok(Self { passes, arrivals, _tasks: tasks })
+    }
+}

@@ -1,0 +1,58 @@
+//! A stand-in for an agent, which delivers every bundle to its own endpoint. A test of the
+//! command line runs real ones.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::{StatusCode, Uri};
+use corvid_mail::{Agent, Carriers, MAX_LETTER_BYTES, Way};
+use hardy_bpv7::bundle::ParsedBundle;
+
+use crate::carriers::{config, post, soon, until};
+use crate::{EARTH, MARS};
+
+/// `None` until the endpoint is registered.
+type Queue = Arc<Mutex<Option<VecDeque<Bytes>>>>;
+
+async fn answer(State(queue): State<Queue>, uri: Uri, body: Bytes) -> Result<Bytes, StatusCode> {
+    let mut queue = queue.lock().unwrap();
+    match (uri.to_string().as_str(), &mut *queue) {
+        ("/status/eids", None) => {}
+        ("/status/eids", Some(_)) => return Ok(r#"["ipn:1.7"]"#.into()),
+        ("/register?ipn:1.7", _) => _ = queue.get_or_insert_default(),
+        ("/endpoint?ipn:1.7", Some(queue)) => {
+            return Ok(queue.pop_front().unwrap_or("Nothing to receive".into()));
+        }
+        ("/insert", Some(queue)) => {
+            let bundle = ParsedBundle::parse(&body, hardy_bpv7::bpsec::no_keys).unwrap().bundle;
+            assert_eq!(bundle.destination.to_string(), "ipn:2.7");
+            assert_eq!(bundle.lifetime.as_secs(), 3600);
+            queue.push_back(body);
+        }
+        _ => return Err(StatusCode::NOT_FOUND),
+    }
+    Ok(Bytes::new())
+}
+
+#[tokio::test]
+async fn letters_pass_as_bundles_also_after_the_agent_has_forgotten_all() {
+    let (queue, listener) =
+        (Queue::default(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let [endpoint, to] = ["ipn:1.7", "ipn:2.7"].map(|text| text.to_owned().try_into().unwrap());
+    let agent = Agent { address: listener.local_addr().unwrap(), endpoint };
+    let server = axum::Router::new().fallback(answer).with_state(queue.clone());
+    tokio::spawn(axum::serve(listener, server).into_future());
+
+    let mut earth = Carriers::start(config(EARTH, MARS, Way::Bundles { agent, to })).unwrap();
+    let pass = soon(earth.passes.recv()).await.unwrap();
+    for letter in [vec![1], vec![2; MAX_LETTER_BYTES]] {
+        assert!(post(&pass, &letter).await);
+        assert!(soon(earth.arrivals.recv()).await.unwrap() == letter);
+        queue.lock().unwrap().take();
+        until(|| queue.lock().unwrap().is_some()).await;
+    }
+    *queue.lock().unwrap() = Some([vec![0; 20 * MAX_LETTER_BYTES].into()].into());
+    assert!(soon(earth.arrivals.recv()).await.unwrap().len() < 2 * MAX_LETTER_BYTES);
+}
