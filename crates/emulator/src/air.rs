@@ -16,6 +16,7 @@ use tokio::sync::{Notify, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::Config;
+use crate::beam::{self, Mailbox, Posted};
 use crate::carrier::{self, Conditions, Join};
 use crate::meter::{ContactLog, Tally};
 use crate::pipe::Pipe;
@@ -41,6 +42,8 @@ pub struct Air {
 pub struct Station {
     /// Where its offers go, while it is attached.
     pub attachment: watch::Sender<Option<Offers>>,
+    /// The same for its passes and datagrams.
+    pub mailbox: watch::Sender<Option<Mailbox>>,
     pub transmitter: Option<Pipe>,
     pub receiver: Option<Pipe>,
 }
@@ -59,14 +62,18 @@ pub struct Link {
     /// The rows of the trace that hold now.
     pub contacts: Vec<Contact>,
     pub cut: bool,
-    /// With its place in the log.
-    carrier: Option<(carrier::Handle, usize)>,
+    /// Its place in the log, while it has a carrier or a beam.
+    place: Option<usize>,
+    carrier: Option<carrier::Handle>,
+    /// From the lower node, and from the higher.
+    beams: [Option<beam::Handle>; 2],
 }
 
 impl Air {
     pub fn new(config: Config, runtime: Handle) -> Self {
         let station = |&bps: &Option<u64>| Station {
             attachment: watch::Sender::new(None),
+            mailbox: watch::Sender::new(None),
             transmitter: bps.map(|bps| Pipe::new(bps as f64 * config.time_scale)),
             receiver: bps.map(|bps| Pipe::new(bps as f64 * config.time_scale)),
         };
@@ -125,26 +132,55 @@ impl Air {
         }
     }
 
-    /// Raises, retunes or fades a pair's carrier to match what now holds.
+    /// Raises, retunes or fades a pair's carrier or beams to match what now holds.
     fn settle(self: &Arc<Self>, state: &mut State, pair: [NodeId; 2]) {
         let link = state.links.get_mut(&pair).expect("the caller made the entry");
         let blocked = link.cut || pair.iter().any(|node| state.isolated.contains(node));
-        let conditions = Conditions::best(self, pair, &link.contacts).filter(|_| !blocked);
+        let rows = link.contacts.iter().copied().filter(|_| !blocked);
+        let (near, far): (Vec<_>, Vec<_>) = rows.partition(Contact::is_interactive);
+        let conditions = Conditions::best(self, pair, &near);
+        let terms = pair.map(|sender| beam::terms_from(sender, &far));
+        if conditions.is_none() && terms == [None; 2] {
+            (link.carrier, link.beams) = Default::default();
+            if let Some(place) = link.place.take() {
+                state.log[place].0.end = Some(self.now());
+            }
+            return;
+        }
+        let place = *link.place.get_or_insert_with(|| {
+            state.log.push((ContactLog::starting(pair, self.now()), Arc::default()));
+            state.log.len() - 1
+        });
+        let tally = &state.log[place].1;
         match (conditions, &link.carrier) {
-            (Some(conditions), Some((carrier, _))) => carrier.retune(conditions),
+            (Some(conditions), Some(carrier)) => carrier.retune(conditions),
             (Some(conditions), None) => {
-                let (tally, place) = (Arc::<Tally>::default(), state.log.len());
-                state.log.push((ContactLog::starting(pair, self.now()), tally.clone()));
-                let (handle, run) = carrier::raise(self.clone(), pair, conditions, tally);
+                let (handle, run) = carrier::raise(self.clone(), pair, conditions, tally.clone());
                 self.runtime.spawn(run);
-                link.carrier = Some((handle, place));
+                link.carrier = Some(handle);
                 self.raised.notify_waiters();
             }
-            (None, Some((_, place))) => {
-                state.log[*place].0.end = Some(self.now());
-                link.carrier = None;
+            (None, _) => {}
+        }
+        for (sender, beam) in link.beams.iter_mut().enumerate() {
+            match (terms[sender], &beam) {
+                (Some(terms), Some(beam)) => beam.retune(terms),
+                (Some(terms), None) => {
+                    let ends = [pair[sender], pair[1 - sender]];
+                    let (handle, run) = beam::raise(self.clone(), ends, terms, tally.clone());
+                    self.runtime.spawn(run);
+                    *beam = Some(handle);
+                }
+                (None, _) => *beam = None,
             }
-            (None, None) => {}
+        }
+    }
+
+    pub fn post(&self, from: NodeId, to: NodeId, posted: Posted) {
+        if let Some(link) = self.state().links.get(&[from.min(to), from.max(to)])
+            && let Some(beam) = &link.beams[usize::from(from > to)]
+        {
+            beam.post(posted);
         }
     }
 
@@ -168,6 +204,7 @@ impl Air {
             (Ok(()), Ok(Ok(Request::Join { node, peer, ticket, channel }))) => {
                 self.join(peer, Join { node, ticket, channel, socket }).await;
             }
+            (Ok(()), Ok(Ok(Request::Mail(node)))) => beam::attend(&self, node, socket).await,
             _ => {}
         }
     }
@@ -180,7 +217,7 @@ impl Air {
         let give_up = (Instant::now() + patience).into();
         loop {
             let raised = self.raised.notified();
-            if let Some(Link { carrier: Some((carrier, _)), .. }) = self.state().links.get(&pair) {
+            if let Some(Link { carrier: Some(carrier), .. }) = self.state().links.get(&pair) {
                 return carrier.join(join);
             }
             if timeout_at(give_up, raised).await.is_err() {

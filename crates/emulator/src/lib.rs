@@ -2,10 +2,12 @@
 //!
 //! To a node the emulator is a [radio](corvid_link::radio). While the trace links two nodes it
 //! offers them a call and relays their encrypted bytes, with the contact's rates, delay and loss.
-//! When the contact ends it drops what is in flight and tells nobody. It holds no keys, and counts
-//! the bytes itself.
+//! When the contact ends it drops what is in flight and tells nobody. A contact that is far
+//! or one-way is offered as passes for [letters](corvid_mail::radio) instead. It holds no keys, and
+//! counts the bytes itself.
 
 mod air;
+mod beam;
 mod carrier;
 mod meter;
 mod pipe;

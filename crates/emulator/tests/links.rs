@@ -186,15 +186,15 @@ async fn a_restarted_node_is_called_again_within_the_contact() {
 }
 
 #[tokio::test]
-async fn a_session_bears_twenty_minutes_each_way_and_loss() {
-    let far = Contact { delay: 1_203_000, loss: 0.001, ..always_up(2, 2_000_000)[0] };
-    let rig = Rig::new(Config { contacts: vec![far], time_scale: 2000.0, ..pair(0) });
+async fn a_session_bears_the_longest_near_delay_and_loss() {
+    let far = Contact { delay: Contact::NEAR, loss: 0.001, ..always_up(2, 2_000_000)[0] };
+    let rig = Rig::new(Config { contacts: vec![far], time_scale: 20.0, ..pair(0) });
     let (mut a, mut b) = (rig.node(A).await, rig.node(B).await);
     let (at_a, mut at_b) = meet(&mut a, &mut b).await;
     let sent = rig.emulator.now();
     at_a.outbox.send(b"from afar".to_vec());
     assert_eq!(soon(at_b.inbox.recv()).await.unwrap(), b"from afar");
-    assert!(rig.emulator.now() - sent > 1_200_000);
+    assert!(rig.emulator.now() - sent >= Contact::NEAR);
 }
 
 #[tokio::test]
