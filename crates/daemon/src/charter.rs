@@ -9,6 +9,7 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_formats::{Source, parse_fleet};
 use corvid_link::{Authority, Credentials, KeyError};
+use corvid_mail::PublicKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,9 @@ pub struct Terms {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub installed: BTreeMap<String, Installed>,
     pub places: Option<Places>,
+    /// The key to which each node's letters are encrypted.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub keys: BTreeMap<String, PublicKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

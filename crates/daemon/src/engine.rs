@@ -14,6 +14,7 @@ use crate::event_log;
 use crate::handle::{Answer, Handle, Input, Query};
 use crate::holding::{Held, Holding};
 use crate::jobs::Jobs;
+use crate::mail::Office;
 use crate::rot::{Doubts, Ruling};
 use crate::session::Link;
 use crate::shortage::ShortageLog;
@@ -28,6 +29,7 @@ pub struct Engine {
     handle: Handle,
     jobs: Jobs,
     holding: Arc<Holding>,
+    office: Arc<Office>,
     links: HashMap<NodeId, Link>,
     /// To the commands of the step in the making.
     answers: Vec<Answer>,
@@ -40,13 +42,20 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(node: Node, handle: Handle, jobs: Jobs, holding: Arc<Holding>) -> Self {
+    pub fn new(
+        node: Node,
+        handle: Handle,
+        jobs: Jobs,
+        holding: Arc<Holding>,
+        office: Arc<Office>,
+    ) -> Self {
         let (links, answers, checkpoints, queries, shortage_log, doubts) = Default::default();
         Self {
             node,
             handle,
             jobs,
             holding,
+            office,
             links,
             answers,
             checkpoints,
@@ -194,7 +203,7 @@ impl Engine {
             Effect::StopFetch(peer, pack) => {
                 self.links.get(&peer).into_iter().for_each(|link| link.fetcher.stop(pack))
             }
-            Effect::Mail(_) => {}
+            Effect::Mail(effect) => return self.office.carry_out(effect),
             Effect::Stop(job) => self.jobs.stop(job),
             Effect::Suspend(job) => self.jobs.suspend(job),
             Effect::Resume(job) => self.jobs.resume(job),

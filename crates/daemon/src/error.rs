@@ -22,6 +22,8 @@ pub enum Error {
     Keys(#[from] corvid_link::KeyError),
     #[error(transparent)]
     Links(#[from] corvid_link::StartError),
+    #[error("cannot handle letters: {0}")]
+    Mail(io::Error),
     #[error(transparent)]
     Runner(#[from] corvid_runner::Error),
     #[error(transparent)]

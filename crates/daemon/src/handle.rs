@@ -17,10 +17,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::event_log::{self, EventLog};
-use crate::programs;
 use crate::session::Link;
 use crate::settings::Settings;
 use crate::syncing::Syncing;
+use crate::{mail, programs};
 
 /// Up to this many bytes are read or written on the runtime's own thread. That takes microseconds,
 /// which is less than a trip to another thread.
@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub store: Store,
     pub damage: Vec<Damage>,
     pub counters: Counters,
+    pub mail: mail::Register,
     pub event_log: Option<EventLog>,
     pub inputs: mpsc::Sender<Input>,
     pub places: Places,

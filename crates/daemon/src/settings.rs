@@ -10,6 +10,8 @@ pub use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::mail::settings::Mail;
+
 pub const FILE_NAME: &str = "node.toml";
 pub const DEFAULT_API_PORT: u16 = 7420;
 const MAX_THREADS: usize = 64;
@@ -49,6 +51,8 @@ pub struct Settings {
     /// The `host:port` of each node to dial, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "Mail::is_empty")]
+    pub mail: Mail,
     pub rehearsal: Option<Rehearsal>,
 }
 
@@ -110,7 +114,7 @@ impl SettingsError {
     }
 }
 
-fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SettingsError> {
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SettingsError> {
     let source = Source::read(path).map_err(|error| SettingsError::new(path, error.cause))?;
     toml::from_str(source.text())
         .map_err(|cause| SettingsError::new(path, cause.to_string().trim_end()))
@@ -146,6 +150,7 @@ impl Settings {
                 address_file: None,
             },
             peers: BTreeMap::new(),
+            mail: Mail::default(),
             rehearsal: None,
         }
     }
@@ -178,6 +183,7 @@ impl Settings {
             .into_iter()
             .chain(optional.into_iter().chain(rehearsal).flatten())
             .chain(&mut self.readable)
+            .chain(self.mail.paths())
     }
 
     fn check(&self) -> Result<(), String> {
@@ -188,7 +194,7 @@ impl Settings {
         } else if self.threads.is_some_and(|threads| !(1..=MAX_THREADS).contains(&threads)) {
             Err(format!("threads must be from 1 to {MAX_THREADS}"))
         } else {
-            Ok(())
+            self.mail.check(&self.name)
         }
     }
 

@@ -12,9 +12,10 @@ use corvid_link::{Credentials, Revoked, Roster};
 use crate::charter::Charter;
 use crate::error::Error;
 use crate::fleet_file::{self, held_path, issued_path, read_latest};
+use crate::mail;
 use crate::places::{self, Places};
 use crate::programs::Guard;
-use crate::settings::{ClockFault, Settings, SettingsError};
+use crate::settings::{ClockFault, Settings, SettingsError, read_toml};
 use crate::vouches::Vouches;
 
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
@@ -36,6 +37,7 @@ pub struct Setup {
     pub fleet: Arc<Fleet>,
     pub forecast: Arc<Forecast>,
     pub links: corvid_link::Config,
+    pub mail: mail::Config,
     pub clock_fault: ClockFault,
 }
 
@@ -122,7 +124,10 @@ impl Setup {
         let me = find(&settings.name)?;
         // The settings know better, but not of nodes that were added since they were written.
         let peers: BTreeMap<_, _> = charter.terms.addresses.iter().chain(&settings.peers).collect();
-        let peers = peers.into_iter().map(|(name, address)| Ok((find(name)?, address.clone())));
+        let dialled =
+            peers.into_iter().filter(|(name, _)| !settings.mail.peers.contains_key(*name));
+        let peers = dialled.map(|(name, address)| Ok((find(name)?, address.clone())));
+        let mail = mail_config(&settings, &charter, find)?;
         let credentials = Credentials::load(&settings.keys)?;
         let is_signed = charter.verifies(&credentials);
         let mut roster = Roster::of(&fleet, revoked(&settings, &fleet)?);
@@ -159,7 +164,18 @@ impl Setup {
         }
         let clock_fault = settings.clock_fault()?;
         let (fleet, forecast) = (Arc::new(fleet), Arc::new(forecast));
-        Ok(Self { settings, me, charter, is_signed, programs, fleet, forecast, links, clock_fault })
+        Ok(Self {
+            settings,
+            me,
+            charter,
+            is_signed,
+            programs,
+            fleet,
+            forecast,
+            links,
+            mail,
+            clock_fault,
+        })
     }
 
     /// Reads again the files that can change under a running node. A bad one changes nothing.
@@ -203,6 +219,26 @@ impl Setup {
         }
         .for_slots(self.fleet.node(self.me).slots)
     }
+}
+
+fn mail_config(
+    settings: &Settings,
+    charter: &Charter,
+    find: impl Fn(&String) -> Result<NodeId, Error>,
+) -> Result<mail::Config, Error> {
+    let mut config = mail::Config::default();
+    for name in settings.mail.peers.keys() {
+        // Its inbox is read all the same, since a newcomer's first letter brings the fleet file.
+        let warn = |error: &_| tracing::warn!(%error, "writing no letters to a peer yet");
+        let route = settings.mail.route(name, find(name).inspect_err(warn).ok());
+        config.routes.push(route.map_err(|cause| Error::Mail(std::io::Error::other(cause)))?);
+    }
+    let more: Option<BTreeMap<_, _>> = settings.mail.keys.as_deref().map(read_toml).transpose()?;
+    // A fleet file that was edited by hand may have lost a node.
+    for (name, key) in charter.terms.keys.iter().chain(more.iter().flatten()) {
+        config.keys.extend(find(name).ok().map(|node| (node, key.clone())));
+    }
+    Ok(config)
 }
 
 fn revoked(settings: &Settings, fleet: &Fleet) -> Result<Revoked, Error> {

@@ -26,6 +26,7 @@ use crate::event_log::{self, EventLog};
 use crate::handle::{Handle, Input, Places, Shared};
 use crate::holding::Holding;
 use crate::jobs::Jobs;
+use crate::mail::{Office, Register};
 use crate::process::Signals;
 use crate::settings::{SettingsError, replace_file};
 use crate::setup::Setup;
@@ -66,13 +67,15 @@ pub fn run(
     let roster = links.roster_handle();
     runtime.spawn(retirement::enforce(handle.clone(), roster.clone()));
     retirement::declare(&handle, &setup.charter);
-    let succession =
-        Succession::new(setup.clone(), handle.clone(), roster.clone(), links.introductions());
+    let office = runtime.block_on(async { Office::open(setup, &handle, roster.watch()) });
+    let office = office.map_err(Error::Mail)?;
+    let introductions = [links.introductions(), office.introductions()];
+    let succession = Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions);
     // Before the engine's first step, so that the API misses no notice.
     let serving = serve(&runtime, api, &handle)?;
     let holding = Arc::new(Holding::new(handle.clone()));
     let jobs = Jobs::new(handle.clone(), runner, runtime.handle().clone());
-    let engine = Engine::new(node, handle.clone(), jobs, holding.clone());
+    let engine = Engine::new(node, handle.clone(), jobs, holding.clone(), office);
     let writer = Writer::new(committer, handle.clone(), holding);
 
     // The writer ends on a failed commit, or after the engine, so its end stands for both.
@@ -189,6 +192,7 @@ fn open(
         store,
         damage,
         counters,
+        mail: Register::of(&setup.mail.routes),
         event_log: log_path.map(open_log).transpose()?,
         inputs,
         places: Places::default(),

@@ -38,7 +38,8 @@ pub struct Succession {
     setup: Setup,
     handle: Handle,
     roster: RosterHandle,
-    introductions: watch::Receiver<Vec<u8>>,
+    /// From the links, and from the mail.
+    introductions: [watch::Receiver<Vec<u8>>; 2],
     /// The files in the ledger, as of the last look.
     files: BTreeSet<FileId>,
     /// Every charter that was heard, from the ledger or from a newcomer.
@@ -60,7 +61,7 @@ impl Succession {
         setup: Setup,
         handle: Handle,
         roster: RosterHandle,
-        introductions: watch::Receiver<Vec<u8>>,
+        introductions: [watch::Receiver<Vec<u8>>; 2],
     ) -> Self {
         let (files, seen, heard, fleet_stamp, looks) = Default::default();
         remember_held(&setup);
@@ -131,10 +132,14 @@ impl Succession {
     }
 
     fn read_introduction(&mut self) {
-        if self.introductions.has_changed().unwrap_or(false) {
-            let text =
-                packed::unpack::<String>(&self.introductions.borrow_and_update(), 2 * FILE_BYTES);
-            text.into_iter().for_each(|text| self.hear(text.as_bytes()));
+        let mut texts = Vec::new();
+        for source in &mut self.introductions {
+            if source.has_changed().unwrap_or(false) {
+                texts.extend(packed::unpack::<String>(&source.borrow_and_update(), 2 * FILE_BYTES));
+            }
+        }
+        for text in texts {
+            self.hear(text.as_bytes());
         }
     }
 

@@ -119,7 +119,8 @@ impl Writer {
         self.handle.counters().free_bytes.set(free_bytes + staged_bytes);
         self.handle.tell(Event::Staged(staged_bytes));
         // Without the room that is on its way back, the node would delete as much again.
-        let free_bytes = free_bytes + garbage_bytes + partial_bytes;
+        let free_bytes =
+            free_bytes + garbage_bytes + partial_bytes + self.handle.counters().spool_bytes.get();
         self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
         Ok(())
     }

@@ -25,6 +25,7 @@ use corvid_daemon::places::Places;
 use corvid_daemon::settings::{self, Timestamp};
 use corvid_formats::{Source, TraceOptions, parse_new_fleet, parse_trace};
 use corvid_link::{Authority, Credentials, KeyError, Revoked, write_private, write_program};
+use corvid_mail::PublicKey;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -243,6 +244,16 @@ impl<'a> Deployment<'a> {
         Ok(())
     }
 
+    /// A node whose key cannot be read here makes it known in its own letters.
+    fn letter_keys(&self) -> BTreeMap<String, PublicKey> {
+        let key = |Settings { name, keys, .. }: &Settings| {
+            let kept = || Credentials::load(&node_dir(self.dir, name).join(keys)).ok();
+            let credentials = self.new_keys.get(name).cloned().or_else(kept)?;
+            Some((name.clone(), PublicKey::of(&credentials)))
+        };
+        self.settings.iter().filter_map(key).collect()
+    }
+
     /// Signs anew only if something has changed, since every node restarts for a new charter.
     fn sign(&mut self, source: &Source, hosts: &Hosts) -> Result<(), Error> {
         let old = self.last_signed(source)?;
@@ -263,6 +274,7 @@ impl<'a> Deployment<'a> {
             founders,
             places: Places::of(&self.fleet),
             revoked: self.revoked.entries().map(String::from).collect(),
+            keys: self.letter_keys(),
             addresses: dialled.map(address).collect(),
             programs: self.programs.iter().map(hash).collect(),
             installed: programs::installed(

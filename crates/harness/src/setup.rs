@@ -1,26 +1,29 @@
 //! Writes each node's keys and settings. Nodes get the fleet file and the forecast, and nothing
 //! else of a scenario.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use corvid_core::fleet::{Fleet, Forecast};
+use corvid_core::fleet::{Fleet, Forecast, LetterPairs};
 use corvid_daemon::Settings;
 use corvid_daemon::settings::{FILE_NAME, Rehearsal, Timestamp};
 use corvid_deploy::{equip, node_dir};
-use corvid_link::{Authority, write_private};
+use corvid_link::{Authority, Credentials, write_private};
+use corvid_mail::PublicKey;
 use rayon::prelude::*;
 
 use crate::clock::MissionClock;
 use crate::error::{At, Error, Result};
-use crate::fleet::Options;
+use crate::fleet::{Links, Options};
 
 // In the fleet's folder.
 pub const NODES: &str = "nodes";
 pub const WORLD: &str = "world";
+const KEYS: &str = "keys.toml";
 pub const FORECAST: &str = "forecast.csv";
 
 // In a node's folder.
@@ -49,6 +52,7 @@ pub fn lay_out(
         equip(&authority, dir, &Settings::new(&node.name, Timestamp::UNIX_EPOCH)).map(drop)
     })?;
     let forecast = write_forecast(dir, fleet, &options.forecast)?;
+    let keys = write_keys(dir, fleet, &options.links)?;
     let listeners = if radio.is_some() { 0 } else { fleet.nodes.len() };
     let addresses = free_addresses(listeners).map_err(Error::Links)?;
 
@@ -60,12 +64,30 @@ pub fn lay_out(
         let mut settings = Settings::new(&node.name, clock.epoch);
         settings.fleet = path::absolute(fleet_path).at(fleet_path)?;
         settings.radios.extend(radio.map(|radio| radio.to_string()));
+        settings.mail.keys = keys.clone();
         settings.listen = addresses.get(index).copied();
         let peers = fleet.nodes.iter().zip(&addresses).filter(|(peer, _)| peer.name != node.name);
         settings.peers.extend(peers.map(|(peer, at)| (peer.name.clone(), at.to_string())));
         write_settings(dir, &mut settings, forecast.clone(), EVENTS.into(), options)?;
     }
     Ok((clock, dirs))
+}
+
+/// A scenario's fleet file is not signed, so it lists no keys. Returns the file, if any are needed.
+fn write_keys(dir: &Path, fleet: &Fleet, links: &Links) -> Result<Option<PathBuf>> {
+    let Links::Trace(contacts) = links else { return Ok(None) };
+    let mut lines = BTreeMap::new();
+    for node in LetterPairs::of(contacts).iter().flat_map(<[_; 2]>::from) {
+        let settings = Settings::new(&fleet.node(node).name, Timestamp::UNIX_EPOCH);
+        let credentials = Credentials::load(&node_dir(dir, &settings.name).join(settings.keys))?;
+        let key = String::from(PublicKey::of(&credentials));
+        lines.insert(node, format!("{:?} = {key:?}\n", settings.name));
+    }
+    if lines.is_empty() {
+        return Ok(None);
+    }
+    let path = dir.join(KEYS);
+    fs::write(&path, String::from_iter(lines.into_values())).at(&path).map(|()| Some(path))
 }
 
 /// Returns the file, unless the forecast is empty.

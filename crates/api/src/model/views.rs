@@ -563,6 +563,31 @@ pub struct NodeStatus {
     /// The kinds whose tasks it fails though other nodes finish them. It tries one now and then.
     #[serde(default)]
     pub failing: Vec<String>,
+    /// Only for a node with which the answering node exchanges letters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub letters: Option<Letters>,
+    /// Only for the answering node, if it has refused any since it started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_letters: Option<RefusedLetters>,
+}
+
+/// The letters between the answering node and another, since it started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Letters {
+    /// `folder`, `bundles`, `datagrams` or `radio`.
+    pub carrier: String,
+    /// The carrier works, and a pass is under way.
+    pub open: bool,
+    pub sent: u64,
+    pub received: u64,
+    /// How long ago the last one came. It may have been written long before.
+    pub arrived_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RefusedLetters {
+    pub count: u64,
+    pub last_cause: String,
 }
 
 /// A node that the answering node has been in contact with since it started.

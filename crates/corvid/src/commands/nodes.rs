@@ -1,4 +1,4 @@
-use corvid_api::{Contact, NodeStatus, ViewQuery, words};
+use corvid_api::{Contact, Letters, NodeStatus, RefusedLetters, ViewQuery, words};
 use corvid_formats::values::show_size;
 
 use crate::exit::Outcome;
@@ -76,6 +76,19 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
         text.line(format!(
             "{node} fails tasks of {kinds} that others finish, and takes few; see its log"
         ));
+    }
+    for NodeStatus { node, letters, refused_letters, .. } in nodes {
+        if let Some(Letters { carrier, open, sent, received, arrived_s }) = letters {
+            let state = if *open { "open" } else { "closed" };
+            let last = arrived_s.map(|age| format!(", the last {} ago", words::span(age)));
+            text.line(format!(
+                "letters with {node} ({carrier}, {state}): {sent} sent, {received} received{}",
+                last.unwrap_or_default()
+            ));
+        }
+        if let Some(RefusedLetters { count, last_cause }) = refused_letters {
+            text.line(format!("letters refused here: {count}, the last because {last_cause}"));
+        }
     }
 }
 

@@ -70,7 +70,8 @@ pub async fn nodes(
     State(api): State<Api>,
     Query(query): Query<ViewQuery>,
 ) -> Answer<Vec<NodeStatus>> {
-    api.view(query.stale, |node| {
+    let handle = api.handle.clone();
+    api.view(query.stale, move |node| {
         let lost = node.lost_packs();
         let status = |id| {
             let (spec, report) = (node.fleet().node(id), node.report(id));
@@ -90,6 +91,8 @@ pub async fn nodes(
                 short_of_links: report.is_short_of_links,
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
+                letters: handle.0.mail.letters(id, handle.now()),
+                refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),
             }
         };
         Ok(node.fleet().ids().map(status).collect())

@@ -1,0 +1,66 @@
+//! What this start has seen of its correspondents, for operators.
+
+use std::collections::BTreeMap;
+
+use corvid_api::{Letters, RefusedLetters};
+use corvid_core::ids::NodeId;
+use corvid_core::time::Millis;
+use corvid_mail::{Route, Way};
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub struct Entry {
+    /// `None` for a radio.
+    carrier: Option<&'static str>,
+    pub is_open: bool,
+    pub sent: u64,
+    pub received: u64,
+    /// When the last letter came, on the local clock.
+    pub last_at: Option<Millis>,
+}
+
+pub struct Register {
+    entries: Mutex<BTreeMap<NodeId, Entry>>,
+    refused: Mutex<Option<RefusedLetters>>,
+}
+
+impl Register {
+    pub fn of(routes: &[Route]) -> Self {
+        let entry = |route: &Route| {
+            let carrier = Some(match route.way {
+                Way::Folder { .. } => "folder",
+                Way::Bundles { .. } => "bundles",
+                Way::Datagrams(_) => "datagrams",
+            });
+            Some((route.peer?, Entry { carrier, ..Entry::default() }))
+        };
+        Self {
+            entries: Mutex::new(routes.iter().filter_map(entry).collect()),
+            refused: Mutex::default(),
+        }
+    }
+
+    pub(super) fn update(&self, peer: NodeId, change: impl FnOnce(&mut Entry)) {
+        change(self.entries.lock().entry(peer).or_default());
+    }
+
+    pub(super) fn note_refusal(&self, last_cause: String) {
+        let mut refused = self.refused.lock();
+        let count = refused.as_ref().map_or(0, |earlier| earlier.count) + 1;
+        *refused = Some(RefusedLetters { count, last_cause });
+    }
+
+    pub fn letters(&self, peer: NodeId, now: Millis) -> Option<Letters> {
+        self.entries.lock().get(&peer).map(|entry| Letters {
+            carrier: entry.carrier.unwrap_or("radio").into(),
+            open: entry.is_open,
+            sent: entry.sent,
+            received: entry.received,
+            arrived_s: entry.last_at.map(|at| now.saturating_sub(at) as f64 / 1e3),
+        })
+    }
+
+    pub fn refused(&self) -> Option<RefusedLetters> {
+        self.refused.lock().clone()
+    }
+}
