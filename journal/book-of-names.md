@@ -1,5 +1,7 @@
 # The book of names
 
+Since then, [lost pages are copied back](pages-are-copied-back.md), and [the list beside the keys and the wait of a seal](one-sign-for-two-histories.md) have changed.
+
 **The problem.** A node had three stores of what it had deleted. All were in memory, so each had to forget.
 
 | Store | Held | Forgot | What followed |

@@ -1,5 +1,7 @@
 # One table of shards, and one migration
 
+An upgrade that does not fit [now backs out](one-sign-for-two-histories.md#an-upgrade-that-does-not-fit).
+
 ## The problem
 
 Each of four disk formats had been added in place. The ledger's enums had five variants that nothing wrote, a header had a field that nothing read, and four types were bent to

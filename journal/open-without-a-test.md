@@ -13,7 +13,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
 | The swarm reports released data as back if it was rescued for a task, and landers that meet only through rovers cannot delete it again. `corvid swarm --seeds 2000100654` shows it | Seen in the swarm |
-| If `keys/sent` is lost or damaged, nothing says so or [lists those packs again](book-of-names.md#after-a-wipe-or-restore). After a later wipe, a seal does not wait for an absent holder. Its short list is flagged once that is back | Seen |
-| Released data that is [moved out of a rotten pack](book-of-names.md) in a restored backup shares a pack with the next puts, and stays on the keepers until those are released | Seen |
-| A node [whose upgrade does not fit](one-migration.md) on a full file system starts again and again, and deletes nothing. The earlier program refuses its store, and the log does not name the upgrade | Seen |
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |

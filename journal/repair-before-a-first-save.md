@@ -1,5 +1,7 @@
 # A repair goes before a first save
 
+A new lander [no longer holds room back](one-sign-for-two-histories.md#a-new-lander-and-a-wiped-one).
+
 **Found by** a tester that is a model, on real nodes. A full lander was wiped, and gave its room to the rovers' backlog. 46 of 50 saved datasets then kept one copy for good, since no copy token can be given back.
 
 ## Links

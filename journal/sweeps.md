@@ -1,5 +1,7 @@
 # Released data waits for two sweeps, or for a need of its room
 
+The cancel that overtook a pin is closed by [announcing holds](holds-are-announced.md).
+
 **The problem.** A keeper deleted on its own knowledge. A pin, plan or retry that was given elsewhere, before its node had heard of the release, lost its data though every disk
 had room. Eight known issues had that root, or the root of its patches: a send order for pins, retries and releases, a wait for missing definitions that never ended, and a way for
 released packs to pass through a full lander's reserve. Each patch had caused the next bug. An earlier entry [argued](k14-unheard-plan.md) that nothing better was possible. That holds only for a full disk.
