@@ -193,6 +193,9 @@ impl Auditor {
             Evidence::Drift { ppm } => self.lease.drift(at, node, ppm),
             Evidence::WrongResults { lasting } => self.answers.wrong_results(at, node, lasting),
             Evidence::Contact(contact) => self.agreement.contact(&contact, &mut self.findings),
+            Evidence::Merged { writer, gap } => {
+                self.agreement.merged(writer, gap, &mut self.findings)
+            }
             Evidence::Agreed => self.agreement.contacts += 1,
             Evidence::Unanswered { peer, cause } => {
                 self.agreement.unanswered(peer, &cause, &mut self.findings);

@@ -88,6 +88,18 @@ pub enum Evidence {
     Rejoined { peer: NodeId, took: Millis, metadata_bytes: u64 },
     /// What the node, as its home, expects of the submission with this index.
     Foresaw { submission: usize, foreseen: crate::report::Foreseen },
+    /// The node has merged an edition of the writer's state from letters, and lacks this of it.
+    Merged { writer: NodeId, gap: Option<String> },
+}
+
+impl Evidence {
+    /// Holds a reader's tokens against those that the writer knew as it cut the edition.
+    pub fn merged(writer: NodeId, theirs: &TokenSnapshot, mine: &TokenSnapshot) -> Self {
+        let mut shards = theirs.shards.iter();
+        let lacked =
+            shards.find(|(key, theirs)| mine.get(*key).is_none_or(|it| is_behind(it, theirs)));
+        Self::Merged { writer, gap: lacked.map(|(key, _)| format!("some of {key:?}")) }
+    }
 }
 
 /// What keeps data from being deleted on release. A plan goes by its index among the submissions.

@@ -19,6 +19,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub use self::limits::Limits;
 use self::mail::{MailEffect, MailEvent};
@@ -323,6 +324,17 @@ pub enum Effect {
     Resume(JobId),
     Discard(Staged),
     Notice(Notice),
+}
+
+impl Effect {
+    /// The packs that another node may come to have by it.
+    pub(crate) fn consigned(&self) -> SmallVec<[PackId; 1]> {
+        match self {
+            Self::Send(_, Message::Consign { manifest, .. }) => [manifest.pack()].into(),
+            Self::Mail(MailEffect::Post(_, letter)) => letter.consigned().collect(),
+            _ => SmallVec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -33,6 +33,14 @@ pub enum Bug {
     IgnoreInputs,
     /// A node keeps neither the names nor the fingerprints of what it deletes.
     ForgetNames,
+    /// An edition of a correspondent's state is merged though an earlier one is missing.
+    MergePastGap,
+    /// The driver posts letters before the writes behind them are durable.
+    PostBeforeSync,
+    /// A letter's time in the post, by the wall clocks, is added to the bounds on leases' clocks.
+    CreditLightTime,
+    /// A node takes any whole edition for proof that it has caught up.
+    CatchUpOnReplay,
 }
 
 static IN_PROCESS: OnceLock<Bug> = OnceLock::new();
@@ -63,7 +71,7 @@ pub fn covered() -> BTreeSet<&'static str> {
 }
 
 impl Bug {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 15] = [
         Self::AcknowledgeBeforeSync,
         Self::EvictOnStaleCount,
         Self::ClaimEarly,
@@ -75,6 +83,10 @@ impl Bug {
         Self::IgnorePins,
         Self::IgnoreInputs,
         Self::ForgetNames,
+        Self::MergePastGap,
+        Self::PostBeforeSync,
+        Self::CreditLightTime,
+        Self::CatchUpOnReplay,
     ];
 
     /// Gives the bug to every node that runs on this thread.

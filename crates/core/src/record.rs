@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::absence::Patterns;
 use crate::book::SharedPage;
-use crate::ids::{NameKey, NodeId, PackId, PlanId, TaskId};
+use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 use crate::io::Order;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::decrees::ReleaseId;
@@ -16,6 +16,7 @@ use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
 use crate::node::{Missing, Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
+use crate::sync::Bookmark;
 use crate::time::Millis;
 
 /// The version of the encoding of [`Record`] and [`RecordKey`]. Each only adds variants to the last.
@@ -83,6 +84,8 @@ pub enum Record {
     /// How many releases a keeper had heard of before this one, so that it deletes the oldest first.
     ReleaseRank(ReleaseId, u32),
     Trend(Trend),
+    /// How far the letters of each start of a node have been merged. The repair of a store drops it.
+    Bookmarks(NodeId, Vec<(StartId, Bookmark)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,6 +118,7 @@ pub enum RecordKey {
     Sent(PackId),
     ReleaseRank(ReleaseId),
     Trend,
+    Bookmarks(NodeId),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -164,6 +168,7 @@ impl Record {
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Trend(_) => RecordKey::Trend,
+            Self::Bookmarks(writer, _) => RecordKey::Bookmarks(*writer),
             Self::Gaps(_) => RecordKey::Gaps,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),

@@ -9,6 +9,8 @@ use postcard::experimental::serialized_size;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
+use crate::spool::Spool;
+
 /// How much of a fetch can be waiting for a sync when the power goes.
 const UNSYNCED_FETCH_BYTES: u64 = 4_000_000;
 /// How often a power cut garbles the end of a partly fetched pack rather than only shortening it.
@@ -22,6 +24,7 @@ pub struct Disk {
     records: FxHashMap<RecordKey, (Box<Record>, Option<u64>)>,
     packs: FxHashMap<PackId, PackBytes>,
     stowed: PackSet,
+    pub spool: Spool,
     pack_bytes: u64,
     metadata_bytes: u64,
     /// Spares the scrub a search of the disks that no fault has touched.
@@ -177,6 +180,7 @@ impl Disk {
 
     /// A power cut: fetches lose their unsynced ends, and bytes that no record names are collected.
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
+        self.spool.lose_power(rng);
         for pack in self.pack_ids() {
             let keys =
                 [RecordKey::Pack(pack), RecordKey::OpenItem(pack, 0), RecordKey::Partial(pack)];
@@ -297,7 +301,7 @@ impl Disk {
 
     /// Pack bytes, and metadata as last measured.
     pub fn used_bytes(&self) -> u64 {
-        self.pack_bytes + self.metadata_bytes
+        self.pack_bytes + self.spool.bytes() + self.metadata_bytes
     }
 }
 

@@ -11,6 +11,7 @@ mod network;
 mod options;
 mod script;
 mod simulation;
+mod spool;
 mod step_hash;
 mod stretches;
 pub mod swarm;
@@ -18,7 +19,7 @@ mod vault;
 mod world;
 
 pub use disk::Disk;
-pub use options::Options;
+pub use options::{Mishaps, Options};
 pub use script::Script;
 pub use simulation::{Error, Simulation};
 pub use world::Whim;

@@ -92,8 +92,7 @@ pub struct Quality {
 }
 
 impl Quality {
-    /// `None` if either direction carries nothing.
-    pub fn of(contact: &Contact, fleet: &Fleet) -> Option<Self> {
+    pub fn of(contact: &Contact, fleet: &Fleet) -> Self {
         let LinkId(ends) = LinkId::between(contact.a, contact.b);
         let cap = ends.iter().filter_map(|&end| fleet.node(end).radio_bps).min();
         let (delay, loss) = (micros(contact.delay), f64::from(contact.loss));
@@ -101,6 +100,6 @@ impl Quality {
             let bps = if contact.a == sender { contact.a_to_b_bps } else { contact.b_to_a_bps };
             ((bps as f64 * (1.0 - loss)) as u64).min(cap.unwrap_or(u64::MAX))
         });
-        (!bps.contains(&0)).then_some(Self { bps, delay, loss })
+        Self { bps, delay, loss }
     }
 }

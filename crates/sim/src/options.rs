@@ -26,6 +26,9 @@ pub struct Options {
     pub failing: BTreeMap<String, f64>,
     /// For some nodes, by name, whose runs are all unsure: the share of outputs that are cut.
     pub unsure: BTreeMap<String, f64>,
+    pub mishaps: Mishaps,
+    /// Two-way contacts of any delay hold sessions, as between real nodes that have no carrier.
+    pub dials_far: bool,
     /// Prints every event and effect of these nodes on standard error.
     pub trace: Vec<String>,
     /// Plays nodes that are out of touch with each other side by side, on rayon's threads. It
@@ -34,6 +37,16 @@ pub struct Options {
     /// Keeps a hash of every step, for [`Simulation::step_hash`](crate::Simulation::step_hash). It
     /// changes no result, and is off because it encodes every record that a node writes.
     pub hash_steps: bool,
+}
+
+/// What goes wrong in the post, each for a share of the letters. By default, nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Mishaps {
+    pub lost: f64,
+    pub held: f64,
+    /// The second copy is always held.
+    pub repeated: f64,
+    pub longest_hold: Millis,
 }
 
 impl Default for Options {
@@ -48,6 +61,8 @@ impl Default for Options {
             aim_crashes: false,
             failing: BTreeMap::new(),
             unsure: BTreeMap::new(),
+            mishaps: Mishaps::default(),
+            dials_far: false,
             trace: Vec::new(),
             parallel: false,
             hash_steps: false,

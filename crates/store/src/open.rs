@@ -96,6 +96,8 @@ pub fn open(dir: &Path, options: Options) -> Result<Opened> {
             drop(kept);
             kept = rebuild::read(old, &database, &files)?;
         }
+        // They vouch for facts that the damage may have taken.
+        kept.records.retain(|record| !matches!(record, Record::Bookmarks(..)));
         restored = restore_packs(&database, &heap_dir, &files, &mut kept)?;
         // The count never goes back, or a database from before the repair would pass for current.
         kept.commits = kept.commits.max(survey.commits) + 1;

@@ -1,5 +1,5 @@
 //! Promise 5: after 60 s of contact, each node knows all that the other knew at the start about
-//! the tokens that both knew.
+//! the tokens that both knew. By letter, a node that has merged an edition knows all that its writer did.
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
@@ -30,6 +30,18 @@ impl AgreementCheck {
                 let (peer, who) = (&fleet.node(contact.peer).name, ["first", "second"][own]);
                 format!("and {peer} had been in contact for 60 s, and the {who} lacked {gap}")
             }),
+        }
+    }
+
+    pub fn merged(&mut self, writer: NodeId, gap: Option<String>, findings: &mut Findings) {
+        self.contacts += 1;
+        if let Some(gap) = gap {
+            findings.broke(Promise::Agreement, |fleet| {
+                format!(
+                    "merged an edition of {}'s state, and lacked {gap}",
+                    fleet.node(writer).name
+                )
+            });
         }
     }
 

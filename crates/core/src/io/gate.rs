@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
+use super::mail::MailEffect;
 use super::{Effect, Notice, Write};
 use crate::ids::{NodeId, PackId};
 use crate::ledger::{SeriesId, ShardKey};
@@ -84,6 +85,7 @@ impl<T> Gate<T> {
                 | Record::Partial(_)
                 | Record::Clocks(_)
                 | Record::Gaps(_)
+                | Record::Bookmarks(..)
                 | Record::Waits(_)
                 | Record::Trend(_)
                 | Record::ReleaseRank(..)
@@ -103,6 +105,9 @@ impl<T> Gate<T> {
     pub fn pass(&mut self, effect: Effect, form: impl FnOnce(Effect) -> T) -> Option<T> {
         let (step, is_awaited) = match &effect {
             Effect::Send(peer, message) => (self.turn_of(*peer, message), true),
+            Effect::Mail(MailEffect::Post(..)) if !Bug::PostBeforeSync.is_planted() => {
+                (self.written(), true)
+            }
             Effect::Notice(notice) => (self.written(), is_for_clients(notice)),
             Effect::Run(job) if job.after_sync => {
                 self.last_job = self.written();

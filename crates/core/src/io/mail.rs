@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, PackId, StartId};
 use crate::pack::SharedManifest;
+use crate::time::Millis;
 use crate::wire::Malformed;
 
 /// No encoded letter is longer. An envelope adds to this.
@@ -64,6 +65,17 @@ impl Piece {
     pub fn range(&self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.length)
     }
+
+    /// Whether it is made of whole [grains](grain) of a pack of this size.
+    pub(crate) fn is_cut_from(&self, size: u64, data_scale: u64) -> bool {
+        let is_edge = |at: u64| at == size || at < size && at.is_multiple_of(grain(data_scale));
+        self.length > 0 && is_edge(self.offset) && is_edge(self.range().end)
+    }
+}
+
+/// Packs are cut only at multiples of this, so that tiny pieces cannot fill a spool with overhead.
+pub(crate) fn grain(data_scale: u64) -> u64 {
+    (4096 / data_scale).max(1)
 }
 
 /// Bytes that a trace shows only the number of.
@@ -76,14 +88,16 @@ impl fmt::Debug for Bytes {
     }
 }
 
-/// One of the parts into which an *edition* of the writer's state is cut.
+/// One of the parts into which the writer's state is [cut](crate::sync::Editions).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Leaf {
-    pub edition: u64,
-    /// The edition has what changed after this one. With 0 it has everything.
-    pub base: u64,
-    pub index: u32,
-    pub count: u32,
+pub struct Leaf {
+    pub number: u64,
+    /// The numbers of its chapter's leaves.
+    pub first: u64,
+    pub last: u64,
+    /// If the chapter begins an edition, the edition that it follows. With 0 it has everything.
+    pub base: Option<u64>,
+    pub ends_edition: bool,
     pub bytes: Bytes,
 }
 
@@ -93,6 +107,8 @@ pub struct Letter {
     pub(crate) writer: StartId,
     /// Counts the letters of that start to this reader, from 1.
     pub(crate) serial: u64,
+    /// The writer's mission time. No promise rests on it.
+    pub(crate) written: Millis,
     pub(crate) bulletin: Option<Bytes>,
     pub(crate) leaves: Vec<Leaf>,
     pub(crate) consignments: Vec<(PackId, Bytes)>,

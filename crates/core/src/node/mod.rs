@@ -15,6 +15,7 @@ mod commands;
 mod context;
 mod files;
 pub mod inspect;
+mod mail;
 mod names;
 mod plans;
 mod polling;
@@ -93,7 +94,7 @@ impl Node {
             Event::LinkIsFar(peer) => self.transport_mut().link_is_far(peer),
             Event::LinkDown(peer) => self.link_down(peer),
             Event::Received(peer, message) => self.receive(peer, message),
-            Event::Mail(_) => {}
+            Event::Mail(event) => self.handle_mail(event),
             Event::Fetched(_, manifest) => self.storage_mut().fetched(manifest),
             Event::FetchFailed(peer, pack) => self.storage_mut().fetch_failed(peer, pack),
             Event::Exited(job) => self.work_mut().job_exited(job),

@@ -41,6 +41,7 @@ impl Node {
                 Record::Waits(earlier) => waits = earlier,
                 Record::ReleaseRank(id, rank) => self.storage_mut().load_release_rank(id, rank),
                 Record::Trend(trend) => self.storage.resume_runway(trend),
+                Record::Bookmarks(writer, all) => self.transport_mut().load_bookmarks(writer, all),
                 Record::Gaps(gaps) => self.transport_mut().load_gaps(gaps),
                 Record::Fetches(number, until, names) => {
                     self.names_mut().load_fetches(number, until, names)

@@ -37,6 +37,7 @@ impl Node {
         let retired: Vec<_> = self.cx.ledger.retired().map(|(node, _)| node).collect();
         for &node in &retired {
             self.link_down(node);
+            self.transport_mut().end_correspondence(node);
             self.cx.notice(Notice::Retired(node));
         }
         self.storage_mut().note_retired(&retired);

@@ -7,9 +7,13 @@ use crate::sync::SyncMessage;
 use crate::wire::Message;
 
 impl Node {
+    pub(super) fn may_talk_to(&self, node: NodeId) -> bool {
+        node != self.cx.me && self.cx.fleet.contains(node) && !self.cx.is_retired(node)
+    }
+
     pub(super) fn link_up(&mut self, peer: NodeId) {
         self.link_down(peer);
-        if peer == self.cx.me || !self.cx.fleet.contains(peer) || self.cx.is_retired(peer) {
+        if !self.may_talk_to(peer) {
             return;
         }
         self.transport_mut().open_session(peer);
@@ -71,7 +75,7 @@ impl Node {
             Message::Consign { manifest, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(manifest.pack(), from, &holders);
                 self.storage_mut().consigned(
-                    Source { peer: from, custody, repair, rank },
+                    Source { peer: from, custody, repair, rank, by_letter: false },
                     manifest.into_manifest(),
                     cell,
                 )
@@ -79,7 +83,7 @@ impl Node {
             Message::Entrust { pack, cell, custody, repair, rank, holders } => {
                 self.transport_mut().hear_of_holders(pack, from, &holders);
                 self.storage_mut().entrusted(
-                    Source { peer: from, custody, repair, rank },
+                    Source { peer: from, custody, repair, rank, by_letter: false },
                     pack,
                     cell,
                 )

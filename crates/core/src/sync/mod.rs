@@ -16,6 +16,7 @@
 
 mod interest;
 mod known;
+mod letters;
 mod listing;
 mod node_set;
 mod packed;
@@ -39,14 +40,15 @@ use smallvec::SmallVec;
 
 use self::interest::Interest;
 use self::known::Had;
+pub use self::letters::{Bookmark, Editions, Mark, Reading, Report};
 use self::listing::{Choice, Listing};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
 use self::region::Region;
-pub use self::scope::is_scoped;
-use self::scope::{Gain, Scope};
+use self::scope::Gain;
+pub use self::scope::{Scope, is_scoped};
 use self::session::{Session, send_facts};
-use self::sweeps::{Sweep, Sweeps};
+use self::sweeps::{Sweep, SweepSet, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::io::Limits;
@@ -87,6 +89,8 @@ pub enum SyncMessage {
     SummaryPart(Vec<Listing>),
     /// To be signed once the receiver has all that came before, and has pulled what that named.
     Sweeps(Vec<Sweep>),
+    /// Ends an edition that was cut after its writer had heard from this start.
+    WrittenFor(StartId),
 }
 
 #[derive(Debug)]
@@ -104,6 +108,10 @@ pub struct Sync {
     pub sweeps: Sweeps,
     /// A peer may lack some of those.
     has_untold_sweeps: bool,
+    /// Those that have come by letter, behind all that their writers knew, and are yet to be signed.
+    mailed_sweeps: SweepSet,
+    /// This start has merged an edition that was written for it.
+    is_level_by_mail: bool,
 }
 
 /// The start and version of a peer with which this start was last level.
@@ -131,6 +139,8 @@ impl Sync {
             pulls_lost: false,
             sweeps: Sweeps::new(me),
             has_untold_sweeps: false,
+            mailed_sweeps: SweepSet::default(),
+            is_level_by_mail: false,
         }
     }
 
@@ -168,10 +178,10 @@ impl Sync {
         self.sessions.get(&peer).is_some_and(Session::is_pushing)
     }
 
-    /// Whether it has peers, and all that they knew when their sessions began.
+    /// Whether it has peers or correspondents, and all that its peers knew when their sessions began.
     pub fn is_level(&self) -> bool {
         let is_level = |it: &Session| it.level.is_some() && it.widenings == 0;
-        !self.sessions.is_empty() && self.sessions.values().all(is_level)
+        (!self.sessions.is_empty() || self.is_level_by_mail) && self.sessions.values().all(is_level)
     }
 
     /// Whether a peer is still sending what it knew when its session began.
@@ -223,7 +233,8 @@ impl Sync {
         self.sessions.get(&peer)?.start
     }
 
-    fn growth(&self) -> usize {
+    /// Counts the times that the scope has grown.
+    pub fn growth(&self) -> usize {
         self.interest.as_ref().map_or(0, Interest::growth)
     }
 
@@ -304,7 +315,7 @@ impl Sync {
     }
 
     pub fn has_sweeps_to_sign(&self) -> bool {
-        self.sessions.values().any(Session::may_sign)
+        self.sessions.values().any(Session::may_sign) || !self.mailed_sweeps.is_empty()
     }
 
     /// Signs the sweeps of the peers of which this node has everything, and moves its own on. It must
@@ -315,6 +326,7 @@ impl Sync {
                 self.has_untold_sweeps |= self.sweeps.sign(std::mem::take(&mut session.unsigned));
             }
         }
+        self.has_untold_sweeps |= self.sweeps.sign(std::mem::take(&mut self.mailed_sweeps));
         let is_retired = |node| ledger.retired_at(node).is_some();
         self.has_untold_sweeps |= self.sweeps.advance(fleet.nodes.len(), is_retired);
     }

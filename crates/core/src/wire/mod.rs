@@ -1,6 +1,7 @@
 //! What nodes say to each other.
 
 mod brief;
+mod bulletin;
 mod codec;
 mod stream;
 
@@ -9,6 +10,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 
 pub use self::brief::Brief;
+pub(crate) use self::bulletin::{Bulletin, Fate};
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::clocks::Beacon;

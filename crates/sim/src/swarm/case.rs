@@ -17,7 +17,7 @@ use super::weather::Weather;
 use super::whims;
 use super::work::Work;
 use crate::world::SCRUB_PERIOD;
-use crate::{Options, Whim};
+use crate::{Mishaps, Options, Whim};
 
 /// How long the healed group has. It must wait out leases that run to a deadline a day away,
 /// and then perhaps those of its own claims.
@@ -41,6 +41,11 @@ pub const FIRST_TWISTED_SEED: u64 = 1_000_000_000;
 pub const FIRST_WIDE_SEED: u64 = 2_000_000_000;
 /// Seeds from this one on also give some plans a `start`, before or after their submission.
 const FIRST_TIMED_SEED: u64 = 2_002_000_000;
+/// In seeds from this one on, some nodes are reached only by letters, and the post is hostile.
+pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
+
+const HOSTILE_POST: Mishaps =
+    Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
 
 const WASTEFUL: [&str; 2] = ["flood", "escrow,claims=everyone,lease=0.01"];
 
@@ -153,6 +158,10 @@ impl Case {
         let twists = Twists::new(dice, seed);
         let roster = Roster::new(dice, twists);
         let (mut weather, mut work) = (Weather::new(&roster), Work::new(twists));
+        let is_mailed = seed >= FIRST_MAILED_SEED;
+        if is_mailed {
+            weather.set_apart(dice);
+        }
 
         // Two runs of a task are rare by default, so a dispute needs a policy that repeats work.
         let is_dispute = dice.chance(0.3);
@@ -248,6 +257,8 @@ impl Case {
                 thorough: true,
                 aim_crashes: dice.chance(0.7),
                 failing: [(FLAKY.into(), 0.3), (BROKEN.into(), 1.0)].into(),
+                mishaps: if is_mailed { HOSTILE_POST } else { Mishaps::default() },
+                dials_far: !is_mailed,
                 ..Options::default()
             },
             calms,

@@ -9,7 +9,7 @@ use super::case::{Dice, quoted};
 use super::fleet::Roster;
 use crate::script::pairs;
 
-const HEADER: &str = "start,end,a,b,rate,delay,loss\n";
+const HEADER: &str = "start,end,a,b,rate,delay,loss,rate_back\n";
 
 pub struct Weather {
     /// The nodes that have not been destroyed.
@@ -19,6 +19,8 @@ pub struct Weather {
     /// Nodes are destroyed for as long as four are left, and not just once.
     pub may_destroy_again: bool,
     names: Vec<String>,
+    /// The nodes that reach the others only by letters, and the delay in seconds.
+    apart: (Vec<NodeId>, f64),
     /// Each contact's span, and the rest of its row.
     contacts: Vec<(Range<Millis>, String)>,
 }
@@ -26,8 +28,20 @@ pub struct Weather {
 impl Weather {
     pub fn new(roster: &Roster) -> Self {
         let alive = (0..roster.names.len() as u16).map(NodeId).collect();
-        let (faults, contacts) = Default::default();
-        Self { alive, faults, may_destroy_again: false, names: roster.names.clone(), contacts }
+        let (faults, apart, contacts) = Default::default();
+        Self {
+            alive,
+            faults,
+            may_destroy_again: false,
+            names: roster.names.clone(),
+            apart,
+            contacts,
+        }
+    }
+
+    pub fn set_apart(&mut self, dice: &mut Dice) {
+        let nodes = (0..dice.between(1, 3)).map(|_| dice.pick(&self.alive)).collect();
+        self.apart = (nodes, dice.pick(&[3.0, 240.0, 1440.0]));
     }
 
     /// Links that come and go, and faults that lose no data.
@@ -41,7 +55,12 @@ impl Weather {
                 let end = storm.end.min(at + dice.span(2 * SECOND, 2 * HOUR));
                 let bps = dice.pick(&[50_000, 250_000, 2_000_000, 10_000_000, 40_000_000]);
                 let delay = dice.pick(&[0.005, 0.005, 0.005, 0.25, 5.0]);
-                self.contact(at..end, [a, b], bps, delay, dice.pick(&[0.0, 0.0, 0.0, 0.02]));
+                let loss = dice.pick(&[0.0, 0.0, 0.0, 0.02]);
+                if !self.apart.0.is_empty() && dice.chance(0.3) {
+                    self.contact(at..end, dice.pick(&[[a, b], [b, a]]), [bps, 0], delay, loss);
+                } else {
+                    self.contact(at..end, [a, b], [bps; 2], delay, loss);
+                }
                 at = end + dice.span(5 * SECOND, longest_gap);
             }
         }
@@ -153,7 +172,7 @@ impl Weather {
             (1..nodes.len()).map(|k| (dice.pick(&nodes[..k]), nodes[k])).collect()
         };
         for (a, b) in links {
-            self.contact(span.clone(), [a, b], 20_000_000, 0.005, 0.0);
+            self.contact(span.clone(), [a, b], [20_000_000; 2], 0.005, 0.0);
         }
     }
 
@@ -171,9 +190,20 @@ impl Weather {
         Some(file(rows)).filter(|file| file != HEADER)
     }
 
-    fn contact(&mut self, span: Range<Millis>, pair: [NodeId; 2], bps: u64, delay: f64, loss: f64) {
+    fn contact(
+        &mut self,
+        span: Range<Millis>,
+        pair: [NodeId; 2],
+        [bps, back]: [u64; 2],
+        delay: f64,
+        loss: f64,
+    ) {
+        let (apart, light_time) = &self.apart;
+        let delay =
+            if apart.contains(&pair[0]) == apart.contains(&pair[1]) { delay } else { *light_time };
+        let back = if back == bps { String::new() } else { back.to_string() };
         let [a, b] = pair.map(|node| &self.names[node.index()]);
-        self.contacts.push((span, format!("{a},{b},{bps},{delay},{loss}")));
+        self.contacts.push((span, format!("{a},{b},{bps},{delay},{loss},{back}")));
     }
 
     fn fault(&mut self, at: Millis, node: NodeId, kind: &str, keys: &str) {

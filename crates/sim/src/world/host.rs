@@ -3,13 +3,14 @@
 //! All that changes in a simulation belongs to some host, down to the random numbers. So what
 //! happens to a host cannot depend on which others are played beside it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
 use corvid_audit::Clock;
 use corvid_audit::costs::Cost;
 use corvid_core::fleet::Contact;
-use corvid_core::ids::{NodeId, PackId};
+use corvid_core::ids::{NodeId, PackId, StartId};
+use corvid_core::node::TokenSnapshot;
 use corvid_core::pack::SharedManifest;
 use corvid_core::time::Millis;
 use corvid_formats::scenario::Items;
@@ -40,6 +41,10 @@ pub struct Host {
     pub(super) items: Items,
     /// The whole manifests of the briefs that it has decoded. A real store hashes the bytes instead.
     pub(super) consigned: FxHashMap<PackId, SharedManifest>,
+    /// The packs whose pieces it has just been sent from a rotten copy.
+    pub(super) rotten_in_post: BTreeSet<PackId>,
+    /// The tokens that correspondents knew as they cut the editions that it has yet to merge.
+    pub(super) editions: BTreeMap<(StartId, u64), TokenSnapshot>,
     pub(super) waiting: Vec<Request>,
 
     pub(super) radio: Option<Radio>,
@@ -95,6 +100,8 @@ impl Host {
             items: scenario.production.items(id),
             waiting: Vec::new(),
             consigned: FxHashMap::default(),
+            rotten_in_post: BTreeSet::new(),
+            editions: BTreeMap::new(),
             radio: spec.radio_bps.map(Radio::new),
             contacts: Vec::new(),
             links: BTreeMap::new(),

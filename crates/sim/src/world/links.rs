@@ -3,6 +3,7 @@
 use corvid_core::fleet::Contact;
 use corvid_core::ids::NodeId;
 
+use super::mail::Carrier;
 use super::sessions::Connection;
 use super::watch::Watch;
 use super::{Happening, World};
@@ -11,7 +12,9 @@ use crate::network::{Direction, LinkId, Pipe, Quality, Traffic};
 
 #[derive(Default)]
 pub struct Link {
+    /// `None` unless it can hold a session.
     quality: Option<Quality>,
+    pub carrier: Carrier,
     until: Micros,
     pub pipes: [Pipe; 2],
     pub connection: Option<Connection>,
@@ -33,7 +36,11 @@ impl World {
             id.0.into_iter().for_each(|end| self.hosts[end].contacts.push(id));
         }
         let link = self.hosts[id.owner()].links.entry(id).or_default();
-        link.quality = Quality::of(&contact, &self.setting.scenario.fleet);
+        let quality = Some(Quality::of(&contact, &self.setting.scenario.fleet));
+        let is_dialled =
+            contact.is_interactive() || self.setting.options.dials_far && contact.is_two_way();
+        link.quality = quality.filter(|it| is_dialled && !it.bps.contains(&0));
+        link.carrier.quality = quality.filter(|_| !is_dialled);
         link.until = micros(contact.end);
         self.schedule(micros(contact.end), Happening::ContactEnds(id));
         self.review(id);
@@ -42,7 +49,7 @@ impl World {
     /// Takes the link down if its contact is over by `time`.
     pub fn end_contact(&mut self, id: LinkId, time: Micros) {
         let Some(link) = self.find_link(id).filter(|link| link.until <= time) else { return };
-        link.quality = None;
+        (link.quality, link.carrier.quality) = (None, None);
         self.review(id);
         self.hosts[id.owner()].links.remove(&id);
         id.0.into_iter().for_each(|end| self.hosts[end].contacts.retain(|&other| other != id));
@@ -71,9 +78,19 @@ impl World {
 
     /// Books bytes on a link that is up, and returns when the last one leaves.
     pub(super) fn book(&mut self, direction: Direction, traffic: Traffic, bytes: u64) -> Micros {
+        let quality = self.quality(direction.link).expect("only a link that is up has a session");
+        self.book_at(direction, traffic, bytes, quality.bps[direction.side])
+    }
+
+    pub(super) fn book_at(
+        &mut self,
+        direction: Direction,
+        traffic: Traffic,
+        bytes: u64,
+        bps: u64,
+    ) -> Micros {
         let (now, (sender, receiver), link) =
             (self.time, direction.ends(), self.link(direction.link));
-        let bps = link.quality.expect("only a link that is up has a session").bps[direction.side];
         let mut done = link.pipes[direction.side].book(now, traffic, bytes, bps);
         if let Some(radio) = &mut self.hosts[sender].radio {
             done = done.max(radio.out.book(now, traffic, bytes, radio.bps));

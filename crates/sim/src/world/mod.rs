@@ -1,11 +1,13 @@
 //! Some hosts with all the links between them, and the loop that moves them on.
 
 mod clients;
+mod editions;
 mod faults;
 mod holds;
 mod host;
 mod jobs;
 mod links;
+mod mail;
 mod minute;
 mod outlooks;
 mod process;
@@ -32,6 +34,7 @@ use self::clients::Request;
 pub use self::clients::{Whim, released_by};
 pub use self::host::Host;
 use self::host::Hosts;
+use self::mail::{Pass, Posted};
 pub use self::process::SCRUB_PERIOD;
 use self::process::Stimulus;
 use self::sessions::Session;
@@ -85,6 +88,9 @@ enum Happening {
         bytes: u64,
     },
     Slice(Slice),
+    LetterWanted(Direction, Pass),
+    LetterLeft(Direction, Pass, Arc<Posted>),
+    LetterArrives(NodeId, Arc<Posted>),
     Look(LinkId, u64),
     Fault(Fault),
     /// About the scenario's submission with this index.
@@ -106,7 +112,9 @@ impl Happening {
             Self::ContactEnds(link) | Self::Look(link, _) => link.owner(),
             Self::Connected(session) | Self::Arrives { session, .. } => session.link.owner(),
             Self::Slice(slice) => slice.direction.link.owner(),
+            Self::LetterWanted(way, _) | Self::LetterLeft(way, ..) => way.link.owner(),
             Self::Request(id, _)
+            | Self::LetterArrives(id, _)
             | Self::AskOutlook(id, _)
             | Self::KeepDisk(id)
             | Self::AimEnds(id)
@@ -234,6 +242,11 @@ impl World {
                 self.arrive(session, direction, message, bytes);
             }
             Happening::Slice(slice) => self.deliver_slice(slice),
+            Happening::LetterWanted(direction, pass) => self.ask_for_letter(direction, pass),
+            Happening::LetterLeft(direction, pass, posted) => {
+                self.letter_left(direction, pass, &posted)
+            }
+            Happening::LetterArrives(id, posted) => self.stimulate(id, Stimulus::Letter(posted)),
             Happening::Look(link, number) => self.look(link, number),
             Happening::Fault(fault) => self.inject(fault.node, fault.kind),
             Happening::AskOutlook(id, submission) => self.ask_outlook(id, submission),

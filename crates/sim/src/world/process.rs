@@ -10,6 +10,7 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::Node;
 use corvid_core::ids::{JobId, NodeId, PackId, StartId};
 use corvid_core::io::gate::StepNumber;
+use corvid_core::io::mail::MailEvent;
 use corvid_core::io::{Boot, Effect, Event, Notice, Staged};
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, Millis};
@@ -19,6 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::writer::Writer;
 use super::clients::Receipt;
 use super::jobs::Running;
+use super::mail::Posted;
 use super::sessions::Session;
 use super::{Happening, World};
 use crate::agenda::{Micros, micros, millis};
@@ -41,6 +43,11 @@ pub struct Process {
     /// While it is frozen, what it will find on waking.
     pub backlog: Option<Vec<Stimulus>>,
     pub sessions: FxHashMap<NodeId, Session>,
+    /// The last edition that it has cut for each correspondent.
+    pub editions: FxHashMap<NodeId, u64>,
+    /// When it began, and whether it has read a letter that was posted since.
+    pub began: Micros,
+    pub has_read_fresh_letter: bool,
     pub jobs: BTreeMap<JobId, Running>,
     pub staged: FxHashSet<Staged>,
     /// Answers to clients that leave with the next step.
@@ -65,6 +72,8 @@ pub enum Stimulus {
     Synced(StepNumber),
     /// An event that counts only while the process is in this session.
     FromPeer(NodeId, Session, Event),
+    Mail(MailEvent),
+    Letter(Arc<Posted>),
     JobEnds(JobId),
     JobMetRot(JobId, PackId),
     OutputSynced(Event),
@@ -103,6 +112,9 @@ impl World {
             clock: Clock::start(now, host.drift_ppm),
             backlog: None,
             sessions: FxHashMap::default(),
+            editions: FxHashMap::default(),
+            began: self.time,
+            has_read_fresh_letter: false,
             jobs: BTreeMap::new(),
             staged: FxHashSet::default(),
             receipts: Vec::new(),
@@ -115,6 +127,9 @@ impl World {
         self.observe(id, Evidence::Started(start));
         self.stimulate(id, Stimulus::MeasureDisk);
         self.stimulate(id, Stimulus::Scrub);
+        for piece in self.hosts[id].disk.spool.pieces() {
+            self.handle(id, Event::Mail(MailEvent::Spooled(piece)));
+        }
     }
 
     fn reread(&self, record: &Record) -> Record {
@@ -172,6 +187,8 @@ impl World {
             Stimulus::Lingered => self.lingered(id),
             Stimulus::Synced(step) => self.synced(id, step),
             Stimulus::FromPeer(peer, session, event) => self.hear(id, peer, session, event),
+            Stimulus::Mail(event) => self.handle(id, Event::Mail(event)),
+            Stimulus::Letter(posted) => self.read_letter(id, &posted),
             Stimulus::JobEnds(job) => self.end_job(id, job),
             Stimulus::OutputSynced(event) => self.handle(id, event),
             Stimulus::JobMetRot(job, pack) => {
@@ -254,6 +271,7 @@ impl World {
         if process.idle_polls > MOST_IDLE_POLLS {
             return self.breach(id, "keeps asking to be polled at once, and does nothing".into());
         }
+        self.watch_editions(id, &step);
         self.pass_step(id, step);
         self.set_timer(id);
     }
@@ -283,7 +301,7 @@ impl World {
                 self.fetch(id, session, manifest, rank);
             }
             Effect::StopFetch(peer, pack) => self.stop_fetch(id, peer, session, pack),
-            Effect::Mail(_) => {}
+            Effect::Mail(effect) => self.carry_out_mail(id, effect),
             Effect::Run(job) => self.start_job(id, job),
             Effect::Stop(job) => self.stop_job(id, job),
             Effect::Suspend(job) => self.suspend_job(id, job),

@@ -60,9 +60,10 @@ pub struct Connection {
 }
 
 impl World {
-    /// Brings a link's session and its watch in line with the link and its two nodes.
+    /// Brings a link's session, passes and watch in line with the link and its two nodes.
     pub(super) fn review(&mut self, link: LinkId) {
         self.review_watch(link);
+        self.review_passes(link);
         let ends = link.0;
         let running = ends.iter().all(|&end| self.hosts[end].process.is_some());
         let Some(quality) = self.quality(link).filter(|_| running) else {

@@ -479,7 +479,8 @@ fn a_far_link_saves_data_just_when_the_trace_reader_says_so() -> Outcome {
             ("contacts.csv", &format!("start,end,a,b,rate,delay\n{contact}")),
         ])?;
         let warned = scenario.warnings.iter().any(|warning| warning.contains("too short"));
-        let mut world = Simulation::new(scenario, Options::default())?;
+        let mut world =
+            Simulation::new(scenario, Options { dials_far: true, ..Options::default() })?;
         world.put_now(NodeId(0), "raw/0", 4 * MB)?;
         world.put_now(NodeId(1), "raw/1", 4 * MB)?;
         world.run_until(20 * HOUR)?;

@@ -18,7 +18,6 @@ use crate::record::Record;
 use crate::sync::sweeps::Ticket;
 use crate::time::Millis;
 use crate::vault::PackSet;
-use crate::wire::Message;
 
 /// The missing packs, as they are stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,10 +70,8 @@ impl NamesMut<'_> {
             self.names.sent.has_sign_of_use = true;
             self.cx.write(Write::Put(Record::Sent(sign_of_use(self.cx.me), 1)));
         }
-        for effect in &self.cx.step.effects {
-            if let Effect::Send(_, Message::Consign { manifest, .. }) = effect
-                && let pack = manifest.pack()
-                && pack.start.node == self.cx.me
+        for pack in self.cx.step.effects.iter().flat_map(Effect::consigned) {
+            if pack.start.node == self.cx.me
                 && self.storage.shelf().get(pack).is_some_and(|it| it.manifest.raw().count() > 0)
                 && self.names.sent.packs.insert(pack)
             {

@@ -246,7 +246,7 @@ impl NamesMut<'_> {
     pub fn publish_wants(&mut self) {
         self.names.requests.fetches.write_new(self.cx);
         // Before the first sync, the tokens that this node thinks it holds may be long gone.
-        if !self.names.requests.stale || self.transport.peers().is_empty() || !self.cx.caught_up() {
+        if !self.names.requests.stale || !self.transport.is_in_touch() || !self.cx.caught_up() {
             return;
         }
         // A node that is idle for want of a result asks at once, or each link of a chain would wait.

@@ -47,6 +47,8 @@ pub struct Source {
     pub custody: bool,
     pub repair: bool,
     pub rank: u64,
+    /// Its bytes come unasked, and [wait](super::spool) until all are here.
+    pub by_letter: bool,
 }
 
 impl StorageMut<'_> {
@@ -59,10 +61,14 @@ impl StorageMut<'_> {
         self.cx.send(peer, Message::Lacks(packs.iter().copied().map(holding).collect()));
     }
 
+    pub(super) fn manifest_at_hand(&self, pack: PackId) -> Option<SharedManifest> {
+        let stored = self.storage.shelf.get(pack).map(|stored| &stored.manifest);
+        stored.or_else(|| Some(&self.storage.incoming.get(&pack)?.manifest)).cloned()
+    }
+
     /// Takes up a consignment that came without its manifest.
     pub fn entrusted(&mut self, source: Source, pack: PackId, cell: PackCell) {
-        let begun = || Some(self.storage.incoming.get(&pack)?.manifest.clone());
-        match self.storage.shelf.get(pack).map(|stored| stored.manifest.clone()).or_else(begun) {
+        match self.manifest_at_hand(pack) {
             Some(manifest) => self.consigned(source, manifest, cell),
             // It has been deleted since, and the peer will ask about it again.
             None => self.cx.send(source.peer, Message::Receipt { pack, outcome: Outcome::NotNow }),
@@ -75,24 +81,32 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn take_up(&mut self, source: Source, manifest: SharedManifest) {
-        let (Source { peer, custody, repair, rank }, pack) = (source, manifest.id);
+        let pack = manifest.id;
+        if let Some(outcome) = self.admit(source, manifest).filter(|_| !source.by_letter) {
+            self.cx.send(source.peer, Message::Receipt { pack, outcome });
+        }
+    }
+
+    /// Gives the outcome, unless the pack's bytes are now awaited.
+    pub(super) fn admit(&mut self, source: Source, manifest: SharedManifest) -> Option<Outcome> {
+        let (Source { peer, custody, repair, rank, by_letter }, pack) = (source, manifest.id);
         let custody = custody && !self.would_crowd_instrument(&manifest);
         if self.storage.shelf.stowed.has(pack) && self.storage.repairs.is_crowded(&self.cx.limits) {
             // Peers that repair the same loss in another order must not wake more than its share.
-            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
+            return Some(Outcome::NotNow);
         } else if self.storage.shelf.has(pack) {
             self.review_pack(pack, custody);
-            return self.send_receipt(peer, pack);
+            return Some(self.outcome_of(pack, false));
         }
         let busy = self.storage.incoming.get(&pack).is_some_and(|incoming| incoming.from.is_some());
         let well_formed = (1..=PACK_ITEMS).contains(&manifest.items.len());
         let released = self.cx.ledger.pack(pack).is_some_and(|cell| cell.released);
-        if busy && self.take_over_fetch(source, pack) {
-            return;
+        if busy && !by_letter && self.take_over_fetch(source, pack) {
+            return None;
         } else if busy || released || !well_formed {
-            return self.send_receipt(peer, pack);
+            return Some(self.outcome_of(pack, false));
         } else if self.would_churn(&manifest) {
-            return self.cx.send(peer, Message::Receipt { pack, outcome: Outcome::NotNow });
+            return Some(Outcome::NotNow);
         }
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
@@ -122,18 +136,20 @@ impl StorageMut<'_> {
                 // Asked for all at once, such inputs would only drive each other out.
                 self.cx.signal(Signal::Displaced(manifest));
             }
-            let outcome = if is_soon { Outcome::NotNow } else { Outcome::NoRoom };
-            return self.cx.send(peer, Message::Receipt { pack, outcome });
+            return Some(if is_soon { Outcome::NotNow } else { Outcome::NoRoom });
         }
         if partial.is_none() {
             self.cx.write(Write::Put(Record::Partial(manifest.clone())));
         }
-        self.cx.effect(Effect::Fetch(peer, manifest.clone(), rank));
-        let (from, is_cache) = (Some(peer), tenant == Tenant::Cache);
+        if !by_letter {
+            self.cx.effect(Effect::Fetch(peer, manifest.clone(), rank));
+        }
+        let (from, is_cache) = ((!by_letter).then_some(peer), tenant == Tenant::Cache);
         let idle = Incoming::idle(manifest, bytes);
         self.storage
             .incoming
             .insert(pack, Incoming { from, custody, is_cache, since: self.cx.now, ..idle });
+        None
     }
 
     /// Stops a fetch that has taken far longer than `source` would need. Tells whether it did.
@@ -247,7 +263,9 @@ impl StorageMut<'_> {
         }
         self.storage.repairs.losses.note_arrival(pack, self.cx.full_size(manifest.size()));
         self.shelve(manifest.clone(), custody);
-        from.into_iter().for_each(|peer| self.send_outcome(peer, pack, true));
+        if let Some(peer) = from.filter(|&peer| peer != self.cx.me) {
+            self.send_outcome(peer, pack, true);
+        }
         next.into_iter().for_each(|source| self.take_up(source, manifest.clone()));
     }
 

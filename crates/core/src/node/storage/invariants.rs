@@ -20,7 +20,7 @@ impl Storage {
             open.collect(),
         )?;
         // Such a fetch would keep its room for ever, and no other peer could take it over.
-        let is_unlinked = |peer: &NodeId| !transport.peers().contains_key(peer);
+        let is_unlinked = |peer: &NodeId| *peer != cx.me && !transport.peers().contains_key(peer);
         if let Some(peer) = self.incoming.values().filter_map(|it| it.from).find(is_unlinked) {
             return Err(format!("is fetching from {peer:?}, to which it has no link"));
         }

@@ -20,6 +20,7 @@ mod room;
 mod runway;
 mod shelf;
 mod shortage;
+mod spool;
 mod standby;
 mod stowed;
 mod stowing;
@@ -55,6 +56,7 @@ pub struct Storage {
     packing: Packing,
     custody: Custody,
     incoming: BTreeMap<PackId, Incoming>,
+    spool: spool::Spool,
     loans: Loans,
     relayed: Relayed,
     disk: Disk,
@@ -71,6 +73,7 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
+            spool: BTreeMap::new(),
             loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),

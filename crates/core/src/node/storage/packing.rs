@@ -255,7 +255,7 @@ impl StorageMut<'_> {
         if size >= limit || listed >= LISTED_BYTES {
             self.close_pack(&stream);
         }
-        let urgent = label.is_urgent_raw() && !self.transport.peers().is_empty();
+        let urgent = label.is_urgent_raw() && self.transport.is_in_touch();
         let pack = self.add_to_open(&stream, item, label, bytes);
         let stored = self.storage.shelf.get(pack).expect("an open pack is on the shelf");
         let full = stored.usage.bytes >= limit
@@ -352,7 +352,7 @@ impl StorageMut<'_> {
     /// Out of contact a pack may as well fill up. In contact, waiting leaves its items unsaved.
     pub fn close_packs_in_time(&mut self) {
         let waiting = !self.storage.packing.open.keys().all(Stream::is_standby)
-            && !self.transport.peers().is_empty();
+            && self.transport.is_in_touch();
         // A node that has asked for a dataset may be idle until it comes.
         let is_wanted =
             |&pack: &PackId| self.names.requests().wanters(pack).iter().any(|&n| n != self.cx.me);
@@ -362,7 +362,7 @@ impl StorageMut<'_> {
             self.cx.pace.packing.spend(self.cx.now);
             self.close_packs();
         }
-        if !self.transport.peers().is_empty() {
+        if self.transport.is_in_touch() {
             let due = self.storage.packing.close_by.iter().filter(|&(_, &by)| by <= self.cx.now);
             let due: Vec<_> = due.map(|(stream, _)| stream.clone()).collect();
             due.iter().for_each(|stream| self.close_pack(stream));

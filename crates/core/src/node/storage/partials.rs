@@ -105,9 +105,13 @@ impl StorageMut<'_> {
     }
 
     pub(super) fn send_outcome(&mut self, peer: NodeId, pack: PackId, fetched: bool) {
+        let outcome = self.outcome_of(pack, fetched);
+        self.cx.send(peer, Message::Receipt { pack, outcome });
+    }
+
+    pub(super) fn outcome_of(&self, pack: PackId, fetched: bool) -> Outcome {
         let cell = self.cx.ledger.pack(pack).filter(|_| self.storage.shelf.has(pack));
         let stored = cell.map(|cell| Outcome::Stored { cell: PackCell::clone(cell), fetched });
-        let outcome = stored.unwrap_or(Outcome::NotNow);
-        self.cx.send(peer, Message::Receipt { pack, outcome });
+        stored.unwrap_or(Outcome::NotNow)
     }
 }

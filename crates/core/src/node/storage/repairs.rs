@@ -87,16 +87,16 @@ impl StorageMut<'_> {
     fn make_way(&mut self) {
         crate::cover!("repairs wait for memory");
         let moving: FxHashSet<_> =
-            self.transport.peers().values().flat_map(|peer| peer.courier.workload()).collect();
+            self.transport.receivers().flat_map(|(_, peer)| peer.courier.workload()).collect();
         let among_rovers =
-            self.transport.peers().keys().all(|&peer| self.cx.fleet.role(peer) == Role::Rover);
+            self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
         for (pack, entry @ (woken, _)) in std::mem::take(&mut self.storage.repairs.awake) {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
             let at_rest = self.cx.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
             let can_wait =
                 self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.suspects.is_sound(cell));
             let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
-            let passed_over = !self.transport.peers().is_empty() && woken + patience <= self.cx.now;
+            let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
             if moving.contains(&pack)
                 || self.storage.shelf.stirred.contains(pack)
                 || !at_rest && !passed_over

@@ -127,7 +127,7 @@ impl StorageMut<'_> {
         let meets_archives =
             || is_archive(&self.cx.me) || self.transport.contacts().meetings.keys().any(is_archive);
         self.storage.custody.is_drained(&self.cx.fleet, cell)
-            || !self.transport.peers().keys().any(|&peer| self.drains_to(cell, peer))
+            || !self.transport.receivers().any(|(&peer, _)| self.drains_to(cell, peer))
                 && (!cell.kept_by(self.cx.me) || meets_archives())
     }
 
@@ -197,10 +197,10 @@ impl StorageMut<'_> {
         if self.storage.stowing.backlog.is_empty() {
             return;
         }
-        self.storage.stowing.next_for.retain(|peer, _| self.transport.peers().contains_key(peer));
-        let hungry = self.transport.peers().iter().filter(|&(&id, peer)| {
+        self.storage.stowing.next_for.retain(|&peer, _| self.transport.receiver(peer).is_some());
+        let hungry = self.transport.receivers().filter(|&(&id, peer)| {
             // One that took nothing of the last lot, as when it is full, waits for the next search.
-            let takes = peer.courier.window.packs().next().is_some()
+            let takes = self.transport.is_sending_to(id)
                 || !self.storage.stowing.next_for.contains_key(&id);
             self.cx.fleet.role(id) == Role::Archive
                 && peer.load.is_some()

@@ -7,7 +7,9 @@ use crate::recount::{Outcome, agrees};
 impl Transport {
     pub fn check_invariants(&self, cx: &Context) -> Outcome {
         let met = self.contacts.meetings.iter().filter(|(_, meetings)| meetings.parted.is_none());
-        agrees::<Vec<_>>("its peers", self.peers.keys().collect(), met.map(|it| it.0).collect())?;
+        let mut in_touch = Vec::from_iter(self.receivers().map(|(id, _)| id));
+        in_touch.sort_unstable();
+        agrees("its peers and passes", in_touch, met.map(|it| it.0).collect())?;
         for node in cx.fleet.ids() {
             match self.peers.contains_key(&node) {
                 true if cx.is_retired(node) => {

@@ -1,15 +1,17 @@
-//! Transport: the sessions with the nodes in reach, and the packs that are sent to them.
+//! Transport: the sessions with the nodes in reach, letters to others, and the packs that go to both.
 
 mod contacts;
 mod courier;
 mod forecasts;
 mod invariants;
+mod mail;
 mod peers;
 
 use std::collections::BTreeMap;
 
 use self::contacts::Contacts;
 use self::courier::Shipping;
+use self::mail::Correspondent;
 use self::peers::Peer;
 pub use self::peers::{kind_digest, sender};
 use crate::ids::NodeId;
@@ -17,6 +19,9 @@ use crate::ids::NodeId;
 #[derive(Default)]
 pub struct Transport {
     peers: BTreeMap<NodeId, Peer>,
+    correspondents: BTreeMap<NodeId, Correspondent>,
+    /// The correspondents that can be written to now, and are not among the peers.
+    passes: BTreeMap<NodeId, Peer>,
     contacts: Contacts,
     shipping: Shipping,
 }

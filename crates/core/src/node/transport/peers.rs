@@ -33,7 +33,7 @@ pub struct Peer {
     /// The work that it has handed to this node in this session.
     pub taken: Millis,
     /// For each clock, the last reading that either side told the other.
-    readings: BTreeMap<StartId, u32>,
+    pub(super) readings: BTreeMap<StartId, u32>,
 }
 
 pub fn kind_digest(kind: &str, version: &str) -> u64 {
@@ -42,6 +42,7 @@ pub fn kind_digest(kind: &str, version: &str) -> u64 {
 
 impl TransportMut<'_> {
     pub fn open_session(&mut self, peer: NodeId) {
+        self.suspend_pass(peer);
         self.transport.contacts.meet(peer, self.cx.now);
         if self.transport.peers.is_empty() {
             self.cx.pace.last_status = self.cx.now;
@@ -95,6 +96,7 @@ impl TransportMut<'_> {
                 self.transport.peers.values_mut().for_each(|peer| peer.courier.forget(self.cx.now));
             }
             self.review_connection();
+            self.resume_pass(peer);
         }
     }
 

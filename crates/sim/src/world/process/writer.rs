@@ -119,7 +119,7 @@ impl World {
 
     /// The simulated disk shows only what is durable, where a real store shows every write at once.
     /// The few acts that could tell the difference have a commit come first.
-    pub(super) fn sync_now(&mut self, id: NodeId) {
+    pub(in crate::world) fn sync_now(&mut self, id: NodeId) {
         let step = self.process(id).writer.gate.begin_commit();
         self.release(id, step);
     }

@@ -10,6 +10,7 @@ use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::access::TransportMut;
 use crate::node::storage::{Nodes, Stored, Tenant};
+use crate::node::transport::mail::Past;
 use crate::node::transport::peers::Peer;
 use crate::node::work::Earmarks;
 use crate::pack::{Item, Label, Lineage, Manifest};
@@ -20,6 +21,9 @@ use crate::wire::{Brief, Holding, Message, Outcome};
 
 /// No other peer has room for a second copy that has not been made in this share of the `silence`.
 const ONE_COPY_SHARE: u64 = 24;
+
+/// Added to the rank of a pack that is in the post already, so that only idle time repeats it.
+const REPEAT_RANK: u64 = 1 << 63;
 
 /// What a node's couriers share.
 #[derive(Debug, Default)]
@@ -105,7 +109,7 @@ impl TransportMut<'_> {
             let concerns_all = is_pressing
                 || self.storage.custody().popular.contains(&pack)
                 || !self.names.requests().wanters(pack).is_empty();
-            for (&id, peer) in &mut self.transport.peers {
+            for (&id, peer) in self.transport.receivers_mut() {
                 if concerns_all || self.cx.fleet.role(id) >= role {
                     peer.courier.consider(pack);
                 }
@@ -120,11 +124,8 @@ impl TransportMut<'_> {
             let is_stalled = courier.quiet_for(self.cx.now) > self.transport.patience(id, 0);
             (is_stalled, Reverse((self.cx.fleet.role(id), courier.window.bytes_per_s())), id)
         };
-        let ready = self
-            .transport
-            .peers
-            .iter()
-            .filter(|(_, it)| it.load.is_some() && it.courier.has_work());
+        let ready =
+            self.transport.receivers().filter(|(_, it)| it.load.is_some() && it.courier.has_work());
         let mut ready: Vec<_> = ready.map(place).collect();
         ready.sort_unstable();
         for (.., peer) in ready {
@@ -134,7 +135,7 @@ impl TransportMut<'_> {
                 if self.cx.sync.has_told(peer) {
                     self.consign(peer);
                 }
-                if !self.transport.peers[&peer].courier.wants_backlog() {
+                if !self.transport.receiver(peer).is_some_and(|it| it.courier.wants_backlog()) {
                     break;
                 }
             }
@@ -143,11 +144,21 @@ impl TransportMut<'_> {
     }
 
     fn carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Decision {
-        self.try_carry(view, to, pack).unwrap_or_default()
+        let mut decision = self.try_carry(view, to, pack).unwrap_or_default();
+        if let Some(carry) = &mut decision.carry
+            && self.transport.passes.contains_key(&to)
+            && self.transport.correspondents.values().any(|it| it.shipments.is_in_the_post(pack))
+        {
+            carry.rank |= REPEAT_RANK;
+        }
+        decision
     }
 
     fn try_carry(&self, view: &View<'_>, to: NodeId, pack: PackId) -> Option<Decision> {
-        let peer = self.transport.peers.get(&to).filter(|peer| peer.courier.is_open(pack))?;
+        let peer = self.transport.receiver(to).filter(|peer| peer.courier.is_open(pack))?;
+        if self.transport.shipments_in_pass(to).is_some_and(|it| it.contains(pack)) {
+            return None;
+        }
         let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
         let stored = self.storage.shelf().get(pack)?;
         let (bytes, is_pressing) =
@@ -265,7 +276,8 @@ impl TransportMut<'_> {
 
     /// Queues the packs that the peer should get, first asking about those that it may have.
     fn offer(&mut self, to: NodeId) {
-        let Some(peer) = self.transport.peers.get_mut(&to) else { return };
+        let peer = self.transport.peers.get_mut(&to).or(self.transport.passes.get_mut(&to));
+        let Some(peer) = peer else { return };
         let (mut packs, sweeps) = peer.courier.take_pending();
         if sweeps {
             packs.extend(
@@ -314,46 +326,56 @@ impl TransportMut<'_> {
         withheld
             .into_iter()
             .for_each(|(pack, until)| self.transport.shipping.withheld.add(pack, until));
-        let Some(Peer { courier, .. }) = self.transport.peers.get_mut(&to) else { return };
+        let Some(Peer { courier, .. }) = self.transport.receiver_mut(to) else { return };
         // A rover takes a backlog only by exception, and the next sweep goes on from here.
         if count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
             courier.allow_backlog(0);
         }
         let unknown = courier.enqueue(ranked, self.cx.now);
-        if !unknown.is_empty() {
-            self.cx.send(to, Message::Offer(unknown));
+        if unknown.is_empty() {
+            return;
         }
+        let Some(shipments) = self.transport.shipments_in_pass(to) else {
+            return self.cx.send(to, Message::Offer(unknown));
+        };
+        // A correspondent cannot be asked, so it lacks all that it is not known to have had.
+        let holding = |&pack: &PackId| match shipments.past(pack) {
+            Some(Past::Had) => Holding::Manifest,
+            _ => Holding::Nothing,
+        };
+        let holdings = Vec::from_iter(unknown.iter().map(holding));
+        self.transport.passes.entry(to).and_modify(|peer| _ = peer.courier.answered(&holdings));
     }
 
     fn consign(&mut self, to: NodeId) {
         while let Some(pack) =
             self.transport.peers.get_mut(&to).and_then(|peer| peer.courier.next())
         {
-            let Decision { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
-            holds_until
-                .into_iter()
-                .for_each(|until| self.transport.shipping.withheld.add(pack, until));
-            let (Some(Carry { custody, rank }), Some(stored), Some(cell), Some(peer)) = (
-                carry,
-                self.storage.shelf().get(pack),
-                self.cx.ledger.pack(pack),
-                self.transport.peers.get_mut(&to),
-            ) else {
-                continue;
-            };
-            let (cell, has_manifest) = (PackCell::clone(cell), peer.courier.has_manifest(pack));
-            let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
-            peer.courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
-            let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
-            holders.retain(|&node| !cell.kept_by(node));
-            let repair = self.goes_before_results(to, stored, &cell);
-            let manifest = Brief::of(stored.manifest.clone());
-            let message = match has_manifest {
-                true => Message::Entrust { pack, cell, custody, repair, rank, holders },
-                false => Message::Consign { manifest, cell, custody, repair, rank, holders },
-            };
-            self.cx.send(to, message);
+            if let Some((message, _)) = self.consignment(to, pack) {
+                self.cx.send(to, message);
+            }
         }
+    }
+
+    /// If the policy still wants the pack sent, counts it as on its way, and gives its message and rank.
+    pub fn consignment(&mut self, to: NodeId, pack: PackId) -> Option<(Message, u64)> {
+        let Decision { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
+        holds_until.into_iter().for_each(|until| self.transport.shipping.withheld.add(pack, until));
+        let (Carry { custody, rank }, stored) = (carry?, self.storage.shelf().get(pack)?);
+        let cell = PackCell::clone(self.cx.ledger.pack(pack)?);
+        let Peer { courier, .. } = self.transport.receiver_mut(to)?;
+        let has_manifest = courier.has_manifest(pack);
+        let listed = if has_manifest { 0 } else { stored.manifest.listed_bytes() };
+        courier.window.send(pack, stored.usage.bytes, listed, rank, self.cx.now);
+        let mut holders = self.transport.shipping.waybills.holders(pack).into_vec();
+        holders.retain(|&node| !cell.kept_by(node));
+        let repair = self.goes_before_results(to, stored, &cell);
+        let manifest = Brief::of(stored.manifest.clone());
+        let message = match has_manifest {
+            true => Message::Entrust { pack, cell, custody, repair, rank, holders },
+            false => Message::Consign { manifest, cell, custody, repair, rank, holders },
+        };
+        Some((message, rank))
     }
 
     pub fn hear_of_holders(&mut self, pack: PackId, from: NodeId, others: &[NodeId]) {

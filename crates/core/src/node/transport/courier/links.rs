@@ -28,7 +28,7 @@ impl Transport {
 
 impl Links for Summary<'_> {
     fn link(&self, peer: NodeId) -> Option<Link> {
-        let Peer { courier, since, .. } = self.transport.peers.get(&peer)?;
+        let Peer { courier, since, .. } = self.transport.receiver(peer)?;
         Some(Link {
             bytes_per_s: courier.window.bytes_per_s(),
             left: self.transport.contacts.links.likely_left(

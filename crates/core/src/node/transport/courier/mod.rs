@@ -226,6 +226,12 @@ impl Courier {
         self.can_consign().then(|| self.queue.pop_first())?.map(|(_, pack)| pack)
     }
 
+    /// The next pack in line for a letter, if it goes before one of this rank.
+    pub fn next_before(&mut self, rank: Option<u64>) -> Option<PackId> {
+        self.queue.first().filter(|(first, _)| rank.is_none_or(|rank| *first < rank))?;
+        self.queue.pop_first().map(|(_, pack)| pack)
+    }
+
     /// Gives the packs that were asked about.
     pub fn answered(&mut self, holdings: &[Holding]) -> Vec<PackId> {
         let (_, packs) = self.offers.pop_front().unwrap_or_default();
@@ -251,6 +257,18 @@ impl Courier {
     ) -> bool {
         let crossed = matches!(outcome, Outcome::Stored { fetched: true, .. });
         let Some(bytes) = self.window.end(pack, crossed, now) else { return false };
+        self.note_outcome(peer, pack, bytes, outcome, now);
+        true
+    }
+
+    pub fn note_outcome(
+        &mut self,
+        peer: NodeId,
+        pack: PackId,
+        bytes: u64,
+        outcome: &Outcome,
+        now: Millis,
+    ) {
         let stock = match outcome {
             Outcome::Stored { cell, .. } => {
                 self.cached.extend((!cell.kept_by(peer)).then_some((pack, now)));
@@ -267,7 +285,6 @@ impl Courier {
             }
         };
         self.stock.insert(pack, stock);
-        true
     }
 }
 

@@ -1,0 +1,125 @@
+//! Passing what comes by letter to the components that it concerns.
+
+use super::Node;
+use super::storage::Source;
+use crate::ids::{NodeId, StartId};
+use crate::io::mail::{Letter, MailEvent};
+use crate::ledger::TokenSnapshot;
+use crate::planted::Bug;
+use crate::time::SECOND;
+use crate::wire::{Bulletin, Message};
+
+impl Node {
+    pub(super) fn handle_mail(&mut self, event: MailEvent) {
+        match event {
+            MailEvent::CanPost { to, bytes_per_s } => {
+                if self.may_talk_to(to) && self.transport_mut().can_post(to, bytes_per_s) {
+                    self.storage_mut().close_packs();
+                }
+            }
+            MailEvent::PassEnded(to) => self.transport_mut().end_pass(to),
+            MailEvent::Arrived(from, letter) => {
+                if letter.writer.node == from
+                    && self.may_talk_to(from)
+                    && self.transport_mut().open_letter(&letter)
+                {
+                    self.read_letter(*letter);
+                }
+            }
+            MailEvent::Spooled(piece) => self.storage_mut().resume_piece(piece),
+            MailEvent::Assembled(manifest) => {
+                self.transport_mut().note_assembled(manifest.id);
+                self.storage_mut().fetched(manifest);
+            }
+            MailEvent::NotAssembled(pack) => {
+                let me = self.cx.me;
+                self.transport_mut().note_assembled(pack);
+                self.storage_mut().fetch_failed(me, pack);
+            }
+        }
+    }
+
+    fn read_letter(&mut self, mut letter: Letter) {
+        let (writer, from) = (letter.writer, letter.writer.node);
+        let mut bulletin = letter.bulletin.take().and_then(|bytes| Bulletin::decode(&bytes.0).ok());
+        if Bug::CreditLightTime.is_planted() {
+            let in_the_post = self.cx.mission_time().saturating_sub(letter.written) / SECOND;
+            bulletin
+                .iter_mut()
+                .flat_map(|it| &mut it.beacons)
+                .for_each(|it| it.age_s += in_the_post as u32);
+        }
+        if bulletin.as_ref().is_some_and(|it| self.cx.hear_beacons(&it.beacons)) {
+            self.review_absences();
+        }
+        for bytes in self.transport_mut().read_leaves(writer, std::mem::take(&mut letter.leaves)) {
+            let Ok(message) = Message::decode(&bytes.0) else {
+                return self.transport_mut().spoil_reading(writer);
+            };
+            if let Message::Sync(message) = message {
+                let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, from, message);
+                self.transport_mut().enclose(from, answers.into_iter().map(Message::Sync));
+            } else {
+                self.read_consignment(from, message);
+            }
+            self.settle();
+        }
+        if let Some(bulletin) = bulletin {
+            self.transport_mut().hear_bulletin(&letter, bulletin);
+        }
+        for message in letter.consignments.iter().flat_map(|(_, bytes)| Message::decode(&bytes.0)) {
+            self.read_consignment(from, message);
+            self.settle();
+        }
+        for (piece, bytes) in &letter.pieces {
+            self.storage_mut().piece_arrived(*piece, bytes);
+        }
+    }
+
+    fn read_consignment(&mut self, peer: NodeId, message: Message) {
+        let (pack, manifest) = match &message {
+            Message::Consign { manifest, .. } => {
+                (manifest.pack(), Some(manifest.clone().into_manifest()))
+            }
+            Message::Entrust { pack, .. } => (*pack, None),
+            _ => return,
+        };
+        if let Message::Consign { cell, custody, repair, rank, holders, .. }
+        | Message::Entrust { cell, custody, repair, rank, holders, .. } = message
+        {
+            self.transport_mut().hear_of_holders(pack, peer, &holders);
+            let source = Source { peer, custody, repair, rank, by_letter: true };
+            let refusal = self.storage_mut().consigned_by_letter(source, pack, manifest, cell);
+            self.transport_mut().note_consigned(peer, pack, refusal);
+        }
+    }
+
+    /// Call at the end of a step, once the couriers have been given their packs.
+    pub(super) fn post_letters(&mut self) {
+        self.storage_mut().clear_spool();
+        // A pack that has been posted may be stored without a word of it ever coming back.
+        if self.transport_mut().post_letters() {
+            self.storage_mut().link_ended();
+            self.settle();
+        }
+    }
+
+    /// The tokens that a correspondent has said that it takes. In a fleet of one basin, those are all.
+    pub fn tokens_for(&self, reader: NodeId) -> TokenSnapshot {
+        let mut tokens = self.tokens();
+        if let Some(scope) = self.transport.scope_of(&self.cx, reader) {
+            tokens.shards.retain(|&(key, _)| scope.names(key));
+        }
+        tokens
+    }
+
+    /// The number of the last edition of its state that this start has cut for that node.
+    pub fn edition_for(&self, reader: NodeId) -> u64 {
+        self.transport.correspondents().get(&reader).map_or(0, |it| it.editions.latest().0)
+    }
+
+    /// The number of the last edition of that start which this node has merged whole.
+    pub fn edition_of(&self, writer: StartId) -> u64 {
+        self.transport.correspondents().get(&writer.node).map_or(0, |it| it.reading.level(writer))
+    }
+}

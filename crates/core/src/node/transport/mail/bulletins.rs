@@ -1,0 +1,151 @@
+//! Telling a correspondent what has arrived, and acting on what it tells.
+
+use super::Correspondent;
+use super::ration::ROUND;
+use super::shipments::MOST_SHIPMENTS;
+use crate::ids::{NodeId, PackId};
+use crate::io::mail::{Letter, MAX_LETTER_BYTES};
+use crate::ledger::copies::PackCell;
+use crate::node::access::TransportMut;
+use crate::policy::Load;
+use crate::wire::{Bulletin, Fate, Outcome};
+
+/// Ranges past these are left out of a bulletin, and so are sent again.
+const MOST_RANGES: usize = 4096;
+const MOST_BEACONS: usize = 8192;
+/// A correspondent that has not told its room is taken to have one part in this many of its disk.
+pub const ASSUMED_ROOM_SHARE: u64 = 16;
+
+impl TransportMut<'_> {
+    pub(super) fn write_bulletin(&mut self, to: NodeId) -> Vec<u8> {
+        let load = Load { lanes: Vec::new(), ..self.summary().load() };
+        let (gauges, now) = (self.summary().gauges(), self.cx.now);
+        let correspondent = self.transport.correspondents.entry(to).or_default();
+        let (mut answers, mut ranges_left) = (Vec::new(), MOST_RANGES);
+        for &pack in &correspondent.asks {
+            let mut fate = self.storage.fate_of(pack);
+            if let Some(refusal) = correspondent.refusals.get(&pack).filter(|_| fate != Fate::Whole)
+            {
+                fate = refusal.clone();
+            } else if let Fate::Begun(ranges) = &mut fate {
+                ranges.truncate(ranges_left);
+                ranges_left -= ranges.len();
+            }
+            answers.push((pack, fate));
+        }
+        // The first is this node's own.
+        let mut beacons = 1;
+        if correspondent.next_beacons <= now {
+            (beacons, correspondent.next_beacons) = (MOST_BEACONS, now + ROUND / 2);
+        }
+        (correspondent.is_bulletin_due, correspondent.growth) = (false, self.cx.sync.growth());
+        let bulletin = Bulletin {
+            reports: correspondent.reading.reports(),
+            asks: correspondent.shipments.begun().collect(),
+            answers,
+            load,
+            gauges,
+            scope: self.cx.sync.scope(),
+            beacons: self.cx.clocks.beacons(now).take(beacons).collect(),
+        };
+        // Only a scope has no bound, and to state none is to take everything.
+        let encoded = Some(bulletin.encode()).filter(|it| it.len() <= MAX_LETTER_BYTES * 2 / 3);
+        encoded.unwrap_or_else(|| Bulletin { scope: None, ..bulletin }.encode())
+    }
+
+    pub fn hear_bulletin(&mut self, letter: &Letter, mut bulletin: Bulletin) {
+        let (from, now) = (letter.writer.node, self.cx.now);
+        let report = bulletin.reports.into_iter().find(|&(start, _)| start == self.cx.start);
+        let report = report.map(|(_, report)| report).unwrap_or_default();
+        let correspondent = self.transport.correspondents.entry(from).or_default();
+        let other_start = correspondent.latest.filter(|&(start, ..)| start != letter.writer);
+        // A new start whose wall clock has gone back counts once it has heard a later letter.
+        let has_ended = other_start
+            .is_some_and(|(_, written, heard)| letter.written < written && report.heard <= heard);
+        if has_ended || !correspondent.reading.take_bulletin(letter.writer, letter.serial) {
+            return;
+        }
+        let is_new_start = other_start.is_some() || correspondent.latest.is_none();
+        correspondent.latest = Some((letter.writer, letter.written, report.heard));
+        correspondent.airtime_at_bulletin = correspondent.count_airtime(now);
+        correspondent.editions.hear(&report);
+
+        self.cx.sync.correspond(from, bulletin.scope.as_deref());
+        correspondent.is_edition_due |= is_new_start || correspondent.scope != bulletin.scope;
+        correspondent.scope = bulletin.scope;
+        if is_new_start {
+            correspondent.next_beacons = 0;
+        }
+
+        bulletin.asks.truncate(MOST_SHIPMENTS);
+        correspondent.is_bulletin_due |= is_new_start || !bulletin.asks.is_empty();
+        correspondent.asks = bulletin.asks.as_slice().into();
+        correspondent.asks.sort_unstable();
+        correspondent.refusals.retain(|pack, _| correspondent.asks.binary_search(pack).is_ok());
+        correspondent.shipments.load = Some(Load { lanes: Vec::new(), ..bulletin.load }.bounded());
+        if let Some(meetings) = self.transport.contacts.meetings.get_mut(&from) {
+            meetings.gauges = Some((bulletin.gauges, now));
+        }
+        for (pack, fate) in bulletin.answers {
+            self.hear_fate(from, pack, &fate, report.heard);
+        }
+        self.reckon_room(from);
+        if let Some(peer) = self.transport.passes.get_mut(&from)
+            && let Some(load) = &peer.load
+        {
+            peer.courier.hear_load(load, now);
+        }
+    }
+
+    fn hear_fate(&mut self, from: NodeId, pack: PackId, fate: &Fate, heard: u64) {
+        let Some(ended) = self.correspondent(from).shipments.hear(pack, fate, heard) else {
+            return;
+        };
+        let cell = self.cx.ledger.pack(pack).map(|cell| PackCell::clone(cell)).unwrap_or_default();
+        let outcome = match fate {
+            Fate::Whole => Outcome::Stored { cell, fetched: false },
+            Fate::NoRoom => Outcome::NoRoom,
+            _ => Outcome::NotNow,
+        };
+        if let Some(peer) = self.transport.passes.get_mut(&from) {
+            peer.courier.window.end(pack, false, self.cx.now);
+            peer.courier.note_outcome(from, pack, ended.bytes, &outcome, self.cx.now);
+        }
+        if *fate == Fate::Whole {
+            self.hear_of_holders(pack, from, &[]);
+        }
+        self.reconsider(pack);
+    }
+
+    /// Shows the policy the correspondent's room, less what is on its way there.
+    pub(super) fn reckon_room(&mut self, of: NodeId) {
+        let Some(peer) = self.transport.passes.get_mut(&of) else { return };
+        let shipments = &self.transport.correspondents[&of].shipments;
+        let room = self.cx.fleet.node(of).storage_bytes / ASSUMED_ROOM_SHARE;
+        let assumed = || Load { room_bytes: room, result_room_bytes: room, ..Load::default() };
+        let load = peer.load.insert(shipments.load.clone().unwrap_or_else(assumed));
+        for room in [&mut load.room_bytes, &mut load.result_room_bytes] {
+            *room = room.saturating_sub(shipments.bytes());
+        }
+    }
+
+    /// Notes how a correspondent's consignment was met.
+    pub fn note_consigned(&mut self, from: NodeId, pack: PackId, refusal: Option<Fate>) {
+        let is_taken = self.storage.fate_of(pack) != Fate::Unknown;
+        let Correspondent { refusals, shipments, .. } = self.correspondent(from);
+        refusals.remove(&pack);
+        if refusals.len() < MOST_SHIPMENTS {
+            refusals.extend(refusal.map(|refusal| (pack, refusal)));
+        }
+        if is_taken {
+            shipments.note_had(pack);
+        }
+    }
+
+    /// Tells those who have asked that the pack is whole now, or could not be stored.
+    pub fn note_assembled(&mut self, pack: PackId) {
+        for correspondent in self.transport.correspondents.values_mut() {
+            correspondent.is_bulletin_due |= correspondent.asks.binary_search(&pack).is_ok();
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! *Correspondents*: the nodes that this one writes letters to, or reads letters from.
+//!
+//! Letters carry [state](crate::sync::Editions), packs, and now and then a [bulletin](bulletins).
+//! They share no work, since that takes answers within seconds.
+
+mod bulletins;
+mod posting;
+mod ration;
+mod shipments;
+
+use std::collections::BTreeMap;
+
+use self::ration::Ration;
+pub use self::shipments::Past;
+use self::shipments::Shipments;
+use super::Transport;
+use super::courier::Courier;
+use super::peers::Peer;
+use crate::ids::{NodeId, PackId, StartId};
+use crate::io::Write;
+use crate::io::mail::{Bytes, Leaf, Letter};
+use crate::node::access::TransportMut;
+use crate::node::context::Context;
+use crate::record::Record;
+use crate::sync::sweeps::SweepSet;
+use crate::sync::{Bookmark, Editions, Reading, Scope};
+use crate::time::Millis;
+use crate::wire::{Fate, Message};
+
+#[derive(Debug, Default)]
+pub struct Correspondent {
+    pub editions: Editions,
+    pub reading: Reading,
+    pub shipments: Shipments,
+    /// When the last letter was written to it, and the last new one came from it, on the local clock.
+    pub last_posted: Option<Millis>,
+    pub last_read: Option<Millis>,
+
+    /// The rate of the pass that is on, and whether the carrier waits for a letter.
+    bytes_per_s: Option<u64>,
+    can_post: bool,
+    serial: u64,
+    /// How long passes have lasted in all, as of this reading of the local clock.
+    airtime: (Millis, Millis),
+    /// That time when a bulletin last came, and when leaves were last repeated.
+    airtime_at_bulletin: Millis,
+    airtime_at_round: Millis,
+    /// When to repeat leaves and send a bulletin, though nothing has changed.
+    next_round: Millis,
+
+    /// What the latest edition was cut from.
+    version: u64,
+    swept: SweepSet,
+    is_edition_due: bool,
+    /// Messages for the next edition.
+    enclosures: Vec<Message>,
+    edition_ration: Ration,
+
+    is_bulletin_due: bool,
+    bulletin_ration: Ration,
+    /// How far this node's scope had grown at the last bulletin.
+    growth: usize,
+    next_beacons: Millis,
+
+    /// The start that wrote its latest bulletin, when, and the last letter that it had heard by then.
+    latest: Option<(StartId, Millis, u64)>,
+    scope: Option<Box<Scope>>,
+    asks: Vec<PackId>,
+    refusals: BTreeMap<PackId, Fate>,
+}
+
+impl Correspondent {
+    fn count_airtime(&mut self, now: Millis) -> Millis {
+        let (total, counted_at) = self.airtime;
+        self.airtime = (total + self.bytes_per_s.map_or(0, |_| now - counted_at), now);
+        self.airtime.0
+    }
+}
+
+impl Transport {
+    pub fn correspondents(&self) -> &BTreeMap<NodeId, Correspondent> {
+        &self.correspondents
+    }
+
+    /// What a correspondent is sent. `None` is everything.
+    pub fn scope_of(&self, cx: &Context, reader: NodeId) -> Option<Box<Scope>> {
+        let stated = self.correspondents.get(&reader).filter(|it| it.latest.is_some());
+        stated.map_or_else(|| cx.sync.least_scope(reader), |it| it.scope.clone())
+    }
+
+    /// Whether a pack could leave now, in a session or in a letter.
+    pub fn is_in_touch(&self) -> bool {
+        self.receivers().next().is_some()
+    }
+
+    /// The peers, and the correspondents to which a pass is on.
+    pub fn receivers(&self) -> impl Iterator<Item = (&NodeId, &Peer)> {
+        self.peers.iter().chain(&self.passes)
+    }
+
+    pub(super) fn receivers_mut(&mut self) -> impl Iterator<Item = (&NodeId, &mut Peer)> {
+        self.peers.iter_mut().chain(&mut self.passes)
+    }
+
+    pub fn receiver(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node).or_else(|| self.passes.get(&node))
+    }
+
+    pub(super) fn receiver_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.get_mut(&node).or_else(|| self.passes.get_mut(&node))
+    }
+
+    /// Whether any pack is on its way to the node.
+    pub fn is_sending_to(&self, node: NodeId) -> bool {
+        self.receiver(node).is_some_and(|peer| peer.courier.window.packs().next().is_some())
+            || self.shipments_in_pass(node).is_some_and(|it| it.bytes() > 0)
+    }
+
+    pub(super) fn shipments_in_pass(&self, to: NodeId) -> Option<&Shipments> {
+        self.passes.get(&to).and(self.correspondents.get(&to)).map(|it| &it.shipments)
+    }
+}
+
+impl TransportMut<'_> {
+    fn correspondent(&mut self, node: NodeId) -> &mut Correspondent {
+        self.transport.correspondents.entry(node).or_default()
+    }
+
+    /// Tells whether a pass has begun.
+    pub fn can_post(&mut self, to: NodeId, bytes_per_s: u64) -> bool {
+        let now = self.cx.now;
+        let correspondent = self.correspondent(to);
+        correspondent.count_airtime(now);
+        (correspondent.bytes_per_s, correspondent.can_post) = (Some(bytes_per_s.max(1)), true);
+        self.resume_pass(to)
+    }
+
+    /// Takes up a pass that is on, unless there is a session. Tells whether it did.
+    pub(super) fn resume_pass(&mut self, to: NodeId) -> bool {
+        let rate = self.transport.correspondents.get(&to).and_then(|it| it.bytes_per_s);
+        let Some(rate) = rate.filter(|_| self.transport.receiver(to).is_none()) else {
+            return false;
+        };
+        let (since, courier) = (self.cx.now, Courier::expecting(rate));
+        self.transport.passes.insert(to, Peer { since, courier, ..Peer::default() });
+        self.transport.contacts.meet(to, since);
+        self.cx.sync.correspond(to, None);
+        let correspondent = self.correspondent(to);
+        (correspondent.next_round, correspondent.next_beacons) = (0, 0);
+        correspondent.shipments.doubt_all();
+        self.reckon_room(to);
+        true
+    }
+
+    pub(super) fn suspend_pass(&mut self, to: NodeId) {
+        if let Some(Peer { since, .. }) = self.transport.passes.remove(&to) {
+            self.transport.contacts.part(to, since..self.cx.now);
+        }
+    }
+
+    pub fn end_pass(&mut self, to: NodeId) {
+        self.suspend_pass(to);
+        if let Some(correspondent) = self.transport.correspondents.get_mut(&to) {
+            correspondent.count_airtime(self.cx.now);
+            (correspondent.bytes_per_s, correspondent.can_post) = (None, false);
+        }
+    }
+
+    pub fn end_correspondence(&mut self, with: NodeId) {
+        self.suspend_pass(with);
+        self.transport.correspondents.remove(&with);
+    }
+
+    pub fn load_bookmarks(&mut self, writer: NodeId, bookmarks: Vec<(StartId, Bookmark)>) {
+        self.correspondent(writer).reading = Reading::resume(bookmarks);
+    }
+
+    /// Tells whether this start has yet to read the letter.
+    pub fn open_letter(&mut self, letter: &Letter) -> bool {
+        let now = self.cx.now;
+        let correspondent = self.correspondent(letter.writer.node);
+        let is_new = correspondent.reading.open(letter.writer, letter.serial, letter.written);
+        if is_new {
+            correspondent.last_read = Some(now);
+        }
+        is_new
+    }
+
+    /// Gives the encoded messages whose turn has come. All must be acted on in this step.
+    pub fn read_leaves(&mut self, writer: StartId, leaves: Vec<Leaf>) -> Vec<Bytes> {
+        let correspondent = self.correspondent(writer.node);
+        correspondent.is_bulletin_due |= !leaves.is_empty();
+        let before = correspondent.reading.bookmarks();
+        let messages = correspondent.reading.read(writer, leaves);
+        if correspondent.reading.bookmarks() != before {
+            self.save_bookmarks(writer.node);
+        }
+        messages
+    }
+
+    /// One of those messages could not be decoded, so this node cannot claim to have any edition.
+    pub fn spoil_reading(&mut self, writer: StartId) {
+        self.correspondent(writer.node).reading.spoil(writer);
+        self.save_bookmarks(writer.node);
+    }
+
+    fn save_bookmarks(&mut self, writer: NodeId) {
+        let bookmarks = self.correspondent(writer).reading.bookmarks();
+        self.cx.write(Write::Put(Record::Bookmarks(writer, bookmarks)));
+    }
+
+    /// Has the answer to the correspondent's latest recall go with the next edition.
+    pub fn enclose(&mut self, to: NodeId, messages: impl Iterator<Item = Message>) {
+        let Correspondent { enclosures, .. } = self.correspondent(to);
+        enclosures.extend(messages.take(MOST_ENCLOSURES.saturating_sub(enclosures.len())));
+    }
+}
+
+/// A recall that is not answered is made again.
+const MOST_ENCLOSURES: usize = 64;

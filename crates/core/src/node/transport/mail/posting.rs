@@ -1,0 +1,224 @@
+//! Writing a letter when a carrier asks for one: the bulletin first, then state, then packs.
+
+use rangemap::RangeSet;
+
+use super::bulletins::ASSUMED_ROOM_SHARE;
+use super::ration::{ROUND, SHARE};
+use super::shipments::{ENTRY_BYTES, Past, Shipment, all_but};
+use crate::ids::{NodeId, PackId};
+use crate::io::Effect;
+use crate::io::mail::{Bytes, Letter, MAX_LETTER_BYTES, MailEffect};
+use crate::node::access::TransportMut;
+use crate::sync::{Mark, Parcel, SyncMessage};
+use crate::time::{SECOND, SOL};
+use crate::wire::Message;
+
+/// A letter takes the link for about this long, so that urgent news waits no longer.
+const LETTER_SECONDS: u64 = 2;
+const LEAST_LETTER_BYTES: u64 = 16_000;
+/// A longer consignment goes in an edition, which is cut into leaves.
+const MOST_CONSIGNMENT_BYTES: usize = 64_000;
+/// The last thing to be put in a letter can overshoot by a consignment and a grain.
+const MOST_LETTER_BYTES: u64 = (MAX_LETTER_BYTES - MOST_CONSIGNMENT_BYTES) as u64 - 8000;
+
+impl TransportMut<'_> {
+    /// Call when every change of the ledger has been acted on. Tells whether a pack was consigned.
+    pub fn post_letters(&mut self) -> bool {
+        let mut has_consigned = false;
+        for to in Vec::from_iter(self.transport.passes.keys().copied()) {
+            let correspondent = self.correspondent(to);
+            if let Some(rate) = correspondent.bytes_per_s.filter(|_| correspondent.can_post)
+                && let Some(letter) = self.write_letter(to, rate)
+            {
+                has_consigned |= letter.consigned().next().is_some();
+                self.cx.effect(Effect::Mail(MailEffect::Post(to, letter.into())));
+            }
+        }
+        has_consigned
+    }
+
+    fn write_letter(&mut self, to: NodeId, rate: u64) -> Option<Letter> {
+        let (now, serial) = (self.cx.now, self.correspondent(to).serial + 1);
+        let (writer, written) = (self.cx.start, self.cx.mission_time());
+        let mut letter = Letter { writer, serial, written, ..Letter::default() };
+        let size = rate.saturating_mul(LETTER_SECONDS).clamp(LEAST_LETTER_BYTES, MOST_LETTER_BYTES);
+        let mut used = 0;
+        self.begin_round_in_time(to, rate);
+        self.cut_edition_in_time(to, rate);
+
+        let correspondent = &self.transport.correspondents[&to];
+        if (correspondent.is_bulletin_due || correspondent.growth != self.cx.sync.growth())
+            && self.cx.is_due(correspondent.bulletin_ration.ready_at())
+        {
+            let bulletin = self.write_bulletin(to);
+            self.correspondent(to).bulletin_ration.spend(now, bulletin.len(), rate);
+            used += bulletin.len() as u64;
+            letter.bulletin = Some(Bytes(bulletin));
+        }
+        while used < size
+            && let Some(leaf) = self.correspondent(to).editions.next(serial)
+        {
+            used += leaf.bytes.0.len() as u64 + ENTRY_BYTES;
+            letter.leaves.push(leaf);
+        }
+        while used < size
+            && let Some(bytes) = self.write_cargo(to, &mut letter, size - used)
+        {
+            used += bytes;
+        }
+
+        let correspondent = self.transport.correspondents.get_mut(&to)?;
+        let has_cargo = !letter.consignments.is_empty() || !letter.pieces.is_empty();
+        if !has_cargo && letter.leaves.is_empty() && letter.bulletin.is_none() {
+            if !correspondent.enclosures.is_empty() {
+                self.cx.wake_at(correspondent.edition_ration.ready_at().max(now + 1));
+            }
+            return None;
+        }
+        // Only the answer to a later bulletin can show that these were lost.
+        correspondent.is_bulletin_due |= has_cargo || letter.bulletin.is_none();
+        (correspondent.serial, correspondent.can_post) = (serial, false);
+        correspondent.last_posted = Some(now);
+        Some(letter)
+    }
+
+    /// Repairs losses unasked, since a report takes a round trip and may never come.
+    fn begin_round_in_time(&mut self, to: NodeId, rate: u64) {
+        let correspondent = self.transport.correspondents.entry(to).or_default();
+        if !self.cx.is_due(correspondent.next_round) {
+            return;
+        }
+        (correspondent.next_round, correspondent.is_bulletin_due) = (self.cx.now + ROUND, true);
+        correspondent.is_edition_due |= !self.cx.ledger.recalled().is_empty();
+        let airtime = correspondent.count_airtime(self.cx.now);
+        let since_last = airtime - std::mem::replace(&mut correspondent.airtime_at_round, airtime);
+        if correspondent.editions.has_unsent() {
+            return;
+        }
+        if airtime - correspondent.airtime_at_bulletin > SOL {
+            // It may have lost its disk, and have no way to say so.
+            correspondent.airtime_at_bulletin = airtime;
+            correspondent.editions.start_over();
+        } else if correspondent.editions.is_bloated() {
+            let (_, confirmed) = correspondent.editions.confirmed();
+            let (messages, mark) = self.edition_since(to, &confirmed);
+            self.correspondent(to).editions.compact(&messages, mark);
+        }
+        let bytes = (since_last / SECOND).saturating_mul(rate) / SHARE;
+        self.correspondent(to).editions.repeat(bytes as usize);
+    }
+
+    fn cut_edition_in_time(&mut self, to: NodeId, rate: u64) {
+        let correspondent = &self.transport.correspondents[&to];
+        let (latest, since) = correspondent.editions.latest();
+        let has_news = correspondent.is_edition_due
+            || latest == 0
+            || correspondent.version != self.cx.ledger.version()
+            || !correspondent.enclosures.is_empty()
+            || !self.cx.sync.sweeps.known().news_for(&correspondent.swept).is_empty();
+        // News that waits for a slow link takes no memory while it is only in the ledger.
+        if !has_news
+            || correspondent.editions.has_unsent()
+            || !self.cx.is_due(correspondent.edition_ration.ready_at())
+        {
+            return;
+        }
+        let (mut messages, mark) = self.edition_since(to, &since);
+        let correspondent = self.transport.correspondents.entry(to).or_default();
+        messages.append(&mut correspondent.enclosures);
+        let before = correspondent.editions.backlog_bytes();
+        correspondent.editions.add(&messages, mark);
+        let bytes = correspondent.editions.backlog_bytes() - before;
+        correspondent.edition_ration.spend(self.cx.now, bytes, rate);
+        (correspondent.is_edition_due, correspondent.is_bulletin_due) = (false, true);
+        correspondent.version = self.cx.ledger.version();
+        correspondent.swept = self.cx.sync.sweeps.known().clone();
+    }
+
+    fn edition_since(&self, to: NodeId, mark: &Mark) -> (Vec<Message>, Mark) {
+        let (correspondent, sync) = (&self.transport.correspondents[&to], &self.cx.sync);
+        let start = correspondent.latest.map(|(start, ..)| start);
+        let scope = &self.transport.scope_of(self.cx, to);
+        let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope);
+        messages.extend(Parcel::cut(self.cx.ledger.recalled()).map(SyncMessage::Compare));
+        // A signature stands for all that is in the signer's scope, so that must be known.
+        if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
+            messages.push(SyncMessage::Sweeps(sync.sweeps.known().news_for(&Default::default())));
+        }
+        messages.extend(start.map(SyncMessage::WrittenFor));
+        (messages.into_iter().map(Message::Sync).collect(), mark)
+    }
+
+    /// Writes some of the pack of the lowest rank, and gives the bytes that it took.
+    fn write_cargo(&mut self, to: NodeId, letter: &mut Letter, room: u64) -> Option<u64> {
+        while self.line_up_cargo(to).is_some() {}
+        let correspondent = self.transport.correspondents.get_mut(&to)?;
+        // Pieces that got ahead of their consignment would be dropped.
+        if correspondent.enclosures.iter().any(|it| matches!(it, Message::Consign { .. })) {
+            return None;
+        }
+        let (bytes, ended) =
+            correspondent.shipments.write(letter, room, self.cx.data_scale, self.cx.now)?;
+        if let Some(pack) = ended {
+            self.transport.passes.get_mut(&to)?.courier.window.end(pack, false, self.cx.now);
+        }
+        Some(bytes)
+    }
+
+    /// Takes one step towards having the right shipment first in line. `None` if it is.
+    fn line_up_cargo(&mut self, to: NodeId) -> Option<()> {
+        let courier = &mut self.transport.passes.get_mut(&to)?.courier;
+        let shipments = &mut self.transport.correspondents.get_mut(&to)?.shipments;
+        if let Some((_, pack, true)) = shipments.first() {
+            let Shipment { unsent, .. } = shipments.remove(pack)?;
+            courier.window.end(pack, false, self.cx.now);
+            courier.lacks(pack);
+            self.ship(to, pack, Some(unsent));
+            return Some(());
+        }
+        let told = shipments.load.as_ref().map_or(0, |load| load.result_room_bytes);
+        let room = told.max(self.cx.fleet.node(to).storage_bytes / ASSUMED_ROOM_SHARE);
+        if shipments.is_full() || shipments.bytes() > room {
+            return None;
+        }
+        let pack = courier.next_before(shipments.first().map(|(rank, ..)| rank))?;
+        self.ship(to, pack, None);
+        Some(())
+    }
+
+    /// Consigns the pack if the policy still wants that, with just the `rest` if a part has gone.
+    fn ship(&mut self, to: NodeId, pack: PackId, rest: Option<RangeSet<u64>>) {
+        let Some((message, rank)) = self.consignment(to, pack) else { return };
+        let Some(stored) = self.storage.shelf().get(pack) else { return };
+        let sizes = (stored.manifest.size(), stored.usage.bytes);
+        let correspondent = self.transport.correspondents.entry(to).or_default();
+        // The bytes of a pack that it has had or refused go only once it has said that it wants them.
+        let unsent = rest.unwrap_or_else(|| match correspondent.shipments.past(pack) {
+            Some(Past::Had | Past::Refused) => RangeSet::new(),
+            Some(Past::Unanswered(_)) | None => all_but(sizes.0, &[]),
+        });
+        let mut consignment = message.encode();
+        if consignment.len() > MOST_CONSIGNMENT_BYTES
+            && let Message::Consign { cell, custody, repair, rank, holders, .. } = message.clone()
+        {
+            consignment = Message::Entrust { pack, cell, custody, repair, rank, holders }.encode();
+            correspondent.enclosures.push(message);
+        }
+        correspondent.shipments.add(pack, Shipment::new(rank, sizes, consignment, unsent));
+    }
+
+    /// Ends the shipments that the ledger has overtaken, or of which no word has come.
+    pub fn tidy_shipments(&mut self) {
+        for (&to, correspondent) in &mut self.transport.correspondents {
+            let is_needless = |pack| {
+                !self.storage.shelf().has(pack) && !self.storage.incoming().contains_key(&pack)
+                    || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
+            };
+            for pack in correspondent.shipments.tidy(self.cx.now, is_needless) {
+                if let Some(peer) = self.transport.passes.get_mut(&to) {
+                    peer.courier.window.end(pack, false, self.cx.now);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The packs that have been consigned to one correspondent, until their fate is known.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::ids::PackId;
+use crate::io::mail::{Bytes, Letter, Piece, grain};
+use crate::policy::Load;
+use crate::time::{Millis, SOL};
+use crate::wire::Fate;
+
+/// A bulletin names them all, and must fit in a letter.
+pub const MOST_SHIPMENTS: usize = 8192;
+/// Pieces are dropped until their consignment has come. So it goes again after this many times its size.
+const CONSIGNMENT_SHARE: u64 = 64;
+/// What a piece or a consignment adds to a letter besides its bytes, at most.
+pub const ENTRY_BYTES: u64 = 48;
+/// With no word of a pack, it is sent again after a sol, and each time after twice as long, up to this.
+const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Debug, Default)]
+pub struct Shipments {
+    open: BTreeMap<PackId, Shipment>,
+    /// At full scale.
+    bytes: u64,
+    /// Those of which something has yet to be written, by rank.
+    line: BTreeSet<(u64, PackId)>,
+    /// How each earlier shipment ended.
+    past: BTreeMap<PackId, Past>,
+    /// As the correspondent last told it.
+    pub load: Option<Load>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Past {
+    /// The correspondent has had the pack.
+    Had,
+    Refused,
+    /// So many times in a row, no word came.
+    Unanswered(u32),
+}
+
+#[derive(Debug)]
+pub struct Shipment {
+    pub rank: u64,
+    /// As stored, and at full scale.
+    size: u64,
+    pub bytes: u64,
+    consignment: Bytes,
+    pub unsent: RangeSet<u64>,
+    /// The bytes that may go before the consignment does again.
+    covered: u64,
+    /// The first and the last letter with any of it, and when that one was written.
+    letters: Option<(u64, u64, Millis)>,
+    /// The policy chose it on knowledge that may be out of date.
+    is_doubted: bool,
+}
+
+impl Shipment {
+    pub fn new(rank: u64, sizes: (u64, u64), consignment: Vec<u8>, unsent: RangeSet<u64>) -> Self {
+        let ((size, bytes), consignment) = (sizes, Bytes(consignment));
+        Self {
+            rank,
+            size,
+            bytes,
+            consignment,
+            unsent,
+            covered: 0,
+            letters: None,
+            is_doubted: false,
+        }
+    }
+}
+
+/// The ranges of a pack of this size, but for those.
+pub fn all_but(size: u64, ranges: &[Range<u64>]) -> RangeSet<u64> {
+    let ranges = RangeSet::from_iter(ranges.iter().filter(|range| !range.is_empty()).cloned());
+    ranges.gaps(&(0..size)).collect()
+}
+
+impl Shipments {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.open.len() >= MOST_SHIPMENTS
+    }
+
+    pub fn contains(&self, pack: PackId) -> bool {
+        self.open.contains_key(&pack)
+    }
+
+    pub fn past(&self, pack: PackId) -> Option<Past> {
+        self.past.get(&pack).copied()
+    }
+
+    /// Whether all of the pack has been posted, and may well have arrived.
+    pub fn is_in_the_post(&self, pack: PackId) -> bool {
+        match self.open.get(&pack) {
+            Some(shipment) => shipment.unsent.is_empty(),
+            None => matches!(self.past(pack), Some(Past::Unanswered(_))),
+        }
+    }
+
+    pub fn note_had(&mut self, pack: PackId) {
+        self.past.insert(pack, Past::Had);
+    }
+
+    /// Those of which some letter has told.
+    pub fn begun(&self) -> impl Iterator<Item = PackId> {
+        self.open.iter().filter(|(_, it)| it.letters.is_some()).map(|(&pack, _)| pack)
+    }
+
+    pub fn add(&mut self, pack: PackId, shipment: Shipment) {
+        self.bytes += shipment.bytes;
+        self.line.insert((shipment.rank, pack));
+        self.open.insert(pack, shipment);
+    }
+
+    pub fn remove(&mut self, pack: PackId) -> Option<Shipment> {
+        let shipment = self.open.remove(&pack)?;
+        self.bytes -= shipment.bytes;
+        self.line.remove(&(shipment.rank, pack));
+        Some(shipment)
+    }
+
+    pub fn doubt_all(&mut self) {
+        self.open.values_mut().for_each(|shipment| shipment.is_doubted = true);
+    }
+
+    /// The rank and pack of the first in line, and whether the policy should be asked about it again.
+    pub fn first(&self) -> Option<(u64, PackId, bool)> {
+        self.line.first().map(|&(rank, pack)| (rank, pack, self.open[&pack].is_doubted))
+    }
+
+    /// Writes about `room` bytes of the first in line. Gives how many, and its pack if that was all.
+    pub fn write(
+        &mut self,
+        letter: &mut Letter,
+        room: u64,
+        data_scale: u64,
+        now: Millis,
+    ) -> Option<(u64, Option<PackId>)> {
+        let &(_, pack) = self.line.first()?;
+        let (shipment, mut used) = (self.open.get_mut(&pack)?, ENTRY_BYTES);
+        let first = shipment.letters.map_or(letter.serial, |(first, ..)| first);
+        shipment.letters = Some((first, letter.serial, now));
+        if shipment.covered == 0 && letter.consigned().last() != Some(pack) {
+            used += shipment.consignment.0.len() as u64 + ENTRY_BYTES;
+            shipment.covered = used * CONSIGNMENT_SHARE;
+            letter.consignments.push((pack, shipment.consignment.clone()));
+        }
+        if let Some(Range { start, end }) = shipment.unsent.first().cloned() {
+            let grain = grain(data_scale);
+            let grains = (room.saturating_sub(used) / data_scale / grain).max(1);
+            let piece = Piece::of(pack, start..end.min(start + grains * grain));
+            shipment.unsent.remove(piece.range());
+            letter.pieces.push((piece, Bytes::default()));
+            used += piece.length * data_scale;
+            shipment.covered = shipment.covered.saturating_sub(used);
+        }
+        let is_all = shipment.unsent.is_empty();
+        Some((used, is_all.then(|| self.line.pop_first()).map(|_| pack)))
+    }
+
+    /// Takes in what the correspondent said of a pack once it had `heard` that letter's bulletin.
+    /// Gives the shipment if that ends it.
+    pub fn hear(&mut self, pack: PackId, fate: &Fate, heard: u64) -> Option<Shipment> {
+        let shipment = self.open.get_mut(&pack)?;
+        let (_, last, _) = shipment.letters.filter(|&(first, ..)| first < heard)?;
+        let there = match fate {
+            Fate::Unknown => &[][..],
+            Fate::Begun(ranges) => ranges,
+            Fate::Whole | Fate::NoRoom | Fate::NotNow => {
+                self.past
+                    .insert(pack, if *fate == Fate::Whole { Past::Had } else { Past::Refused });
+                return self.remove(pack);
+            }
+        };
+        if last < heard {
+            self.past.remove(&pack);
+            (shipment.unsent, shipment.is_doubted) = (all_but(shipment.size, there), true);
+            if !shipment.unsent.is_empty() || *fate == Fate::Unknown {
+                self.line.insert((shipment.rank, pack));
+            }
+        }
+        None
+    }
+
+    /// Ends the shipments that are `needless` or long unanswered, and forgets the needless packs.
+    pub fn tidy(&mut self, now: Millis, needless: impl Fn(PackId) -> bool) -> Vec<PackId> {
+        let mut ended = Vec::new();
+        for (&pack, shipment) in &self.open {
+            let tries = if let Some(Past::Unanswered(it)) = self.past.get(&pack) { *it } else { 0 };
+            let waited = shipment.letters.map_or(0, |(.., written)| now - written);
+            if needless(pack) {
+                ended.push(pack);
+            } else if shipment.unsent.is_empty() && waited > SOL << tries.min(MOST_DOUBLINGS) {
+                self.past.insert(pack, Past::Unanswered(tries + 1));
+                ended.push(pack);
+            }
+        }
+        ended.iter().for_each(|&pack| _ = self.remove(pack));
+        self.past.retain(|&pack, _| !needless(pack));
+        ended
+    }
+}

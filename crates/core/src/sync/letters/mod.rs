@@ -1,0 +1,96 @@
+//! Keeping a ledger level with another by letters.
+//!
+//! The writer cuts *editions*: all that changed since an earlier edition, as the messages that a
+//! session would push, with its sweeps behind them. The reader merges an edition only if it has the
+//! earlier one, and in order. So facts reach it in no order that a session could not bring.
+//!
+//! An edition is made of *chapters*, which are merged one at a time, and those of numbered
+//! [leaves](crate::io::mail::Leaf), which fit in any letter. An edition goes by the number of its last leaf.
+
+mod reading;
+mod writing;
+
+use std::sync::Arc;
+
+pub use self::reading::{Bookmark, Reading, Report};
+pub use self::writing::Editions;
+use super::known::{Had, Known};
+use super::scope::Scope;
+use super::{Parcel, Sync, SyncMessage};
+use crate::ids::NodeId;
+use crate::ledger::Ledger;
+use crate::planted::Bug;
+
+/// What the reader of some edition has of this node's ledger. By default, nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Mark(Had);
+
+impl Sync {
+    /// `None` if this node takes everything.
+    pub fn scope(&self) -> Option<Box<Scope>> {
+        self.interest.as_ref().map(|interest| interest.scope.clone().into())
+    }
+
+    /// What a correspondent is sent until it has stated its scope.
+    pub fn least_scope(&self, peer: NodeId) -> Option<Box<Scope>> {
+        let alone = || [peer].into_iter().collect();
+        self.is_scoped()
+            .then(|| Scope { near: alone(), around: alone(), ..Scope::default() }.into())
+    }
+
+    /// Takes a correspondent for a neighbour, and what it has stated for a scope to serve.
+    pub fn correspond(&mut self, peer: NodeId, scope: Option<&Scope>) {
+        if let Some(interest) = &mut self.interest {
+            interest.meet(peer);
+            scope.into_iter().for_each(|scope| interest.serve(scope));
+        }
+    }
+
+    /// The facts that a reader with this scope lacks, and what it has with them.
+    pub fn facts_since(
+        &self,
+        ledger: &Ledger,
+        Mark(had): &Mark,
+        scope: &Option<Box<Scope>>,
+    ) -> (Vec<SyncMessage>, Mark) {
+        let keys = Vec::from_iter(had.changed(ledger, scope).into_iter().map(|(key, _)| key));
+        let mut shards = Known::new(had.clone()).news(ledger, &keys);
+        shards.sort_by_key(|(key, _)| key.rank());
+        let parcels = Parcel::cut_at(shards, self.limits.parcel_bytes);
+        let facts = parcels.map(|parcel| SyncMessage::Facts { parcel, level: None }).collect();
+        (facts, Mark(Had { version: ledger.version(), scope: scope.clone().map(Arc::from) }))
+    }
+
+    /// Takes in a message of an edition whose turn has come, and gives what to write back.
+    pub fn read_mailed(
+        &mut self,
+        ledger: &mut Ledger,
+        peer: NodeId,
+        message: SyncMessage,
+    ) -> Vec<SyncMessage> {
+        let mut lacked = Vec::new();
+        match message {
+            // They have no source: their writer may have lost them since, and must hear of its own tokens.
+            SyncMessage::Facts { parcel, .. } => {
+                parcel.shards().iter().for_each(|(key, shard)| ledger.merge(*key, shard, None));
+            }
+            SyncMessage::Compare(parcel) => {
+                for (key, theirs) in parcel.shards() {
+                    let news = ledger.shard(*key).and_then(|mine| theirs.news_in(&mine));
+                    lacked.extend(news.map(|news| (*key, news)));
+                }
+            }
+            SyncMessage::Sweeps(sweeps) => {
+                sweeps.iter().for_each(|sweep| _ = self.mailed_sweeps.join(sweep));
+            }
+            SyncMessage::WrittenFor(start) => {
+                self.is_level_by_mail |= start == self.me || Bug::CatchUpOnReplay.is_planted();
+                self.caught_up |= self.is_level_by_mail;
+            }
+            _ => {}
+        }
+        self.correspond(peer, None);
+        let parcels = Parcel::cut_at(lacked, self.limits.parcel_bytes);
+        parcels.map(|parcel| SyncMessage::Facts { parcel, level: None }).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! Evidence for promise 5 by mail: what a node knew as it cut an edition, and what its reader knows.
+
+use corvid_audit::evidence::Evidence;
+use corvid_core::ids::NodeId;
+use corvid_core::io::mail::MailEffect;
+use corvid_core::io::{Effect, Step};
+
+use super::World;
+use super::mail::Posted;
+use crate::network::LinkId;
+
+/// Outside a thorough run, only so many of one start's editions await their reader at a time.
+const MOST_WATCHED: usize = 4;
+
+impl World {
+    /// Call straight after the poll, while the ledger is as the step's editions found it.
+    pub(super) fn watch_editions(&mut self, id: NodeId, step: &Step) {
+        for effect in &step.effects {
+            let &Effect::Mail(MailEffect::Post(to, _)) = effect else { continue };
+            let process = self.process(id);
+            let (start, edition) = (process.start, process.node.edition_for(to));
+            let is_new = process.editions.insert(to, edition) != Some(edition) && edition > 0;
+            if !is_new || !self.hosts[id].contacts.contains(&LinkId::between(id, to)) {
+                continue;
+            }
+            let watched = self.hosts[to].editions.range((start, 0)..=(start, u64::MAX));
+            if self.setting.options.thorough || watched.count() < MOST_WATCHED {
+                let tokens = self.process(id).node.tokens_for(to);
+                self.hosts[to].editions.insert((start, edition), tokens);
+            }
+        }
+    }
+
+    pub(super) fn watch_reading(
+        &mut self,
+        id: NodeId,
+        posted: &Posted,
+        read: impl FnOnce(&mut Self),
+    ) {
+        let (writer, process) = (posted.letter.writer(), self.process(id));
+        process.has_read_fresh_letter |= posted.at >= process.began;
+        let was_caught_up = process.node.caught_up();
+        read(self);
+        let process = self.process(id);
+        let level = process.node.edition_of(writer);
+        if process.node.caught_up() && !was_caught_up && !process.has_read_fresh_letter {
+            let gap = Some("all that came after it, yet took itself to have caught up".into());
+            self.observe(id, Evidence::Merged { writer: writer.node, gap });
+        }
+        let merged = self.hosts[id].editions.extract_if((writer, 0)..=(writer, level), |_, _| true);
+        if let Some((_, theirs)) = merged.last() {
+            let mine = self.process(id).node.tokens();
+            self.observe(id, Evidence::merged(writer.node, &theirs, &mine));
+        }
+    }
+}
