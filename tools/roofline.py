@@ -316,7 +316,8 @@ class Roofline:
     def bound(self) -> int:
         self.limit_links()
         for number, tasks in enumerate(self.classes):
-            self.add_class(number, tasks)
+            if tasks.possible or any(str(number) in it.needs for it in self.classes):
+                self.add_class(number, tasks)
         # The solver stops within a tolerance, on either side of the optimum.
         return (
             math.floor(self.program.solve() * (1 + 1e-6) + 1e-3) if self.classes else 0

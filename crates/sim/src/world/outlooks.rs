@@ -19,7 +19,8 @@ impl World {
         for (place, submission) in submissions.filter(|(_, it)| it.plan.def().repeat().is_none()) {
             let last = submission.plan.blocks().iter().map(|block| block.deadline).max();
             let at = submission.at + last.unwrap_or(0) / 2;
-            let may_lead = |&id: &_| id == submission.node || scenario.fleet.role(id) > Role::Rover;
+            let may_lead =
+                |&id: &_| id == submission.home() || scenario.fleet.role(id) > Role::Rover;
             for id in scenario.fleet.ids().filter(may_lead) {
                 self.schedule(micros(at), Happening::AskOutlook(id, place));
             }
