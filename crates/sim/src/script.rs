@@ -26,6 +26,7 @@ pub struct Script {
     blocks: String,
     files: Vec<(String, String)>,
     seed: u64,
+    duration: Option<String>,
 }
 
 impl Script {
@@ -35,6 +36,11 @@ impl Script {
 
     pub fn seed(self, seed: u64) -> Self {
         Self { seed, ..self }
+    }
+
+    /// Sets the scenario's duration, which is otherwise ten days.
+    pub fn lasting(self, span: &str) -> Self {
+        Self { duration: Some(span.into()), ..self }
     }
 
     /// Sets the fleet's `silence`.
@@ -94,8 +100,10 @@ impl Script {
     /// Not thorough unless the options say so, for a test that times the nodes and not the checks.
     pub fn start_exactly(self, options: Options) -> Simulation {
         let scenario = format!(
-            "fleet = \"fleet.toml\"\ncontacts = \"contacts.csv\"\nduration = \"10d\"\nseed = {}\n{}",
-            self.seed, self.blocks
+            "fleet = \"fleet.toml\"\ncontacts = \"contacts.csv\"\nduration = \"{}\"\nseed = {}\n{}",
+            self.duration.as_deref().unwrap_or("10d"),
+            self.seed,
+            self.blocks
         );
         let fleet = format!(
             "name = \"script\"\nmax_drift_ppm = 200\n{}[kind.work]\nsynthetic = true\n",

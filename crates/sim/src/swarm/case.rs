@@ -229,7 +229,7 @@ impl Case {
             files.push(("forecast.csv".into(), forecast));
         }
         files.insert(0, ("scenario.toml".into(), scenario + &work.blocks + &weather.faults));
-        if seed >= FIRST_TIMED_SEED {
+        if (FIRST_TIMED_SEED..FIRST_MAILED_SEED).contains(&seed) {
             let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(32)));
             for (_, plan) in work.plans.iter_mut().filter(|(_, plan)| !plan.contains("repeat =")) {
                 if dice.chance(0.3) {
