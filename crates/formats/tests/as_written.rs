@@ -82,3 +82,21 @@ fn a_number_stands_for_its_own_text() {
         }
     }
 }
+
+#[test]
+fn no_misspelt_or_joined_line_of_an_ion_plan_vanishes() {
+    let read = |line: &str| {
+        let text = format!("a contact +0 +9 r0 r1 10\na contact +0 +9 r1 r0 10\n{line}\n");
+        let read = parse_trace(&Source::new("f.ionrc", &text), &fleet(), &TraceOptions::default());
+        read.map(drop).map_err(|error| error.line)
+    };
+    for line in [
+        "a contcat +20 +29 r0 r1 10",
+        "acontact +20 +29 r0 r1 10",
+        "range 2027/03/01-05:00:00 2027/03/01-06:00:00 r0 r1 1",
+        "a contact +20 +29 r0 r1 10 1 a contact +20 +29 r1 r0 10 1",
+    ] {
+        assert_eq!(read(line), Err(Some(3)), "{line}");
+    }
+    assert_eq!(read("m horizon +0\nm production 1000\n1 1 ''\ns"), Ok(()));
+}

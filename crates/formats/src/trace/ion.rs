@@ -82,6 +82,9 @@ fn implied_epoch(source: &Source) -> i64 {
 impl Ion {
     fn apply(&mut self, line: usize, words: &[&str], links: &mut Links) -> Result<(), String> {
         let pair = |from, to| Ok::<_, String>((links.labels.node(from)?, links.labels.node(to)?));
+        if words.iter().filter(|word| ["contact", "range"].contains(word)).count() > 1 {
+            return Err("two commands on one line; give each its own".into());
+        }
         match *words {
             ["@", "0"] => self.reference_s = self.loaded_s,
             ["@", time] => self.reference_s = self.time(time)?,
@@ -157,6 +160,9 @@ impl Ion {
                 return Err(format!("not a command that adds, changes or deletes a {what}"));
             }
             ["@", ..] => return Err("expected @ TIME".into()),
+            _ if words.iter().filter(|word| self.time(word).is_ok()).count() > 1 => {
+                return Err("it has a start and a stop, but is not `a contact` or `a range`".into());
+            }
             _ => {}
         }
         Ok(())
