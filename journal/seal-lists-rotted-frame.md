@@ -1,6 +1,6 @@
 # seal-lists-rotted-frame
 
-Closed, for a frame that never left its node, by [the book of names](book-of-names.md).
+Closed, for a frame that never left its node, by [the book of names](book-of-names.md). The readers of any other [are now stuck](saying-that-raw-data-is-lost.md).
 
 **It is open.** A tester that is a model found it on real nodes.
 

@@ -264,3 +264,14 @@ browserTest("an absent rover's old report does not hide its tasks", async (rig) 
     .getByRole("cell", { name: /^(. but holds )?7$/ })
     .waitFor();
 });
+
+browserTest("a task that waits behind another plan's failure is listed as stuck", async (rig) => {
+  const [node, [{ address }]] = await fleet(rig, 3, 3);
+  const { corvid } = shell(rig, node);
+  corvid("submit", planFile(rig, { name: "mesh", kind: "broken" }));
+  const tasks = [{ ...ESTIMATES, name: "map", inputs: ["mesh"] }];
+  corvid("submit", rig.file("next.json", JSON.stringify({ name: "next", tasks })));
+  const page = await rig.open(address);
+  await follow(page, "next");
+  await page.getByRole("row", { name: /^map stuck/ }).waitFor();
+});

@@ -25,7 +25,7 @@ export const MARKS = {
 export const RETRIABLE = ["failing", "disputed", "failed", "cancelled"];
 
 /** The waiting tasks that the console tells apart from the rest. */
-export const STUCK = "waits behind a failed or cancelled task";
+export const STUCK = "waits behind a failed or cancelled task, or for lost data";
 
 /** Why the audit found a task late: a title, and what it means. */
 export const CAUSES = {

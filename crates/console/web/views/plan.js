@@ -102,11 +102,11 @@ function lateTile({ late, counts, due_in_s }) {
 
 /** How many of the plan's tasks are stuck, and the names of all such on this page. */
 async function findStuck(source, { counts }, filter, after) {
-  if (!counts.waiting || !(counts.failed + counts.disputed + counts.cancelled)) return NONE_STUCK;
-  const [{ stuck }, { rows }] = await Promise.all([
-    source.view("stuck", { plan: filter.plan }),
-    fullPage(source, "tasks", { ...filter, stuck: "true", after }),
-  ]);
+  if (!counts.waiting) return NONE_STUCK;
+  // The cause may lie in another plan, so this one's counts do not tell.
+  const { stuck, local, saved } = await source.view("stuck", { plan: filter.plan });
+  if (!(stuck + local + saved)) return NONE_STUCK;
+  const { rows } = await fullPage(source, "tasks", { ...filter, stuck: "true", after });
   return { number: stuck, names: new Set(rows.map(({ name }) => name)) };
 }
 

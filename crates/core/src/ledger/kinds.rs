@@ -13,6 +13,7 @@ use super::definitions::Definition;
 use super::estimates::Estimates;
 use super::handover::Handover;
 use super::late::Late;
+use super::lost::Sought;
 use super::pins::{PageId, PinPage};
 use super::posts::{Post, Posts};
 use super::rolls::{Audience, Forgotten, FoundPages, LostPages, Roll, Stems};
@@ -233,6 +234,10 @@ shard_kinds! {
     ];
     FoundPages(found: Shared<FoundPages>), found.value.iter().map(|it| it.1.most_bytes()).sum(), [
         FoundPages(asker: NodeId) => Reach::CarriersAndAround(asker), Rank::Bulky,
+    ];
+    Sought(sought: Shared<Sought>), sought.0.keys().map(|name| name.len() + CELL_BYTES).sum(), [
+        /// By the node that lost the pack.
+        Sought(pack: PackId, by: NodeId) => Reach::All, Rank::Ordinary,
     ];
 }
 

@@ -18,6 +18,7 @@ pub mod handover;
 mod history;
 mod kinds;
 pub mod late;
+pub mod lost;
 pub mod pins;
 pub mod posts;
 mod recurring;

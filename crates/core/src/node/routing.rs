@@ -76,9 +76,13 @@ impl Node {
                 self.transport_mut().note_new_pack(manifest.id);
             }
             Signal::PackChanged(pack) => self.transport_mut().reconsider(pack),
-            Signal::PackLeft(manifest) => self.names_mut().enter_departed(&manifest),
+            Signal::PackLeft(manifest) => {
+                self.names_mut().enter_departed(&manifest);
+                self.names_mut().seek_if_last(&manifest);
+            }
             Signal::ItemArrived(name, place) => {
                 self.names_mut().note_arrival(name, place);
+                self.names_mut().note_found(place);
                 self.names_mut().review_booked_rivals(place);
                 self.recall_acceptance(place);
                 self.plans_mut().follow_rivals(name);
@@ -169,6 +173,7 @@ impl Node {
             ShardKey::File(file, _) => self.file_changed(file),
             ShardKey::Omitted(_) => self.names_mut().omitted_heard(*key),
             ShardKey::Forgotten(series) => self.names_mut().forgotten_changed(series),
+            ShardKey::Sought(pack, by) => self.names_mut().sought_changed(pack, by),
             ShardKey::Stems(maker) => self.names_mut().stems_changed(maker),
             ShardKey::Roll(pack, audience) => self.names_mut().roll_heard(pack, audience),
             ShardKey::Troubles(node) if node == self.cx.me => self.work_mut().publish_troubles(),

@@ -3,6 +3,7 @@
 mod apart;
 mod book;
 mod growth;
+mod lost;
 mod released;
 mod sources;
 mod verdicts;

@@ -1,5 +1,8 @@
 //! Nothing hides a loss or an order.
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
 use crate::support::{Basin, Ran};
 
 #[test]
@@ -63,4 +66,22 @@ fn a_dry_run_counts_what_the_cancel_would_change() {
     basin.run("r1", "cancel sol --dry-run").exits(0).says("1 task of sol");
     basin.run("r1", "cancel sol").exits(0).says("cancelled 1 task");
     assert_eq!(basin.run("r1", "status sol --json").json()["answer"]["marked"], 1);
+}
+
+#[test]
+fn nobody_waits_for_what_reads_a_frame_that_rotted_before_it_was_saved() {
+    let basin = Basin::of(3);
+    basin.isolate("r3");
+    basin.put("r3", "raw/1", "frame");
+    basin.run("r3", "seal raw/ --partial").exits(0);
+    basin.restart("r3");
+    assert!(!basin.fleet.node("r3").rot(1.0, &mut StdRng::seed_from_u64(1)).unwrap().is_empty());
+    assert_ne!(basin.run("r3", "get raw/1 --stale --timeout 0.1s").code, 0);
+    basin.fleet.rejoin("r3");
+    basin.submit("r1", "first", &[("mesh", "copy", "inputs = ['raw/1']")]).exits(0);
+    basin.submit("r1", "second", &[("map", "copy", "inputs = ['mesh']")]).exits(0);
+    basin.run("r1", "wait second --timeout 2m").exits(1);
+    basin.run("r1", "why map").says("is stuck, because raw/1 is lost");
+    basin.put("r1", "raw/1", "frame");
+    basin.run("r1", "wait second --timeout 2m").exits(0);
 }

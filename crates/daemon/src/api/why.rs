@@ -30,10 +30,14 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let (lacking, lacks) = waiting.map(|id| node.lacks(id, NAMED_LACKS)).unwrap_or_default();
         let unfinished = task.as_ref().filter(|task| task.stage.is_on_its_way());
         let behind = unfinished.and_then(|task| node.stuck_behind(task.id));
+        let lost_input = unfinished.and_then(|task| node.lost_input(task.id));
         let pinned_on = node.pinned_on(&name);
         let only_pinned = || (!pinned_on.is_empty()).then(|| "is not on this node".to_owned());
         let lost_with = node.lost_with(&name);
         let predicate = match (&task, &datasets[..]) {
+            _ if let Some(input) = &lost_input => {
+                format!("is stuck, because {input} is lost: no node has a copy; put it again")
+            }
             (Some(task), _) => about_task(node, task, lacks.first(), behind.as_ref()),
             (None, [dataset]) if dataset.flagged => {
                 format!("is flagged, because {}", view::cause_of_flag(&name))
@@ -64,7 +68,7 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             lacking: lacking as u32,
             lacks: lacks.into_iter().map(|it| lack(node, it)).collect(),
-            stuck_behind: behind.map(|(name, _)| name),
+            stuck_behind: behind.map(|(name, _)| name).or(lost_input),
             lost_with: lost_with.map(|id| view::node_name(node, id)),
             name,
         })

@@ -50,6 +50,26 @@ impl Inspector<'_> {
 
     /// A failed or cancelled task on which this one depends, however indirectly.
     pub fn stuck_behind(&self, task: TaskId) -> Option<(String, Stage)> {
+        self.find_upstream(task, |_, name, stage| {
+            Some(name).zip(stage.filter(|it| it.is_stopped()))
+        })
+    }
+
+    /// Raw data that no node has any more, and on which this task depends, however indirectly.
+    pub fn lost_input(&self, task: TaskId) -> Option<String> {
+        let lost = Some(self.node.lookup().lost_names()).filter(|names| !names.is_empty())?;
+        self.find_upstream(task, |reader, name, _| {
+            (lost.contains(&*name) && self.best_run(reader).is_none()).then_some(name)
+        })
+    }
+
+    /// Goes through the inputs of the task, and of the unfinished ones that it depends on. Each comes
+    /// with its reader, and with the stage of its maker.
+    fn find_upstream<T>(
+        &self,
+        task: TaskId,
+        pick: impl Fn(TaskId, String, Option<Stage>) -> Option<T>,
+    ) -> Option<T> {
         let (mut pending, mut seen) = (vec![task], FxHashSet::default());
         let mut left = SEARCHED_INPUTS;
         while let Some(task) = pending.pop() {
@@ -57,11 +77,12 @@ impl Inspector<'_> {
             for (position, name) in self.inputs(task) {
                 left = left.checked_sub(1)?;
                 let tie = ties.get(&position).copied();
-                let Some(maker) = tie.or_else(|| self.supplier(task.plan, &name)) else { continue };
-                match self.stage(maker) {
-                    stage if stage.is_stopped() => return Some((name, stage)),
-                    stage if stage.is_on_its_way() && seen.insert(maker) => pending.push(maker),
-                    _ => {}
+                let maker = tie.or_else(|| self.supplier(task.plan, &name));
+                let stage = maker.map(|maker| self.stage(maker));
+                if let Some(found) = pick(task, name, stage) {
+                    return Some(found);
+                } else if stage.is_some_and(Stage::is_on_its_way) {
+                    pending.extend(maker.filter(|&maker| seen.insert(maker)));
                 }
             }
         }

@@ -43,6 +43,8 @@ pub struct PlanState {
     pub(super) suppliers: Vec<PlanState>,
     /// With those, the names that raw data is known to have, sorted.
     pub(super) raw_names: Vec<NameKey>,
+    /// With those, the raw data that no node has any more.
+    pub(super) lost_names: BTreeSet<Box<str>>,
     /// With those, its tasks that are [tied](super::ties) to each of theirs.
     pub(super) tied: BTreeMap<TaskId, Vec<u32>>,
 }
@@ -130,6 +132,7 @@ impl Inspector<'_> {
         let raw_names = self.node.names.rolls().bound_names().take_while(|_| any_is_open).collect();
         let mut state =
             PlanState { suppliers: suppliers.filter_map(defined).collect(), raw_names, ..state };
+        state.lost_names = self.node.lookup().lost_names();
         // Where a name has one source, the plans alone tell who waits for it.
         if state.suppliers.len() > 1 || !state.raw_names.is_empty() {
             state.tied = self.tied_tasks(state.id);
@@ -158,6 +161,7 @@ impl Inspector<'_> {
             chances: self.chances.clone(),
             suppliers: Vec::new(),
             raw_names: Vec::new(),
+            lost_names: BTreeSet::new(),
             tied: BTreeMap::new(),
         })
     }
@@ -202,6 +206,7 @@ impl Inspector<'_> {
             chances,
             suppliers: Vec::new(),
             raw_names: Vec::new(),
+            lost_names: BTreeSet::new(),
             tied: BTreeMap::new(),
         })
     }

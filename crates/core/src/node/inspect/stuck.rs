@@ -17,8 +17,8 @@ enum Fate {
 }
 
 impl PlanState {
-    /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one, and the
-    /// saved results that have lost their witnesses, with what other plans built on them. Sorted.
+    /// The unfinished tasks that depend, however indirectly, on a failed or cancelled one or on lost data,
+    /// and the saved results that have lost their witnesses, with what other plans built on them. Sorted.
     pub fn stuck_tasks(&self) -> Vec<u32> {
         let states = Vec::from_iter([self].into_iter().chain(&self.suppliers));
         let Some(plans): Option<Vec<&Plan>> =
@@ -33,6 +33,18 @@ impl PlanState {
                 .zip(fates)
                 .filter(|&(_, fate)| matches!(fate, Fate::Stopped | Fate::Unwitnessed));
             ended.extend(stopped.map(|(task, _)| (at, task)));
+        }
+        for (at, plan) in plans.iter().enumerate() {
+            for name in &self.lost_names {
+                plan.consumers(name, |readers, _| {
+                    for reader in readers.filter(|&reader| !states[at].has_result(reader)) {
+                        if fates[at][reader as usize] == Fate::Hopeful {
+                            fates[at][reader as usize] = Fate::Stuck;
+                            ended.push((at, reader));
+                        }
+                    }
+                });
+            }
         }
         while let Some((maker, task)) = ended.pop() {
             let id = TaskId { plan: states[maker].id, index: task };

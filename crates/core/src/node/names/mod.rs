@@ -4,6 +4,7 @@ mod copying;
 mod entering;
 mod invariants;
 mod lookup;
+mod lost;
 mod old;
 mod pins;
 mod prints;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 
 use self::copying::Copying;
 pub use self::lookup::{Unreadable, maker};
+use self::lost::Searches;
 pub use self::old::{Prints, PrintsKey, Remains};
 pub use self::prints::MOST_READS;
 use self::rolls::Rolls;
@@ -38,6 +40,7 @@ pub struct Names {
     stems: StemIndex,
     sent: Sent,
     copying: Copying,
+    searches: Searches,
     /// The tasks without a result that make the name of a skipped one.
     stand_ins: BTreeSet<TaskId>,
 }
@@ -50,6 +53,7 @@ impl Names {
             rolls: Rolls::default(),
             sent: Sent::default(),
             copying: Copying::default(),
+            searches: Searches::default(),
             stand_ins: BTreeSet::new(),
             stems: StemIndex::new(&boot.fleet, boot.start.node),
         }

@@ -220,6 +220,7 @@ impl NamesMut<'_> {
     pub fn publish_rolls(&mut self) -> bool {
         self.check_stems_in_time();
         self.look_for_undrained();
+        self.review_searches();
         let Rolls { unreviewed, unsearched, .. } = &self.names.rolls;
         !(unreviewed.is_empty() && unsearched.is_empty()) && self.review_packs()
     }

@@ -459,23 +459,3 @@ fn so_do_the_short_fingerprints_of_what_was_released() {
         assert_eq!(read(&bench, ROVER, MAP).is_ok(), !differs);
     }
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a gather would wait for it")]
-    fn a_seal_leaves_out_a_frame_that_was_offered_in_vain_and_then_rotted() {
-        let mut bench = Bench::new();
-        bench.put(ROVER, "raw/1", "one");
-        bench.command(ROVER, Command::Flush).unwrap();
-        bench.messages_of_a_meeting(ROVER, 0);
-        bench.cut(ROVER, 0);
-        let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
-        bench.handle(ROVER, Event::Rotten(pack));
-        bench.put(ROVER, "raw/2", "two");
-        bench.link_all();
-        rest(&mut bench);
-        assert_eq!(seal(&mut bench, "raw/").unwrap(), ["raw/2"], "a gather would wait for it");
-    }
-}

@@ -1,0 +1,49 @@
+//! Raw data whose last known copy has left a node, as by rot.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::runs::{Lattice, Shared};
+use super::{Ledger, Shard, ShardKey};
+use crate::ids::{NodeId, PackId};
+
+/// Each outranks those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Search {
+    Begun,
+    /// Every node has heard of it, and none had a copy.
+    Lost,
+    /// A node had a copy, or it was put again.
+    Found,
+}
+
+/// The names of one pack.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sought(pub BTreeMap<Box<str>, Search>);
+
+impl Lattice for Sought {
+    fn join(&mut self, other: &Self) {
+        for (name, &theirs) in &other.0 {
+            let mine = self.0.entry(name.clone()).or_insert(theirs);
+            *mine = theirs.max(*mine);
+        }
+    }
+}
+
+impl Ledger {
+    pub fn sought(&self, pack: PackId, by: NodeId) -> impl Iterator<Item = (&str, Search)> {
+        let sought = match self.unfolded(ShardKey::Sought(pack, by)) {
+            Some(Shard::Sought(sought)) => Some(&sought.0),
+            _ => None,
+        };
+        sought.into_iter().flatten().map(|(name, &search)| (&**name, search))
+    }
+
+    pub fn add_sought(&mut self, pack: PackId, by: NodeId, names: Vec<Box<str>>, search: Search) {
+        if !names.is_empty() {
+            let sought = Sought(names.into_iter().map(|name| (name, search)).collect());
+            self.add(ShardKey::Sought(pack, by), Shard::Sought(Shared::new(sought)));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Finding out that raw data is lost, so that nobody waits for the tasks that read it.
+//!
+//! A node that loses the last copy it knows of cannot tell that from a lost acknowledgment. So it
+//! publishes the names, and any node that has one, then or later, says so. Those that nobody has after
+//! two [sweeps](crate::sync::sweeps) are lost. That changes only what planners are told.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::ids::{NameKey, NodeId, PackId};
+use crate::ledger::lost::Search;
+use crate::node::access::{Lookup, NamesMut};
+use crate::node::storage::Place;
+use crate::pack::Manifest;
+use crate::sync::sweeps::Ticket;
+
+#[derive(Debug, Default)]
+pub struct Searches {
+    /// For each name, the searches that have not found it, by their packs and the nodes that began them.
+    unfound: BTreeMap<Box<str>, BTreeMap<(PackId, NodeId), Search>>,
+    /// This node's own that are under way.
+    own: BTreeMap<PackId, Option<Ticket>>,
+}
+
+impl Lookup<'_> {
+    /// A name that is sought twice may have turned up in between, so each search must have ended.
+    pub fn is_lost(self, name: &str) -> bool {
+        let searches = self.names.searches.unfound.get(name);
+        searches.is_some_and(|all| all.values().all(|&it| it == Search::Lost))
+            && self.plans.producer_of(name).is_none()
+    }
+
+    pub fn lost_names(self) -> BTreeSet<Box<str>> {
+        self.names.searches.unfound.keys().filter(|name| self.is_lost(name)).cloned().collect()
+    }
+}
+
+impl NamesMut<'_> {
+    /// Takes a pack that has left the shelf.
+    pub fn seek_if_last(&mut self, pack: &Manifest) {
+        let cx = &*self.cx;
+        // One that was still open has no tokens.
+        let was_last = cx.ledger.pack(pack.id).map_or(pack.id.start == cx.start, |cell| {
+            !cell.released && cx.live_keepers(cell).all(|keeper| keeper == cx.me)
+        });
+        if !was_last {
+            return;
+        }
+        let is_missed = |name: &&str| {
+            !self.storage.shelf().holds(NameKey::of(name))
+                && !self.storage.releases().dooms(cx, name, pack.id)
+        };
+        let names = pack.raw().map(|item| &*item.name).filter(is_missed).map(Box::from).collect();
+        self.cx.ledger.add_sought(pack.id, self.cx.me, names, Search::Begun);
+    }
+
+    pub fn sought_changed(&mut self, pack: PackId, by: NodeId) {
+        let (searches, mut here) = (&mut self.names.searches, Vec::new());
+        for (name, search) in self.cx.ledger.sought(pack, by) {
+            let of_name = searches.unfound.entry(name.into()).or_default();
+            if search == Search::Found {
+                of_name.remove(&(pack, by));
+                if of_name.is_empty() {
+                    searches.unfound.remove(name);
+                }
+                continue;
+            }
+            of_name.insert((pack, by), search);
+            if self.storage.shelf().holds(NameKey::of(name)) {
+                here.push(name.into());
+            } else if search == Search::Begun && by == self.cx.me {
+                searches.own.entry(pack).or_default();
+            }
+        }
+        self.cx.ledger.add_sought(pack, by, here, Search::Found);
+    }
+
+    /// Takes a dataset that has just been stored.
+    pub fn note_found(&mut self, place: Place) {
+        if self.names.searches.unfound.is_empty() {
+            return;
+        }
+        let name = &*self.storage.shelf().item(place).name;
+        for &(pack, by) in
+            self.names.searches.unfound.get(name).into_iter().flat_map(|it| it.keys())
+        {
+            self.cx.ledger.add_sought(pack, by, vec![name.into()], Search::Found);
+            self.cx.push_soon();
+        }
+    }
+
+    pub fn review_searches(&mut self) {
+        for (pack, ticket) in std::mem::take(&mut self.names.searches.own) {
+            if ticket.is_some_and(|ticket| self.cx.sync.sweeps.has_passed(ticket)) {
+                let names = self.cx.ledger.sought(pack, self.cx.me).map(|it| it.0.into()).collect();
+                self.cx.ledger.add_sought(pack, self.cx.me, names, Search::Lost);
+                self.cx.push_soon();
+                continue;
+            }
+            // A run that has read the pack may yet finish.
+            if ticket.is_some() || self.work.slots().reads(pack) {
+                self.names.searches.own.insert(pack, ticket);
+            } else {
+                self.names.searches.own.insert(pack, Some(self.cx.sync.sweeps.ask()));
+                self.cx.push_soon();
+            }
+        }
+    }
+}

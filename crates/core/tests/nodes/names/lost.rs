@@ -1,0 +1,90 @@
+//! A task whose raw input is lost is stuck, on every node and in every plan.
+
+use corvid_core::ids::{PlanId, TaskId};
+use corvid_core::io::{Command, Event, Sealing};
+use corvid_core::plan::{BlockDef, PlanDef};
+
+use super::pass;
+use crate::bench::{Bench, NODES};
+use crate::{block, plan};
+
+const ROVER: usize = 5;
+const WITNESSES: std::ops::Range<u16> = 0..4;
+
+fn rot(bench: &mut Bench) {
+    let pack = bench.hosts[ROVER].node.locate("raw/1").unwrap().1.pack;
+    bench.handle(ROVER, Event::Rotten(pack));
+}
+
+/// A gather of the frame, and another plan that reads its result.
+fn submit_readers(bench: &mut Bench) -> [PlanId; 2] {
+    let map = BlockDef { gather: true, ..block("map", 1, &["raw/{1..2}"], false) };
+    [("p", map), ("q", block("route", 1, &["map/1"], false))].map(|(name, block)| {
+        bench.submit(0, &PlanDef { name: name.into(), ..plan(WITNESSES, vec![block]) })
+    })
+}
+
+#[track_caller]
+fn assert_stuck(bench: &Bench, plans: [PlanId; 2], expected: bool) {
+    let view = bench.hosts[0].node.inspect(bench.now);
+    for plan in plans {
+        let stuck = view.with_suppliers(view.plan_state(plan).unwrap()).stuck_tasks();
+        assert_eq!(stuck == [0], expected);
+        let cause = view.lost_input(TaskId { plan, index: 0 });
+        assert_eq!(cause.as_deref(), expected.then_some("raw/1"));
+    }
+}
+
+#[test]
+fn the_readers_of_a_sealed_frame_that_rotted_are_stuck_until_it_is_put_again() {
+    for put_again_on in [ROVER, 1] {
+        let mut bench = Bench::new();
+        bench.put(ROVER, "raw/1", "one");
+        bench.command(ROVER, Command::Flush).unwrap();
+        bench.messages_of_a_meeting(ROVER, 0);
+        bench.cut(ROVER, 0);
+        bench.put(ROVER, "raw/2", "two");
+        let seal = Sealing { prefix: "raw/".into(), empty: false, partial: false };
+        bench.command(ROVER, Command::Seal(seal)).unwrap();
+        rot(&mut bench);
+        bench.drain();
+        bench.restart(ROVER, bench.hosts[ROVER].disk.clone());
+        let plans = submit_readers(&mut bench);
+        bench.link_all();
+        pass(&mut bench, 2);
+        assert_stuck(&bench, plans, true);
+        bench.restart(0, bench.hosts[0].disk.clone());
+        assert_stuck(&bench, plans, true);
+
+        (1..NODES).for_each(|peer| bench.link(0, peer));
+        bench.put(put_again_on, "raw/1", "one");
+        assert!(bench.run_until(|it| it.accepted.len() == 2));
+        let later = PlanDef {
+            name: "r".into(),
+            ..plan(WITNESSES, vec![block("r", 1, &["raw/1", "never"], false)])
+        };
+        let later = bench.submit(0, &later);
+        assert_stuck(&bench, [later; 2], false);
+    }
+}
+
+#[test]
+fn nothing_is_lost_while_an_absent_node_may_have_it() {
+    const ABSENT: usize = 4;
+    for has_crossed in [true, false] {
+        let mut bench = Bench::new();
+        bench.put(ROVER, "raw/1", "one");
+        bench.command(ROVER, Command::Flush).unwrap();
+        bench.messages_of_a_meeting(ROVER, ABSENT);
+        assert!(!has_crossed || bench.transfer(ROVER, ABSENT));
+        bench.cut(ROVER, ABSENT);
+        rot(&mut bench);
+        let plans = submit_readers(&mut bench);
+        [1, 2, 3, ROVER].into_iter().for_each(|peer| bench.link(0, peer));
+        pass(&mut bench, 2);
+        assert_stuck(&bench, plans, false);
+        bench.link(0, ABSENT);
+        pass(&mut bench, 2);
+        assert_stuck(&bench, plans, !has_crossed);
+    }
+}
