@@ -26,13 +26,24 @@ impl Address {
         Self { text, resolve, known: Vec::new(), lookup: None, has_warned: false }
     }
 
-    /// Tries all of the name's addresses at once, so that a silent one hides no other.
     /// Safe to cancel.
     pub async fn connect(&mut self, limit: Duration) -> io::Result<TcpStream> {
+        self.reach(limit, TcpStream::connect).await
+    }
+
+    /// Tries all of the name's addresses at once, so that a silent one hides no other.
+    pub(crate) async fn reach<
+        T: Send + 'static,
+        F: Future<Output = io::Result<T>> + Send + 'static,
+    >(
+        &mut self,
+        limit: Duration,
+        connect: impl Fn(SocketAddr) -> F,
+    ) -> io::Result<T> {
         let mut calls = JoinSet::new();
         for address in self.resolve().await? {
             // The kernel doubles its wait between tries, and would sleep through a contact.
-            calls.spawn(timeout(limit, TcpStream::connect(address)));
+            calls.spawn(timeout(limit, connect(address)));
         }
         let mut failure = io::Error::new(io::ErrorKind::NotFound, "its name has no address");
         while let Some(call) = calls.join_next().await {

@@ -1,7 +1,6 @@
 //! Calls over an ordinary network: a listener, and a dialler for each listed peer.
 
 use std::collections::HashMap;
-use std::io;
 use std::sync::Arc;
 
 use corvid_core::ids::NodeId;
@@ -59,13 +58,12 @@ pub async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String) {
     loop {
         if !exchange.is_linked(peer) {
             let call = async {
-                let first = address.connect(2 * timing.beat).await?;
-                let second = TcpStream::connect(first.peer_addr()?).await?;
-                // The peer's own call got through meanwhile, and this one might take its place.
-                if exchange.is_linked(peer) {
-                    return Err(io::Error::other("its own call came first"));
-                }
-                exchange.call(peer, (first, second)).await
+                let both = |to| async move {
+                    tokio::try_join!(TcpStream::connect(to), TcpStream::connect(to))
+                };
+                let channels = address.reach(2 * timing.beat, both).await?;
+                // If the peer's own call gets through meanwhile, this one must not take its place.
+                exchange.call(peer, channels, || !exchange.is_linked(peer)).await
             };
             if let Some(call) = exchange.attempt(Some(peer), timing, call).await {
                 exchange.serve(call, timing).await;

@@ -111,6 +111,7 @@ impl Handshaker {
         peer: NodeId,
         call: u64,
         channel: Channel,
+        is_wanted: impl Fn() -> bool,
     ) -> io::Result<Secured> {
         let began = Instant::now();
         socket::prepare(&socket)?;
@@ -118,6 +119,10 @@ impl Handshaker {
         let mut stream = TlsStream::from(self.connector.connect(host, socket).await?);
         let round_trip = began.elapsed();
         let fingerprint = self.admit(&stream, peer)?;
+        // Once it is greeted, the peer may give up its present session.
+        if !is_wanted() {
+            return Err(io::Error::other("its own call came first"));
+        }
         frame::write(&mut stream, self.version, &self.greeting(call, channel)).await?;
         let theirs: Greeting = frame::read(&mut stream, self.version).await?;
         if theirs.node != peer {

@@ -190,11 +190,16 @@ impl Call {
 }
 
 impl Exchange {
-    pub async fn call(&self, peer: NodeId, channels: (TcpStream, TcpStream)) -> io::Result<Call> {
+    pub async fn call(
+        &self,
+        peer: NodeId,
+        channels: (TcpStream, TcpStream),
+        is_wanted: impl Fn() -> bool,
+    ) -> io::Result<Call> {
         let call = rand::random();
         let (messages, payload) = tokio::try_join!(
-            self.handshaker.call(channels.0, peer, call, Channel::Messages),
-            self.handshaker.call(channels.1, peer, call, Channel::Payload),
+            self.handshaker.call(channels.0, peer, call, Channel::Messages, &is_wanted),
+            self.handshaker.call(channels.1, peer, call, Channel::Payload, &is_wanted),
         )?;
         Ok(Call { caller: self.me, messages, payload })
     }

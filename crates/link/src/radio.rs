@@ -109,7 +109,7 @@ async fn take_up(exchange: Arc<Exchange>, radio: SocketAddr, offer: Offer) {
     let call = async {
         let channels = tokio::try_join!(join(Channel::Messages), join(Channel::Payload))?;
         if exchange.me < peer {
-            return exchange.call(peer, channels).await;
+            return exchange.call(peer, channels, || true).await;
         }
         let answer = |socket| exchange.handshaker.answer(socket);
         let (messages, payload) = tokio::try_join!(answer(channels.0), answer(channels.1))?;

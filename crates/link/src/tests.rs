@@ -61,8 +61,10 @@ async fn shake(caller: &Handshaker, answerer: &Handshaker) -> [Result<Secured, S
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let outgoing = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let incoming = listener.accept().await.unwrap().0;
-    let (called, answered) =
-        tokio::join!(caller.call(outgoing, A, 1, Channel::Messages), answerer.answer(incoming));
+    let (called, answered) = tokio::join!(
+        caller.call(outgoing, A, 1, Channel::Messages, || true),
+        answerer.answer(incoming)
+    );
     [called, answered].map(|outcome| outcome.map_err(|cause| cause.to_string()))
 }
 
@@ -288,7 +290,7 @@ async fn a_call_that_is_taken_up_after_its_peers_restart_is_no_second_machine() 
     let mut call = async |start: &Handshaker, number| {
         for channel in [Channel::Messages, Channel::Payload] {
             let socket = TcpStream::connect(address).await.unwrap();
-            held.push(start.call(socket, A, number, channel).await.unwrap());
+            held.push(start.call(socket, A, number, channel, || true).await.unwrap());
         }
     };
     call(&old, 1).await;
@@ -329,4 +331,23 @@ async fn both_ends_of_a_dialled_link_allow_for_its_delay() {
     let (at_a, at_b) = meet(&mut a, &mut b).await;
     // The repair of a lost packet, and then the confirmation.
     assert!(at_a.answer_time.min(at_b.answer_time) >= 4 * DELAY);
+}
+
+#[tokio::test]
+async fn a_slower_call_does_not_replace_the_session_that_began_meanwhile() {
+    let (authority, wire) =
+        (Authority::generate().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let mut a =
+        Links::start(config(&authority, A, &[(B, wire.local_addr().unwrap())])).await.unwrap();
+    let (first, second) = (wire.accept().await.unwrap().0, wire.accept().await.unwrap().0);
+    let mut b = Links::start(config(&authority, B, &[(A, a.address().unwrap())])).await.unwrap();
+    let _sessions = meet(&mut a, &mut b).await;
+    let pass_on = async |mut near: TcpStream| {
+        let mut far = TcpStream::connect(b.address().unwrap()).await.unwrap();
+        tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+    };
+    tokio::select! {
+        _ = soon(async { tokio::join!(pass_on(first), pass_on(second)) }) => {}
+        _ = a.next() => panic!("the slower call made a second session"),
+    }
 }
