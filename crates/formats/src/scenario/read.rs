@@ -260,14 +260,15 @@ fn submissions(
         if !is_new {
             continue;
         }
-        let repeats = repeats(plan, *at, duration, fleet);
+        let handed_in = *at;
+        let repeats = repeats(plan, handed_in, duration, fleet);
         for (at, plan) in repeats.map_err(|error| origins.explain(source, error))? {
             let after = |last: &Submission| last.first_task.saturating_add(last.plan.task_count());
             let first_task = submissions.last().map_or(0, after);
             all_blocks.extend_from_slice(&plan.def().blocks);
             owners.extend((0..plan.blocks().len()).map(|block| (source, origins, block)));
             let source = Arc::clone(source);
-            submissions.push(Submission { at, node: *node, plan, source, first_task });
+            submissions.push(Submission { at, handed_in, node: *node, plan, source, first_task });
         }
     }
 

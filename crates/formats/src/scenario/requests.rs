@@ -21,10 +21,13 @@ const MAX_NAMES: usize = 1_000_000;
 /// Every node keeps every release, so a block's prefixes share one, up to this many.
 const RELEASE_PREFIXES: usize = 1_000;
 
-/// A plan, and when and where it is first submitted. For a repeat, `at` is when it begins.
+/// A plan, and when and where it is first submitted.
 #[derive(Clone, Debug)]
 pub struct Submission {
+    /// When it begins.
     pub at: Millis,
+    /// When it, or its standing plan, is given to the node.
+    pub handed_in: Millis,
     pub node: NodeId,
     pub plan: Arc<Plan>,
     /// The plan's file, as a client would send it.
@@ -219,7 +222,9 @@ fn select(
 ) -> Result<impl Fn(Order) -> Ask + use<>, Flaw> {
     let name = filler.text("plan", plan)?;
     let is_named = |other: &Submission| {
-        other.at <= at && other.plan.def().name == name && other.plan.def().repeat().is_none()
+        other.handed_in <= at
+            && other.plan.def().name == name
+            && other.plan.def().repeat().is_none()
     };
     let plain = known.iter().rposition(is_named).map(|submission| (submission, None));
     let (submission, repeats) = (plain.or_else(|| find_repeats(&name, at, known)))

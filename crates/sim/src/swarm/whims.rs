@@ -108,7 +108,7 @@ impl Planners<'_> {
         let mut places = Vec::new();
         for (place, submission) in self.scenario.submissions.iter().enumerate() {
             let is_first = submission.plan.def().repeat().map(|it| it.number == it.first);
-            if submission.at < self.storm.end && is_first == standing.then_some(true) {
+            if submission.handed_in < self.storm.end && is_first == standing.then_some(true) {
                 places.push(place);
             }
         }
@@ -208,7 +208,7 @@ impl Planners<'_> {
                 };
                 // Two of three witnesses refuse new plans until the third's disk is vouched gone.
                 let strands_a_plan = self.scenario.fleet.nodes.len() < WITNESSES
-                    && self.scenario.submissions.iter().any(|it| it.at >= self.storm.start);
+                    && self.scenario.submissions.iter().any(|it| it.handed_in >= self.storm.start);
                 match self.dice.pick(&[false, true]) || strands_a_plan {
                     true => Command::RetireDestroyed(fault.node),
                     false => Command::Retire(fault.node),

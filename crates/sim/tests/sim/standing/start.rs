@@ -53,3 +53,15 @@ fn a_rover_has_the_shared_input_though_it_is_cut_off_before_the_start() -> Outco
     assert_eq!(world.audit().runners("mesh/2"), [rover]);
     Ok(())
 }
+
+#[test]
+fn a_scenario_can_cancel_a_plan_before_it_begins() -> Outcome {
+    let plan = "start = 'day 0 06:00'\n[[tasks]]\nname = 'mesh/{1..2}'\nkind = 'work'\n\
+                runtime = '10s'\noutput_size = '1 kB'\ndeadline = '1h'";
+    let cancel = "[[cancel]]\nat = '1h'\nnode = 'lander-1'\nplan = 'plan-0'\ntasks = ['mesh/1']";
+    let mut world = Script::new().landers(3).submit("lander-1", plan).with(cancel).start();
+    world.connect_all(&Vec::from_iter(world.scenario().fleet.ids()), FAST);
+    world.run_until(7 * HOUR)?;
+    assert!(world.audit().was_accepted("mesh/2") && world.audit().runners("mesh/1").is_empty());
+    Ok(())
+}
