@@ -276,7 +276,7 @@ pub struct Repeat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stuck {
-    /// Waiting tasks that cannot run until a failed or cancelled one is retried.
+    /// Waiting tasks that cannot run until a failed or cancelled one is retried, or lost data is put again.
     pub stuck: u32,
     /// Local results that cannot be accepted until then.
     pub local: u32,
@@ -460,7 +460,7 @@ pub struct Why {
     /// Twelve of those at most, the furthest from existing first.
     #[serde(default)]
     pub lacks: Vec<Lack>,
-    /// A failed or cancelled task on which a waiting one depends, however indirectly.
+    /// A failed or cancelled task, or lost raw data, on which a waiting task depends, however indirectly.
     #[serde(default)]
     pub stuck_behind: Option<String>,
     /// The retired node that had the last known copy.
