@@ -5,6 +5,7 @@ use std::error::Error;
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::FaultKind;
+use corvid_sim::swarm::Case;
 use corvid_sim::{Script, Simulation};
 
 use crate::{FAST, MB, Outcome, audited};
@@ -120,4 +121,10 @@ fn saved_by_a_new_lander(within: Millis) -> usize {
 #[test]
 fn a_new_lander_gives_all_its_room_at_once() {
     assert_eq!(saved_by_a_new_lander(15 * MINUTE), 20, "it holds its room back");
+}
+
+/// The last lander has far more to repair than fits in its memory.
+#[test]
+fn packs_that_a_rover_has_taken_make_way_for_those_with_one_copy() {
+    Case::new(2_001_000_859).run().unwrap();
 }

@@ -30,10 +30,17 @@ pub struct Repairs {
     waiting: PackSet,
     /// The line is a ring, and goes on from here.
     next: PackId,
-    /// Each with when it was woken, and its number of items.
-    awake: BTreeMap<PackId, (Millis, usize)>,
+    awake: BTreeMap<PackId, Awake>,
     next_turn: Millis,
     pub(super) losses: Losses,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Awake {
+    woken: Millis,
+    items: usize,
+    /// Whether it had two keepers then. One that has been repaired since must not hold up the rest.
+    can_wait: bool,
 }
 
 impl Repairs {
@@ -51,7 +58,7 @@ impl Repairs {
     }
 
     fn room(&self, limits: &Limits) -> usize {
-        limits.awake_items.saturating_sub(self.awake.values().map(|&(_, items)| items).sum())
+        limits.awake_items.saturating_sub(self.awake.values().map(|it| it.items).sum())
     }
 }
 
@@ -75,7 +82,9 @@ impl StorageMut<'_> {
             self.review_pack(pack, false);
             let items =
                 self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
-            self.storage.repairs.awake.insert(pack, (self.cx.now, items));
+            let can_wait =
+                self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_sound(it));
+            self.storage.repairs.awake.insert(pack, Awake { woken: self.cx.now, items, can_wait });
             room = room.saturating_sub(items);
         }
         if !self.storage.repairs.waiting.is_empty() {
@@ -90,11 +99,11 @@ impl StorageMut<'_> {
             self.transport.receivers().flat_map(|(_, peer)| peer.courier.workload()).collect();
         let among_rovers =
             self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
-        for (pack, entry @ (woken, _)) in std::mem::take(&mut self.storage.repairs.awake) {
+        for (pack, entry @ Awake { woken, can_wait, .. }) in
+            std::mem::take(&mut self.storage.repairs.awake)
+        {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
             let at_rest = self.cx.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
-            let can_wait =
-                self.cx.ledger.pack(pack).is_some_and(|cell| self.cx.suspects.is_sound(cell));
             let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
             if moving.contains(&pack)
