@@ -21,7 +21,7 @@ use crate::tasks::{PerTask, Source, Task};
 
 /// A disk lacks room once this share of it is taken by whole packs and one more. The rest is for
 /// records, and for packs that are open or arriving, which the audit does not see.
-const FULL: f64 = 0.75;
+const FULL: f64 = 0.95;
 
 #[derive(Debug, Default)]
 pub struct HoldCheck {

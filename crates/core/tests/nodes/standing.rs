@@ -64,9 +64,12 @@ fn a_release_beside_many_standing_plans_is_judged_in_turns() {
     }
     bench.command(0, Command::Release { prefixes: vec!["raw/".into()], names: vec![] }).unwrap();
     let (mut left, mut unjudged) = (FRAMES, FRAMES);
+    let released = bench.now;
     while left > 0 {
+        assert!(unjudged == 0 || bench.now < released + 30 * SECOND, "{unjudged} are unjudged");
+        // Deleting waits for the sweeps too.
         assert!(bench.now < SOL / 20, "{left} frames are left");
-        bench.wait(5 * SECOND);
+        bench.wait(SECOND);
         let now = (0..FRAMES).filter(|&k| bench.hosts[0].node.locate(&frame(k)).is_some()).count();
         assert!(left - now < FRAMES / 2, "{} frames were deleted in one step", left - now);
         let still = now - bench.reclaimable_bytes(0) as usize / 1000;

@@ -103,8 +103,9 @@ impl Case {
         record: &Record,
         dead_ends: &DeadEnds,
     ) -> Result<(), Failure> {
+        let has_room = self.has_room || progress::has_room(world, &self.group);
         // The `flood` baseline never claims, so it does not redo a result that was lost.
-        if !self.has_room || self.options.policy == "flood" {
+        if !has_room || self.options.policy == "flood" {
             return Ok(());
         }
         check_progress(world, &self.group, self.has_quorum).map_err(Failure::Stuck)?;

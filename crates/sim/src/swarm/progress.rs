@@ -1,6 +1,7 @@
 //! What a fleet that is left in peace must get done.
 
 use corvid_core::Node;
+use corvid_core::fleet::Role;
 use corvid_core::ids::{Hash, NameKey, NodeId, PackId, PlanId, RunId, TaskId};
 use corvid_core::ledger::task::{Motion, TaskCell};
 use corvid_core::node::inspect::Stage;
@@ -10,6 +11,8 @@ use corvid_formats::scenario::{Fault, FaultKind, RawItem, Submission};
 
 use super::fleet::{BROKEN, FLAKY};
 use crate::Simulation;
+
+const LARGEST_PACK_BYTES: u64 = 80_000_000;
 
 /// Every saved pack is on two disks again.
 pub fn check_repair(world: &Simulation) -> Result<(), String> {
@@ -40,6 +43,23 @@ pub fn check_disks(world: &Simulation) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether two of the nodes could each keep one more pack for others. Released data counts as free,
+/// so disks that are jammed with it are no excuse.
+pub fn has_room(world: &Simulation, nodes: &[NodeId]) -> bool {
+    let is_roomy = |&&id: &&NodeId| {
+        let spec = world.scenario().fleet.node(id);
+        let released = world.node(id).map_or(0, |node| node.inspect(0).reclaimable_bytes());
+        let daily = match spec.produces_bytes {
+            0 if spec.role == Role::Rover => spec.storage_bytes / 8,
+            declared => declared,
+        };
+        // The manual has a node keep this free for its instrument and its results.
+        let reserve = 2 * daily + spec.storage_bytes / 20;
+        world.disk(id).used_bytes() + reserve + LARGEST_PACK_BYTES <= spec.storage_bytes + released
+    };
+    nodes.iter().filter(is_roomy).count() >= 2
 }
 
 pub fn lost_data_since(world: &Simulation, id: NodeId, since: Millis) -> bool {
@@ -114,8 +134,11 @@ impl Group<'_> {
                 {
                     continue;
                 }
-                self.check_task(submission, TaskId { plan: id, index }, home)
-                    .map_err(|stuck| format!("{stuck}; its state is {cell:?}"))?;
+                let task = TaskId { plan: id, index };
+                if let Err(stuck) = self.check_task(submission, task, home) {
+                    let waits = Vec::from_iter(self.members().map(|it| it.inspect(0).wait(task)));
+                    return Err(format!("{stuck}; it waits for {waits:?}; its state is {cell:?}"));
+                }
             }
         }
         Ok(())
@@ -127,14 +150,21 @@ impl Group<'_> {
         Some((id, self.members().find(|node| knows(node, id))?))
     }
 
-    /// Whether it is the next repeat of a standing plan that the group knows. A group that may be
+    /// Whether it is a later repeat of a standing plan that the group knows. A group that may be
     /// the one cut off does not take a plan over, and a repeat that is cancelled whole is not made.
     fn should_have_made(&self, place: usize) -> bool {
         let submission = &self.world.scenario().submissions[place];
         let plan = &submission.plan;
-        plan.def().repeat().is_some_and(|it| it.number > it.first)
-            && !(0..plan.task_count()).all(|it| self.world.audit().was_cancelled(&plan.name(it)))
-            && self.informed_of(place - 1).is_some()
+        let Some(repeat) = plan.def().repeat() else { return false };
+        let is_called_off_at = |at| {
+            let mut names = (0..plan.task_count()).map(|task| plan.name(task));
+            names.all(|name| self.world.audit().may_be_cancelled(&name, self.nodes, at))
+        };
+        let first = place - (repeat.number - repeat.first) as usize;
+        // A retry must come within the repeat's period, and stand until a home has heard of it.
+        !is_called_off_at(submission.at + repeat.period)
+            && !is_called_off_at(self.world.now())
+            && (first..place).any(|earlier| self.informed_of(earlier).is_some())
             && (self.has_quorum || self.nodes.contains(&submission.node))
     }
 
