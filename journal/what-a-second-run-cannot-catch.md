@@ -30,6 +30,7 @@ is right or wrong. That is true of the output, but the node can see more than th
 
 Nothing tells who sent the signal, so the run is unsure and not given up: a script that kills its own helper would never finish.
 The cost is a second run for such scripts, and for a program whose process pool ends its workers by a signal.
+On a real node, a run of Python's `with Pool()` was unsure. A script whose step got `SIGKILL` ran again there, and the two outputs were flagged.
 
 Still unseen: a step that starts and is killed between two checks, which are 100 ms apart, and on an older kernel any step that its parent has reaped.
 A 32-bit step on ARM is of the first kind. The script is given that exit status as for any program that cannot run.
