@@ -12,7 +12,6 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |
-| The swarm reports released data as back if it was rescued for a task, and landers that meet only through rovers cannot delete it again. `corvid swarm --seeds 2000100654` shows it | Seen in the swarm |
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | `wait` [goes on](saying-that-raw-data-is-lost.md) for a task whose raw input went with a destroyed node. `why` says that it may be lost | Read |
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |

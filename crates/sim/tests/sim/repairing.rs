@@ -128,3 +128,11 @@ fn a_new_lander_gives_all_its_room_at_once() {
 fn packs_that_a_rover_has_taken_make_way_for_those_with_one_copy() {
     Case::new(2_001_000_859).run().unwrap();
 }
+
+/// Data that stays on rovers is never deleted on release, nor compared with its namesakes.
+#[test]
+fn raw_data_drains_along_rovers_once_the_links_to_landers_have_changed() {
+    for seed in [2_000_100_654, 2_001_000_202, 2_001_000_390] {
+        Case::new(seed).run().unwrap_or_else(|failure| panic!("{seed}: {failure}"));
+    }
+}
