@@ -101,6 +101,12 @@ class Manual(unittest.TestCase):
         ]:
             self.assertIn(expected, printed)
 
+    def test_planning_from_earth_can_be_followed(self) -> None:
+        printed = follow("earth.md")
+        for expected in ["\n31\n15\n4\n", "), from earth", "\n4\n4\n15\n31\n"]:
+            self.assertIn(expected, printed)
+        self.assertRegex(printed, r"results go to +lander-1 \([^)]*\)\n")
+
     def test_the_operators_guide_can_be_followed(self) -> None:
         self.assertIn("all verified", follow("operating.md"))
 

@@ -138,11 +138,13 @@ class Client:
         withdrawn: bool = False,
         hash: str | None = None,
         provisional: bool = False,
+        priority: int | None = None,
     ) -> Content:
         """Reads a dataset into memory, after fetching it if it is on another node.
 
         With `provisional`, the node's own run will do though a second has yet to confirm it,
-        or it is not yet compared with the accepted one.
+        or it is not yet compared with the accepted one. A `priority` of 0 to 9 orders the fetch
+        on every link, and makes it stand for a week.
         """
         query = {"name": name, "withdrawn": withdrawn, "stale": self._stale}
         if provisional:
@@ -157,7 +159,8 @@ class Client:
                 if refused.code not in ("not_here", "damaged", "catching_up"):
                     raise
             # A request ends when the data comes, and a full node may have deleted it again.
-            node.call("POST", "data/fetch", body={"names": [name]})
+            ranked = {} if priority is None else {"priority": priority}
+            node.call("POST", "data/fetch", body={"names": [name], **ranked})
         return Content(
             data=data,
             hash=headers["corvid-hash"],

@@ -127,7 +127,11 @@ impl Client {
 
     /// Asks this node to bring datasets here. Returns at once.
     pub async fn fetch(&self, names: Vec<String>) -> Result<Done> {
-        self.post(&["data", "fetch"], &Names { names }).await
+        self.fetch_at(names, None).await
+    }
+
+    pub async fn fetch_at(&self, names: Vec<String>, priority: Option<u8>) -> Result<Done> {
+        self.post(&["data", "fetch"], &Names { names, priority }).await
     }
 
     pub async fn pin(&self, pin: &Pin) -> Result<Pinned> {

@@ -193,10 +193,6 @@ impl Contact {
     /// The longest one-way delay at which a session takes its steps one after another.
     pub const NEAR: Millis = 2 * SECOND;
 
-    /// How many one-way delays pass from a far link's start until a pack can have crossed it
-    /// either way.
-    pub const DELAYS_TO_SAVE: u64 = 11;
-
     /// The rate from one of its ends to the other.
     pub fn bps_from(&self, sender: NodeId) -> u64 {
         if sender == self.a { self.a_to_b_bps } else { self.b_to_a_bps }
@@ -215,12 +211,6 @@ impl Contact {
     /// Whether an answer comes within seconds, as a session needs.
     pub fn is_interactive(&self) -> bool {
         self.is_two_way() && self.delay <= Self::NEAR
-    }
-
-    /// Whether it ends before that, because the two nodes are so far apart.
-    pub fn is_too_far(&self) -> bool {
-        self.delay > Self::NEAR
-            && self.end.saturating_sub(self.start) < self.delay.saturating_mul(Self::DELAYS_TO_SAVE)
     }
 }
 

@@ -140,6 +140,8 @@ pub enum Command {
     },
     /// Brings these datasets here as cache, if they turn up within a day.
     Fetch(Vec<String>),
+    /// The same for a week, and on every link at this priority.
+    FetchAt(u8, Vec<String>),
     /// Cancels, amends, retries or withdraws tasks.
     Order {
         plan: PlanId,

@@ -141,6 +141,9 @@ pub enum ReadOutcome {
 #[serde(deny_unknown_fields)]
 pub struct Names {
     pub names: Vec<String>,
+    /// From 0 to 9, with 9 first on every link.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -239,6 +239,10 @@ shard_kinds! {
         /// By the node that lost the pack.
         Sought(pack: PackId, by: NodeId) => Reach::All, Rank::Ordinary,
     ];
+    Ranked(list: Shared<Wants>), SMALL_BYTES + list.value.len() * size_of::<NameKey>(), [
+        /// The names that a node asks for at one priority.
+        Ranked(node: NodeId, priority: u8) => Reach::CarriersAndAround(node), Rank::Ordinary,
+    ];
 }
 
 fn is_inside(span: Range<u32>, all: Range<u32>) -> bool {

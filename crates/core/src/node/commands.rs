@@ -45,6 +45,10 @@ impl Node {
             Command::Pin { node, names, keep } => {
                 reply = self.names_mut().pin(node, names, keep)?
             }
+            Command::FetchAt(priority, names) => {
+                self.names_mut().request_at(&names, priority)?;
+                self.storage_mut().review_loans();
+            }
             Command::Fetch(names) => {
                 names
                     .iter()

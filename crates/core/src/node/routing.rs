@@ -141,6 +141,7 @@ impl Node {
             ShardKey::Packs(series) => self.storage_mut().packs_changed(series, range.clone()),
             ShardKey::Terms(panel) => self.acceptance_mut().terms_changed(panel),
             ShardKey::Answer(panel, by) => self.acceptance_mut().answer_heard(panel, by),
+            ShardKey::Ranked(node, priority) => self.names_mut().ranked_changed(node, priority),
             ShardKey::Wants(node) => self.names_mut().wants_changed(node),
             ShardKey::PinPage(node, page) => {
                 if node == self.cx.me {

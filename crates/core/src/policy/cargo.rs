@@ -33,6 +33,8 @@ pub struct Cargo<'a> {
     pub bystander: bool,
     /// Nodes that asked for something in it.
     pub wanted_by: &'a [NodeId],
+    /// The highest priority that a planner gave any of those requests.
+    pub asked_at: Option<u8>,
     /// Many open tasks share something in it.
     pub popular: bool,
     /// Work that is earmarked for this peer needs it.

@@ -57,6 +57,9 @@ pub struct Args {
     /// Replace files that hold other bytes
     #[arg(long)]
     force: bool,
+    /// Fetch at this priority, from 0 to 9 with 9 first. The request then stands for a week
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=9))]
+    priority: Option<u8>,
     /// How long to wait for data from other nodes, and for a plan. A request for data stands for a day
     #[arg(long, default_value = "30s", value_parser = planner::duration)]
     timeout: Millis,
@@ -88,14 +91,15 @@ impl Args {
 }
 
 async fn get_one(client: &Client, output: Output, args: &Args, name: &str) -> Outcome {
-    let download = match download::open(client, &args.query(name), args.timeout).await {
-        Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
-            problem.message.push_str("; other nodes are asked for it, so try again later");
-            name_full_disk(client, output).await;
-            return Err(problem.into());
-        }
-        opened => opened?,
-    };
+    let download =
+        match download::open(client, &args.query(name), args.timeout, args.priority).await {
+            Err(Error::Refused(mut problem)) if problem.code == Code::NotHere => {
+                problem.message.push_str("; other nodes are asked for it, so try again later");
+                name_full_disk(client, output).await;
+                return Err(problem.into());
+            }
+            opened => opened?,
+        };
     let mut content = download.content.clone();
     match &args.out {
         None if let Some(file) = &args.file => {
@@ -249,7 +253,7 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
     for names in first.into_iter().map(|name| vec![name]).chain(pages) {
         let absent = writer.write(names).await?;
         if !absent.is_empty() {
-            client.fetch(absent.clone()).await?;
+            client.fetch_at(absent.clone(), args.priority).await?;
             elsewhere.push(absent);
         }
         bar.set_message(format!("{} written", writer.report.accepted + writer.report.provisional));
@@ -263,7 +267,7 @@ async fn get_many(client: &Client, output: Output, args: &Args, folder: &Path) -
                 patience.quicken();
             } else {
                 // A request ends when the data comes, and a full node may have deleted it again.
-                client.fetch(names.clone()).await?;
+                client.fetch_at(names.clone(), args.priority).await?;
             }
         }
         elsewhere.retain(|names| !names.is_empty());

@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Outcome {
                 continue;
             }
             let query = GetQuery { stale, ..GetQuery::named(&failure.log) };
-            let text = match download::open(client, &query, args.timeout).await {
+            let text = match download::open(client, &query, args.timeout, None).await {
                 Err(error) if error.code() == Some(Code::NotHere) => None,
                 log => Some(String::from_utf8_lossy(&log?.bytes().await?).into_owned()),
             };

@@ -12,7 +12,12 @@ use super::patience::Patience;
 use crate::exit::Exit;
 
 /// Opens the dataset, after having it fetched if it is elsewhere.
-pub async fn open(client: &Client, query: &GetQuery, timeout: Millis) -> Result<Download, Error> {
+pub async fn open(
+    client: &Client,
+    query: &GetQuery,
+    timeout: Millis,
+    priority: Option<u8>,
+) -> Result<Download, Error> {
     let (mut patience, mut fetching) = (Patience::new(Some(timeout)), None);
     loop {
         match client.get(query).await {
@@ -23,7 +28,7 @@ pub async fn open(client: &Client, query: &GetQuery, timeout: Millis) -> Result<
                 ) =>
             {
                 // A request ends when the data comes, and a full node may have deleted it again.
-                client.fetch(vec![query.name.clone()]).await?;
+                client.fetch_at(vec![query.name.clone()], priority).await?;
                 fetching.get_or_insert_with(|| output::spinner(format!("fetching {}", query.name)));
                 if !patience.pause().await {
                     return Err(error);

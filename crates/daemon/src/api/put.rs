@@ -202,14 +202,18 @@ pub async fn flush(State(api): State<Api>) -> Result<Json<Done>> {
 
 /// Ask other nodes for datasets
 ///
-/// Answers at once. The request stands for a day.
+/// Answers at once. The request stands for a day, or with a priority for a week.
 #[utoipa::path(post, path = "/v1/data/fetch", request_body = Names, responses((status = 200, body = Done)))]
 pub async fn fetch(
     State(api): State<Api>,
-    Posted(Names { names }): Posted<Names>,
+    Posted(Names { names, priority }): Posted<Names>,
 ) -> Result<Json<Done>> {
     extract::check_names(&names)?;
-    api.command(Command::Fetch(names)).await
+    api.command(match priority {
+        Some(priority) => Command::FetchAt(priority, names),
+        None => Command::Fetch(names),
+    })
+    .await
 }
 
 /// Ask a node to fetch and keep datasets, or to stop keeping them

@@ -79,7 +79,7 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// One line for each reason that rows were skipped for, and one for links of no use.
+    /// One line for each reason that rows were skipped for, and one if there are no links.
     pub fn warnings(&self) -> Vec<String> {
         const SHOWN: usize = 20;
         let mut by_reason: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
@@ -100,21 +100,7 @@ impl Trace {
                  ends, so check its unit of time and `trace_epoch`"
             ),
         });
-        by_reason.into_iter().map(warning).chain(self.too_far()).chain(empty).collect()
-    }
-
-    fn too_far(&self) -> Option<String> {
-        let by_pair = self.contacts.iter().sorted_by_key(|contact| (contact.a, contact.b));
-        let spans = by_pair.copied().coalesce(|first, next| {
-            let abut = (first.a, first.b, first.end) == (next.a, next.b, next.start);
-            let joined = Contact { end: next.end, delay: first.delay.max(next.delay), ..first };
-            if abut { Ok(joined) } else { Err((first, next)) }
-        });
-        let (file, count) = (&self.file, spans.filter(Contact::is_too_far).count());
-        let delays = Contact::DELAYS_TO_SAVE;
-        (count > 0).then(|| {
-            format!("{file}: {count} of its contacts last under {delays} one-way delays at their longest range, too short to save any data")
-        })
+        by_reason.into_iter().map(warning).chain(empty).collect()
     }
 }
 

@@ -28,7 +28,7 @@ verbs! {
     Submit => Command::Submit(_),
     Pin => Command::Pin { keep: true, .. },
     Unpin => Command::Pin { keep: false, .. },
-    Fetch => Command::Fetch(_),
+    Fetch => Command::Fetch(_) | Command::FetchAt(..),
     Cancel => Command::Order { order: Order::Cancel, .. },
     Retry => Command::Order { order: Order::Retry, .. },
     Priority => Command::Order { order: Order::Priority(_), .. },

@@ -151,7 +151,10 @@ impl Planners<'_> {
                 let (on, names) = self.pins(node);
                 Command::Pin { node: on, names, keep: verb == Verb::Pin }
             }
-            Verb::Fetch => Command::Fetch(vec![self.name()]),
+            Verb::Fetch => match self.name() {
+                name if name.len() % 2 == 0 => Command::Fetch(vec![name]),
+                name => Command::FetchAt((name.len() % 10) as u8, vec![name]),
+            },
             Verb::Cancel | Verb::Retry | Verb::Priority | Verb::Deadline | Verb::Withdraw => {
                 Command::Order { plan, tasks, order: self.order(verb) }
             }

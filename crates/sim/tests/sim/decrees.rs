@@ -467,8 +467,8 @@ fn a_cancelled_task_holds_no_released_input_back() -> Outcome {
 }
 
 #[test]
-fn a_far_link_saves_data_just_when_the_trace_reader_says_so() -> Outcome {
-    for delays in [Contact::DELAYS_TO_SAVE - 1, Contact::DELAYS_TO_SAVE] {
+fn a_dialled_far_link_saves_data_once_it_lasts_eleven_delays() -> Outcome {
+    for delays in [10, 11] {
         let contact = format!("100,{},rover-1,lander-1,4000000,600", 200 + delays * 600);
         let fleet = "name = 'far'\nmax_drift_ppm = 200\nnode = [\
             { name = 'rover-1', role = 'rover', storage = '1 GB', slots = 1 },\
@@ -478,14 +478,13 @@ fn a_far_link_saves_data_just_when_the_trace_reader_says_so() -> Outcome {
             ("fleet.toml", fleet),
             ("contacts.csv", &format!("start,end,a,b,rate,delay\n{contact}")),
         ])?;
-        let warned = scenario.warnings.iter().any(|warning| warning.contains("too short"));
         let mut world =
             Simulation::new(scenario, Options { dials_far: true, ..Options::default() })?;
         world.put_now(NodeId(0), "raw/0", 4 * MB)?;
         world.put_now(NodeId(1), "raw/1", 4 * MB)?;
         world.run_until(20 * HOUR)?;
         let saved = ["raw/0", "raw/1"].iter().all(|name| holders(&world, name).len() == 2);
-        assert_eq!((saved, warned), (delays == Contact::DELAYS_TO_SAVE, !saved));
+        assert_eq!(saved, delays == 11);
     }
     Ok(())
 }

@@ -90,7 +90,9 @@ impl Selection<'_> {
 
     fn contacts_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, &Contact)> {
         let contacts = self.cx.forecast.contacts.iter().filter(move |c| c.a == node || c.b == node);
-        contacts.filter(|c| !c.is_too_far()).map(move |c| (if c.a == node { c.b } else { c.a }, c))
+        contacts
+            .filter(|c| c.is_interactive())
+            .map(move |c| (if c.a == node { c.b } else { c.a }, c))
     }
 
     /// Whether enough are left of their open term, or else of themselves, to open the next.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
 use crate::absence::{Absences, News};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Role};
 use crate::ids::NodeId;
 use crate::io::Write;
 use crate::ledger::clocks::Beacon;
@@ -88,7 +88,10 @@ impl Suspects {
     pub fn calls_on(&self, cell: &PackCell, me: NodeId, fleet: &Fleet) -> bool {
         let keeps = cell.kept_by(me);
         let is_lost = |node| self.is_overdue(node) || keeps && self.is_silent(node);
-        cell.calls_on(me, |node| fleet.role(node), is_lost)
+        // A relay is a lander's equal only while it carries the pack to an archive.
+        let is_archive = |node| fleet.role(node) == Role::Archive;
+        let is_bound = || !cell.keepers().any(is_archive) && fleet.ids().any(is_archive);
+        cell.calls_on(me, |node| (fleet.role(node), !fleet.is_relay(node) || is_bound()), is_lost)
     }
 }
 

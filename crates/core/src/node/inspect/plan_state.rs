@@ -188,9 +188,8 @@ impl Inspector<'_> {
             .filter_map(|(batch, _)| Some((batch.number, ledger.batch(batch)?.clone())))
             .collect();
         let voters = ledger.voters(id);
-        let (homes, mut submitters) =
-            (self.node.plans.homes_of(&self.node.cx, id), header.homes.to_vec());
-        submitters.retain(|&home| ledger.takeovers(id).is_submitter(&header, home));
+        let homes = self.node.plans.homes_of(&self.node.cx, id);
+        let submitters = ledger.takeovers(id).submitters(&header);
         let chances = self.chances.clone();
         Some(PlanState {
             id,

@@ -5,6 +5,7 @@ mod displaced;
 mod fetches;
 mod missing;
 mod pinned;
+mod ranked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -55,6 +56,7 @@ struct Asker {
 enum List {
     Wants,
     Pins(PageId),
+    Ranked(u8),
 }
 
 #[derive(Debug, Default)]
@@ -258,6 +260,7 @@ impl NamesMut<'_> {
         }
         (self.names.requests.stale, self.names.requests.newly_made) = (false, false);
         self.cx.pace.wants.spend(self.cx.now);
+        self.prune_ranked();
         let value = self.current_wants();
         let Requests { too_large, pinned, .. } = &mut self.names.requests;
         too_large.retain(|name, _| value.binary_search(name).is_ok() || pinned.contains(name));

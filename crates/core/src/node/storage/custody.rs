@@ -48,11 +48,15 @@ impl Custody {
         }
     }
 
-    /// Whether the pack's keepers are of the roles on which copies come to rest.
+    /// Whether the pack's keepers are of the roles on which copies come to rest. They rest on a relay
+    /// only for want of two landers or archives.
     pub fn is_drained(&self, fleet: &Fleet, cell: &PackCell) -> bool {
         let mut roles = cell.keepers().map(|keeper| fleet.role(keeper));
+        let mut stations =
+            fleet.ids().filter(|&it| fleet.role(it) > Role::Rover && !fleet.is_relay(it));
         let (first, second) = (roles.next(), roles.next());
         [first.max(second), first.min(second)] == self.final_roles.map(Some)
+            && !(cell.keepers().any(|keeper| fleet.is_relay(keeper)) && stations.nth(1).is_some())
     }
 
     pub fn highest_role(&self) -> Role {

@@ -124,16 +124,25 @@ impl StorageMut<'_> {
     /// has to pass it on.
     fn may_wait(&self, cell: &PackCell) -> bool {
         let is_archive = |&node: &NodeId| self.cx.fleet.role(node) == Role::Archive;
-        let meets_archives =
-            || is_archive(&self.cx.me) || self.transport.contacts().meetings.keys().any(is_archive);
+        let mut met = self.transport.contacts().meetings.keys();
+        let mut meets_archives =
+            || is_archive(&self.cx.me) || met.any(|&node| self.is_outlet(node));
         self.storage.custody.is_drained(&self.cx.fleet, cell)
             || !self.transport.receivers().any(|(&peer, _)| self.drains_to(cell, peer))
                 && (!cell.kept_by(self.cx.me) || meets_archives())
     }
 
+    /// Whether it is an archive, or a relay that may lead to one.
+    fn is_outlet(&self, node: NodeId) -> bool {
+        self.cx.fleet.role(node) == Role::Archive || self.cx.fleet.is_relay(node)
+    }
+
     fn drains_to(&self, cell: &PackCell, peer: NodeId) -> bool {
-        self.cx.fleet.role(peer) == Role::Archive
+        let is_on_its_way =
+            || self.cx.fleet.is_relay(peer) && cell.keepers().any(|keeper| self.is_outlet(keeper));
+        self.is_outlet(peer)
             && !cell.kept_by(peer)
+            && !is_on_its_way()
             && !self.storage.custody.is_drained(&self.cx.fleet, cell)
     }
 
@@ -202,10 +211,7 @@ impl StorageMut<'_> {
             // One that took nothing of the last lot, as when it is full, waits for the next search.
             let takes = self.transport.is_sending_to(id)
                 || !self.storage.stowing.next_for.contains_key(&id);
-            self.cx.fleet.role(id) == Role::Archive
-                && peer.load.is_some()
-                && peer.courier.is_running_out()
-                && takes
+            self.is_outlet(id) && peer.load.is_some() && peer.courier.is_running_out() && takes
         });
         for peer in hungry.map(|(&id, _)| id).collect::<Vec<_>>() {
             let Some(first) =

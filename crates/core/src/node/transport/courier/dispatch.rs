@@ -221,6 +221,7 @@ impl TransportMut<'_> {
             direct: direct_until.is_some(),
             bystander: self.is_bystander(to, &stored.manifest),
             wanted_by,
+            asked_at: self.names.requests().priority_of(pack),
             popular,
             earmarked,
             results: &results,
