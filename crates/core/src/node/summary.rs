@@ -24,6 +24,7 @@ impl Summary<'_> {
             figures: Figures::default(),
             runway: self.storage.runway(),
             doubled_bytes: self.storage.doubled_bytes(),
+            raw_room_bytes: self.storage.room_for(self.cx, Tenant::Instrument),
             repair_room_bytes: self
                 .storage
                 .room_for(self.cx, Tenant::Repair)

@@ -12,6 +12,9 @@ const SHORT_SILENCES: u64 = 5;
 /// No work is put off for more than this many times the `silence` past its deadline.
 const OVERDUE_SILENCES: u64 = 5;
 
+/// A rover that shares its reserve keeps one part in this many of its disk for its own instrument.
+pub const UNSHARED_SHARE: u64 = 16;
+
 pub fn is_short_runway(fleet: &Fleet, runway: Option<Millis>) -> bool {
     runway.is_some_and(|left| left / SHORT_SILENCES < fleet.silence)
 }
@@ -50,11 +53,24 @@ pub struct Load {
     pub runway: Option<Millis>,
     /// What of its backlog another rover keeps too.
     pub doubled_bytes: u64,
+    /// What it can still take from its own instrument.
+    pub raw_room_bytes: u64,
 }
 
 impl Load {
     pub fn is_short_of_links(&self, fleet: &Fleet) -> bool {
         is_short_runway(fleet, self.runway)
+    }
+
+    /// The room that it would have for raw data if its team kept one copy of everything.
+    pub fn headroom_bytes(&self) -> u64 {
+        self.raw_room_bytes + self.doubled_bytes / 2
+    }
+
+    /// Whether a rover with this runway and room shares its reserve with this node. The reserve is
+    /// against a cut, in which a whole team fills up, so it is best used by whoever has least.
+    pub fn overflows_to(&self, fleet: &Fleet, runway: Option<Millis>, raw_room_bytes: u64) -> bool {
+        self.is_short_of_links(fleet) && runway.is_some() && self.raw_room_bytes < raw_room_bytes
     }
 
     pub fn puts_off(&self, view: &View<'_>, urgency: Urgency, is_tied: bool) -> bool {
@@ -76,7 +92,11 @@ impl Load {
         }
         let rooms =
             [&mut self.room_bytes, &mut self.result_room_bytes, &mut self.repair_room_bytes];
-        for bytes in rooms.into_iter().chain([&mut self.undrained_bytes]) {
+        for bytes in rooms.into_iter().chain([
+            &mut self.undrained_bytes,
+            &mut self.doubled_bytes,
+            &mut self.raw_room_bytes,
+        ]) {
             *bytes = MOST_BYTES.min(*bytes);
         }
         self

@@ -3,14 +3,14 @@
 //! Unsaved data is lost only with its rover, and refused data is lost for certain. So those links
 //! go by the room that each pack frees, and the team shares the room that it has left.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
-use corvid_core::policy::{Cargo, Load, View};
+use corvid_core::policy::{Cargo, Load, UNSHARED_SHARE, View};
 
-use super::keeping::{is_backlogged, is_dead_end};
-use crate::routes::{Routes, Target};
+use super::keeping::{self, is_backlogged, is_dead_end};
+use crate::routes::Routes;
 
 /// When a rover comes under some degree of pressure: once a backlog leaves less than this
 /// percentage of its disk for guests, or its runway is under this many times the `silence`.
@@ -21,14 +21,15 @@ struct Limit {
 
 /// Its links out go by room.
 const PRESSED: Limit = Limit { room_percent: 6, silences: 10 };
-/// It is no way out for a rover that is pressed. The margin keeps a team from passing its backlog round.
+/// It is a way out for a pressed rover only if it has more room. The margin keeps a team from
+/// passing its backlog round.
 const BEHIND: Limit = Limit { room_percent: 21, silences: 15 };
-/// A rover carries for a teammate while it has one part in this many of its disk more to spare.
+/// Two rovers are level if their room differs by less than one part in this many of a disk.
 const LEVEL_SHARE: u64 = 32;
-/// Each pack that it carries takes room twice until it leaves, so it stops at this share of its disk.
-const DOUBLED_SHARE: u64 = 16;
-/// A rover that is this many times nearer to a lander is a way out, though it is behind itself.
-const NEARER: u64 = 2;
+/// A backlog of one part in this many of a disk begins to use links that are idle.
+const SPILL_SHARE: u64 = 16;
+/// Rovers that have this many [`LEVEL_SHARE`]s less room than this one are all equally needy.
+pub const MOST_NEED: u64 = 6;
 
 impl Limit {
     fn is_passed(&self, view: &View<'_>, node: NodeId, load: &Load) -> bool {
@@ -42,70 +43,136 @@ impl Limit {
 /// The copies that a team is rid of when a pack leaves it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frees {
-    Both,
+    /// With how much the other keeper needs its room, up to [`MOST_NEED`].
+    Both(u64),
     One,
     /// It has left already, or this node only caches it.
     Nothing,
 }
 
-/// The rovers that were behind when they were last met.
+/// What a rover's backlog means for one pack on one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    Usual,
+    /// The peer has far less to carry, so it takes the pack over if the link has time. A shortage
+    /// takes days to show, and the contacts of those days do not come back.
+    Spills,
+    /// This rover is pressed, and the peer is a way out.
+    Out(Frees),
+    /// The peer is no way out, so a copy there would only take room that raw data needs.
+    Stays,
+}
+
+/// How a neighbour compared with this rover, when they last met.
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    /// It is behind too, and has no more room.
+    shares_shortage: bool,
+    /// It has more room, and under half the backlog.
+    is_light: bool,
+    need: u64,
+}
+
+impl Standing {
+    fn of(view: &View<'_>, peer: NodeId, load: &Load) -> Self {
+        let margin = margin(view, peer);
+        let is_roomier = load.headroom_bytes() > view.load.headroom_bytes() + margin;
+        let lack = (view.load.raw_room_bytes + margin).saturating_sub(load.raw_room_bytes);
+        Self {
+            shares_shortage: BEHIND.is_passed(view, peer, load) && !is_roomier,
+            is_light: is_roomier && load.undrained_bytes < view.load.undrained_bytes / 2,
+            need: MOST_NEED.min(lack / margin),
+        }
+    }
+}
+
+fn margin(view: &View<'_>, peer: NodeId) -> u64 {
+    view.fleet.node(peer).storage_bytes.div_ceil(LEVEL_SHARE).max(1)
+}
+
 #[derive(Default)]
 pub struct Team {
-    behind: BTreeSet<NodeId>,
+    standings: BTreeMap<NodeId, Standing>,
 }
 
 impl Team {
-    /// What sending the pack frees, if this rover is pressed and the peer is a way out.
-    pub fn frees(
+    pub fn flow(
         &mut self,
         routes: &mut Routes,
         view: &View<'_>,
         (peer, load): (NodeId, &Load),
         cargo: &Cargo<'_>,
-    ) -> Option<Frees> {
-        if BEHIND.is_passed(view, peer, load) {
-            self.behind.insert(peer);
-        } else {
-            self.behind.remove(&peer);
+    ) -> Flow {
+        if view.role(view.me) != Role::Rover {
+            return Flow::Usual;
         }
+        let standing = Standing::of(view, peer, load);
+        self.standings.insert(peer, standing);
+        let is_raw_for_rover = !cargo.label.is_results() && view.role(peer) == Role::Rover;
+        let fits = cargo.bytes <= room(view, peer, load, cargo);
         if !PRESSED.is_passed(view, view.me, &view.load) {
-            return None;
+            let spills = is_raw_for_rover
+                && fits
+                && standing.is_light
+                && self.may_spill(routes, view, cargo);
+            return if spills { Flow::Spills } else { Flow::Usual };
         }
-        let mut is_way_out = |node| {
-            let mut delay = |from| routes.delay(view, from, Target::Above(Role::Rover));
-            !self.behind.contains(&node) || NEARER * delay(node) < delay(view.me)
-        };
-        if !is_way_out(peer) {
-            return None;
+        let frees = self.frees(view, peer, cargo);
+        // A second copy takes room at once, and frees none until the pack has gone further.
+        let crowds_peer = is_raw_for_rover
+            && frees == Frees::One
+            && BEHIND.is_passed(view, peer, load)
+            && load.raw_room_bytes < view.load.raw_room_bytes + margin(view, peer);
+        if fits && !standing.shares_shortage && !crowds_peer {
+            Flow::Out(frees)
+        } else if is_raw_for_rover && view.load.runway.is_some() {
+            Flow::Stays
+        } else {
+            Flow::Usual
         }
+    }
+
+    fn standing(&self, node: NodeId) -> Standing {
+        self.standings.get(&node).copied().unwrap_or_default()
+    }
+
+    fn may_spill(&self, routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> bool {
+        let is_laden = |keeper| view.role(keeper) == Role::Rover && !self.standing(keeper).is_light;
+        view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / SPILL_SHARE
+            && cargo.cell.kept_by(view.me)
+            && !cargo.leaving
+            && cargo.cell.keepers().all(is_laden)
+            // In a cut no peer can pass it on.
+ && !routes.stranded(view)
+    }
+
+    fn frees(&self, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> Frees {
+        let others = || cargo.cell.keepers().filter(|&keeper| keeper != view.me);
         let passes_it_on = |keeper: NodeId| match view.role(keeper) {
-            _ if keeper == view.me || view.absences.is_overdue(keeper) => false,
-            Role::Rover => is_way_out(keeper),
+            _ if view.absences.is_overdue(keeper) => false,
+            Role::Rover => !self.standing(keeper).shares_shortage,
             // Only another of its kind can take this rover's place beside one that meets none.
             _ => view.role(peer) == Role::Rover || !is_dead_end(view, keeper),
         };
-        let cell = cargo.cell;
-        Some(if !cell.kept_by(view.me) || cargo.leaving || cell.keepers().any(passes_it_on) {
-            Frees::Nothing
-        } else if cell.keepers().filter(|&keeper| view.role(keeper) == Role::Rover).count() == 2 {
-            Frees::Both
-        } else {
-            Frees::One
-        })
+        if !cargo.cell.kept_by(view.me) || cargo.leaving || others().any(passes_it_on) {
+            return Frees::Nothing;
+        }
+        match others().find(|&keeper| view.role(keeper) == Role::Rover) {
+            Some(other) => Frees::Both(self.standing(other).need),
+            None => Frees::One,
+        }
     }
 }
 
-/// Whether a teammate with more room should keep this unsaved pack too, so that its links carry it.
-/// Otherwise the rover with the worst links would refuse data while the others had room for days.
-pub fn levels_room(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Cargo<'_>) -> bool {
-    let storage = view.fleet.node(peer).storage_bytes;
-    let margin = cargo.bytes.max(storage / LEVEL_SHARE);
-    view.load.is_short_of_links(view.fleet)
-        && load.runway.is_some()
-        && load.doubled_bytes < storage / DOUBLED_SHARE
-        && load.result_room_bytes > view.load.result_room_bytes + margin
-        && !cargo.label.is_results()
-        && cargo.cell.kept_by(view.me)
-        && !cargo.cell.was_saved()
-        && !cargo.leaving
+/// What the peer has for the pack, with its reserve if it shares that with this rover.
+fn room(view: &View<'_>, peer: NodeId, load: &Load, cargo: &Cargo<'_>) -> u64 {
+    let usual = keeping::room(load, cargo);
+    if cargo.label.is_results()
+        || !view.load.overflows_to(view.fleet, load.runway, load.raw_room_bytes)
+    {
+        return usual;
+    }
+    usual.max(
+        load.raw_room_bytes.saturating_sub(view.fleet.node(peer).storage_bytes / UNSHARED_SHARE),
+    )
 }

@@ -54,8 +54,8 @@ impl Hauler {
         match tuning.haul {
             Haul::Ladder => ladder::carry(tuning, routes, view, peer, load, cargo),
             Haul::Worth => {
-                let frees = self.team.frees(routes, view, (peer, load), cargo);
-                let question = Question { tuning, routes, view, peer, load, cargo, frees };
+                let flow = self.team.flow(routes, view, (peer, load), cargo);
+                let question = Question { tuning, routes, view, peer, load, cargo, flow };
                 question.answer(|routes| self.futures(tuning, routes, view, peer))
             }
         }

@@ -1,5 +1,7 @@
 //! A team whose links out carry less than its instruments make, for days.
 
+use std::ops::Range;
+
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::{NodeReport, Wait};
 use corvid_core::policy::Limit;
@@ -55,6 +57,12 @@ impl Team {
 
     fn report(&self, at: NodeId) -> NodeReport {
         self.world.node(at).unwrap().inspect(0).report(self.rovers[0])
+    }
+
+    fn unsaved(&self, rounds: Range<u32>) -> usize {
+        let names =
+            rounds.flat_map(|n| (0..8).map(move |k| format!("raw/{n}/{}/{}", k / 4, k % 4)));
+        names.filter(|name| !self.world.audit().was_saved(name)).count()
     }
 
     /// Gives each rover a good link for half a day.
@@ -271,5 +279,50 @@ fn a_task_whose_hosts_are_all_short_runs_once_it_is_long_overdue() -> Outcome {
     assert!(team.world.audit().was_saved("mesh/80/0/0"));
     team.recover()?;
     audited(team.world);
+    Ok(())
+}
+
+#[test]
+fn it_still_runs_tasks_whose_results_are_slight() -> Outcome {
+    let plan = tasks("class", "80..80", "nodes = ['rover-1', 'rover-2']").replace("2 MB", "2 kB");
+    let mut team = Team::new(Script::new().submit("lander-1", &plan));
+    team.play(90, [13, 13])?;
+    assert!(team.report(team.lander).is_short_of_links);
+    assert!(team.world.audit().was_saved("class/80/0/0"));
+    team.recover()?;
+    audited(team.world);
+    Ok(())
+}
+
+/// Both rovers have room for guests throughout, so only their runway stops the second copies.
+#[test]
+fn a_team_with_a_runway_stops_doubling_its_backlog_and_saves_it_all_later() -> Outcome {
+    let mut team = Team::new(Script::new());
+    team.play(30, [16, 16])?;
+    assert_eq!(team.unsaved(0..29), 0);
+    team.play(25, [16, 16])?;
+    assert!(team.unsaved(0..54) > 40, "{}", team.unsaved(0..54));
+    team.recover()?;
+    assert_eq!(team.unsaved(0..55), 0);
+    audited(team.world);
+    Ok(())
+}
+
+#[test]
+fn a_backlog_uses_idle_links_before_there_is_a_runway() -> Outcome {
+    let mut world = Script::new().rovers(3, "1 GB").landers(2).start();
+    let [maker, mate, light, lander] = world.ids(["rover-1", "rover-2", "rover-3", "lander-1"]);
+    world.connect(light, lander, FAST);
+    world.connect(maker, mate, FAST);
+    for k in 0..30 {
+        world.put_now(maker, &format!("raw/{k}"), 5 * MB)?;
+        world.run_for(2 * MINUTE)?;
+    }
+    world.run_for(HOUR)?;
+    world.connect(maker, light, FAST);
+    world.run_for(10 * MINUTE)?;
+    let taken = world.node(light).unwrap().inspect(0).report(light).used_bytes;
+    assert!(taken > Some(50 * MB), "{taken:?}");
+    audited(world);
     Ok(())
 }

@@ -11,9 +11,12 @@ use crate::needs::Demand;
 use crate::pack::Lineage;
 use crate::plan::Block;
 use crate::time::Millis;
+use crate::time::SECOND;
 
 /// A task may fail on this many nodes before it is given up on.
 const ATTEMPTS: usize = 3;
+/// A slot that gives less than this makes under 100 MB of results a day.
+const SLIGHT_BYTES_PER_S: u64 = 1000;
 
 impl Context {
     pub fn attempts(&self) -> usize {
@@ -24,9 +27,12 @@ impl Context {
         demand.hosts().filter(|&host| !self.is_retired(host))
     }
 
-    /// Whether a task of the block needs every node that may run it.
+    /// Whether a task of the block stays with a rover that is short of links: it needs every node that
+    /// may run it, or its results come too slowly to take much from raw data.
     pub fn is_tied(&self, block: &Block) -> bool {
-        self.hosts(block.demand(&self.fleet)).nth(if block.verify { 2 } else { 1 }).is_none()
+        let expected = self.ledger.expected(block);
+        expected.output_bytes / SLIGHT_BYTES_PER_S < expected.runtime / SECOND
+            || self.hosts(block.demand(&self.fleet)).nth(if block.verify { 2 } else { 1 }).is_none()
     }
 
     pub fn is_closed(&self, task: TaskId) -> bool {

@@ -45,7 +45,7 @@ enum Reach {
 impl Tenant {
     fn reach(self) -> Reach {
         match self {
-            Self::Guest | Self::GuestResult | Self::Cache => Reach::Cached,
+            Self::Guest | Self::GuestResult | Self::Overflow | Self::Cache => Reach::Cached,
             Self::Repair | Self::Asked => Reach::Needed,
             Self::Output => Reach::Pinned,
             Self::Instrument => Reach::Stranded,

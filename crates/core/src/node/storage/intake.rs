@@ -111,7 +111,7 @@ impl StorageMut<'_> {
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
         let tenant = match self.tenant(&manifest, custody) {
-            Tenant::Guest if self.shares_reserve_with(peer) => Tenant::GuestResult,
+            Tenant::Guest if self.shares_reserve_with(peer) => Tenant::Overflow,
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };
@@ -175,15 +175,10 @@ impl StorageMut<'_> {
             && self.cx.full_size(manifest.size()) > self.storage.room_for(self.cx, Tenant::Guest)
     }
 
-    /// The reserve is against a cut, in which a whole team fills up. So a rover that is short of links
-    /// lets a teammate that has less left reach as far into it as results may.
     fn shares_reserve_with(&self, peer: NodeId) -> bool {
         let load = self.transport.peers().get(&peer).and_then(|peer| peer.load.as_ref());
-        self.storage.runway().is_some()
-            && load.is_some_and(|load| {
-                load.is_short_of_links(&self.cx.fleet)
-                    && load.result_room_bytes < self.storage.room_for(self.cx, Tenant::GuestResult)
-            })
+        let room = self.storage.room_for(self.cx, Tenant::Instrument);
+        load.is_some_and(|load| load.overflows_to(&self.cx.fleet, self.storage.runway(), room))
     }
 
     /// Whether it is only running tasks, and fetches under way, that leave no room for another fetch.
@@ -202,7 +197,10 @@ impl StorageMut<'_> {
     fn would_crowd_repairs(&self, pack: PackId, bytes: u64, tenant: Tenant) -> bool {
         let held = self.storage.room_held_for_repairs(self.cx, self.transport);
         held > 0
-            && matches!(tenant, Tenant::Guest | Tenant::GuestResult | Tenant::Repair)
+            && matches!(
+                tenant,
+                Tenant::Guest | Tenant::GuestResult | Tenant::Repair | Tenant::Overflow
+            )
             && !self.cx.ledger.pack(pack).is_some_and(|cell| cell.was_saved() && !cell.saved())
             && bytes.saturating_add(held) > self.storage.room_for(self.cx, tenant)
     }

@@ -10,6 +10,7 @@ use crate::ledger::BatchId;
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::node::context::Context;
+use crate::policy::UNSHARED_SHARE;
 
 /// An instrument works in bursts, so a cut of 30 hours can span two days' data.
 const DAYS_KEPT_FREE: u64 = 2;
@@ -44,6 +45,8 @@ pub enum Tenant {
     Guest,
     /// The same, of results.
     GuestResult,
+    /// The same, of raw data from a rover that is short of links and has less room.
+    Overflow,
     /// A copy that this node can delete again at any time.
     Cache,
     /// A guest that is raw data, and is short of a copy or drains from a node that is full.
@@ -171,6 +174,9 @@ impl Storage {
         let kept_free = match tenant {
             Tenant::GuestResult if results < share / 2 => self.reserve(cx) / 4,
             Tenant::GuestResult | Tenant::Repair => above_guests,
+            Tenant::Overflow => {
+                above_guests.min(self.fetch_margin(cx) + cx.spec().storage_bytes / UNSHARED_SHARE)
+            }
             // The reserve has a share for results already.
             Tenant::Guest => above_guests + self.awaited_room(cx).saturating_sub(share),
             Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,

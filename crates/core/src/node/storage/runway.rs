@@ -15,6 +15,8 @@ const LEAST_SHARE: u64 = 32;
 const LEAST_HALF_SILENCES: u64 = 3;
 /// The past counts for this many times the `silence`, so that it does not hide a new shortage.
 const MEMORY_SILENCES: u64 = 5;
+/// A review goes through every pack, so there is one in this share of the `silence`.
+const REVIEW_SHARE: u64 = 192;
 /// A crash loses at most this share of the `silence` of a trend.
 const WRITE_SHARE: u64 = 48;
 
@@ -23,6 +25,8 @@ pub struct Runway {
     trend: Option<Trend>,
     /// When the trend was written, in mission time, if it is on the disk.
     written: Option<Millis>,
+    /// On the local clock.
+    next_review: Millis,
     /// The backlog at the last review.
     packs: PackSet,
     /// Until raw data is refused, if the backlog goes on growing as it has.
@@ -57,9 +61,10 @@ struct Backlog {
 
 impl StorageMut<'_> {
     pub(super) fn review_runway(&mut self) {
-        if self.cx.spec().role != Role::Rover {
+        if self.cx.spec().role != Role::Rover || self.cx.now < self.storage.runway.next_review {
             return;
         }
+        self.storage.runway.next_review = self.cx.now + self.cx.fleet.silence / REVIEW_SHARE;
         let (now, silence) = (self.cx.mission_time(), self.cx.fleet.silence);
         let (least, memory) =
             (self.cx.spec().storage_bytes / LEAST_SHARE, silence.saturating_mul(MEMORY_SILENCES));
@@ -94,12 +99,13 @@ impl StorageMut<'_> {
         let least_age = silence / 2 * LEAST_HALF_SILENCES;
         let is_draining =
             trend.peaked - trend.since <= least_age && now - trend.peaked > silence / 2;
-        if is_stuck || is_draining || backlog.bytes <= trend.low_bytes.max(least) {
+        let has_drained = is_draining && now - trend.peaked > least_age;
+        if is_stuck || has_drained || backlog.bytes <= trend.low_bytes.max(least) {
             *trend = Trend { drained: trend.drained, ..fresh };
         }
         let (age, growth) = (memory.min(now - trend.since), backlog.bytes - trend.low_bytes);
-        runway.left =
-            (age > least_age).then(|| (age as f64 * room as f64 / growth as f64) as Millis);
+        runway.left = (age > least_age && !is_draining)
+            .then(|| (age as f64 * room as f64 / growth as f64) as Millis);
         self.save_trend(backlog.bytes > least);
     }
 
