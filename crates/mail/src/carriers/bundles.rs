@@ -99,9 +99,11 @@ impl Client {
     }
 
     pub async fn receive(self, arrivals: Arrivals) {
-        let mut warning = Warning::default();
+        let (mut warning, address) = (Warning::default(), self.agent.address);
         while let Err(fault) = self.collect(&arrivals).await {
-            warning.give(format_args!("cannot collect letters, and will keep trying: {fault}"));
+            warning.give(format_args!(
+                "cannot collect letters, and will keep trying: {address}: {fault}"
+            ));
             sleep(POLL_GAP).await;
         }
     }
@@ -144,7 +146,7 @@ impl Client {
             let causes =
                 std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
             let cause = causes.last().unwrap_or(&error);
-            io::Error::other(format!("the agent at {address}: {cause}"))
+            io::Error::other(cause.to_string())
         })
     }
 }

@@ -58,8 +58,7 @@ impl Transmitter {
             if self.idle_at > now {
                 sleep_until(self.idle_at).await;
             }
-            let sent = socket.send_to(&datagram, to).await;
-            sent.map_err(|cause| io::Error::new(cause.kind(), format!("{to}: {cause}")))?;
+            socket.send_to(&datagram, to).await?;
             let airtime = scales.airtime(letter, datagram.len() + FRAMING_BYTES, terms.bps);
             self.idle_at = self.idle_at.max(now - MOST_LAG) + airtime;
         }

@@ -83,10 +83,7 @@ impl Outbox {
                     Some(letter) => writer.put(&letter, || answer.is_closed()),
                     None => writer.check(),
                 };
-                let dir = writer.listing.dir.display();
-                answer
-                    .send(done.map_err(|it| io::Error::new(it.kind(), format!("{dir}: {it}"))))
-                    .ok();
+                answer.send(done).ok();
             }
         })?;
         Ok(Self(jobs))

@@ -7,9 +7,9 @@ pub mod radio;
 mod route;
 
 use std::collections::BTreeSet;
-use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::{fmt, io};
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 pub use self::bundles::{Agent, Endpoint};
-use self::route::Outlet;
+use self::route::{Outlet, Timetable};
 use crate::pass::{Oracle, Pass, Scales};
 
 /// Beyond this, letters wait where they are: in a folder, an agent or a socket's buffer.
@@ -61,6 +61,16 @@ pub enum Way {
     },
     /// To this `host:port`.
     Datagrams(String),
+}
+
+impl fmt::Display for Way {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder { outbox, .. } => outbox.display().fmt(f),
+            Self::Bundles { agent, .. } => agent.address.fmt(f),
+            Self::Datagrams(address) => address.fmt(f),
+        }
+    }
 }
 
 /// Dropping it stops them all.
@@ -115,7 +125,10 @@ impl Carriers {
                 }
                 Way::Datagrams(address) => Outlet::Datagrams(datagrams::Transmitter::new(address)),
             };
-            tasks.spawn(route::serve(route, outlet, oracle.clone(), scales, announce.clone()));
+            if let Some(peer) = route.peer {
+                let timetable = Timetable { peer, route, oracle: oracle.clone(), scales };
+                tasks.spawn(timetable.serve(outlet, announce.clone()));
+            }
         }
         Ok(Self { passes, arrivals, _tasks: tasks })
     }

@@ -1,6 +1,7 @@
 //! When a route is open, and how fast it takes letters.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use corvid_core::ids::NodeId;
@@ -8,7 +9,7 @@ use corvid_core::time::{MINUTE, Millis};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Endpoint, Passes, Route, Way, bundles, datagrams, folder};
-use crate::pass::{Oracle, Outlook, Pass, Scales, Terms};
+use crate::pass::{Oracle, Outlook, Pass, Posting, Scales, Terms};
 use crate::warning::Warning;
 
 /// A new forecast is followed within this time.
@@ -24,32 +25,58 @@ pub enum Outlet {
     Datagrams(datagrams::Transmitter),
 }
 
-/// A fault ends the pass, and another begins once the carrier works. So the node knows to repeat itself.
-pub async fn serve(
-    route: Route,
-    mut outlet: Outlet,
-    oracle: Oracle,
-    scales: Scales,
-    passes: Passes,
-) {
-    let Some(peer) = route.peer else { return };
-    let mut warning = Warning::default();
-    let change_from = async |terms| loop {
-        let (now, lasting) = route.terms(oracle(peer).await);
-        if now != terms {
-            return now;
+pub struct Timetable {
+    pub peer: NodeId,
+    pub route: Route,
+    pub oracle: Oracle,
+    pub scales: Scales,
+}
+
+impl Timetable {
+    /// A fault ends the pass, and another begins once the carrier works. So the node knows to
+    /// repeat itself.
+    pub async fn serve(self, mut outlet: Outlet, passes: Passes) {
+        let mut warning = Warning::default();
+        loop {
+            let Some(terms) = self.wait_for(|now| now.is_some()).await else { continue };
+            if let Err(fault) = self.run_pass(&mut outlet, terms, &passes).await {
+                let way = &self.route.way;
+                warning.give(format_args!(
+                    "cannot post letters, and will keep trying: {way}: {fault}"
+                ));
+                sleep(PAUSE_AFTER_FAULT).await;
+            }
         }
-        let gap = LOOK_GAP.max((REAL_LOOK_GAP.as_millis() as f64 * scales.time) as Millis);
-        sleep(scales.real(lasting.min(gap))).await;
-    };
-    loop {
-        let Some(terms) = change_from(None).await else { continue };
-        let fault = tokio::select! {
-            _ = change_from(Some(terms)) => continue,
-            Err(fault) = outlet.carry(peer, terms, scales, &passes) => fault,
-        };
-        warning.give(format_args!("cannot post letters, and will keep trying: {fault}"));
-        sleep(PAUSE_AFTER_FAULT).await;
+    }
+
+    async fn wait_for(&self, is_wanted: impl Fn(Option<Terms>) -> bool) -> Option<Terms> {
+        let gap = LOOK_GAP.max((REAL_LOOK_GAP.as_millis() as f64 * self.scales.time) as Millis);
+        loop {
+            let (now, lasting) = self.route.terms((self.oracle)(self.peer).await);
+            if is_wanted(now) {
+                return now;
+            }
+            sleep(self.scales.real(lasting.min(gap))).await;
+        }
+    }
+
+    async fn run_pass(&self, outlet: &mut Outlet, terms: Terms, passes: &Passes) -> io::Result<()> {
+        timeout(READY_LIMIT, outlet.check()).await??;
+        let (pass, mut postings) = Pass::begin(self.peer, terms);
+        passes.send(pass).ok();
+        let mut changed = pin!(self.wait_for(|now| now != Some(terms)));
+        loop {
+            let posting = tokio::select! {
+                Some(posting) = postings.recv() => posting,
+                _ = &mut changed => return Ok(()),
+            };
+            let mut sending = pin!(outlet.send(posting, terms, self.scales));
+            tokio::select! {
+                sent = &mut sending => sent?,
+                // Where two contacts touch, the letter that is under way goes on.
+                next = &mut changed => return if next.is_some() { sending.await } else { Ok(()) },
+            }
+        }
     }
 }
 
@@ -80,28 +107,24 @@ impl Outlet {
         }
     }
 
-    /// Runs one pass.
-    async fn carry(
+    /// Says "taken" early, so that the next letter is written while this one leaves.
+    async fn send(
         &mut self,
-        peer: NodeId,
+        (letter, taken): Posting,
         terms: Terms,
         scales: Scales,
-        passes: &Passes,
     ) -> io::Result<()> {
-        timeout(READY_LIMIT, self.check()).await??;
-        let (pass, mut postings) = Pass::begin(peer, terms);
-        passes.send(pass).ok();
-        while let Some((letter, taken)) = postings.recv().await {
-            let due = Instant::now() + scales.airtime(&letter, letter.bytes.len(), terms.bps);
-            // At once, so that the next letter is written while this one leaves.
-            taken.send(()).ok();
-            match self {
-                Self::Folder(outbox) => outbox.put(letter.bytes).await?,
-                Self::Bundles(agent, to) => agent.send(*to, &letter.bytes).await?,
-                Self::Datagrams(transmitter) => transmitter.send(&letter, terms, scales).await?,
+        let due = Instant::now() + scales.airtime(&letter, letter.bytes.len(), terms.bps);
+        match self {
+            Self::Folder(outbox) => outbox.put(letter.bytes).await?,
+            Self::Bundles(agent, to) => agent.send(*to, &letter.bytes).await?,
+            Self::Datagrams(transmitter) => {
+                taken.send(()).ok();
+                return transmitter.send(&letter, terms, scales).await;
             }
-            sleep_until(due).await;
         }
+        taken.send(()).ok();
+        sleep_until(due).await;
         Ok(())
     }
 }

@@ -82,20 +82,19 @@ async fn a_full_outbox_takes_a_letter_once_one_is_moved_or_has_expired() {
     let (dir, letter) = (tempfile::tempdir().unwrap(), Fleet::new().letter(MARS, b"x"));
     let mut earth = Carriers::start(config(EARTH, MARS, folder(dir.path(), 2 * 4096))).unwrap();
     let pass = soon(earth.passes.recv()).await.unwrap();
-    for _ in 0..3 {
-        assert!(post(&pass, &letter).await);
-    }
+    assert!(post(&pass, &letter).await && post(&pass, &letter).await);
     for expires in [false, true] {
-        assert_eq!(names(dir.path()).len(), 2);
         let first = dir.path().join(&names(dir.path())[0]);
+        let mut next = std::pin::pin!(post(&pass, &letter));
+        assert!(tokio::time::timeout(Duration::from_millis(50), &mut next).await.is_err());
         if expires {
             fs::File::open(&first).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         } else {
             fs::remove_file(&first).unwrap();
         }
-        assert!(post(&pass, &letter).await && !first.exists());
+        assert!(next.await && !first.exists());
+        assert_eq!(names(dir.path()).len(), 2);
     }
-    assert_eq!(names(dir.path()).len(), 2);
 }
 
 #[tokio::test]
@@ -106,7 +105,7 @@ async fn a_fault_ends_the_pass_and_another_begins_when_it_is_over() {
     let mut earth = Carriers::start(config(EARTH, MARS, way)).unwrap();
     let pass = soon(earth.passes.recv()).await.unwrap();
     fs::remove_dir(&outbox).and_then(|()| fs::write(&outbox, "")).unwrap();
-    post(&pass, &letter).await;
+    assert!(!post(&pass, &letter).await);
     soon(pass.ended()).await;
     fs::remove_file(&outbox).unwrap();
     assert!(post(&soon(earth.passes.recv()).await.unwrap(), &letter).await);
