@@ -114,6 +114,35 @@ fn losing_both_copies_of_a_saved_item_exits_1() {
     assert!(printed(&output).contains("lost the last copy of saved pack"), "{}", printed(&output));
 }
 
+#[test]
+fn far_one_way_passes_carry_a_plan_and_its_result_with_no_setting() {
+    let (_machine, scratch) = (the_machine(), tempdir().unwrap());
+    let fleet = "name = 'f'\nmax_drift_ppm = 200\nkind.k = { synthetic = true }\nnode = [\
+                 { name = 'lander-{1..2}', role = 'lander', storage = '9 GB', slots = 1 },\
+                 { name = 'earth', role = 'archive', storage = '9 GB', slots = 0 }]";
+    let plan = "name = 'p'\n[[tasks]]\nname = 'only'\nkind = 'k'\ninputs = []\nruntime = '10s'\n\
+                output_size = '20 MB'\ndeadline = '4h'\nnear = 'lander-1'";
+    let scenario = "fleet = 'fleet.toml'\ncontacts = 'contacts.csv'\nduration = '4h'\n\
+                    time_scale = 600\ndata_scale = 100\n\
+                    [[submit]]\nat = '0s'\nnode = 'earth'\nplan = 'plan.toml'";
+    let mut contacts = "start,end,a,b,rate,rate_back,delay,loss\n\
+                        0,14400,lander-1,lander-2,8000000,8000000,0,0\n"
+        .to_owned();
+    let turns = ["earth,lander-1", "lander-1,earth"].iter().cycle();
+    for (start, ends) in (0..14_400).step_by(1_200).zip(turns) {
+        contacts += &format!("{start},{},{ends},2000000,0,240,0.1\n", start + 900);
+    }
+    let files = [("fleet.toml", fleet), ("plan.toml", plan), ("scenario.toml", scenario)];
+    for (name, text) in files.into_iter().chain([("contacts.csv", &*contacts)]) {
+        fs::write(scratch.path().join(name), text).unwrap();
+    }
+    let output = run(Path::new("scenario.toml"), &scratch).output().unwrap();
+    assert!(output.status.success(), "{}", printed(&output));
+    let report = fs::read(scratch.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert!(report["accepted"] == 1 && report["on_time"] == 1, "{report:#}");
+}
+
 /// Starts a fleet with one node frozen and another in the middle of a long task.
 fn busy_fleet(scratch: &TempDir) -> Child {
     let rest = "duration = '1h'\ntime_scale = 10\n\

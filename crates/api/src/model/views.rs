@@ -580,8 +580,10 @@ pub struct Letters {
     pub open: bool,
     pub sent: u64,
     pub received: u64,
-    /// How long ago the last one came. It may have been written long before.
+    /// How long ago the last new one came. It may have been written long before.
     pub arrived_s: Option<f64>,
+    /// What the other node has been sent, and has yet to confirm.
+    pub unconfirmed_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

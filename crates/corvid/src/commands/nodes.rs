@@ -78,11 +78,15 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
         ));
     }
     for NodeStatus { node, letters, refused_letters, .. } in nodes {
-        if let Some(Letters { carrier, open, sent, received, arrived_s }) = letters {
+        if let Some(Letters { carrier, open, sent, received, arrived_s, unconfirmed_bytes }) =
+            letters
+        {
             let state = if *open { "open" } else { "closed" };
             let last = arrived_s.map(|age| format!(", the last {} ago", words::span(age)));
             text.line(format!(
-                "letters with {node} ({carrier}, {state}): {sent} sent, {received} received{}",
+                "letters with {node} ({carrier}, {state}): {sent} sent, {} unconfirmed, \
+                 {received} received{}",
+                show_size(*unconfirmed_bytes),
                 last.unwrap_or_default()
             ));
         }

@@ -9,6 +9,7 @@ mod faults;
 mod full;
 mod homes;
 mod http;
+mod letters;
 mod losses;
 mod operating;
 mod outlook;

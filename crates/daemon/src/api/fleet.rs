@@ -72,7 +72,7 @@ pub async fn nodes(
 ) -> Answer<Vec<NodeStatus>> {
     let handle = api.handle.clone();
     api.view(query.stale, move |node| {
-        let lost = node.lost_packs();
+        let (lost, correspondents) = (node.lost_packs(), node.correspondents());
         let status = |id| {
             let (spec, report) = (node.fleet().node(id), node.report(id));
             NodeStatus {
@@ -91,7 +91,7 @@ pub async fn nodes(
                 short_of_links: report.is_short_of_links,
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
-                letters: handle.0.mail.letters(id, handle.now()),
+                letters: handle.0.mail.letters(id, &correspondents),
                 refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),
             }
         };

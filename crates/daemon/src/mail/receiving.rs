@@ -49,11 +49,7 @@ fn open(office: &Arc<Office>, bytes: &[u8]) -> Result<Option<MailEvent>, String>
             handle.counters().letters_received.add(1);
             handle.counters().letter_bytes_received.add(bytes.len() as u64);
             handle.counters().payload_bytes_received.add(letter.payload_bytes());
-            let now = handle.now();
-            handle
-                .0
-                .mail
-                .update(from, |it| (it.received, it.last_at) = (it.received + 1, Some(now)));
+            handle.0.mail.update(from, |it| it.received += 1);
             return Ok(Some(MailEvent::Arrived(from, Box::new(letter))));
         }
     }

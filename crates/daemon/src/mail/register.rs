@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use corvid_api::{Letters, RefusedLetters};
 use corvid_core::ids::NodeId;
-use corvid_core::time::Millis;
+use corvid_core::node::inspect::Correspondence;
 use corvid_mail::{Route, Way};
 use parking_lot::Mutex;
 
@@ -15,8 +15,6 @@ pub struct Entry {
     pub is_open: bool,
     pub sent: u64,
     pub received: u64,
-    /// When the last letter came, on the local clock.
-    pub last_at: Option<Millis>,
 }
 
 pub struct Register {
@@ -50,13 +48,15 @@ impl Register {
         *refused = Some(RefusedLetters { count, last_cause });
     }
 
-    pub fn letters(&self, peer: NodeId, now: Millis) -> Option<Letters> {
+    pub fn letters(&self, peer: NodeId, all: &[Correspondence]) -> Option<Letters> {
+        let known = all.iter().find(|it| it.node == peer);
         self.entries.lock().get(&peer).map(|entry| Letters {
             carrier: entry.carrier.unwrap_or("radio").into(),
             open: entry.is_open,
             sent: entry.sent,
             received: entry.received,
-            arrived_s: entry.last_at.map(|at| now.saturating_sub(at) as f64 / 1e3),
+            arrived_s: known.and_then(|it| it.read).map(|age| age as f64 / 1e3),
+            unconfirmed_bytes: known.map_or(0, |it| it.unconfirmed_bytes),
         })
     }
 
