@@ -39,11 +39,13 @@ pub struct Clocks {
     me: StartId,
     drift_ppm: u64,
     others: BTreeMap<StartId, Clock>,
+    /// At least this long before this start, its node had another.
+    lived_before: Millis,
 }
 
 impl Clocks {
     pub fn new(me: StartId, drift_ppm: u32) -> Self {
-        Self { me, drift_ppm: drift_ppm.into(), others: BTreeMap::new() }
+        Self { me, drift_ppm: drift_ppm.into(), others: BTreeMap::new(), lived_before: 0 }
     }
 
     /// The least that any other clock advances while this one advances by `span`.
@@ -73,6 +75,9 @@ impl Clocks {
         }
         let reading = Millis::from(beacon.reading_s) * SECOND;
         let bound = reading + Millis::from(beacon.age_s) * SECOND;
+        if beacon.start.node == self.me.node {
+            self.lived_before = self.lived_before.max(bound.saturating_sub(now));
+        }
         let fresher = bound >= self.bound(beacon.start, now);
         let clock = self.others.entry(beacon.start).or_default();
         clock.reading = clock.reading.max(reading);
@@ -128,6 +133,12 @@ impl Clocks {
     /// How long the node has been unheard of. One never heard of counts from this start.
     pub fn silence(&self, node: NodeId, now: Millis) -> Millis {
         self.last_heard(node, now).map_or(now, |(_, age)| age)
+    }
+
+    /// The same, but one never heard of counts from this node's earliest known start, so that nightly
+    /// restarts do not keep it waited for. It may be a node that has only just been added.
+    pub fn silence_over_restarts(&self, node: NodeId, now: Millis) -> Millis {
+        self.last_heard(node, now).map_or(self.lived_before + now, |(_, age)| age)
     }
 
     /// A lease of at least `length` from now.

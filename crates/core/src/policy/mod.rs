@@ -117,7 +117,7 @@ pub struct View<'a> {
 impl View<'_> {
     /// The age of the latest news of a node, by any carrier.
     pub fn silence(&self, node: NodeId) -> Millis {
-        self.clocks.silence(node, self.local_now)
+        self.clocks.silence_over_restarts(node, self.local_now)
     }
 
     /// The same, or `None` for a node that was never heard of.

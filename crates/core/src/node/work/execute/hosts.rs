@@ -5,7 +5,7 @@
 
 use crate::ids::NodeId;
 use crate::ledger::cards::Trouble;
-use crate::ledger::task::TaskCell;
+use crate::ledger::task::{Cause, TaskCell};
 use crate::needs::Demand;
 use crate::node::access::WorkMut;
 use crate::node::transport::kind_digest;
@@ -34,11 +34,17 @@ impl WorkMut<'_> {
         let demand = block.demand(&self.cx.fleet);
         let is_choosy = demand.is_choosy();
         let has_failed = |host| cell.failures().any(|run| run.id.start.node == host);
+        // Lost runs cast no doubt on their nodes, so a group that is cut off has no attempts to save.
+        let were_lost = cell.failures().all(|run| run.cause() == Some(Cause::Lost));
+        let is_given_up = |host| {
+            let silence = || self.cx.clocks.silence_over_restarts(host, self.cx.now);
+            self.cx.suspects.is_gone(host) || were_lost && silence() > self.cx.fleet.silence
+        };
         self.cx.hosts(demand).any(|host| {
             !has_failed(host)
                 && !cell.has_had_say(host, block.verify)
                 && (is_choosy || self.cx.sync.hears_of(host))
-                && !self.cx.suspects.is_gone(host)
+                && !is_given_up(host)
                 && !self.trouble(host, block).is_some_and(Trouble::is_lack_of_program)
         })
     }
