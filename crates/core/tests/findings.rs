@@ -91,17 +91,22 @@ fn a_task_is_accepted_though_its_home_is_lost_as_it_testifies() {
     }
 }
 
-/// An open bug. The stranger asks for the plan's tasks a round trip after it is sent the testimony.
+const STRANGER: usize = 0;
+
+fn large_fleet_with_a_stranger() -> Bench {
+    let mut bench = Bench::in_a_large_fleet();
+    // A lander would take a rover's plans as soon as they met.
+    let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
+    (specs[STRANGER].role, specs[NODES + 1].role) = (Role::Rover, Role::Lander);
+    (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+    bench
+}
+
+/// The stranger asks for the plan's tasks a round trip after it is sent the testimony.
 #[test]
-#[should_panic(expected = "the task is closed, but never final")]
 fn so_it_is_in_a_large_fleet_if_only_a_stranger_to_its_plan_hears_the_testimony() {
-    const STRANGER: usize = 0;
     for heard in 0..24 {
-        let mut bench = Bench::in_a_large_fleet();
-        // A lander would take a rover's plans as soon as they met.
-        let specs = &mut Arc::make_mut(&mut bench.fleet).nodes;
-        (specs[STRANGER].role, specs[NODES + 1].role) = (Role::Rover, Role::Lander);
-        (0..NODES).for_each(|node| bench.restart(node, Disk::new()));
+        let bench = large_fleet_with_a_stranger();
         let (mut bench, task, proposer) = accepted_behind_a_proposal(bench, 1);
         let has_proposal = |bench: &Bench| {
             !bench.hosts[HOME].node.ledger().terms_of(task.plan).unwrap().proposed.is_empty()
@@ -122,6 +127,70 @@ fn so_it_is_in_a_large_fleet_if_only_a_stranger_to_its_plan_hears_the_testimony(
         bench.run_until(|bench| is_closed(bench, proposer, task));
         bench.link_all();
         let is_final = bench.run_until(|bench| bench.finals.contains(&task));
+        assert!(is_final, "after {heard} messages the task is closed, but never final");
+    }
+}
+
+/// Only the home knows that the task is accepted, and that it has opened a term since.
+fn accepted_as_a_term_opens() -> (Bench, TaskId) {
+    let mut bench = large_fleet_with_a_stranger();
+    bench.link_among(1..NODES);
+    let task = TaskId { plan: bench.submit(HOME, &plan()), index: 0 };
+    bench.run_until(|bench| bench.now > 3 * HOUR);
+    bench.restart(1, bench.hosts[1].disk.clone());
+    bench.link_among(1..NODES);
+    let has_proposal = |bench: &Bench| {
+        !bench.hosts[HOME].node.ledger().terms_of(task.plan).unwrap().proposed.is_empty()
+    };
+    while !has_proposal(&bench) {
+        assert!(bench.now < 4 * HOUR, "no term is proposed");
+        if !(bench.deliver(1, HOME) || bench.deliver(HOME, 1)) {
+            bench.wait(SECOND);
+        }
+    }
+    // Three others vote before the proposal reaches them, and none of them hears all three votes.
+    bench.put(3, "raw/go", "go");
+    let has_voted = |bench: &Bench, node: usize| {
+        let cell = bench.hosts[node].node.ledger().task(task).unwrap();
+        cell.votes.iter().any(|vote| vote.voter.index() == node)
+    };
+    while !has_voted(&bench, 4) {
+        assert!(bench.now < 4 * HOUR, "the result is not saved");
+        bench.wait(SECOND);
+        _ = bench.deliver(4, 3)
+            | bench.finish(3, false)
+            | bench.deliver(3, 4)
+            | bench.transfer(3, 4);
+    }
+    for (from, to) in [(4, 3), (4, 2)].into_iter().chain((1..HOME).map(|peer| (HOME, peer))) {
+        bench.wait(MINUTE);
+        while bench.deliver(from, to) {}
+    }
+    bench.wait(MINUTE);
+    (1..HOME).rev().for_each(|peer| while bench.deliver(peer, HOME) {});
+    assert!(!has_proposal(&bench), "the term does not open");
+    cut_all(&mut bench);
+    assert_eq!(Vec::from_iter((0..NODES).filter(|&it| is_closed(&bench, it, task))), [HOME]);
+    (bench, task)
+}
+
+#[test]
+fn or_if_only_that_stranger_hears_of_a_term_which_the_home_has_opened() {
+    for heard in 0..24 {
+        let (mut bench, task) = accepted_as_a_term_opens();
+        bench.wait(MINUTE);
+        bench.link(STRANGER, HOME);
+        for _ in 0..heard {
+            _ = bench.deliver(HOME, STRANGER) || bench.deliver(STRANGER, HOME);
+        }
+        bench.restart(HOME, Disk::new());
+        for peer in 1..HOME {
+            bench.link(STRANGER, peer);
+            bench.drain();
+            bench.cut(STRANGER, peer);
+        }
+        bench.link_all();
+        let is_final = bench.run_until(|bench| is_closed(bench, HOME, task));
         assert!(is_final, "after {heard} messages the task is closed, but never final");
     }
 }

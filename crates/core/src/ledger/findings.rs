@@ -72,6 +72,42 @@ impl Findings {
         Self(plans.filter_map(of_plan).collect())
     }
 
+    /// The same for the proposer of a term, whom others have `told` what they know. An acceptance that
+    /// none of them knows is given as a vote for its run, which can then be accepted again if this
+    /// ledger is lost.
+    pub fn of_proposer(ledger: &Ledger, plans: impl Iterator<Item = PlanId>, told: &Self) -> Self {
+        let mut own = Self::of(ledger, plans);
+        for (&plan, found) in &mut own.0 {
+            let mut named = Runs::default();
+            for (tasks, finding) in found.within(0..u32::MAX) {
+                for (tasks, theirs) in told.pieces(plan, tasks) {
+                    if !finding.closed || theirs.is_some_and(|it| it.closed) {
+                        named.push(tasks, finding.clone());
+                        continue;
+                    }
+                    for (tasks, cell) in ledger.tasks(plan, tasks) {
+                        let suspects = SmallVec::from_iter(cell.accepted.first().copied());
+                        // An abridged cell names no run.
+                        named.push(
+                            tasks,
+                            Shared::new(Finding { closed: suspects.is_empty(), suspects }),
+                        );
+                    }
+                }
+            }
+            *found = named;
+        }
+        own
+    }
+
+    /// The tasks that are found to be accepted.
+    pub fn closed(&self) -> impl Iterator<Item = (PlanId, Range<u32>)> {
+        self.0.iter().flat_map(|(&plan, found)| {
+            let closed = found.within(0..u32::MAX).filter(|(_, finding)| finding.closed);
+            closed.map(move |(tasks, _)| (plan, tasks))
+        })
+    }
+
     pub fn of_task(&self, task: TaskId) -> Option<&Finding> {
         self.0.get(&task.plan)?.get(task.index).map(|finding| &**finding)
     }

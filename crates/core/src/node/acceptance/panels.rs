@@ -8,10 +8,11 @@ use crate::fleet::{Fleet, Role};
 use crate::ids::{NodeId, PlanId, StartId};
 use crate::ledger::cards::next_revision;
 use crate::ledger::findings::Findings;
-use crate::ledger::runs::Shared;
+use crate::ledger::runs::{Lattice, Shared};
 use crate::ledger::terms::{Answer, Candidacy, PanelId, TermId, Terms};
 use crate::ledger::{Header, Ledger, Shard, ShardKey};
 use crate::node::access::AcceptanceMut;
+use crate::sync::is_scoped;
 use crate::time::{Millis, SECOND, SOL};
 
 /// How long each member leaves the one before it to end a stall, when enough are linked to do so.
@@ -200,9 +201,7 @@ impl AcceptanceMut<'_> {
         }
         panel.candidacy.take_if(|(candidacy, _)| !candidacy.stands(&terms));
         if let Some((candidacy, since)) = &panel.candidacy
-            && let Some(opened) = candidacy.open(&terms, panel.answers(id, &self.cx.ledger), || {
-                panel.findings(&self.cx.ledger)
-            })
+            && let Some(opened) = self.open_term(id, panel, candidacy, &terms)
         {
             // One slow opening may only have waited for a member that was cut off.
             let before =
@@ -224,6 +223,45 @@ impl AcceptanceMut<'_> {
             }
             None => self.answer(id, panel, &terms),
         }
+    }
+
+    /// The terms with this start's own open, if it has the answers for that.
+    ///
+    /// A base does not say which run closed a task, so two nodes must know that. In a small fleet the
+    /// order of sending sees to it. In a large one, a node carries terms without their plans' tasks.
+    fn open_term(
+        &self,
+        id: PanelId,
+        panel: &Panel,
+        candidacy: &Candidacy,
+        terms: &Terms,
+    ) -> Option<Terms> {
+        let ledger = &self.cx.ledger;
+        if !is_scoped(&self.cx.fleet, &self.cx.limits) {
+            return candidacy.open(terms, panel.answers(id, ledger), || panel.findings(ledger));
+        }
+        let nothing = Findings::default();
+        let based = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
+        let is_known = |(plan, tasks)| {
+            let is_open = self.plans.get(&plan).is_some_and(|it| !it.open_batches.is_empty());
+            !(is_open && self.cx.sync.takes_plan(plan))
+                || based.pieces(plan, tasks).into_iter().all(|(tasks, finding)| {
+                    finding.is_some_and(|it| it.closed)
+                        || ledger.all_tasks(plan, tasks, |cell| cell.closed)
+                })
+        };
+        let mut answers = Vec::from_iter(panel.answers(id, ledger));
+        answers.retain(|answer| {
+            answer.to == Some(candidacy.term)
+                && answer.testimony.as_ref().is_some_and(|it| it.findings.closed().all(is_known))
+        });
+        candidacy.open(terms, answers.iter().copied(), || {
+            let mut told = based.clone();
+            for testimony in answers.iter().flat_map(|answer| &answer.testimony) {
+                told.join(&testimony.findings);
+            }
+            Findings::of_proposer(ledger, panel.plans.keys().copied(), &told)
+        })
     }
 
     /// A term to propose now, if any, and when to look again though nothing has happened.
