@@ -55,6 +55,9 @@ fn a_plan_whose_witnesses_are_retired_says_so_and_can_be_redone() {
         basin.run("r1", &format!("retire {node} --linked")).exits(0);
     }
     basin.run("r1", "wait sol --timeout 60s").exits(1).says("disputed");
+    for task in ["map", "lens"] {
+        basin.run("r1", &format!("why {task}")).says("witnesses are retired").says("redo");
+    }
     basin.run("r1", "redo sol --prefix map --as again").exits(0);
     basin.run("r1", "wait again --timeout 60s").exits(0);
 }

@@ -99,7 +99,11 @@ fn about_task(
         Stage::Disputed => "is disputed",
         _ => "failed",
     };
+    let has_lost_witnesses = node.has_lost_witnesses(task.id.plan);
     let unless = match task.stage {
+        Stage::Disputed if has_lost_witnesses => {
+            "; too many of its witnesses are retired for any vote, so only a redo can finish it"
+        }
         Stage::Failing => "; that is final once its witnesses have voted",
         Stage::Disputed => "; a result has votes, so it may yet be settled",
         _ => "",
@@ -265,12 +269,12 @@ fn about_task(
             "is saved, but its votes are split between runs that are not known to be the same".into()
         }
         Wait::Term(nodes) => {
-            let way_out = way_past_retired(node, &nodes);
+            let way_out = way_past_retired(node, &nodes, has_lost_witnesses);
             let nodes = list(nodes.into_iter().map(|id| who(node, id)));
             format!("is saved, and voting resumes once most of these are in touch: {nodes}{way_out}")
         }
         Wait::Votes(needed, witnesses) => {
-            let way_out = way_past_retired(node, &witnesses);
+            let way_out = way_past_retired(node, &witnesses, has_lost_witnesses);
             let witnesses = list(witnesses.into_iter().map(|id| who(node, id)));
             format!("is saved, and needs {} from among {witnesses}{way_out}", count(needed, "more vote"))
         }
@@ -278,15 +282,19 @@ fn about_task(
 }
 
 /// A retired witness keeps its seat only if too few are left to replace it.
-fn way_past_retired(node: &Inspector, awaited: &[NodeId]) -> String {
-    let retired = awaited.iter().find(|&&id| node.is_retired(id));
-    retired.map_or_else(String::new, |&id| {
+fn way_past_retired(node: &Inspector, awaited: &[NodeId], are_lost: bool) -> String {
+    let mut text = String::new();
+    if are_lost {
+        text += "; too many of its witnesses are retired for that, so redo it";
+    }
+    if let Some(&id) = awaited.iter().find(|&&id| node.is_retired(id)) {
         let name = &node.fleet().node(id).name;
-        format!(
+        text += &format!(
             "; if {name} is one of only three witnesses and its disk is gone, give \
              `corvid retire {name} --destroyed`"
-        )
-    })
+        );
+    }
+    text
 }
 
 /// What there is to say of a dataset that this node has no bytes for.

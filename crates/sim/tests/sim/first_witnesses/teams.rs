@@ -146,14 +146,13 @@ fn it_gets_them_back_too_when_the_rest_of_that_plan_is_cancelled_or_overdue() ->
     Ok(())
 }
 
-/// An open bug. The landers cannot rule out that the team took the same file, and accepted other results.
-#[test]
-#[should_panic(expected = "it waits for the team")]
-fn a_landers_plan_on_drained_data_is_accepted_though_the_team_that_it_is_near_is_lost() {
+/// A lander has submitted a plan with these `keys` on drained data. The team that it is near was
+/// destroyed just before, and is retired.
+fn after_a_team_is_lost(keys: &str) -> Simulation {
     let plan = "name = 'sent'\n[[tasks]]\nname = 'sent/{r}'\neach = { r = '6..7' }\nkind = 'work'\n\
         inputs = ['raw/1']\nruntime = '1m'\noutput_size = '1 kB'\ndeadline = '6h'\nnear = 'rover-{r}'";
     let block = "[[submit]]\nat = '1h'\nnode = 'lander-1'\nplan = 'sent.toml'";
-    let mut world = fleet().file("sent.toml", plan).with(block).start();
+    let mut world = fleet().file("sent.toml", &format!("{keys}\n{plan}")).with(block).start();
     let [lander] = world.ids(["lander-1"]);
     world.connect_all(&everyone(&world), FAST);
     world.put_now(lander, "raw/1", 1_000).unwrap();
@@ -165,9 +164,29 @@ fn a_landers_plan_on_drained_data_is_accepted_though_the_team_that_it_is_near_is
     for node in world.ids(TEAM) {
         world.command(lander, Command::RetireDestroyed(node)).unwrap();
     }
-    let is_final = world.wait_for(24 * HOUR, |world| world.audit().is_final("sent/7")).unwrap();
+    world.wait_for(24 * HOUR, |world| world.audit().is_final("sent/7")).unwrap();
     assert!(world.node(lander).unwrap().locate("sent/7").is_some());
-    assert!(is_final, "it waits for the team");
+    world
+}
+
+/// A known issue. The landers cannot rule out that the team took the same file, and accepted other results.
+#[test]
+#[should_panic(expected = "it waits for the team")]
+fn a_landers_plan_on_drained_data_is_accepted_though_the_team_that_it_is_near_is_lost() {
+    assert!(after_a_team_is_lost("").audit().is_final("sent/7"), "it waits for the team");
+}
+
+#[test]
+fn that_plan_says_that_it_is_stuck() {
+    let world = after_a_team_is_lost("");
+    let [lander] = world.ids(["lander-1"]);
+    let state = world.node(lander).unwrap().inspect(0).plan_state(world.plan_id(0).unwrap());
+    assert_eq!(state.unwrap().stuck_tasks(), [0, 1]);
+}
+
+#[test]
+fn it_is_accepted_if_it_names_the_lander_as_its_home() {
+    assert!(after_a_team_is_lost("home = 'lander-1'").audit().is_final("sent/7"));
 }
 
 #[test]
