@@ -5,8 +5,13 @@
 //! been heard from without bringing news of it. It is *overdue* once it has been missed for clearly
 //! longer than it ever was before. That is a guess, so no promise may rest on it.
 
+mod timetable;
+
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::timetable::Timetable;
 use crate::fleet::{Fleet, Role};
 use crate::ids::NodeId;
 use crate::time::{MINUTE, Millis};
@@ -29,6 +34,8 @@ pub struct News<'a> {
     pub ages: &'a [Option<Millis>],
     /// The nodes that a node says it meets.
     pub neighbours: &'a dyn Fn(NodeId) -> Vec<NodeId>,
+    /// So much of the age of some nodes is explained by the [`Timetable`].
+    pub least_ages: &'a BTreeMap<NodeId, Millis>,
 }
 
 /// What is usual, which outlasts a restart.
@@ -96,7 +103,8 @@ impl Absences {
         let circle_age =
             |node| news.circle(node, counts).map_or(whole_fleet, |it| news.heard_within(it));
         for (node, age) in fleet.ids().zip(news.ages) {
-            let missed_for = age.map_or(Millis::MAX, |age| age.saturating_sub(circle_age(node)));
+            let explained = circle_age(node).max(news.least_ages.get(&node).copied().unwrap_or(0));
+            let missed_for = age.map_or(Millis::MAX, |age| age.saturating_sub(explained));
             let before = std::mem::replace(&mut self.nodes[node.index()].missed_for, missed_for);
             if missed_for < before / 2 {
                 let longest = &mut self.patterns.longest[node.index()];
@@ -219,7 +227,12 @@ mod tests {
                         age.map(|age| if unheard.contains(&node) { age + 10 * MINUTE } else { 0 });
                 }
                 let neighbours = |_| self.fleet.ids().collect();
-                let news = News { fleet: &self.fleet, ages: &self.ages, neighbours: &neighbours };
+                let news = News {
+                    fleet: &self.fleet,
+                    ages: &self.ages,
+                    neighbours: &neighbours,
+                    least_ages: &BTreeMap::new(),
+                };
                 self.absences.review(self.me, self.now, &news);
             }
             (0..9).filter(|&node| self.absences.is_overdue(NodeId(node))).collect()

@@ -49,8 +49,11 @@ impl Node {
                 .flat_map(|it| &mut it.beacons)
                 .for_each(|it| it.age_s += in_the_post as u32);
         }
-        if bulletin.as_ref().is_some_and(|it| self.cx.hear_beacons(&it.beacons)) {
-            self.review_absences();
+        if let Some(Bulletin { beacons, postmarks, .. }) = &bulletin {
+            self.cx.stamp_beacons(beacons, letter.written, postmarks);
+            if self.cx.hear_beacons(beacons) {
+                self.review_absences();
+            }
         }
         for bytes in self.transport_mut().read_leaves(writer, std::mem::take(&mut letter.leaves)) {
             let Ok(message) = Message::decode(&bytes.0) else {

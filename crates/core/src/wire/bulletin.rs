@@ -10,6 +10,7 @@ use crate::ids::{PackId, StartId};
 use crate::ledger::clocks::Beacon;
 use crate::policy::Load;
 use crate::sync::{Report, Scope};
+use crate::time::Millis;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Bulletin {
@@ -24,6 +25,16 @@ pub struct Bulletin {
     /// `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
     pub beacons: Vec<Beacon>,
+    /// Of those that an earlier letter has carried, in the order of their nodes.
+    pub postmarks: Vec<Postmark>,
+}
+
+/// The mission time at which a start gave a reading that has since been in the post.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Postmark {
+    pub start: StartId,
+    pub reading_s: u32,
+    pub given: Millis,
 }
 
 /// No copy is counted on the strength of this. Only a copy token does that.

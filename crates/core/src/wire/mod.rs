@@ -10,6 +10,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 
 pub use self::brief::Brief;
+pub use self::bulletin::Postmark;
 pub(crate) use self::bulletin::{Bulletin, Fate};
 pub use self::stream::{Decoder, Encoder};
 use crate::ids::{NodeId, PackId, StartId};
@@ -100,6 +101,8 @@ pub enum Message {
         pack: PackId,
         cell: PackCell,
     },
+    /// Precedes the [`Self::Clocks`] that it dates.
+    Postmarks(Vec<Postmark>),
 }
 
 /// How much of a pack a node has.
@@ -174,7 +177,9 @@ impl Message {
     /// A name under which to count its bytes.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Hello { .. } | Self::Clocks(_) | Self::Outvoted { .. } => "clocks",
+            Self::Hello { .. } | Self::Clocks(_) | Self::Outvoted { .. } | Self::Postmarks(_) => {
+                "clocks"
+            }
             Self::Sync(
                 SyncMessage::Summary(_) | SyncMessage::SummaryPart(_) | SyncMessage::Choices(_),
             ) => "summary",

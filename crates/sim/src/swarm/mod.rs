@@ -21,7 +21,7 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
 
-pub use self::case::{Case, FIRST_TWISTED_SEED, FIRST_WIDE_SEED};
+pub use self::case::{Case, FIRST_MAILED_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED};
 use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
 use self::record::Record;

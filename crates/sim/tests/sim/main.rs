@@ -13,6 +13,7 @@ mod full;
 mod hauling;
 mod homes;
 mod keeping;
+mod letters;
 mod many_plans;
 mod needs;
 mod outlook;

@@ -20,6 +20,8 @@ const TURN: Millis = 2 * SECOND;
 /// Another node's proposal is left alone for a [`TURN`] that doubles with each attempt, up to this
 /// often. Otherwise two nodes that cannot see each other would outbid each other for ever.
 const MOST_DOUBLINGS: u32 = 11;
+/// The same if a party's news comes by letter, for which a round trip can take a day.
+const MOST_DOUBLINGS_BY_MAIL: u32 = 16;
 /// Votes wait while a term is changed. So a term that works stays for this many times as long as
 /// it took to open.
 const LEAST_STAY: u64 = 3;
@@ -272,7 +274,9 @@ impl AcceptanceMut<'_> {
         attendance: &Attendance,
         circle: Option<&Circle>,
     ) -> (Option<(Terms, Candidacy)>, Option<Millis>) {
-        let backoff = TURN << terms.attempts().min(MOST_DOUBLINGS);
+        let is_mailed = terms.parties().into_iter().any(|node| self.cx.postmark(node).is_some());
+        let most = if is_mailed { MOST_DOUBLINGS_BY_MAIL } else { MOST_DOUBLINGS };
+        let backoff = TURN << terms.attempts().min(most);
         let wait = match terms.proposed.last() {
             Some(term) if term.proposer.node != self.cx.me => backoff,
             // Proposals that cross spoil each other. This node's is the higher, so it goes first,

@@ -169,7 +169,9 @@ impl Selection<'_> {
 
     /// The nodes that could fill a seat in a term, nearest first.
     pub(super) fn candidates(&self) -> Vec<(NodeId, Sighting)> {
-        let others = self.by_nearness(&self.expected_waits());
+        let mut others = self.by_nearness(&self.expected_waits());
+        // A pass may be always on, and a vote still take most of an hour.
+        others.sort_by_key(|&node| self.cx.postmark(node).is_some());
         others.into_iter().map(|node| (node, self.sighting(node))).collect()
     }
 

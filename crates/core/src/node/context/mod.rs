@@ -1,12 +1,13 @@
 //! What every component shares: who the node is, its clocks, its ledger, and the step in the making.
 
 mod pace;
+mod postmarks;
 mod suspects;
 mod tasks;
 mod wall;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use self::pace::Pace;
@@ -15,7 +16,7 @@ pub use self::suspects::Suspects;
 pub use self::wall::ALONE;
 use self::wall::WallClock;
 use super::signals::Signal;
-use crate::absence::Absences;
+use crate::absence::{Absences, Timetable};
 use crate::book::Register;
 use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
 use crate::ids::{NodeId, StartId};
@@ -25,7 +26,7 @@ use crate::ledger::clocks::Clocks;
 use crate::policy::{Habits, Policy};
 use crate::sync::{Sync, is_scoped};
 use crate::time::{MINUTE, Millis};
-use crate::wire::Message;
+use crate::wire::{Message, Postmark};
 
 pub struct Context {
     pub fleet: Arc<Fleet>,
@@ -45,6 +46,8 @@ pub struct Context {
     pub book: Register,
     pub clocks: Clocks,
     pub absences: Absences,
+    pub timetable: Timetable,
+    postmarks: BTreeMap<NodeId, Postmark>,
     pub suspects: Suspects,
     pub sync: Sync,
     pub pace: Pace,
@@ -70,6 +73,8 @@ impl Context {
             book: Register::new(boot.vault),
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
             absences: Absences::default(),
+            timetable: Timetable::default(),
+            postmarks: BTreeMap::new(),
             suspects: Suspects::default(),
             sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))
                 .with_limits(boot.limits),

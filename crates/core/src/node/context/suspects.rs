@@ -130,7 +130,9 @@ impl Context {
             let profile = self.ledger.profile(node).into_iter();
             profile.flat_map(|latest| &latest.value.neighbours).map(|met| met.0).collect()
         };
-        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours };
+        let least_ages =
+            &self.timetable.least_ages(&self.fleet, self.me, self.mission_time(), neighbours);
+        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours, least_ages };
         self.absences.review(self.me, self.now, &news);
         self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
         let suspects = Suspects::new(&self.fleet, &self.absences, &ages);

@@ -67,8 +67,11 @@ impl Inspector<'_> {
     pub fn heard(&self, node: NodeId) -> Option<Millis> {
         // Clock readings are sent only now and then, so a session can be newer than the last.
         let met = self.node.transport.contacts().meetings.get(&node);
-        let direct = met.map(|meetings| meetings.parted.map_or(0, |parted| self.now - parted));
-        let carried = self.node.cx.clocks.last_heard(node, self.now).map(|(_, age)| age);
+        let direct = match self.node.transport.peers().contains_key(&node) {
+            true => Some(0),
+            false => met.and_then(|meetings| meetings.last_session).map(|ended| self.now - ended),
+        };
+        let carried = self.node.cx.age_of_news(node, self.now);
         direct.into_iter().chain(carried).min()
     }
 

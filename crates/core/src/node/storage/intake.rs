@@ -115,6 +115,9 @@ impl StorageMut<'_> {
             Tenant::Guest if repair => Tenant::Repair,
             tenant => tenant,
         };
+        if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant) {
+            return Some(Outcome::NotNow);
+        }
         let has_a_turn = tenant.is_own() && self.is_bound_here(&manifest);
         let room = match has_a_turn && !self.storage.loans.is_lent(pack) {
             true => self.make_room_to_announce(bytes, tenant),

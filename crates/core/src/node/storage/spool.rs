@@ -10,12 +10,13 @@ use rangemap::RangeSet;
 
 use super::Storage;
 use super::intake::Source;
+use super::room::Tenant;
 use crate::ids::PackId;
 use crate::io::Effect;
 use crate::io::mail::{Bytes, MailEffect, Piece};
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
-use crate::pack::SharedManifest;
+use crate::pack::{Manifest, SharedManifest};
 use crate::wire::{Fate, Outcome};
 
 /// The ranges of each pack that the driver holds.
@@ -53,6 +54,20 @@ impl StorageMut<'_> {
             Outcome::NoRoom => Some(Fate::NoRoom),
             Outcome::NotNow => Some(Fate::NotNow),
         }
+    }
+
+    /// Whether the pack fits only in place of its like that are still coming. Such packs would drive
+    /// each other out before any was whole.
+    pub(super) fn would_crowd_spool(&self, manifest: &Manifest, tenant: Tenant) -> bool {
+        let urgency = |it: &Manifest| (it.label.is_results(), it.label.priority);
+        let begun = self.storage.spool.keys().filter_map(|pack| self.storage.incoming.get(pack));
+        let alike = begun.filter(|it| {
+            self.cx.now - it.since < self.cx.fleet.silence
+                && urgency(&it.manifest) >= urgency(manifest)
+        });
+        let room = self.storage.room_for(self.cx, tenant);
+        let left = room.checked_sub(self.cx.full_size(manifest.size()));
+        left.is_some_and(|left| left < alike.map(|it| it.bytes).sum())
     }
 
     /// The parts of a piece that are awaited and not here yet.

@@ -57,6 +57,8 @@ pub struct Meetings {
     pub count: u32,
     /// On the local clock. `None` while the link is up.
     pub parted: Option<Millis>,
+    /// When the last session ended. A pass for letters counts as a meeting, but need bring no word.
+    pub last_session: Option<Millis>,
     /// The sum of the squares of the gaps between meetings, in seconds.
     gaps_squared: u64,
     longest_gap: Millis,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::absence::Timetable;
 use crate::fleet::Forecast;
 use crate::io::{Refusal, Write};
 use crate::ledger::ShardKey;
@@ -59,7 +60,8 @@ impl TransportMut<'_> {
 
     /// Takes up the forecast that is in use.
     pub fn expect_contacts(&mut self) {
-        let Context { me, fleet, forecast, sync, .. } = self.cx;
+        let Context { me, fleet, forecast, sync, timetable, .. } = self.cx;
+        *timetable = Timetable::of(forecast);
         sync.note_roles(fleet);
         sync.expect(fleet, forecast);
         self.transport.contacts.links.expect(*me, fleet, forecast);

@@ -81,6 +81,8 @@ impl TransportMut<'_> {
     pub fn close_session(&mut self, peer: NodeId) {
         if let Some(gone) = self.transport.peers.remove(&peer) {
             self.transport.contacts.part(peer, gone.since..self.cx.now);
+            self.transport.contacts.meetings.entry(peer).or_default().last_session =
+                Some(self.cx.now);
             let rate = gone.courier.window.measured_bytes_per_s();
             self.transport.contacts.links.learn(
                 peer,
@@ -178,6 +180,11 @@ impl TransportMut<'_> {
             }
             news
         });
+        let postmarks =
+            Vec::from_iter(beacons.iter().filter_map(|it| self.cx.postmark(it.start.node)));
+        if !postmarks.is_empty() {
+            self.cx.send(to, Message::Postmarks(postmarks));
+        }
         if !beacons.is_empty() {
             self.cx.send(to, Message::Clocks(beacons));
         }

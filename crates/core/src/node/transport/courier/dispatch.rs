@@ -389,8 +389,8 @@ impl TransportMut<'_> {
     pub fn renew_couriers(&mut self) {
         // A contact that began since the last time has had its sweep, and most end before the next.
         let last = std::mem::replace(&mut self.transport.shipping.renewed_at, self.cx.now);
-        let lasting = self.transport.peers.values_mut().filter(|peer| peer.since <= last);
-        lasting.for_each(|peer| peer.courier.forget(self.cx.now));
+        let lasting = self.transport.receivers_mut().filter(|(_, peer)| peer.since <= last);
+        lasting.for_each(|(_, peer)| peer.courier.forget(self.cx.now));
         self.transport
             .shipping
             .sweeps

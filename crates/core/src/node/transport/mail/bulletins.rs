@@ -7,12 +7,13 @@ use crate::ids::{NodeId, PackId};
 use crate::io::mail::{Letter, MAX_LETTER_BYTES};
 use crate::ledger::copies::PackCell;
 use crate::node::access::TransportMut;
+use crate::node::transport::peers::Peer;
 use crate::policy::Load;
 use crate::wire::{Bulletin, Fate, Outcome};
 
 /// Ranges past these are left out of a bulletin, and so are sent again.
 const MOST_RANGES: usize = 4096;
-const MOST_BEACONS: usize = 8192;
+const MOST_BEACONS: usize = 4096;
 /// A correspondent that has not told its room is taken to have one part in this many of its disk.
 pub const ASSUMED_ROOM_SHARE: u64 = 16;
 
@@ -47,6 +48,13 @@ impl TransportMut<'_> {
             gauges,
             scope: self.cx.sync.scope(),
             beacons: self.cx.clocks.beacons(now).take(beacons).collect(),
+            postmarks: self
+                .cx
+                .fleet
+                .ids()
+                .filter_map(|it| self.cx.postmark(it))
+                .take(beacons - 1)
+                .collect(),
         };
         // Only a scope has no bound, and to state none is to take everything.
         let encoded = Some(bulletin.encode()).filter(|it| it.len() <= MAX_LETTER_BYTES * 2 / 3);
@@ -84,17 +92,13 @@ impl TransportMut<'_> {
         correspondent.refusals.retain(|pack, _| correspondent.asks.binary_search(pack).is_ok());
         correspondent.shipments.load = Some(Load { lanes: Vec::new(), ..bulletin.load }.bounded());
         if let Some(meetings) = self.transport.contacts.meetings.get_mut(&from) {
-            meetings.gauges = Some((bulletin.gauges, now));
+            let age = self.cx.mission_time().saturating_sub(letter.written);
+            meetings.gauges = now.checked_sub(age).map(|at| (bulletin.gauges, at));
         }
         for (pack, fate) in bulletin.answers {
             self.hear_fate(from, pack, &fate, report.heard);
         }
-        self.reckon_room(from);
-        if let Some(peer) = self.transport.passes.get_mut(&from)
-            && let Some(load) = &peer.load
-        {
-            peer.courier.hear_load(load, now);
-        }
+        self.review_room(from);
     }
 
     fn hear_fate(&mut self, from: NodeId, pack: PackId, fate: &Fate, heard: u64) {
@@ -115,6 +119,14 @@ impl TransportMut<'_> {
             self.hear_of_holders(pack, from, &[]);
         }
         self.reconsider(pack);
+    }
+
+    /// Has the courier take up what there is room for now.
+    pub(super) fn review_room(&mut self, of: NodeId) {
+        self.reckon_room(of);
+        if let Some(Peer { load: Some(load), courier, .. }) = self.transport.passes.get_mut(&of) {
+            courier.hear_load(load, self.cx.now);
+        }
     }
 
     /// Shows the policy the correspondent's room, less what is on its way there.

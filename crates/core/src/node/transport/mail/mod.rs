@@ -148,7 +148,7 @@ impl TransportMut<'_> {
         let correspondent = self.correspondent(to);
         (correspondent.next_round, correspondent.next_beacons) = (0, 0);
         correspondent.shipments.doubt_all();
-        self.reckon_room(to);
+        self.review_room(to);
         true
     }
 

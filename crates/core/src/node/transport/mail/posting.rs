@@ -188,6 +188,7 @@ impl TransportMut<'_> {
 
     /// Consigns the pack if the policy still wants that, with just the `rest` if a part has gone.
     fn ship(&mut self, to: NodeId, pack: PackId, rest: Option<RangeSet<u64>>) {
+        self.reckon_room(to);
         let Some((message, rank)) = self.consignment(to, pack) else { return };
         let Some(stored) = self.storage.shelf().get(pack) else { return };
         let sizes = (stored.manifest.size(), stored.usage.bytes);

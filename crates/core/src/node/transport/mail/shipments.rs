@@ -180,7 +180,13 @@ impl Shipments {
                 return self.remove(pack);
             }
         };
-        if last < heard {
+        if last >= heard {
+            // An earlier start of this node may have sent these.
+            there
+                .iter()
+                .filter(|it| !it.is_empty())
+                .for_each(|it| shipment.unsent.remove(it.clone()));
+        } else {
             self.past.remove(&pack);
             (shipment.unsent, shipment.is_doubted) = (all_but(shipment.size, there), true);
             if !shipment.unsent.is_empty() || *fate == Fate::Unknown {

@@ -1,0 +1,62 @@
+//! The true age of news that has come by letter.
+//!
+//! A [`Beacon`] leaves out the time that it spent in the post, since only wall clocks could tell that.
+//! It is right for leases, and for absence too: a node whose letters keep coming is not missing,
+//! however slow they are. But a planner must be told how old an answer really is.
+
+use super::Context;
+use crate::ids::{NodeId, StartId};
+use crate::ledger::clocks::Beacon;
+use crate::time::{Millis, SECOND};
+use crate::wire::Postmark;
+
+impl Context {
+    /// Call before the beacons of a letter, which was `written` at that mission time, are heard.
+    pub fn stamp_beacons(&mut self, beacons: &[Beacon], written: Millis, earlier: &[Postmark]) {
+        for &Beacon { start, reading_s, age_s } in beacons {
+            let given = written.saturating_sub(Millis::from(age_s) * SECOND);
+            let place = earlier.binary_search_by_key(&start, |it| it.start);
+            self.hear_postmark(
+                place.map_or(Postmark { start, reading_s, given }, |it| earlier[it]),
+            );
+        }
+    }
+
+    /// Keeps the postmark of a reading that is about to be heard for the first time.
+    pub fn hear_postmark(&mut self, postmark: Postmark) {
+        let node = postmark.start.node;
+        let is_later = |old: &Postmark| old.start == postmark.start || old.given < postmark.given;
+        if node != self.me
+            && self.fleet.contains(node)
+            && (self.reading_s(postmark.start) < postmark.reading_s
+                || self.clocks.last_heard(node, self.now).is_none())
+            && self.postmarks.get(&node).is_none_or(is_later)
+        {
+            self.postmarks.insert(node, postmark);
+        }
+    }
+
+    /// The last that the start is known to have given.
+    fn reading_s(&self, start: StartId) -> u32 {
+        let reading = self.clocks.bound(start, self.now) - self.clocks.unheard_for(start, self.now);
+        (reading / SECOND) as u32
+    }
+
+    /// That of the latest news of the node, if a letter has carried it for any part of its way.
+    pub fn postmark(&self, node: NodeId) -> Option<Postmark> {
+        self.postmarks.get(&node).copied().filter(|it| {
+            self.reading_s(it.start) == it.reading_s
+                && self
+                    .clocks
+                    .last_heard(node, self.now)
+                    .is_some_and(|(start, _)| start == it.start)
+        })
+    }
+
+    /// No promise may rest on this.
+    pub fn age_of_news(&self, node: NodeId, now: Millis) -> Option<Millis> {
+        let by_postmark =
+            self.postmark(node).map(|it| self.wall.mission_time(now).saturating_sub(it.given));
+        self.clocks.last_heard(node, now).map(|(_, age)| age).max(by_postmark)
+    }
+}
