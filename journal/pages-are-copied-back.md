@@ -29,3 +29,6 @@ five times what a lander of the reference fleet deletes. Where a rover has to ca
 
 **Tests.** All three failed before: `raw_fingerprints_outlive_the_wipe_of_every_holder_in_turn`, `they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last` and
 `a_late_duplicate_is_compared_though_every_other_node_was_wiped_in_turn`.
+
+**On real nodes** the first version still lost all five names, when a rover and both landers were wiped 13 mission minutes apart. The surviving keeper did not answer, since it had not worked out its charge
+since the deletion. A pack now joins the charge as it is deleted, and both landers then refused other bytes under all five.

@@ -41,6 +41,13 @@ pub struct Copying {
     next_turn: Millis,
 }
 
+impl Copying {
+    /// The other scribe may lose its page before the next survey.
+    pub fn take_charge(&mut self, pack: PackId) {
+        self.charge.insert(pack);
+    }
+}
+
 impl NamesMut<'_> {
     pub fn pages_changed(&mut self, asker: NodeId) {
         self.names.copying.stirred.insert(asker);

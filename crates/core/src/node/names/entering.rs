@@ -63,6 +63,9 @@ impl NamesMut<'_> {
         }
         self.post_deleted(pack, &lines);
         lines.extend(births(pack));
+        if is_scribe {
+            self.names.copying.take_charge(pack.id);
+        }
         // Without a page, even an empty one, a scribe would ask the others for it.
         if is_scribe || !lines.is_empty() {
             self.cx.book.enter_page(pack.id, lines, &mut self.cx.step.writes);

@@ -223,6 +223,21 @@ fn raw_fingerprints_outlive_the_wipe_of_every_holder_in_turn() {
 }
 
 #[test]
+fn a_page_comes_back_within_minutes_though_it_was_only_just_written() {
+    let mut bench = Bench::new();
+    bench.link_all();
+    bench.put(2, "raw/1", "first");
+    pass(&mut bench, 1);
+    release_raw(&mut bench);
+    assert!(bench.run_until(is_gone("raw/1")));
+    bench.restart(0, Disk::new());
+    bench.link_all();
+    let until = bench.now + HOUR / 4;
+    bench.run_until(|bench| bench.now >= until);
+    assert!(knows_all(&mut bench, 0, &["raw/1".into()]));
+}
+
+#[test]
 fn they_also_outlive_the_end_of_one_lander_and_then_the_wipe_of_the_last() {
     let mut bench = Bench::new();
     let names = release_many(&mut bench);
