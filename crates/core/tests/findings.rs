@@ -162,12 +162,20 @@ fn accepted_as_a_term_opens() -> (Bench, TaskId) {
             | bench.deliver(3, 4)
             | bench.transfer(3, 4);
     }
-    for (from, to) in [(4, 3), (4, 2)].into_iter().chain((1..HOME).map(|peer| (HOME, peer))) {
+    for voter in [3, 2] {
         bench.wait(MINUTE);
-        while bench.deliver(from, to) {}
+        while bench.deliver(4, voter) {}
     }
     bench.wait(MINUTE);
-    (1..HOME).rev().for_each(|peer| while bench.deliver(peer, HOME) {});
+    // They hear only what the home has sent before it counts their votes.
+    let sent = Vec::from_iter((1..HOME).map(|peer| (peer, bench.underway(HOME, peer).0)));
+    (1..HOME).for_each(|peer| while bench.deliver(peer, HOME) {});
+    assert!(is_closed(&bench, HOME, task) && has_proposal(&bench));
+    for (peer, messages) in sent {
+        (0..messages).for_each(|_| _ = bench.deliver(HOME, peer));
+    }
+    bench.wait(MINUTE);
+    (1..HOME).for_each(|peer| while bench.deliver(peer, HOME) {});
     assert!(!has_proposal(&bench), "the term does not open");
     cut_all(&mut bench);
     assert_eq!(Vec::from_iter((0..NODES).filter(|&it| is_closed(&bench, it, task))), [HOME]);
@@ -185,6 +193,8 @@ fn or_if_only_that_stranger_hears_of_a_term_which_the_home_has_opened() {
         }
         bench.restart(HOME, Disk::new());
         for peer in 1..HOME {
+            // With its seat, it would count the old term's votes as the stranger brings them.
+            bench.restart(peer, bench.hosts[peer].disk.clone());
             bench.link(STRANGER, peer);
             bench.drain();
             bench.cut(STRANGER, peer);

@@ -417,32 +417,6 @@ fn but_not_for_good_if_it_only_went_down_under_its_run() {
     assert!(has_run(&bench), "it waits for an absent rover");
 }
 
-#[test]
-fn nodes_that_restart_every_night_claim_from_a_holder_that_they_never_heard_of() {
-    let mut bench = Bench::new();
-    bench.link(0, 2);
-    // A trifle would be claimed at once.
-    let task = BlockDef { runtime: 2 * HOUR, ..block("t", 1, &["go"], false) };
-    let task = BlockDef { near: Some("node-5".into()), deadline: 24 * HOUR, ..task };
-    bench.submit(0, &plan(0..4, vec![task]));
-    bench.drain();
-    bench.cut(0, 2);
-    bench.wait(12 * HOUR);
-    bench.put(4, "go", "go");
-    bench.link(2, 4);
-    assert!(bench.run_until(|bench| bench.hosts[2].node.locate("go").is_some()));
-    assert!(bench.runs.is_empty());
-    for hour in 0..5 * 24 {
-        if hour % 14 == 0 {
-            [2, 3].into_iter().for_each(|it| bench.restart(it, bench.hosts[it].disk.clone()));
-            bench.link(2, 3);
-        }
-        bench.wait(HOUR);
-        bench.drain();
-    }
-    assert!(!bench.runs.is_empty(), "it waits for an absent rover");
-}
-
 /// Evidence against a node can come at any time, from any later plan.
 #[test]
 fn a_task_that_failed_only_on_broken_nodes_does_not_fail_and_then_finish() {

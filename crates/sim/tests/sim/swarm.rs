@@ -106,6 +106,11 @@ fn a_result_that_was_deleted_while_it_was_cancelled_reads_as_accepted_at_its_hom
     check(2_000_200_112..=2_000_200_112);
 }
 
+#[test]
+fn nodes_that_often_restart_claim_from_a_holder_that_they_never_heard_of() {
+    check(2_001_000_125..=2_001_000_125);
+}
+
 fn check(seeds: RangeInclusive<u64>) {
     let failure = |seed| {
         let case = Case::new(seed);
