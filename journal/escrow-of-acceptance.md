@@ -56,7 +56,7 @@ Idle teams keep their terms up. That is under 1% of the metadata with 63 nodes. 
 Every lander takes every panel's terms, and a rover lists its neighbours' again whenever its scope grows. I left it: all metadata there is 0.03% of the payload, and an idle panel that replaced its members more slowly
 would bear losses worse.
 
-A lander's first plan for a team now waits for that team, even if its data has drained. And if most of a team is destroyed at once, its open plans need a redo. Both follow from giving the team the votes.
+A lander's first plan for a team now waits for that team, even if its data has drained. And if most of a team is destroyed at once, its open plans need a redo. Both follow from giving the team the votes, and [the other choice was measured](who-waits-for-a-team.md).
 
 ## A plan that is near one rover
 

@@ -42,7 +42,7 @@ The same is not safe for witnesses of which too many are retired, since those ma
 ## What it costs
 
 - A group without its witnesses sees `failing`, and `wait` goes on, even with `--until saved`.
-- If too many witnesses are lost for another term, a broken task stays `failing` for good.
+- If too many witnesses are lost for another term, a broken task stays `failing` for good. Once they are retired, [it now says so](who-waits-for-a-team.md#saying-so).
 - A task that failed on three broken nodes, or whose version comes back, needs a `retry`. `why` says so.
 - A broken task behind a provisional input can run four times.
 - "Without a retry" includes one that the reporting node had not heard of. No node can wait for those.

@@ -1,5 +1,7 @@
 # K19: a task is closed, but never final
 
+What was left in large fleets [has since been closed](two-nodes-know-the-run.md).
+
 **Found by** reading, as a suspicion in [acceptance by terms](acceptance-by-terms.md).
 
 **How it showed.** 600 random schedules of short contacts and restarts never met it. A script did. The home accepts a result and is cut off before it has told anyone. It then meets a node that has proposed a term in its absence, hears the proposal and answers. The contact ends one message later, and the home's disk is lost. The term opens with "accepted" in its base, so it accepts no run of the task, and no node knows which run that was. Of twelve lengths of that contact, one showed it.

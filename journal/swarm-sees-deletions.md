@@ -65,7 +65,7 @@ Tests of planted bugs try the cheapest cases first. `evicting_on_a_stale_count_i
 
 ## Seeds that still fail
 
-Of 1,300 new seeds, these three show faults of the system. No fix has been tried, and each has a test that passes only while it shows.
+Of 1,300 new seeds, these three show faults of the system. The first and the last [are closed](stalls-after-restarts.md), and had other causes than those given here.
 
 - A sound task fails for good if its only node crashes every minute for hours, and a planner has ever given it a `retry`, even before its first run. `must_put_off` then lets its retrial run at once. `corvid swarm --seeds 2000100415` shows it.
 - Released raw data that nothing holds stays on one disk if a lander is wiped, and the other's only rover is over half full. `would_churn` takes the wipe for a drop. `corvid swarm --seeds 2000200289` showed it, until [drops were marked](one-sign-for-two-histories.md#a-dropped-copy-and-a-lost-one).
