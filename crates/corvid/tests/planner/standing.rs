@@ -140,4 +140,5 @@ fn a_plan_waits_for_its_start_and_warns_of_one_that_is_long_past() {
     basin.run("r1", "wait past --timeout 60s").exits(0);
     basin.run("r1", "status later").exits(0).says("begins");
     assert_eq!(basin.run("r1", "status later --json").json()["answer"]["counts"]["waiting"], 2);
+    basin.run("r1", "why later/1").says("waits for its plan to begin in 12d");
 }

@@ -227,6 +227,7 @@ fn about_task(
             };
             format!("has no result that this node has heard of{unheard}{busy}{held}")
         }
+        Wait::Start(wait) => format!("waits for its plan to begin in {}{held}", span(view::seconds(wait))),
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
         Wait::Room => {
             format!("waits for room on this node's disk, or for a node that has some{held}")

@@ -12,6 +12,7 @@ use crate::node::plans::{due, pieces};
 use crate::node::work::State;
 use crate::plan::Plan;
 use crate::policy::{Urgency, may_be_put_off};
+use crate::time::Millis;
 
 /// The most inputs of a task that are searched for one that is missing.
 pub(super) const SEARCHED_INPUTS: u32 = 10_000;
@@ -41,6 +42,8 @@ pub enum Wait {
     Input(String),
     /// A new task in its place, since this input is bound to different bytes.
     Flagged(String),
+    /// The beginning of its plan, this long from now.
+    Start(Millis),
     /// Word from its holder, which is another node.
     Holder,
     Slot,
@@ -105,6 +108,9 @@ impl Inspector<'_> {
                     Some(DeadEnd::GivenUp) => Wait::Reprieve,
                     other => other.map_or(Wait::Nothing, Wait::Replacement),
                 }
+            }
+            Stage::Waiting if self.node.plans.standing().is_pending(task.plan) => {
+                Wait::Start(known.header.submitted.saturating_sub(self.node.cx.sure_time()))
             }
             Stage::Waiting if self.chances.awaits_retrial(cell) => Wait::Retrial,
             Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
