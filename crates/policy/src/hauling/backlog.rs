@@ -54,8 +54,7 @@ pub enum Frees {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
     Usual,
-    /// The peer has far less to carry, so it takes the pack over if the link has time. A shortage
-    /// takes days to show, and the contacts of those days do not come back.
+    /// The peer is far better off than a keeper, so it takes the pack over if the link has time.
     Spills,
     /// This rover is pressed, and the peer is a way out.
     Out(Frees),
@@ -70,6 +69,7 @@ struct Standing {
     shares_shortage: bool,
     /// It has more room, and under half the backlog.
     is_light: bool,
+    is_short: bool,
     need: u64,
 }
 
@@ -81,6 +81,7 @@ impl Standing {
         Self {
             shares_shortage: BEHIND.is_passed(view, peer, load) && !is_roomier,
             is_light: is_roomier && load.undrained_bytes < view.load.undrained_bytes / 2,
+            is_short: load.is_short_of_links(view.fleet),
             need: MOST_NEED.min(lack / margin),
         }
     }
@@ -110,21 +111,24 @@ impl Team {
         self.standings.insert(peer, standing);
         let is_raw_for_rover = !cargo.label.is_results() && view.role(peer) == Role::Rover;
         let fits = cargo.bytes <= room(view, peer, load, cargo);
+        let relieves = is_raw_for_rover && fits && self.relieves(view, standing, cargo);
         if !PRESSED.is_passed(view, view.me, &view.load) {
             let spills = is_raw_for_rover
                 && fits
                 && standing.is_light
                 && self.may_spill(routes, view, cargo);
-            return if spills { Flow::Spills } else { Flow::Usual };
+            return if spills || relieves { Flow::Spills } else { Flow::Usual };
         }
         let frees = self.frees(view, peer, cargo);
         // A second copy takes room at once, and frees none until the pack has gone further.
         let crowds_peer = is_raw_for_rover
             && frees == Frees::One
             && BEHIND.is_passed(view, peer, load)
-            && load.raw_room_bytes < view.load.raw_room_bytes + margin(view, peer);
+            && load.raw_room_bytes < view.load.raw_room_bytes + 2 * margin(view, peer);
         if fits && !standing.shares_shortage && !crowds_peer {
             Flow::Out(frees)
+        } else if relieves {
+            Flow::Spills
         } else if is_raw_for_rover && view.load.runway.is_some() {
             Flow::Stays
         } else {
@@ -136,6 +140,7 @@ impl Team {
         self.standings.get(&node).copied().unwrap_or_default()
     }
 
+    /// A shortage takes days to show, and the contacts of those days do not come back.
     fn may_spill(&self, routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> bool {
         let is_laden = |keeper| view.role(keeper) == Role::Rover && !self.standing(keeper).is_light;
         view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / SPILL_SHARE
@@ -144,6 +149,17 @@ impl Team {
             && cargo.cell.keepers().all(is_laden)
             // In a cut no peer can pass it on.
  && !routes.stranded(view)
+    }
+
+    /// Whether a copy on the peer frees that of a rover which is short, and has much less room.
+    fn relieves(&self, view: &View<'_>, peer: Standing, cargo: &Cargo<'_>) -> bool {
+        let &[highest, lowest] = &cargo.cell.top[..] else { return false };
+        let freed = self.standing(lowest.node);
+        highest.node == view.me
+            && cargo.sound
+            && !cargo.leaving
+            && freed.is_short
+            && freed.need > peer.need + 1
     }
 
     fn frees(&self, view: &View<'_>, peer: NodeId, cargo: &Cargo<'_>) -> Frees {

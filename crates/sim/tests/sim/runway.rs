@@ -175,9 +175,8 @@ fn rovers_with_unequal_links_fill_up_together() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn a_steady_link_that_is_too_slow_gives_a_runway_though_the_backlog_never_falls() -> Outcome {
-    let mut world = Script::new().silence("4h").rovers(1, "1 GB").landers(2).start();
+/// For ten hours, the first rover makes four times what its link carries.
+fn outrun_a_steady_link(world: &mut Simulation) -> Outcome {
     let [rover, near, far] = world.ids(["rover-1", "lander-1", "lander-2"]);
     world.connect(rover, near, 30_000);
     world.connect(near, far, FAST);
@@ -185,6 +184,32 @@ fn a_steady_link_that_is_too_slow_gives_a_runway_though_the_backlog_never_falls(
         world.put_now(rover, &format!("raw/{k}"), MB)?;
         world.run_for(MINUTE)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_neighbour_makes_a_third_copy_at_once_to_free_a_rover_that_is_short() -> Outcome {
+    let mut world = Script::new().silence("4h").rovers(3, "1 GB").landers(2).start();
+    let [short, near, third] = world.ids(["rover-1", "rover-2", "rover-3"]);
+    outrun_a_steady_link(&mut world)?;
+    // A rover sizes a peer up only when it has some pack that the peer does not keep.
+    world.put_now(near, "own", MB)?;
+    world.connect(short, near, 1_000_000);
+    world.run_for(5 * MINUTE)?;
+    world.cut(short, near);
+    world.connect(near, third, FAST);
+    world.run_for(2 * MINUTE)?;
+    let taken = world.node(third).unwrap().inspect(0).report(third).used_bytes;
+    assert!(taken > Some(20 * MB), "{taken:?}");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_steady_link_that_is_too_slow_gives_a_runway_though_the_backlog_never_falls() -> Outcome {
+    let mut world = Script::new().silence("4h").rovers(1, "1 GB").landers(2).start();
+    let [rover] = world.ids(["rover-1"]);
+    outrun_a_steady_link(&mut world)?;
     assert!(world.node(rover).unwrap().inspect(0).report(rover).is_short_of_links);
     audited(world);
     Ok(())
