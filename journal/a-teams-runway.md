@@ -1,5 +1,7 @@
 # A team's runway
 
+[A backlog flows to room](a-backlog-flows-to-room.md) has since replaced several of these rules, and has later figures.
+
 This goes on from [second copies crowd out raw data](k1-second-copies-crowd-out-raw-data.md). The aim was that its two runs of thirty sols refuse under 0.3% of all items, where they refused 2.7% and 4.4%.
 **That has not been shown, and the cases below suggest that it is missed.** The worst team of seed 41 alone still refuses 40 GB, and 0.3% of the fleet's data is 44 GB.
 All figures are simulated, one run each, and every audit was clean.
