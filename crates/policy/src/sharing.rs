@@ -56,6 +56,12 @@ pub fn share(
     peer: NodeId,
     load: &Load,
 ) -> Grants {
+    // Only prices make use of a relay. Otherwise it takes nothing, and hands on whatever it has.
+    if load.slots == 0 {
+        return Vec::new();
+    } else if view.fleet.node(view.me).slots == 0 {
+        return view.load.lanes.iter().map(|lane| (lane.id, lane.ready)).collect();
+    }
     let from_lander = view.role(view.me) > Role::Rover;
     if !(tuning.work == Work::Shared || tuning.work == Work::Central && from_lander) {
         return Vec::new();

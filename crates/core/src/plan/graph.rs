@@ -128,6 +128,16 @@ impl Plan {
         !needed.is_empty()
     }
 
+    /// Whether the task's result is an input in more places than this. A table is not read further.
+    pub fn has_more_readers(&self, task: u32, than: usize) -> bool {
+        let (name, mut readers) = (self.name(task), 0);
+        if let Some(table) = &self.table {
+            return table.has_more_readers(&name, than);
+        }
+        self.consumers(&name, |tasks, _| readers += tasks.len());
+        readers > than
+    }
+
     pub(super) fn spread_urgency(&mut self) {
         let deadlines = self.needs.least_downstream(self.blocks.iter().map(|b| b.deadline));
         let ranks = self.needs.least_downstream(self.blocks.iter().map(|b| Reverse(b.priority)));

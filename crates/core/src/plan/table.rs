@@ -202,6 +202,10 @@ impl Table {
         }
     }
 
+    pub fn has_more_readers(&self, name: &str, than: usize) -> bool {
+        self.find(&self.inputs, name).nth(than).is_some()
+    }
+
     pub fn all_names(&self) -> impl Iterator<Item = &str> {
         self.names.iter().map(|&(_, k)| self.string(k))
     }

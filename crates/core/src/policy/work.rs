@@ -132,6 +132,8 @@ pub struct Orphan {
     pub misplaced: bool,
     /// Of the nodes to which the results are to be delivered, the one that was last heard of.
     pub reader: Option<NodeId>,
+    /// They are steps of chains, which more slots cannot hurry.
+    pub is_step: bool,
     /// Every input is here.
     pub complete: bool,
 }

@@ -27,7 +27,9 @@ fn connect_fleet(world: &mut Simulation) -> Vec<NodeId> {
 #[test]
 fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome {
     for (near, archives) in [("rover-3", false), ("rover-1", false), ("rover-3", true)] {
-        let keys = format!("runtime = '10s'\ndeadline = '2h'\ninputs = ['raw/1']\nnear = '{near}'");
+        let keys = format!(
+            "runtime = '10s'\ndeadline = '2h'\ninputs = ['raw/1', 'gain']\nnear = '{near}'"
+        );
         let relay = "storage = '8 TB'\nslots = 0";
         let script = Script::new().rovers(3, "64 GB").nodes("lander", 2, relay);
         let script = if archives { script.nodes("archive", 2, relay) } else { script };
@@ -45,8 +47,10 @@ fn a_task_is_claimed_though_only_nodes_without_slots_have_its_input() -> Outcome
         world.run_for(10 * MINUTE)?;
         assert!(world.audit().was_saved("raw/1") && world.audit().runners("t").is_empty());
         world.inject(lost, FaultKind::Destroy);
+        // With all its inputs, the task would have left over a relay.
+        world.put_now(home, "gain", 100)?;
         assert!(world.wait_for(2 * HOUR, is_final)?, "near {near}, archives {archives}");
-        audited(world);
+        assert!(audited(world).leases.claimed > 0);
     }
     Ok(())
 }

@@ -1,6 +1,8 @@
 //! Work finds its data and an idle slot, and waits for nobody who is absent.
 
+mod chains;
 mod prices;
+mod relaying;
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::ledger::ShardKey;
@@ -286,5 +288,23 @@ fn a_brief_return_brings_home_all_the_small_results() -> Outcome {
     world.cut(nodes[0], nodes[1]);
     assert!(world.wait_for(10 * MINUTE, all_final(60))?);
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn late_work_waits_on_a_lander_and_not_on_a_rover_that_may_be_cut_off() -> Outcome {
+    let plan = frames(900, "rover-1", "10h");
+    let mut world = Script::new().rovers(1, "64 GB").landers(1).submit("lander-1", &plan).start();
+    let [rover, lander] = world.ids(["rover-1", "lander-1"]);
+    take_frames(&mut world, rover, 900, MB / 10)?;
+    world.run_for(10 * HOUR)?;
+    world.connect(rover, lander, FAST);
+    world.run_for(10 * MINUTE)?;
+    world.cut(rover, lander);
+    world.run_for(9 * HOUR)?;
+    let kept = (1..=900).filter(|i| world.audit().runners(&format!("t/{i}")).contains(&rover));
+    let kept = kept.count();
+    // An even split would leave it half.
+    assert!(kept < 200, "the rover kept {kept} tasks");
     Ok(())
 }

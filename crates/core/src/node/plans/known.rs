@@ -22,6 +22,10 @@ const EXACT_DEADLINES: usize = 16;
 /// Plans can come by the thousand, each at another moment. So that they share lanes, they are then
 /// taken to be due earlier, by up to one part in this many of the time that they were given.
 const LANES_A_SPAN: u64 = 256;
+/// A task with more inputs gathers, and is no step of a chain.
+pub const STEP_INPUTS: u32 = 16;
+/// A result with more readers is a shared input, which they do not follow.
+const STEP_READERS: usize = 4;
 
 #[derive(Debug)]
 pub struct Known {
@@ -44,6 +48,8 @@ pub struct Known {
     pub loans: Loans,
     /// This node has taken the plans that it knew then to make this one's inputs.
     pub follows_suppliers: bool,
+    /// Some task may need one that needs a third.
+    pub has_chains: bool,
     round_deadlines: bool,
     /// It came when many other plans were open.
     pub shares_lanes: bool,
@@ -123,6 +129,7 @@ impl Known {
             home: header.homes[0],
             open_batches: (0..plan.task_count().div_ceil(BATCH_TASKS)).collect(),
             shares_lanes: false,
+            has_chains: plan.may_have_chain_of(3),
             round_deadlines: deadlines.len() > EXACT_DEADLINES,
             presence: FxHashMap::default(),
             voids: FxHashMap::default(),
@@ -217,6 +224,32 @@ impl Known {
             self.plan
                 .input(index, if self.is_void(index, block.lead) { first } else { block.lead }),
         )
+    }
+
+    /// If the task is a step of a chain, the task before it and the position of that one's result
+    /// among its inputs. It reads no other result of the plan, and no hint sets the two apart.
+    pub fn step_before(&self, index: u32) -> Option<(u32, u32)> {
+        let count = Some(self.plan.block(index).input_count)
+            .filter(|&it| self.has_chains && it <= STEP_INPUTS)?;
+        let maker = |at| Some((self.plan.producer(&self.plan.input(index, at))?, at));
+        let mut makers = (0..count).filter_map(maker);
+        let (before, at) = makers.next().filter(|_| makers.next().is_none())?;
+        let is_apart = self.plan.near(index).is_some_and(|it| Some(it) != self.plan.near(before));
+        (!is_apart && !self.plan.has_more_readers(before, STEP_READERS)).then_some((before, at))
+    }
+
+    /// The steps that have this task before them, each with the position of its result.
+    pub fn steps_after(&self, index: u32) -> impl Iterator<Item = (u32, u32)> {
+        let mut readers = Vec::new();
+        if !self.plan.has_more_readers(index, STEP_READERS) {
+            self.plan.consumers(&self.plan.name(index), |tasks, _| readers.extend(tasks));
+        }
+        readers.into_iter().filter_map(|reader| Some((reader, self.step_before(reader)?.1)))
+    }
+
+    /// Whether the task can be handed on with its inputs, or with the step that makes one.
+    pub fn can_move(&self, index: u32, block: &Block) -> bool {
+        self.inputs(index, block) == Inputs::All || self.step_before(index).is_some()
     }
 
     pub fn is_void(&self, index: u32, position: u32) -> bool {

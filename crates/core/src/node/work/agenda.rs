@@ -1,5 +1,6 @@
 //! The tasks that this node should run, queued by urgency.
 
+mod chains;
 mod groups;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,6 +8,8 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 
+pub use self::chains::Step;
+use self::chains::{Chains, Front};
 pub use self::groups::Group;
 use self::groups::Groups;
 use crate::ids::{PlanId, TaskId};
@@ -20,6 +23,7 @@ pub struct Agenda {
     count: usize,
     lanes: BTreeMap<LaneId, Queue>,
     pub groups: Groups,
+    pub chains: Chains,
     pub short: BTreeSet<TaskId>,
     pub misfits: BTreeSet<TaskId>,
     pub put_off: BTreeSet<TaskId>,
@@ -35,10 +39,21 @@ pub struct Duty {
     /// How many slots it takes here. Its work is that many times its runtime.
     pub width: u16,
     pub is_tied: bool,
+    /// This node is a relay, and sells it as ready work once its inputs are here.
+    pub is_relayed: bool,
     pub state: State,
 }
 
 impl Duty {
+    fn is_on_sale(&self) -> bool {
+        self.is_relayed && self.state == State::Misfit
+    }
+
+    /// The state by which it is listed and counted.
+    pub fn filed_as(&self) -> State {
+        if self.is_on_sale() { State::Ready } else { self.state }
+    }
+
     pub fn lane(&self) -> LaneId {
         let Self { urgency, work, width, is_tied, .. } = *self;
         LaneId { width, is_tied, ..LaneId::new(urgency, work / u64::from(width)) }
@@ -67,6 +82,8 @@ struct Queue {
     waiting_tasks: u64,
     fed: Millis,
     fed_since: Millis,
+    /// When a relay last handed some of it on, or got some while it had none.
+    moved_at: Millis,
 }
 
 impl Agenda {
@@ -87,7 +104,8 @@ impl Agenda {
         )
     }
 
-    pub fn lanes(&self) -> impl Iterator<Item = Lane> {
+    /// Only tasks that could start now count as ready.
+    pub fn bare_lanes(&self) -> impl Iterator<Item = Lane> {
         let lane = |(&id, queue): (&LaneId, &Queue)| Lane {
             id,
             runtime: (queue.ready_work + queue.waiting_work)
@@ -99,6 +117,50 @@ impl Agenda {
             fed_since: queue.fed_since,
         };
         self.lanes.iter().map(lane)
+    }
+
+    /// Queued steps count as ready too, in a lane that has a task to start.
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> {
+        self.bare_lanes().map(|lane| {
+            let queued = self.queued_work(lane.id);
+            Lane { ready: lane.ready + queued, waiting: lane.waiting - queued, ..lane }
+        })
+    }
+
+    fn queued_work(&self, lane: LaneId) -> Millis {
+        match self.chains.queued_work(lane) {
+            0 => 0,
+            // The chains may not have been told of the latest duties.
+            work => (self.lanes.get(&lane).filter(|queue| queue.ready_work > 0))
+                .map_or(0, |queue| work.min(queue.waiting_work)),
+        }
+    }
+
+    /// How many times its own work a ready task of the lane takes along, on average.
+    pub fn depth(&self, lane: LaneId) -> f64 {
+        match self.queued_work(lane) {
+            0 => 1.0,
+            work => 1.0 + work as f64 / self.lanes[&lane].ready_work as f64,
+        }
+    }
+
+    pub fn file_step(&mut self, task: TaskId, step: Option<Step>) {
+        let front = |duty: &Duty| match duty.filed_as() {
+            State::Ready => Front::Ready(duty.lane()),
+            State::Running => Front::Running,
+            _ => Front::Blocked,
+        };
+        self.chains.file(task, step, |it| self.duties.get(&it).map(front));
+    }
+
+    pub fn note_handoff(&mut self, lane: LaneId, now: Millis) {
+        self.lanes.entry(lane).and_modify(|queue| queue.moved_at = now);
+    }
+
+    /// For how long the lane has had ready work, of which no peer has taken any.
+    pub fn unsold_for(&self, lane: LaneId, now: Millis) -> Millis {
+        let queue = self.lanes.get(&lane).filter(|queue| !queue.ready.is_empty());
+        queue.map_or(0, |queue| now.abs_diff(queue.moved_at))
     }
 
     pub fn has_ready(&self) -> bool {
@@ -123,6 +185,11 @@ impl Agenda {
         self.count = self.count + usize::from(duty.is_some()) - usize::from(before.is_some());
         before.into_iter().for_each(|duty| self.file(task, duty, false));
         duty.into_iter().for_each(|duty| self.file(task, duty, true));
+        if let Some(duty) = duty.filter(|it| it.is_on_sale())
+            && let Some(queue) = self.lanes.get_mut(&duty.lane()).filter(|it| it.ready.len() == 1)
+        {
+            queue.moved_at = now;
+        }
         if let (Some(Duty { state: State::Waiting, .. }), Some(duty)) = (before, duty)
             && duty.state != State::Waiting
             && let Some(queue) = self.lanes.get_mut(&duty.lane())
@@ -141,7 +208,7 @@ impl Agenda {
         };
         let count = |sum: &mut u64, by| *sum = if present { *sum + by } else { *sum - by };
         let queue = self.lanes.entry(duty.lane()).or_default();
-        match duty.state {
+        match duty.filed_as() {
             State::Waiting | State::Short => {
                 count(&mut queue.waiting_work, duty.work);
                 count(&mut queue.waiting_tasks, 1);

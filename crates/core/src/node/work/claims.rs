@@ -1,5 +1,7 @@
 //! Finding tasks whose leases have ended undone, and claiming those that the policy picks.
 
+mod chains;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -53,6 +55,7 @@ struct Found {
 
 impl WorkMut<'_> {
     pub fn claim_orphans(&mut self) {
+        self.end_stale_sales();
         let mut untimed = Vec::new();
         let overdue = self.overdue(&mut untimed);
         let undone =
@@ -80,17 +83,41 @@ impl WorkMut<'_> {
         for claim in claims {
             let Found { plan, ref tasks, runtime, epoch, .. } = found[claim.orphan];
             let count = claim.work.div_ceil(runtime).min(tasks.len() as u64) as u32;
-            for first in (tasks.end - count..tasks.end).step_by(LOT_TASKS as usize) {
-                let lot = first..tasks.end.min(first + LOT_TASKS);
-                // A lease covers the planner's estimate too, whatever the fleet has learned.
-                let runtime = runtime.max(self.plans[&plan].plan.block(first).runtime);
-                let work = runtime * lot.len() as u64;
-                // A task that takes far longer than its estimate would be claimed from under each
-                // holder in turn, for ever. So every epoch allows it twice as long as the last.
-                let longest = runtime.saturating_mul(1 << epoch.min(MOST_DOUBLINGS));
-                let lease = self.cx.lease_for(self.cx.me, work, longest, claim.lease);
-                self.claim(plan, lot, lease);
+            let tasks = tasks.end - count..tasks.end;
+            let rest = self.rest_of_chains(plan, tasks.clone(), orphans[claim.orphan].holder);
+            self.claim_lots(plan, tasks, runtime, epoch, claim.lease);
+            let blocks = rest.into_iter().flat_map(|tasks| self.plans[&plan].plan.by_block(tasks));
+            let blocks = blocks.map(|(tasks, block)| (tasks, self.slot_time(block)));
+            for (tasks, runtime) in Vec::from_iter(blocks) {
+                self.claim_lots(plan, tasks, runtime, epoch, claim.lease);
             }
+        }
+    }
+
+    /// A wide task is claimed as one that takes a single slot for longer.
+    fn slot_time(&self, block: &Block) -> Millis {
+        let cores = block.demand(&self.cx.fleet).cores();
+        self.cx.ledger.expected(block).runtime.max(1) * u64::from(cores)
+    }
+
+    fn claim_lots(
+        &mut self,
+        plan: PlanId,
+        tasks: Range<u32>,
+        runtime: Millis,
+        epoch: u32,
+        length: Millis,
+    ) {
+        for first in tasks.clone().step_by(LOT_TASKS as usize) {
+            let lot = first..tasks.end.min(first + LOT_TASKS);
+            // A lease covers the planner's estimate too, whatever the fleet has learned.
+            let runtime = runtime.max(self.plans[&plan].plan.block(first).runtime);
+            let work = runtime * lot.len() as u64;
+            // A task that takes far longer than its estimate would be claimed from under each
+            // holder in turn, for ever. So every epoch allows it twice as long as the last.
+            let longest = runtime.saturating_mul(1 << epoch.min(MOST_DOUBLINGS));
+            let lease = self.cx.lease_for(self.cx.me, work, longest, length);
+            self.claim(plan, lot, lease);
         }
     }
 
@@ -145,8 +172,7 @@ impl WorkMut<'_> {
     fn orphans(&self, overdue: &Overdue<'_>) -> impl Iterator<Item = (Orphan, Found)> {
         let Overdue { plan, known, block, cell, holder, urgency, span, since, .. } = *overdue;
         let demand = block.demand(&self.cx.fleet);
-        // A wide task is claimed as one that takes a single slot for longer.
-        let runtime = self.cx.ledger.expected(block).runtime.max(1) * u64::from(demand.cores());
+        let runtime = self.slot_time(block);
         let heirs = demand.is_choosy().then(|| self.heirs(demand, holder));
         let claimable = self.claimable(known, overdue.tasks.clone(), block, cell).into_iter();
         let by_keepers = claimable.flat_map(move |(tasks, inputs)| {
@@ -172,6 +198,7 @@ impl WorkMut<'_> {
                 span,
                 reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
+                is_step: known.step_before(tasks.start).is_some(),
                 misplaced: self.is_misplaced(known, tasks.start, cell),
                 complete: inputs == Inputs::All,
             };
@@ -192,7 +219,10 @@ impl WorkMut<'_> {
             && !self.is_spent(self.cx.me, overdue)
             && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
-        if is_told || block.input_count == 0 && !is_own || can_run {
+        let first = self.work.agenda.get(TaskId { plan, index: overdue.tasks.start });
+        let is_on_sale =
+            first.is_some_and(|duty| duty.is_relayed) && known.can_move(overdue.tasks.start, block);
+        if is_told || block.input_count == 0 && !is_own || can_run || is_on_sale {
             return Vec::new();
         }
         // Another holder that is in touch mostly gets to a plain task, and a fit keeper is its heir.

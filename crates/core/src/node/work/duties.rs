@@ -80,7 +80,10 @@ impl WorkMut<'_> {
                 let is_tied = self.cx.is_tied(block);
                 let runs_at = |site| demand.fits(site) && !cell.tried_on(site) && cell.epoch() == 0;
                 let elsewhere = elsewhere.filter(|&site| !is_choosy || runs_at(site));
-                if held && !fits && (is_choosy || cell.sites.is_stranded()) {
+                let first = TaskId { plan, index: tasks.start };
+                let is_relayed = self.relays(first, block, cell);
+                let is_on_sale = is_relayed && known.can_move(first.index, block);
+                if held && !fits && !is_on_sale && (is_choosy || cell.sites.is_stranded()) {
                     let span = urgency.due.saturating_sub(known.header.submitted);
                     strays.extend(
                         self.next_host(block, cell, span).map(|host| (tasks.clone(), host)),
@@ -115,7 +118,14 @@ impl WorkMut<'_> {
                     };
                     updates.push((
                         task,
-                        state.map(|state| Duty { urgency, work, width, is_tied, state }),
+                        state.map(|state| Duty {
+                            urgency,
+                            work,
+                            width,
+                            is_tied,
+                            is_relayed,
+                            state,
+                        }),
                     ));
                 }
             }
@@ -127,6 +137,9 @@ impl WorkMut<'_> {
         for (task, duty) in updates {
             if duty.is_none() {
                 self.work.slots.stop(task, &mut self.cx.step.effects);
+            }
+            if known.has_chains {
+                self.work.agenda.chains.mark_stale(task);
             }
             self.work.agenda.set(task, duty, self.cx.mission_time());
         }

@@ -146,10 +146,15 @@ impl WorkMut<'_> {
         }
 
         self.work_off_arrears();
+        self.review_chains();
     }
 
     fn next_in_lane(&self, lane: LaneId) -> Option<TaskId> {
         let ready = self.work.agenda.ready(lane)?;
+        // While the head of a chain waits, so does every step behind it.
+        if let Some(head) = self.work.agenda.chains.heads(lane).find(|it| ready.contains(it)) {
+            return Some(head);
+        }
         let (first, last) = (*ready.first()?, *ready.last()?);
         if !self.cx.habits.flood || first.plan != last.plan {
             return self.costliest_to_move(ready);

@@ -25,6 +25,9 @@ impl Work {
         let tasks = |(&plan, known): (_, &Known)| self.agenda.within(plan, 0..known.header.tasks);
         let duties: Vec<_> = plans.iter().flat_map(tasks).collect();
         self.check_lanes(&duties)?;
+        if !self.agenda.chains.is_stale() {
+            self.check_chains()?;
+        }
         for (task, duty) in duties {
             if !cx.habits.flood && cx.ledger.task(task).and_then(|it| it.holder()) != Some(cx.me) {
                 return Err(format!("means to run {task:?} without its token"));
@@ -38,11 +41,39 @@ impl Work {
         Ok(())
     }
 
+    fn check_chains(&self) -> Outcome {
+        let (agenda, chains) = (&self.agenda, &self.agenda.chains);
+        let (mut queued, mut heads, mut left) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        for (task, step) in chains.steps() {
+            let waits = |duty: &Duty| matches!(duty.state, State::Waiting | State::Short);
+            let duty = agenda.get(task).filter(waits).map(|duty| (duty.lane(), duty.work));
+            agrees(&format!("the duty of the step {task:?}"), Some((step.lane, step.work)), duty)?;
+            let before = agenda.get(step.before).map(|duty| duty.filed_as());
+            let is_queued = matches!(before, Some(State::Ready | State::Running))
+                || chains.is_queued(step.before);
+            agrees(&format!("whether {task:?} is queued"), chains.is_queued(task), is_queued)?;
+            *queued.entry(step.lane).or_default() += if is_queued { step.work } else { 0 };
+            heads.extend((before == Some(State::Ready)).then_some(step.before));
+            left.extend(before.is_none().then_some(task));
+        }
+        let in_line = agenda.lanes().flat_map(|lane| chains.heads(lane.id));
+        agrees("the heads of its chains", in_line.collect(), heads)?;
+        agrees("the steps that were left behind", &chains.left_behind, &left)?;
+        agenda.lanes().try_for_each(|lane| {
+            let work = queued.get(&lane.id).copied().unwrap_or(0);
+            agrees("the queued work of a lane", chains.queued_work(lane.id), work)
+        })
+    }
+
     fn check_lanes(&self, duties: &[(TaskId, Duty)]) -> Outcome {
         let agenda = &self.agenda;
         agrees("its number of duties", agenda.len(), duties.len())?;
         let those = |state| -> BTreeSet<_> {
-            duties.iter().filter(|(_, duty)| duty.state == state).map(|&(task, _)| task).collect()
+            duties
+                .iter()
+                .filter(|(_, duty)| duty.filed_as() == state)
+                .map(|&(task, _)| task)
+                .collect()
         };
         agrees("the tasks that lack inputs", &agenda.short, &those(State::Short))?;
         agrees("the tasks that it cannot run", &agenda.misfits, &those(State::Misfit))?;
@@ -56,7 +87,7 @@ impl Work {
         )?;
         let mut work = BTreeMap::<_, [_; 2]>::new();
         for (_, duty) in duties {
-            match duty.state {
+            match duty.filed_as() {
                 State::Ready => work.entry(duty.lane()).or_default()[0] += duty.work,
                 State::Waiting | State::Short => {
                     work.entry(duty.lane()).or_default()[1] += duty.work
@@ -64,7 +95,7 @@ impl Work {
                 _ => {}
             }
         }
-        let lanes = agenda.lanes().map(|lane| (lane.id, [lane.ready, lane.waiting]));
+        let lanes = agenda.bare_lanes().map(|lane| (lane.id, [lane.ready, lane.waiting]));
         agrees("the work of its lanes", lanes.collect(), work)
     }
 }

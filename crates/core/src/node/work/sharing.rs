@@ -2,9 +2,11 @@
 //! the far side of a link that has just ended.
 
 mod bulk;
+mod chains;
 mod freight;
+mod relaying;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -21,13 +23,21 @@ const ROUND_TASKS: usize = 4096;
 /// About the most inputs that it looks up for them.
 const ROUND_INPUTS: u32 = 16 * ROUND_TASKS as u32;
 
+/// A chain moves once the peer has the inputs of this many steps, lest it stop there after one.
+const LEAST_STEPS: usize = 8;
+
 type Packs = SmallVec<[PackId; 4]>;
+
+/// Tasks that can go only in this order, each with the packs that must cross first.
+type Chain = SmallVec<[(TaskId, Packs); 1]>;
 
 /// Work that a peer will get as soon as it has the inputs.
 #[derive(Debug, Default)]
 pub struct Earmarks {
     /// Each group of tasks with the packs that it waits for.
     groups: Vec<(Packs, Vec<TaskId>)>,
+    /// Those of them that go only where the task before them has gone.
+    steps: BTreeSet<TaskId>,
     /// With the urgency of the first task that waits for each, and how many do.
     packs: BTreeMap<PackId, (Urgency, u32)>,
     /// In order, what the peer may not have heard of yet.
@@ -52,11 +62,24 @@ impl Earmarks {
         self.packs.get(&pack).copied()
     }
 
-    fn add(&mut self, task: TaskId, packs: Packs, urgency: Urgency) {
-        packs.iter().for_each(|&pack| self.packs.entry(pack).or_insert((urgency, 0)).1 += 1);
-        match self.groups.last_mut() {
-            Some((last, tasks)) if *last == packs => tasks.push(task),
-            _ => self.groups.push((packs, vec![task])),
+    fn add(&mut self, mut chain: Chain, urgency: Urgency) {
+        if let Some(((_, first), rest @ [_, ..])) = chain.split_first_mut() {
+            self.steps.extend(rest.iter().map(|&(task, _)| task));
+            first.extend(rest.iter().take(LEAST_STEPS - 1).flat_map(|(_, packs)| packs).copied());
+            first.sort_unstable();
+            first.dedup();
+        }
+        // Later steps wait for a step's packs too, so those of the first cross first.
+        let waiting = (1..=chain.len() as u32).rev();
+        for ((task, packs), waiting) in chain.into_iter().zip(waiting) {
+            for &pack in &packs {
+                let (_, tasks) = self.packs.entry(pack).or_insert((urgency, 0));
+                *tasks = tasks.saturating_add(waiting);
+            }
+            match self.groups.last_mut() {
+                Some((last, tasks)) if *last == packs => tasks.push(task),
+                _ => self.groups.push((packs, vec![task])),
+            }
         }
     }
 
@@ -96,7 +119,7 @@ impl WorkMut<'_> {
         let Some(peer) = self.transport.peers().get(&to) else { return };
         let mut earmarks = self.work.earmarks.remove(&to).unwrap_or_default();
         let load = earmarks.corrected(peer.load.clone().unwrap_or_default(), taken);
-        (earmarks.groups, earmarks.packs) = Default::default();
+        (earmarks.groups, earmarks.steps, earmarks.packs) = Default::default();
 
         if load.slots > 0 {
             let fits =
@@ -110,7 +133,8 @@ impl WorkMut<'_> {
                 .chain(self.names.blocked_tasks(self.plans, self.work, fits));
             self.earmark(&mut earmarks, to, stuck.take(ROUND_TASKS), Millis::MAX);
         }
-        if load.slots > 0 && self.work.agenda.has_ready() {
+        self.earmark_left_behind(&mut earmarks, to);
+        if (load.slots > 0 || self.is_dealer(to)) && self.work.agenda.has_ready() {
             self.sort_groups();
             let lading = self.lading(to);
             let grants = self.cx.policy.borrow_mut().share(
@@ -120,7 +144,11 @@ impl WorkMut<'_> {
                 &lading.freight(),
             );
             for (lane, work) in grants {
-                self.earmark(&mut earmarks, to, lading.tasks(lane).take(ROUND_TASKS), work);
+                let is_head = |&task: &TaskId| self.work.agenda.chains.is_head(task);
+                // A chain that is split waits for a result to come back, so plain tasks go first.
+                let tasks = || lading.tasks(lane).take(ROUND_TASKS);
+                let tasks = tasks().filter(|it| !is_head(it)).chain(tasks().filter(is_head));
+                self.earmark(&mut earmarks, to, tasks, work);
             }
         }
         self.work.earmarks.insert(to, earmarks);
@@ -147,11 +175,18 @@ impl WorkMut<'_> {
             let Some(left) = work.checked_sub(duty.work).filter(|_| inputs < ROUND_INPUTS) else {
                 return;
             };
-            if self.may_hand(task, duty.state, to, &mut probes)
+            if self.may_go(task, duty.state, to, &mut probes)
                 && let Some(packs) = self.input_packs(task, &mut inputs)
             {
-                earmarks.add(task, packs, duty.urgency);
-                work = left;
+                // Half a chain is rounded up.
+                let behind = self.work_behind(task, duty.lane(), &mut inputs);
+                if left < behind / 2 {
+                    return;
+                }
+                let mut chain = self.reach(self.work.agenda.chains.after(task), to, &mut inputs);
+                chain.insert(0, (task, packs));
+                earmarks.add(chain, duty.urgency);
+                work = left.saturating_sub(behind);
             }
         }
     }
@@ -170,26 +205,65 @@ impl WorkMut<'_> {
         Some(packs)
     }
 
+    fn peer_has(&self, to: NodeId, pack: PackId) -> bool {
+        self.transport.peers().get(&to).is_some_and(|peer| peer.courier.known_to_have(pack))
+            || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
+    }
+
+    fn may_go(&self, task: TaskId, state: State, to: NodeId, probes: &mut u32) -> bool {
+        if !self.is_dealer(to) {
+            return self.may_hand(task, state, to, probes);
+        }
+        let block = self.plans[&task.plan].plan.block(task.index);
+        self.cx.ledger.task(task).is_some_and(|cell| self.suits_a_relay(block, cell))
+    }
+
+    /// Takes the tasks that can go now out of their groups.
+    fn take_due(&self, groups: &mut Vec<(Packs, Vec<TaskId>)>, to: NodeId) -> Vec<(TaskId, Duty)> {
+        let agenda = &self.work.agenda;
+        let (mut duties, mut going) = (Vec::new(), BTreeSet::new());
+        for (packs, tasks) in groups.iter_mut() {
+            if !packs.iter().all(|&pack| self.peer_has(to, pack)) {
+                continue;
+            }
+            for task in std::mem::take(tasks) {
+                let Some(duty) = agenda.get(task) else { continue };
+                let is_there = |before| {
+                    going.contains(&before)
+                        || self.cx.ledger.task(before).is_some_and(|it| it.holder() == Some(to))
+                };
+                let step = agenda.chains.step(task);
+                let is_ordered = self.work.earmarks[&to].steps.contains(&task);
+                let may_go = match duty.state {
+                    State::Ready | State::Misfit | State::Short => true,
+                    State::Waiting => step.is_some(),
+                    State::PutOff | State::Running => false,
+                };
+                if is_ordered && step.is_some_and(|step| !is_there(step.before)) {
+                    tasks.push(task);
+                } else if may_go && going.insert(task) {
+                    duties.push((task, duty));
+                }
+            }
+        }
+        groups.retain(|(_, tasks)| !tasks.is_empty());
+        duties
+    }
+
     /// Hands over the earmarked tasks whose inputs the peer now has. Gives their work, if there are any.
     pub fn hand_over_earmarked(&mut self, to: NodeId) -> Option<Millis> {
-        let earmarks = self.work.earmarks.get_mut(&to).filter(|it| !it.groups.is_empty())?;
-        let peer = self.transport.peers().get(&to)?;
-        let has = |&pack: &PackId| {
-            peer.courier.known_to_have(pack)
-                || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
-        };
-        let due = earmarks.groups.extract_if(.., |(packs, _)| packs.iter().all(has));
-        let mut duties: Vec<(TaskId, Duty)> = (due.flat_map(|(_, tasks)| tasks))
-            .filter_map(|task| Some((task, self.work.agenda.get(task)?)))
-            .filter(|(_, duty)| matches!(duty.state, State::Ready | State::Misfit | State::Short))
-            .collect();
+        let mut groups = std::mem::take(&mut self.work.earmarks.get_mut(&to)?.groups);
+        let mut duties = self.take_due(&mut groups, to);
+        let earmarks = self.work.earmarks.get_mut(&to)?;
+        earmarks.groups = groups;
         if duties.is_empty() {
             return None;
         }
         let work = earmarks.record(duties.iter().map(|&(_, duty)| duty));
         duties.sort_unstable_by_key(|&(task, _)| task);
         for span in duties.chunk_by(|(task, _), (next, _)| next.follows(*task)) {
-            let (first, _) = span[0];
+            let (first, duty) = span[0];
+            self.work.agenda.note_handoff(duty.lane(), self.cx.mission_time());
             self.cx.hand_off(first.plan, first.index..first.index + span.len() as u32, to);
         }
         Some(work)

@@ -6,12 +6,11 @@
 use rustc_hash::FxHashMap;
 
 use crate::ids::NodeId;
+use crate::node::plans::known::STEP_INPUTS;
 use crate::plan::Plan;
 
 /// A chain stays where it is once this many of its last 64 steps would have crossed.
 const MOST_CROSSINGS: u32 = 4;
-/// A task with more inputs gathers, and is no step of a chain.
-const MOST_INPUTS: u32 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Chained {
@@ -36,7 +35,7 @@ pub fn anchors(plan: &Plan, home_of: impl Fn(&str) -> Option<NodeId>) -> FxHashM
             if steps[task as usize].is_some() {
                 continue;
             }
-            let is_step = plan.block(task).input_count <= MOST_INPUTS;
+            let is_step = plan.block(task).input_count <= STEP_INPUTS;
             let inputs = if is_step { plan.inputs(task) } else { Vec::new() };
             let makers: Vec<_> = inputs.iter().map(|name| plan.producer(name)).collect();
             if let Some(&unseen) = makers.iter().flatten().find(|&&it| steps[it as usize].is_none())

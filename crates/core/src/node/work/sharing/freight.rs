@@ -51,13 +51,7 @@ impl WorkMut<'_> {
     pub(super) fn lading(&self, to: NodeId) -> Lading<'_> {
         let bytes = |pack: PackId, noted: u64| {
             // Its maker keeps a pack for as long as it has room.
-            let has = pack.start.node == to
-                || self.cx.ledger.pack(pack).is_some_and(|cell| cell.kept_by(to))
-                || self
-                    .transport
-                    .peers()
-                    .get(&to)
-                    .is_some_and(|peer| peer.courier.known_to_have(pack));
+            let has = pack.start.node == to || self.peer_has(to, pack);
             let is_earmarked =
                 || self.work.earmarks.values().any(|it| it.waiting_for(pack).is_some());
             match has {
@@ -70,7 +64,9 @@ impl WorkMut<'_> {
         };
         let groups = self.work.agenda.groups.iter().filter_map(|(lane, pack, group)| {
             let bytes = pack.map_or(Some(0), |pack| bytes(pack, group.pack_bytes))?;
-            Some((Freight { lane, work: group.work, bytes }, group))
+            let depth = self.work.agenda.depth(lane);
+            let [work, bytes] = [group.work, bytes].map(|it| (it as f64 * depth) as u64);
+            Some((Freight { lane, work, bytes }, group))
         });
         let mut groups: Vec<_> = groups.collect();
         groups.sort_by_cached_key(|(it, group)| (it.lane, it.class(), Reverse(group.tasks.last())));
