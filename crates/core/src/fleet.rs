@@ -1,6 +1,7 @@
 //! What every node is told about the fleet and its expected contacts.
 
 mod carriage;
+mod departures;
 mod escrow;
 mod grouping;
 

@@ -21,8 +21,6 @@ const LAG_SAMPLES: u64 = 48;
 const HOP: Millis = 2 * MINUTE;
 /// How far news can lag the forecast through a missed contact or two.
 const FORECAST_SLIP: Millis = 2 * HOUR;
-/// How far before a deadline the forecast is searched.
-const LOOKBACK: Millis = 48 * HOUR;
 /// A forecast that ends more than this long before a deadline says nothing about it.
 const FORECAST_REACH: Millis = 3 * HOUR;
 /// A node that has had no news of any higher role for this long is in a cut.
@@ -167,7 +165,7 @@ impl Routes {
             return None;
         }
         let latest = (self.departures.entry((home, by)))
-            .or_insert_with(|| latest_departures(&self.forecast, view.fleet.nodes.len(), home, by));
+            .or_insert_with(|| self.forecast.latest_departures(view.fleet.nodes.len(), home, by));
         latest.get(node.index()).copied()
     }
 }
@@ -194,31 +192,4 @@ fn shortest(graph: &[Vec<(NodeId, Millis)>], view: &View<'_>, target: Target) ->
         }
     }
     delays
-}
-
-/// Contact graph routing, run backwards from the deadline.
-fn latest_departures(forecast: &Forecast, nodes: usize, home: NodeId, due: Millis) -> Vec<Millis> {
-    let mut latest = vec![0; nodes];
-    let Some(at_home) = latest.get_mut(home.index()) else { return latest };
-    *at_home = due;
-    let before =
-        &forecast.contacts[..forecast.contacts.partition_point(|contact| contact.start < due)];
-    let mut improved = true;
-    while std::mem::take(&mut improved) {
-        for contact in before.iter().rev().filter(|contact| contact.end + LOOKBACK > due) {
-            for (from, to, _) in contact.directions() {
-                let onward = latest
-                    .get(to.index())
-                    .map_or(0, |onward| onward.saturating_sub(contact.delay + MINUTE));
-                let leave = onward.min(contact.end);
-                if leave > contact.start
-                    && latest.get(from.index()).is_some_and(|&known| leave > known)
-                {
-                    latest[from.index()] = leave;
-                    improved = true;
-                }
-            }
-        }
-    }
-    latest
 }

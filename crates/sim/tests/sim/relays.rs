@@ -1,5 +1,7 @@
 //! What a rover keeps of the results that pass through it.
 
+mod earth;
+
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
 use corvid_formats::scenario::{FaultKind, RawItem};

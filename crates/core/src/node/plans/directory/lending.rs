@@ -1,7 +1,8 @@
 //! Making each task as urgent as the most urgent one that needs it, in any plan and after any order.
 //!
 //! Every node works this out from the plans and orders that it knows, so it adds nothing to token
-//! state. A cancelled task lends nothing, and a late one only its priority.
+//! state. A cancelled task lends nothing, and a late one only its priority. The last pass that can
+//! deliver a result to an archive in time lends its own time, until it has gone.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +10,9 @@ use std::ops::Range;
 use rangemap::RangeMap;
 
 use super::Candidates;
+use crate::fleet::Role;
 use crate::ids::PlanId;
+use crate::ledger::decrees::Edition;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Orders, TaskCell};
 use crate::node::access::PlansMut;
@@ -83,6 +86,7 @@ pub struct Lending {
     stale: bool,
     /// The earliest deadline that is lent.
     expires: Option<Millis>,
+    forecast: Option<Edition>,
 }
 
 impl Lending {
@@ -160,8 +164,30 @@ impl Pass<'_> {
         }
     }
 
-    fn lend_from(&mut self, plans: impl Iterator<Item = PlanId>) {
+    /// Makes what is delivered to an archive due when it must leave home.
+    fn lend_send_offs(&mut self, cx: &Context, plan: PlanId) {
+        let (known, mut searches) = (&self.plans[&plan], BTreeMap::new());
+        for block in known.plan.blocks() {
+            let mut archives = known.plan.deliver(block.tasks.start);
+            archives.retain(|&node| node != known.home && cx.fleet.role(node) == Role::Archive);
+            for archive in archives {
+                let own = self.own(plan, block.tasks.clone()).into_iter();
+                for (tasks, Need { due, .. }) in own.filter(|(_, it)| it.due != Need::NONE.due) {
+                    let search =
+                        || cx.forecast.latest_departures(cx.fleet.nodes.len(), archive, due);
+                    let leaves = searches.entry((archive, due)).or_insert_with(search);
+                    if let Some(&due) = leaves.get(known.home.index()).filter(|&&it| it > self.now)
+                    {
+                        self.lend(plan, tasks, Need { due, ..Need::NONE });
+                    }
+                }
+            }
+        }
+    }
+
+    fn lend_from(&mut self, cx: &Context, plans: impl Iterator<Item = PlanId>) {
         for plan in plans {
+            self.lend_send_offs(cx, plan);
             let definition = &self.plans[&plan].plan;
             for block in definition.blocks().iter().filter(|block| block.input_count > 0) {
                 let own = self.own(plan, block.tasks.clone()).into_iter();
@@ -265,7 +291,7 @@ impl Plans {
         let (now, loans, unfollowed) = (cx.mission_time(), BTreeMap::new(), Vec::new());
         let mut pass =
             Pass { plans: self, now, amended: &amended, loans, adds: false, unfollowed, names: 0 };
-        pass.lend_from(self.directory.open_ids().into_iter());
+        pass.lend_from(cx, self.directory.open_ids().into_iter());
         pass.loans
     }
 }
@@ -275,6 +301,8 @@ impl PlansMut<'_> {
     pub fn expire_loans(&mut self) {
         let lending = &mut self.plans.directory.lending;
         lending.stale |= lending.expires.is_some_and(|due| due < self.cx.mission_time());
+        let edition = self.cx.ledger.edition;
+        lending.stale |= std::mem::replace(&mut lending.forecast, edition) != edition;
     }
 
     /// Brings the loans, and the agenda, in line with the plans and orders that have come.
@@ -296,7 +324,7 @@ impl PlansMut<'_> {
             new = self.plans.open_ids();
             pass.loans = new.iter().map(|&plan| (plan, Loans::new())).collect();
         }
-        pass.lend_from(new.into_iter());
+        pass.lend_from(self.cx, new.into_iter());
         let Pass { loans, adds, .. } = pass;
         let dues = loans.values().flat_map(|loans| loans.iter()).map(|(_, need)| need.due);
         self.plans.directory.lending.expires =
