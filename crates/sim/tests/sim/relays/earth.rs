@@ -105,12 +105,13 @@ fn fetches_overtake_a_backlog_of_raw_data_in_the_order_of_their_priorities() -> 
     for (priority, name) in &asked {
         world.command(EARTH, Command::FetchAt(*priority, vec![name.clone()]))?;
     }
-    let mut order = Vec::new();
+    let (all, mut order) = (asked.clone(), Vec::new());
     while world.now() < 116 * HOUR {
         world.run_for(MINUTE)?;
-        order.extend(asked.extract_if(.., |it| has(&world, EARTH, &it.1)).map(|it| it.0));
+        order.extend(asked.extract_if(.., |it| has(&world, ORBITER, &it.1)).map(|it| it.0));
     }
     assert_eq!(order, [9, 8, 7, 5, 3, 2]);
+    assert!(all.iter().all(|(_, name)| has(&world, EARTH, name)));
     audited(world);
     Ok(())
 }
@@ -160,5 +161,19 @@ fn data_keeps_draining_through_a_relay_and_never_comes_to_rest_on_it() -> Outcom
     let megabytes = 20 * count("raw/rover-1") + 40 * count("mesh");
     assert!(megabytes > 4_500, "{megabytes} MB");
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_result_for_earth_is_made_before_its_last_pass_though_other_work_is_due_sooner() -> Outcome {
+    let tasks = "tasks = [\
+        { name = 'bulk/{i}', each = { i = '1..108' }, kind = 'k', nodes = ['lander-1'], \
+          runtime = '10m', output_size = '1 kB', deadline = '12h' },\
+        { name = 'news', kind = 'k', nodes = ['lander-1'], runtime = '10m', output_size = '1 kB', \
+          deadline = '14h', deliver = ['earth'] }]";
+    let mut world = mission(tasks, "", 0..0);
+    world.run_until(14 * HOUR)?;
+    let report = audited(world);
+    assert_eq!((report.on_time, report.deliveries.on_time), (109, 1));
     Ok(())
 }
