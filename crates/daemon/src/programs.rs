@@ -83,6 +83,8 @@ pub struct Baseline {
 pub struct Guard {
     charter: Arc<Charter>,
     pub vouches: Vouches,
+    /// Why each kind that this start leaves to other nodes cannot run here.
+    pub absences: BTreeMap<String, String>,
     /// The files of each program, when they were last found to be right.
     verified: Mutex<BTreeMap<String, Identities>>,
     /// The kinds whose program has changed under a run, perhaps only in its mode, times or links.
@@ -95,8 +97,8 @@ pub struct Guard {
 
 impl Guard {
     pub fn new(charter: Arc<Charter>, vouches: Vouches) -> Self {
-        let (verified, restless, spoilt, refused) = Default::default();
-        Self { charter, vouches, verified, restless, spoilt, refused }
+        let (absences, verified, restless, spoilt, refused) = Default::default();
+        Self { charter, vouches, absences, verified, restless, spoilt, refused }
     }
 
     /// A signed hash is of the program alone.
@@ -151,6 +153,11 @@ impl Guard {
         }
         self.verified.lock().insert(name.to_owned(), identities.clone());
         None
+    }
+
+    /// For a planner, whose tasks wait for good if every node has the same cause.
+    pub fn explain_absence(&self, name: &str) -> Option<String> {
+        self.absences.get(name).map(|cause| format!("kind {name} cannot run here: {cause}"))
     }
 
     pub fn baseline(&self, name: &str) -> Baseline {

@@ -102,7 +102,7 @@ impl Setup {
         let warn = |error: &_| tracing::warn!(%error, "cannot keep track of the programs");
         let vouches = Vouches::renew(&settings, &charter).inspect_err(warn).unwrap_or_default();
         let charter = Arc::new(charter);
-        let programs = Arc::new(Guard::new(charter.clone(), vouches));
+        let mut programs = Guard::new(charter.clone(), vouches);
         let mut fleet = charter.fleet.clone();
         for (name, kind) in &mut fleet.kinds {
             if let Some(cause) = programs.lack(name, &programs.identities(name)) {
@@ -114,8 +114,10 @@ impl Setup {
                     "leaving a kind's tasks to other nodes"
                 );
                 kind.absent = true;
+                programs.absences.insert(name.clone(), cause);
             }
         }
+        let programs = Arc::new(programs);
         let find = |name: &String| {
             let unknown =
                 || Error::UnknownNode { name: name.clone(), fleet: settings.fleet.clone() };

@@ -209,13 +209,19 @@ fn a_node_with_no_program_or_an_old_one_leaves_the_kind_to_others() {
     fleet.until_logged("r3", "its program is not installed");
     assert_eq!(fleet.run_task("r1", "first", "shout", "r3"), ("one\n".into(), "r2".into()));
 
-    fleet.0.submit("r1", "warned", &[("warned", "shout", "inputs = []")]).says("lacks the program");
+    fleet
+        .0
+        .submit("r1", "warned", &[("warned", "shout", "inputs = []")])
+        .says("lacks the program")
+        .says("kind shout cannot run here: its program is not installed");
 
     amend("'2'");
     install("r3", "two");
     fleet.0.restart("r2");
     fleet.0.restart("r3");
     fleet.until_logged("r3", "run `corvid installed shout 2`");
+    fleet.0.submit("r3", "held", &[("held", "shout", "inputs = []")]).says("nobody has vouched");
+    fleet.0.run("r3", "why held").says("kind shout cannot run here: nobody has vouched");
     fleet.0.run("r3", "installed shut 2").exits(2).says("no kind shut");
     fleet.0.run("r3", "installed shout 2").exits(0);
     assert_eq!(fleet.run_task("r1", "second", "shout", "r2"), ("two\n".into(), "r3".into()));

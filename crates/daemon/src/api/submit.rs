@@ -54,16 +54,18 @@ pub async fn check(
     let _turn = api.plan_turn(body.size_hint().upper()).await;
     let (plan, source) = api.read_plan(file, body).await?;
     let (name, tasks) = (plan.def().name.clone(), plan.task_count());
+    let absences = api.absences(&plan);
     let submission = api.prepare(plan).await?;
     let weigh = move |node: &Node, _| {
         let warnings = node.check_submission(&submission);
         let plan = submission.into_plan();
         warnings.map(|warnings| (warnings.unwrap_or_default(), node.find_plan(&plan), plan))
     };
-    let (warnings, known, plan) = match api.handle.query(weigh).await? {
+    let (mut warnings, known, plan) = match api.handle.query(weigh).await? {
         Ok(weighed) => weighed,
         Err(refusal) => return Err(api.explain(refusal, Some(source)).await),
     };
+    warnings.extend(absences);
     let (outlook, others) = match known {
         Some(id) => {
             (api.outlook(id.to_string(), true).await.ok().map(|it| it.0.answer), Vec::new())
@@ -93,6 +95,17 @@ impl Api {
             parse_compact_plan(&source, &fleet).map(|plan| (plan, source))
         });
         parsed.await.map_err(invalid)
+    }
+
+    fn absences(&self, plan: &Plan) -> Vec<String> {
+        let programs = &self.handle.0.programs;
+        let is_used = |kind: &&String| plan.blocks().iter().any(|block| block.kind == **kind);
+        programs
+            .absences
+            .keys()
+            .filter(is_used)
+            .filter_map(|it| programs.explain_absence(it))
+            .collect()
     }
 
     /// Adds the line of the plan's file that the refusal is about.
@@ -126,7 +139,7 @@ impl Api {
     }
 
     async fn submit_from(&self, plan: Plan, source: Option<Source>) -> Result<Json<Submitted>> {
-        let name = plan.def().name.clone();
+        let (name, absences) = (plan.def().name.clone(), self.absences(&plan));
         let submission = self.prepare(plan).await?;
         let submit = |node: &mut Node, now| {
             node.submit_checked(now, submission).map(|reply| (reply, node.shortage_ahead()))
@@ -138,6 +151,7 @@ impl Api {
         let Reply::Submitted { plan, tasks, known_before, mut warnings } = reply else {
             unreachable!("a submission is answered with its plan");
         };
+        warnings.extend(absences);
         warnings.extend(shortage.map(|Shortage { needed_bytes, free_bytes }| {
             format!(
                 "this node's disk will be full: results of {} are to come, and it has room for {}; \

@@ -22,6 +22,7 @@ const LOST: &str = "seems to be lost: this node had it, and knows of no copy now
 /// Say what a task waits for, or why a dataset is kept
 #[utoipa::path(get, path = "/v1/why", params(NameQuery), responses((status = 200, body = View<Why>)))]
 pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answer<Why> {
+    let programs = api.handle.0.programs.clone();
     api.view(query.stale, move |node| {
         let name = query.name;
         let task = node.producer(&name).and_then(|task| node.task(task));
@@ -62,8 +63,14 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
             1..=NAMED_PINS => format!("; it is pinned on {}", list(pinned)),
             many => format!("; it is pinned on {many} nodes"),
         };
+        let absence = unfinished
+            .and_then(|task| {
+                let cause = programs.explain_absence(&task.kind)?;
+                matches!(node.wait(task.id), Wait::OtherNode | Wait::Holder).then_some(cause)
+            })
+            .map_or(String::new(), |cause| format!("; {cause}"));
         Ok(Why {
-            sentence: format!("{name} {predicate}{pins}."),
+            sentence: format!("{name} {predicate}{absence}{pins}."),
             task: task.map(|task| view::task(node, task)),
             datasets: datasets.iter().map(|dataset| view::dataset(node, dataset)).collect(),
             lacking: lacking as u32,
