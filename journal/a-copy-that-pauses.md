@@ -15,6 +15,7 @@ The vouch lists the paths that had no file, so that a restart is no second first
 **Cost.** A program that is installed after its fleet file needs `corvid installed`, or one `init --installed` for all nodes.
 
 **What is left.** If the first start or the signed file comes while a cut copy lies there, or while another user is writing it, the part is vouched for.
-Nothing on the node tells it from a whole file. Only a signed hash does, which `init` gives to the programs that it copies.
+Nothing on the node tells it from a whole file. A script that is cut after a line is itself a script. One operator installs it on purpose, and another's copy
+of the longer one is cut there: both nodes hold the same bytes and hear the same commands. Any rule that runs the first runs the second. Only a signed hash tells them apart, which `init` gives to the programs that it copies.
 
 **Test.** `no_part_of_a_first_copy_runs_however_long_it_pauses` in crates/deploy/tests/programs.rs.

@@ -7,8 +7,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
-| Two unsure runs [are cut alike](what-a-second-run-cannot-catch.md) by a task that uses up the inodes with empty files, and removes them within 100 ms | Read |
-| A script goes on, and its output is accepted, after [a signal has ended a step](what-a-second-run-cannot-catch.md#a-step-that-somebody-kills) in its first 100 ms, or at any time before Linux 6.15 | Read |
+| A script goes on, and its output is accepted, after [a signal has ended a step](who-sent-the-signal.md#what-is-left) in its first 100 ms | Read |
 | A sound run on the disk [is thrown away](pipe-traffic-taken-for-full-disk.md) if the node's data is on a tmpfs, and it pipes more than is free there in 100 ms | Seen |
 | Without a PID namespace or the sandbox, background processes [live on](warden-and-keeper-killed-together.md) if warden and keeper both get SIGKILL | Seen |
 | A store of 0.3.0 [does not start](starting-without-inodes.md) the first time if no inode is free | Read |

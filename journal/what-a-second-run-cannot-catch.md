@@ -35,4 +35,6 @@ On a real node, a run of Python's `with Pool()` was unsure. A script whose step 
 Still unseen: a step that starts and is killed between two checks, which are 100 ms apart, and on an older kernel any step that its parent has reaped.
 A 32-bit step on ARM is of the first kind. The script is given that exit status as for any program that cannot run.
 
+Empty files and the second run for a program's own signals were [ended later](who-sent-the-signal.md).
+
 **Tests.** `under_limits`, `out_of_inodes` and `a_run_is_unsure_if_somebody_killed_one_of_its_steps` in crates/runner/tests/tasks.

@@ -7,12 +7,20 @@
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::{fs, io};
 
 use rustix::io::Errno;
 use rustix::process::{
     Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, kill_process_group, wait, waitpid,
 };
+
+/// The one child of the warden that is no part of the task.
+static LEFT_OUT: AtomicI32 = AtomicI32::new(0);
+
+pub fn leave_out(child: Option<Pid>) {
+    LEFT_OUT.store(Pid::as_raw(child), Ordering::Relaxed);
+}
 
 pub struct Process {
     pub pid: Pid,
@@ -51,6 +59,7 @@ pub fn descendants() -> io::Result<Vec<Process>> {
         children.into_iter().flatten().map(move |pid| Process { pid, parent })
     };
     let mut found: Vec<_> = children_of(getpid()).collect();
+    found.retain(|child| child.pid.as_raw_pid() != LEFT_OUT.load(Ordering::Relaxed));
     let mut next = 0;
     while let Some(process) = found.get(next) {
         found.extend(children_of(process.pid));
@@ -70,27 +79,56 @@ fn all_by_parent() -> io::Result<HashMap<Pid, Vec<Pid>>> {
     let mut by_parent: HashMap<Pid, Vec<Pid>> = HashMap::new();
     for entry in fs::read_dir("/proc")? {
         let pid = entry?.file_name().to_str().and_then(parse_pid);
-        if let Some((pid, parent)) = pid.zip(pid.and_then(parent_of)) {
+        if let Some((pid, parent)) = pid.zip(pid.and_then(|pid| Stat::of(pid)?.parent)) {
             by_parent.entry(parent).or_default().push(pid);
         }
     }
     Ok(by_parent)
 }
 
-fn parent_of(pid: Pid) -> Option<Pid> {
-    Pid::from_raw(stat_field(pid, 4)?)
-}
-
-/// The wait status of a process that has begun to end, and is not yet reaped. It is 0 for one that runs.
+/// The wait status of a process that has begun to end, and is not yet reaped.
 pub fn status_of(pid: Pid) -> Option<i32> {
-    stat_field(pid, 52)
+    Stat::of(pid)?.status
 }
 
-fn stat_field(pid: Pid, number: usize) -> Option<i32> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    // The fields of proc_pid_stat(5) from the third on. The name before them can hold any bytes.
-    let after_name = stat.rsplit(|&byte| byte == b')').next()?;
-    str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(number - 3)?.parse().ok()
+/// Some fields of proc_pid_stat(5). A tick is a hundredth of a second.
+pub struct Stat {
+    pub parent: Option<Pid>,
+    pub is_asleep: bool,
+    /// Whether it still runs its parent's program.
+    pub is_fork: bool,
+    pub ticks: u64,
+    /// With those of the children that it has reaped.
+    pub kernel_ticks: u64,
+    pub address_bytes: u64,
+    pub stack_at: u64,
+    /// Sets of signals.
+    pub ignored: u64,
+    pub caught: u64,
+    status: Option<i32>,
+}
+
+impl Stat {
+    pub fn of(pid: Pid) -> Option<Self> {
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        // The fields from the third on. The name before them can hold any bytes.
+        let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+        let fields = Vec::from_iter(after_name.split_ascii_whitespace());
+        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let flags = field(9)? as i32;
+        Some(Self {
+            parent: Pid::from_raw(field(4)? as i32),
+            is_asleep: fields[0] == "S",
+            is_fork: flags & libc::PF_FORKNOEXEC != 0,
+            ticks: field(14)? + field(15)?,
+            kernel_ticks: field(15)? + field(17)?,
+            address_bytes: field(23)?,
+            stack_at: field(28)?,
+            ignored: field(33)?,
+            caught: field(34)?,
+            status: field(52).filter(|_| flags & libc::PF_EXITING != 0).map(|it| it as i32),
+        })
+    }
 }
 
 fn parse_pid(text: &str) -> Option<Pid> {

@@ -19,6 +19,7 @@ mod shared;
 mod stdout;
 mod steps;
 mod sys;
+mod tracer;
 mod watch;
 
 use std::cell::LazyCell;

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::path::Path;
 
-use super::family::Process;
+use super::family::{Process, Stat};
 use super::folder::ENTRY_BYTES;
 use super::sys;
 
@@ -18,6 +18,8 @@ const FULL_BYTES: u64 = 4 << 20;
 const LEAST_FULL_BYTES: u64 = 1 << 20;
 /// More than the records of a write take, which may count where its data does not.
 const PROBE_BYTES: usize = 64 << 10;
+/// More files than the kernel makes on a disk in a hundredth of a second.
+const FILES_A_TICK: u64 = 2_000;
 const QUOTA_BLOCK_BYTES: u64 = 1 << 10;
 
 /// File systems report inodes and quotas each in their own way, or not at all. So it tries a write.
@@ -108,10 +110,16 @@ impl Counter {
     }
 }
 
+fn kernel_ticks(family: &[Process]) -> u64 {
+    let processes = family.iter().map(|it| it.pid).chain([rustix::process::getpid()]);
+    processes.filter_map(Stat::of).map(|it| it.kernel_ticks).sum()
+}
+
 #[derive(Clone, Copy)]
 struct Reading {
     free: Amount,
     written: Amount,
+    kernel_ticks: u64,
 }
 
 pub struct Room<'a> {
@@ -124,7 +132,11 @@ pub struct Room<'a> {
 impl<'a> Room<'a> {
     /// Call it before the task starts.
     pub fn measure(folder: &'a Path, counter: Counter) -> Self {
-        let now = Reading { free: free(folder), written: counter.read(&[]) };
+        let now = Reading {
+            free: free(folder),
+            written: counter.read(&[]),
+            kernel_ticks: kernel_ticks(&[]),
+        };
         Self { folder, counter, readings: [now; 2] }
     }
 
@@ -136,12 +148,19 @@ impl<'a> Room<'a> {
         let written =
             Amount { bytes: read.bytes.max(last.bytes), files: read.files.max(last.files) };
         let most = Amount { bytes: limit_bytes, files: limit_bytes / ENTRY_BYTES };
+        let kernel_ticks = kernel_ticks(family).max(self.readings[1].kernel_ticks);
+        let used_since = |then: &Reading| {
+            // Empty files show only in the time that they take, which is rounded down.
+            let empty_files = (kernel_ticks - then.kernel_ticks + 1) * FILES_A_TICK;
+            let files = empty_files.max(written.files - then.written.files);
+            Amount { bytes: written.bytes - then.written.bytes, files }
+        };
         let may_have_used_up = |part: fn(Amount) -> u64| {
-            let used = |then: &Reading| part(most).min(part(written) - part(then.written));
+            let used = |then| part(most).min(part(used_since(then)));
             self.readings.iter().all(|then| used(then) >= part(then.free))
         };
         let may_have_filled = may_have_used_up(|it| it.bytes) || may_have_used_up(|it| it.files);
-        self.readings[1] = Reading { free: free(self.folder), written };
+        self.readings[1] = Reading { free: free(self.folder), written, kernel_ticks };
         let cause = if is_full(self.folder) {
             "the disk is full"
         } else if may_have_filled {

@@ -10,6 +10,7 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::{env, fs, io, panic, ptr};
 
@@ -200,6 +201,72 @@ pub fn succeeds_in_child(attempt: impl FnOnce() -> bool) -> bool {
         Ok(child) => process::waitpid(child, WaitOptions::empty())
             .is_ok_and(|ended| ended.is_some_and(|(_, status)| status.exit_status() == Some(0))),
         Err(_) => false,
+    }
+}
+
+/// Serves the socket in a copy of this process, which keeps no other file, and ends well on `Ok(true)`.
+pub fn assist(
+    socket: UnixStream,
+    serve: impl FnOnce(UnixStream) -> io::Result<bool> + panic::UnwindSafe,
+) -> io::Result<Pid> {
+    if let Some(pid) = split()? {
+        return Ok(pid);
+    }
+    let served = panic::catch_unwind(|| {
+        rustix::stdio::dup2_stdin(&socket)?;
+        // SAFETY: the owners of these descriptors are never used or dropped in this process.
+        serve(unsafe {
+            check(libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) as c_int)?;
+            UnixStream::from_raw_fd(libc::STDIN_FILENO)
+        })
+    });
+    // SAFETY: this ends the process, before any destructor can remove the warden's folder.
+    unsafe { libc::_exit((!matches!(served, Ok(Ok(true)))).into()) }
+}
+
+/// Can be read once a child or a traced process has stopped or ended.
+pub fn child_signals() -> io::Result<OwnedFd> {
+    // SAFETY: a set of zeros is empty, and the descriptor is new, so it has no other owner.
+    unsafe {
+        let mut set = mem::zeroed();
+        libc::sigaddset(&raw mut set, libc::SIGCHLD);
+        check(libc::signalfd(-1, &raw const set, 0)).map(|it| OwnedFd::from_raw_fd(it))
+    }
+}
+
+pub enum Trace {
+    Begin,
+    Interrupt,
+    /// Lets it go on with this signal, or with none for 0.
+    Deliver(c_int),
+    /// Until it gets `SIGCONT`, as if it were not traced.
+    LeaveStopped,
+    End,
+}
+
+/// Gives whether that was done. The process may be gone, or have another tracer.
+pub fn trace(process: Pid, step: Trace) -> bool {
+    let (request, number) = match step {
+        Trace::Begin => (libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXEC),
+        Trace::Interrupt => (libc::PTRACE_INTERRUPT, 0),
+        Trace::Deliver(signal) => (libc::PTRACE_CONT, signal),
+        Trace::LeaveStopped => (libc::PTRACE_LISTEN, 0),
+        Trace::End => (libc::PTRACE_DETACH, 0),
+    };
+    // SAFETY: these requests take a number, and touch no memory.
+    unsafe { libc::ptrace(request, process.as_raw_pid(), 0usize, number as usize) == 0 }
+}
+
+/// Of the signal at which a traced process has stopped, unless the kernel raised it. A process outside
+/// the PID namespace has the id 0.
+pub fn sender_of_signal(process: Pid) -> Option<i32> {
+    // SAFETY: it holds only numbers, and the request fills a value of this type.
+    unsafe {
+        let mut info: libc::siginfo_t = mem::zeroed();
+        let result =
+            libc::ptrace(libc::PTRACE_GETSIGINFO, process.as_raw_pid(), 0usize, &raw mut info);
+        let is_sent = [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL].contains(&info.si_code);
+        (result == 0 && is_sent).then(|| info.si_pid().max(0))
     }
 }
 

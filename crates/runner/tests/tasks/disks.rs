@@ -112,11 +112,18 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     // A kernel may take the limit and not keep to it.
     assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
     // No check sees them used up, and a second run would be cut alike.
-    let (folder, work) = (tempfile::tempdir_in(disk).unwrap(), format!("{tiles}; rm tile.*"));
-    let rig = Rig::on_disk(folder.path());
-    let outcome = between_two_checks(&rig, folder.path(), bash, &work, || ()).await;
-    assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
-    assert_eq!(text(rig.run(&bash("echo 1 > tile; cat tile"), &[]).await), "1\n");
+    for tiles in [tiles, "touch tile.{1..200} 2>&-; ls"] {
+        let (folder, work) = (tempfile::tempdir_in(disk).unwrap(), format!("{tiles}; rm tile.*"));
+        let rig = Rig::on_disk(folder.path());
+        let outcome = between_two_checks(&rig, folder.path(), bash, &work, || ()).await;
+        assert_eq!(is_given_up(&outcome), made < 2000, "{tiles}: {outcome:?}");
+    }
+    let small = bash("echo 1 > tile; cat tile");
+    assert_eq!(sure(rig.run(&small, &[]).await), b"1\n");
+    // As many as an ext4 of 256 MB has.
+    rustix::mount::mount_remount(disk, rustix::mount::MountFlags::empty(), "nr_inodes=64k")
+        .unwrap();
+    assert_eq!(text(Rig::on_disk(&disk.join("last")).run(&small, &[]).await), "1\n");
 }
 
 pub async fn a_file_system_that_reports_no_room_or_inodes_is_not_taken_for_full() {

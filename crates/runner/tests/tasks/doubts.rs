@@ -76,6 +76,7 @@ pub async fn a_run_is_unsure_if_somebody_killed_one_of_its_steps() {
     for (script, signal) in [
         ("sleep 600 && echo second; echo last", Signal::TERM),
         ("(sleep 600 && echo second) | cat; echo last", Signal::KILL),
+        ("sleep 601 & sleep 0.3; kill $!; wait; timeout 900 sleep 600; echo last", Signal::TERM),
     ] {
         let (rig, program) = (Rig::new(), bash(script));
         let kill = async {
@@ -98,6 +99,42 @@ pub async fn neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure()
     ] {
         assert_eq!(sure(Rig::new().run(&program, &[]).await), b"y\n");
     }
+}
+
+pub async fn a_program_that_ends_its_own_helpers_runs_once() {
+    let traced = "until grep -q 'TracerPid:.[1-9]' /proc/$!/status; do sleep 0.01; done";
+    let pool = "import multiprocessing as m, time
+with m.get_context('fork').Pool(2) as pool:
+    for worker in m.active_children():
+        while 'TracerPid:\\t0' in open(f'/proc/{worker.pid}/status').read(): time.sleep(0.01)
+print('y')";
+    // Its step makes the time run out, once that is followed.
+    let timed = format!("sleep 600 & {traced}; kill -ALRM $PPID; wait");
+    for program in [
+        bash(&format!("sleep 600 & {traced}; kill $!; wait; echo y")),
+        bash(&format!(
+            "while :; do :; done & {traced}; kill -STOP $!; kill -HUP $!; kill -CONT $!; wait; echo y"
+        )),
+        kind(&["bash", "-c", "timeout 600 bash -c \"$0\"; echo y", &timed]),
+        kind(&["python3", "-c", pool]),
+    ] {
+        let program =
+            Kind { limits: Limits { time: Some(60_000), ..Limits::default() }, ..program };
+        assert_eq!(sure(Rig::new().run(&program, &[]).await), b"y\n");
+    }
+}
+
+/// As Java does, which then ends with a status of its own.
+pub async fn a_run_is_unsure_if_a_step_catches_a_signal_from_outside() {
+    let step = "perl -e '$SIG{TERM} = sub { exit }; sleep 600'";
+    let (rig, program) = (Rig::new(), bash(&format!("sleep 600 >&- & {step}; echo last")));
+    let kill = async {
+        let root = rig.root.path();
+        patrols_pass(&warden_of_waiting_task(root).await, root).await;
+        let step = processes_under(root).into_iter().find(|it| is_named(it, "perl"));
+        kill_process(pid(&step.unwrap()), Signal::TERM).unwrap();
+    };
+    assert_eq!(doubt(&tokio::join!(rig.run(&program, &[]), kill).0), Some(Doubt::Killed));
 }
 
 pub async fn a_limit_that_is_passed_between_two_checks_fails_no_single_write() {
