@@ -109,7 +109,7 @@ fn a_hold_may_go_with_its_nodes_disk_until_all_have_heard_of_it() {
 fn only_full_keepers_are_excused() {
     let with_a_pack_of =
         |megabytes: u64| losses_of(raw(megabytes * 1_000_000), &[held(5, pin(), &[])]);
-    assert_eq!([300, 400].map(with_a_pack_of), [1, 0]);
+    assert_eq!([400, 470, 480].map(with_a_pack_of), [1, 1, 0]);
 }
 
 #[test]
