@@ -143,12 +143,14 @@ impl Team {
     /// A shortage takes days to show, and the contacts of those days do not come back.
     fn may_spill(&self, routes: &mut Routes, view: &View<'_>, cargo: &Cargo<'_>) -> bool {
         let is_laden = |keeper| view.role(keeper) == Role::Rover && !self.standing(keeper).is_light;
+        // In a cut, or in a fleet of rovers alone, no peer can pass it on.
+        let mut can_leave =
+            || view.fleet.ids().any(|node| view.role(node) > Role::Rover) && !routes.stranded(view);
         view.load.undrained_bytes > view.fleet.node(view.me).storage_bytes / SPILL_SHARE
             && cargo.cell.kept_by(view.me)
             && !cargo.leaving
             && cargo.cell.keepers().all(is_laden)
-            // In a cut no peer can pass it on.
- && !routes.stranded(view)
+            && can_leave()
     }
 
     /// Whether a copy on the peer frees that of a rover which is short, and has much less room.
