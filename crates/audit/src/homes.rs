@@ -2,6 +2,7 @@
 //!
 //! That is the home that it names, or else where it was submitted. If that node is destroyed, it is the
 //! first other home that is not, and what only the destroyed node had announced no longer counts.
+//! But the report keeps the figures of a plan that had finished there: each task was final, or past due.
 
 use corvid_core::ids::NodeId;
 use corvid_core::time::Millis;
@@ -18,6 +19,8 @@ pub struct Homes {
     /// For each plan, its homes besides the counted one, in the order in which they joined.
     spares: Vec<Vec<Spare>>,
     destroyed: Vec<NodeId>,
+    /// For each plan, the destroyed home at which it had finished.
+    pub finished_at: Vec<Option<NodeId>>,
     /// Kept if it destroys a first home, since the ceiling then moves with the plan.
     scenario: Option<Scenario>,
 }
@@ -38,6 +41,7 @@ impl Homes {
         let mut homes = Self {
             spares: scenario.submissions.iter().map(|_| Vec::new()).collect(),
             destroyed: Vec::new(),
+            finished_at: vec![None; scenario.submissions.len()],
             scenario: destroyed.map(|fault| fault.node).any(submits).then(|| scenario.clone()),
         };
         for request in &scenario.requests {
@@ -135,11 +139,22 @@ impl Auditor {
         for (task, fate) in fates {
             self.progress.journeys[task].at_lost_home = Some(fate);
         }
+        for (plan, submitted) in self.tasks.plans.iter().enumerate() {
+            let tasks = (0..submitted.plan.task_count()).map(|index| Task { plan, index });
+            let is_over = |task| self.progress.journeys[task].final_at.is_some() || self.tasks.due(task) <= at;
+            if submitted.home == home && self.homes.finished_at[plan].is_none() && tasks.clone().all(is_over) {
+                self.homes.finished_at[plan] = Some(home);
+                for task in tasks {
+                    let journey = &mut self.progress.journeys[task];
+                    journey.finished_at = journey.final_at;
+                }
+            }
+        }
     }
 
     /// Leaves a destroyed home's figures behind, for those of the next home if there is one yet.
     fn move_count(&mut self, plan: usize) {
-        let Homes { spares, destroyed, scenario } = &mut self.homes;
+        let Homes { spares, destroyed, finished_at, scenario } = &mut self.homes;
         let submitted = &mut self.tasks.plans[plan];
         if !destroyed.contains(&submitted.home) {
             return;
@@ -154,7 +169,8 @@ impl Auditor {
         let Some(next) = next else { return };
         submitted.home = next.node;
         if let Some(scenario) = scenario {
-            let homes = self.tasks.plans.iter().map(|plan| plan.home).collect();
+            let plans = self.tasks.plans.iter().zip(finished_at);
+            let homes = plans.map(|(plan, finished_at)| finished_at.unwrap_or(plan.home)).collect();
             self.ceiling = Ceiling::at(scenario, homes, false);
         }
     }

@@ -19,6 +19,7 @@ mod findings;
 mod homes;
 pub mod journeys;
 mod lateness;
+pub mod months;
 mod progress;
 mod queries;
 mod releases;

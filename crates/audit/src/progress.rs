@@ -22,6 +22,8 @@ pub struct Journey {
     pub final_at: Option<Millis>,
     /// When any home of the plan first said so.
     pub announced_at: Option<Millis>,
+    /// Its `final_at` at a home that was destroyed after the plan had finished there.
+    pub finished_at: Option<Millis>,
     /// How it stood when a home at which it was counted was destroyed.
     pub at_lost_home: Option<Cause>,
     /// When any node first accepted a result.
@@ -46,6 +48,11 @@ pub struct Progress {
 }
 
 impl Journey {
+    /// When planners had its result, as the report counts it.
+    pub fn counted_at(&self) -> Option<Millis> {
+        self.finished_at.or(self.final_at)
+    }
+
     /// The run that first gave an output.
     pub fn first_output(&self) -> Option<&Attempt> {
         self.runs.iter().filter(|run| run.gave_output).min_by_key(|run| run.ended)

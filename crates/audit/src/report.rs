@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ceiling::LeastWaits;
 use crate::costs::Cost;
 use crate::failures::Failure;
+use crate::months::Month;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -21,6 +22,8 @@ pub struct Report {
     pub ceiling: Bound,
     pub by_plan: BTreeMap<String, PlanTally>,
     pub by_priority: BTreeMap<u8, PriorityTally>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub by_month: Vec<Month>,
     pub deliveries: Deliveries,
     pub deliveries_by_node: BTreeMap<String, Deliveries>,
     pub flagged: u64,
@@ -85,7 +88,7 @@ pub struct PriorityTally {
 pub struct PlanTally {
     #[serde(flatten)]
     pub tally: Tally,
-    /// Where it was counted. `None` if its home was destroyed, and no node took over.
+    /// Where it was counted. `None` if its home was destroyed before it finished, and no node took over.
     pub home: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outlook: Option<Foreseen>,
@@ -258,7 +261,7 @@ impl Report {
     }
 }
 
-fn percent(part: u64, whole: u64) -> String {
+pub(crate) fn percent(part: u64, whole: u64) -> String {
     if whole == 0 { "-".into() } else { format!("{:.1}%", 100.0 * part as f64 / whole as f64) }
 }
 
@@ -306,6 +309,9 @@ impl fmt::Display for Report {
                 f,
                 "faulty      {undetected} undetected when accepted, {flagged} of them flagged since"
             )?;
+        }
+        for month in &self.by_month {
+            writeln!(f, "{month}")?;
         }
         match self.violations.total() {
             0 => write!(f, "audit       clean"),

@@ -22,6 +22,7 @@ impl Auditor {
                 least_wait_s: self.ceiling.least_wait_s,
             },
             failures: self.describe_failures(),
+            by_month: self.months(),
             deliveries,
             deliveries_by_node,
             raw: self.raw_data(),
@@ -67,19 +68,23 @@ impl Auditor {
     }
 
     pub(crate) fn is_on_time(&self, task: Task) -> bool {
-        self.progress.journeys[task].final_at.is_some_and(|at| at <= self.tasks.due(task))
+        self.progress.journeys[task].counted_at().is_some_and(|at| at <= self.tasks.due(task))
+    }
+
+    pub(crate) fn tally_of(&self, task: Task) -> Tally {
+        let accepted = u64::from(self.progress.journeys[task].counted_at().is_some());
+        Tally { tasks: 1, on_time: u64::from(self.is_on_time(task)), accepted }
     }
 
     fn count_tasks(&self, report: &mut Report) {
         let mut all = Tally::default();
         for (place, submitted) in self.tasks.plans.iter().enumerate() {
             let plan = &submitted.plan;
-            let home = self.home_of(place).map(|home| self.fleet.node(home).name.clone());
+            let home = self.homes.finished_at[place].or(self.home_of(place));
+            let home = home.map(|home| self.fleet.node(home).name.clone());
             let mut of_plan = Tally::default();
             for task in (0..plan.task_count()).map(|index| Task { plan: place, index }) {
-                let on_time = u64::from(self.is_on_time(task));
-                let accepted = u64::from(self.progress.journeys[task].final_at.is_some());
-                let tally = Tally { tasks: 1, on_time, accepted };
+                let tally = self.tally_of(task);
                 of_plan += tally;
                 report.by_priority.entry(self.tasks.priority(task)).or_default().tally += tally;
                 report.flagged += u64::from(self.accepted.is_flagged(task));
@@ -153,7 +158,7 @@ impl Auditor {
         let done_at = self.earliest_ends();
         let mut late = BTreeMap::<_, BTreeMap<Cause, u64>>::new();
         self.review_tasks(|task, ready, cause| {
-            if let (Some(ready), Some(at)) = (ready, self.progress.journeys[task].final_at) {
+            if let (Some(ready), Some(at)) = (ready, self.progress.journeys[task].counted_at()) {
                 let (actual, least) = waits.entry(self.tasks.priority(task)).or_default();
                 let home_at = self.ceiling.earliest(task.plan, task.index).unwrap_or(0);
                 actual.push(at.saturating_sub(ready));

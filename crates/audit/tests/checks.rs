@@ -74,11 +74,20 @@ fn a_result_is_on_time_up_to_its_deadline() {
     assert_eq!(counts(60 * MINUTE + 1), (0, 1, CLEAN));
 }
 
+/// A second task, which never runs, keeps the plan from finishing.
+const UNFINISHED: Setting = Setting {
+    blocks: "",
+    nodes: "",
+    task: "name = 't'\nkind = 'work'\nruntime = '10m'\noutput_size = '1 kB'\ndeadline = '1h'\n\
+           [[tasks]]\nname = 'u'",
+};
+
 #[test]
 fn a_plan_whose_home_is_destroyed_counts_at_the_first_survivor_that_took_over() {
     let counted = |then: &[Entry]| {
         let copies = [0, 1, 2].map(|node| stored(node, result(1, "t")));
-        let report = audit(copies.into_iter().chain([is_final(0, 0, "t")]).chain(then.to_vec()));
+        let entries = copies.into_iter().chain([is_final(0, 0, "t")]).chain(then.to_vec());
+        let report = audit_of(&UNFINISHED, entries);
         (report.by_plan["p"].home.clone(), report.on_time, report.accepted)
     };
     let destroy = |node| (MINUTE, node, Evidence::Fault(FaultKind::Destroy));
@@ -189,7 +198,9 @@ fn the_loss_of_a_home_is_not_blamed_on_anything_else() {
     let destroy = |at| (at, 0, Evidence::Fault(FaultKind::Destroy));
     let copies = || [0, 1, 2].map(|node| stored(node, result(1, "t"))).into_iter();
     let finished = audit(copies().chain([is_final(0, 0, "t"), destroy(MINUTE)]));
-    assert_eq!(causes(&finished), ["on time at a lost home"]);
+    assert_eq!((finished.on_time, finished.accepted, causes(&finished).len()), (1, 1, 0));
+    let halfway = audit_of(&UNFINISHED, copies().chain([is_final(0, 0, "t"), destroy(MINUTE)]));
+    assert_eq!(causes(&halfway), ["on time at a lost home", "home lost"]);
     assert!(!finished.to_string().contains("late  "), "{finished}");
     assert_eq!(causes(&audit(copies().chain([destroy(MINUTE)]))), ["home lost"]);
     assert_eq!(causes(&audit(copies().chain([destroy(61 * MINUTE)]))), ["votes"]);

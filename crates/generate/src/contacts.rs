@@ -172,7 +172,7 @@ impl Link {
         let seats = || self.ends.iter().filter_map(|end| end.seat);
         let away = self.ends.iter().filter_map(|end| end.away.clone());
         let mut cuts: Vec<_> = away.map(|during| Cut { during, foreseen: true }).collect();
-        cuts.extend(terrain.storm.clone());
+        cuts.extend_from_slice(&terrain.storms);
         let teammates = seats().count() == 2 && seats().map(|(_, team)| team).all_equal();
         for (number, team) in seats() {
             cuts.extend_from_slice(&terrain.of_rover[number as usize - 1]);

@@ -11,6 +11,7 @@ mod regime;
 mod shape;
 mod terrain;
 mod work;
+mod year;
 
 use std::ops::Range;
 
@@ -73,6 +74,11 @@ pub fn generate(shape: &Shape) -> Vec<(String, String)> {
 
 /// A basin's losses come three sols apart, which leaves time to notice and repair each.
 fn losses(shape: &Shape, survey: &Survey) -> String {
+    if shape.regime == Regime::Year {
+        let year::Losses { rovers, first_lander } = year::Losses::of(shape);
+        let rovers = rovers.into_iter().map(|(number, at)| destroy(fleet::rover(number), at));
+        return rovers.chain(first_lander.map(|at| destroy(fleet::lander(1), at))).collect();
+    }
     if shape.regime.spares_rovers() {
         return shape.regime.mishap().map_or_else(String::new, fault);
     }
@@ -82,12 +88,15 @@ fn losses(shape: &Shape, survey: &Survey) -> String {
         let lost = basin.rovers.clone().choose_multiple(&mut rng, shape.destroy as usize);
         for (k, rover) in lost.into_iter().enumerate() {
             let at = (3.0 * k as f64 + rng.random_range(0.3..0.6)) * SOL;
-            let keys =
-                [("at", seconds(at)), ("node", fleet::rover(rover)), ("kind", "destroy".into())];
-            text += &block("fault", &keys.map(|(key, text)| (key, quoted(text))));
+            text += &destroy(fleet::rover(rover), at);
         }
     }
     text
+}
+
+fn destroy(node: String, at: f64) -> String {
+    let keys = [("at", seconds(at)), ("node", node), ("kind", "destroy".into())];
+    block("fault", &keys.map(|(key, text)| (key, quoted(text))))
 }
 
 fn fault(Mishap { at, lander, kind, lasting }: Mishap) -> String {

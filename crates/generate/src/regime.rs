@@ -43,6 +43,8 @@ pub enum Regime {
     Storm,
     /// Rovers are switched off for the last 40% of each sol, as forecast
     NightsOff,
+    /// 669 sols of 15 nodes: nights off, storms, lost frames, and a lander and a fifth of the rovers lost
+    Year,
 }
 
 /// The first teams, when they meet only each other. No forecast knows of it.
@@ -92,14 +94,17 @@ impl Regime {
         self == Self::OrbiterOnly
     }
 
-    pub(crate) fn storm(self, sols: u32) -> Option<Range<f64>> {
+    pub(crate) fn storms(self, sols: u32) -> Vec<Range<f64>> {
+        if self == Self::Year {
+            return crate::year::storms(sols);
+        }
         let start = (f64::from(sols) + 0.5) / 5.0 * SOL;
-        (self == Self::Storm).then(|| start..start + f64::from(sols) / 2.0 * SOL)
+        Vec::from_iter((self == Self::Storm).then(|| start..start + f64::from(sols) / 2.0 * SOL))
     }
 
     /// When the rovers are off.
     pub(crate) fn nights(self, sols: u32) -> impl Iterator<Item = Range<f64>> {
-        let count = if self == Self::NightsOff { sols } else { 0 };
+        let count = if matches!(self, Self::NightsOff | Self::Year) { sols } else { 0 };
         (0..count).map(f64::from).map(|sol| (sol + DUSK) * SOL..(sol + 1.0) * SOL)
     }
 

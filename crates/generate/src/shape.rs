@@ -14,24 +14,30 @@ pub struct Shape {
     pub seed: u64,
     /// Every 60 make a basin with three landers, so 952 give 1,000 nodes
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_000))]
+    #[arg(default_value_if("regime", "year", "10"))]
     pub rovers: u32,
     /// Sols with a plan; the run lasts half a sol longer
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=100))]
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=1_000))]
+    #[arg(default_value_if("regime", "year", "669"))]
     pub sols: u32,
     /// Groups of ten frames that a rover takes in a sol; tasks follow in proportion
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=10_000))]
+    #[arg(default_value_if("regime", "year", "2"))]
     pub groups: u32,
     /// Multiplies frames, runtimes and results; 10 with `--groups 20` is as busy, and quick to play
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=200))]
+    #[arg(default_value_if("regime", "year", "50"))]
     pub grain: u32,
     /// Rovers destroyed in each basin, three sols apart
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(..=60))]
     pub destroy: u32,
     /// Ground stores, which the landers reach in a few passes a day
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=16))]
+    #[arg(default_value_if("regime", "year", "2"))]
     pub archives: u32,
     /// Release each sol's frames and results this many sols after its start [default: never]
     #[arg(long, value_name = "SOLS", value_parser = value_parser!(u32).range(1..=100))]
+    #[arg(default_value_if("regime", "year", "10"))]
     pub release_after: Option<u32>,
 
     /// One of the conditions under which the scheduler is measured
@@ -115,6 +121,16 @@ pub(crate) enum Stream {
 }
 
 impl Shape {
+    /// What `gen --regime year` gives with no other option.
+    pub fn year() -> Self {
+        Self::parse(&["gen", "--regime", "year"])
+    }
+
+    fn parse(words: &[&str]) -> Self {
+        let matches = Self::augment_args(clap::Command::new("gen")).get_matches_from(words);
+        Self::from_arg_matches(&matches).expect("every knob has a default")
+    }
+
     pub(crate) fn duration(&self) -> f64 {
         (f64::from(self.sols) + 0.5) * SOL
     }
@@ -127,8 +143,7 @@ impl Shape {
 /// The reference shape: 63 nodes and about 200,000 tasks a sol.
 impl Default for Shape {
     fn default() -> Self {
-        let matches = Self::augment_args(clap::Command::new("gen")).get_matches_from(["gen"]);
-        Self::from_arg_matches(&matches).expect("every knob has a default")
+        Self::parse(&["gen"])
     }
 }
 

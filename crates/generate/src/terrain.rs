@@ -30,7 +30,7 @@ pub struct Terrain {
     /// No rover meets a lander.
     pub of_landers: Vec<Cut>,
     /// No link works.
-    pub storm: Option<Cut>,
+    pub storms: Vec<Cut>,
     pub(crate) party: Option<Party>,
     /// By team and sol, the cut in which the team plans for itself.
     pub excursions: Vec<Vec<Range<f64>>>,
@@ -56,11 +56,12 @@ impl Terrain {
         }
         let storm =
             shape.eviction_storm.then_some(Cut { during: HOUR..15.0 * HOUR, foreseen: false });
+        let storms = shape.regime.storms(shape.sols).into_iter();
         Self {
             of_rover,
             of_team,
             of_landers: storm.into_iter().collect(),
-            storm: shape.regime.storm(shape.sols).map(|during| Cut { during, foreseen: false }),
+            storms: storms.map(|during| Cut { during, foreseen: false }).collect(),
             party: shape.regime.party(),
             excursions,
         }

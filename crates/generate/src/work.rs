@@ -10,6 +10,7 @@ use crate::earth::EARTH;
 use crate::fleet::{Basin, LANDER_SLOTS, ROVER_SLOTS, Survey, lander, range, rover};
 use crate::shape::{Hints, Shape, Stream};
 use crate::terrain::Terrain;
+use crate::year::{Losses, loses_a_frame};
 use crate::{HOUR, Regime, SOL, block, quoted, seconds};
 
 const FRAME_BYTES: u64 = 4_100_000;
@@ -83,6 +84,17 @@ fn frame(sol: u32) -> String {
     format!("raw/rover-{{r}}/sol-{sol}/{{g}}/{{i}}")
 }
 
+/// The `each` tables of a sol's frames.
+fn frames_taken(shape: &Shape, sol: u32) -> Vec<String> {
+    let (end, groups) = (shape.rovers + 1, shape.groups);
+    let Some(unlucky) = loses_a_frame(shape, sol) else { return vec![frames_of(&(1..end), 0..groups)] };
+    let alone = unlucky..unlucky + 1;
+    let short = groups_of(&alone, groups - 1..groups) + ", i = \"0..8\"";
+    let whole = [(1..unlucky, groups), (alone, groups - 1), (unlucky + 1..end, groups)];
+    let whole = whole.into_iter().filter(|(rovers, groups)| !rovers.is_empty() && *groups > 0);
+    whole.map(|(rovers, groups)| frames_of(&rovers, 0..groups)).chain([short]).collect()
+}
+
 /// Rovers take their frames in the first half of each sol. Shared inputs start on a lander.
 pub fn raw_data(shape: &Shape, survey: &Survey) -> String {
     let produce = |node: &str, name: &str, each: &str, bytes: u64, sols: Range<f64>| {
@@ -98,8 +110,10 @@ pub fn raw_data(shape: &Shape, survey: &Survey) -> String {
     };
     let mut text = String::new();
     for sol in 0..shape.sols {
-        let (each, dawn) = (frames_of(&(1..shape.rovers + 1), 0..shape.groups), f64::from(sol));
-        text += &produce("rover-{r}", &frame(sol), &each, frame_bytes(shape), dawn..dawn + 0.5);
+        let dawn = f64::from(sol);
+        for each in frames_taken(shape, sol) {
+            text += &produce("rover-{r}", &frame(sol), &each, frame_bytes(shape), dawn..dawn + 0.5);
+        }
     }
     for (b, basin) in survey.basins.iter().enumerate() {
         let (home, size) = (lander(basin.landers.start), shape.shared_size);
@@ -117,10 +131,10 @@ struct Commission {
     basin: Basin,
 }
 
-fn commissions(shape: &Shape, survey: &Survey) -> Vec<Commission> {
+fn commissions(shape: &Shape, survey: &Survey, losses: &Losses, at: f64) -> Vec<Commission> {
     let whole = |(b, basin): (usize, &Basin)| Commission {
         name: format!("basin-{b}"),
-        node: lander(basin.landers.start),
+        node: lander(losses.desk(basin.landers.start, at)),
         b,
         basin: basin.clone(),
     };
@@ -137,12 +151,18 @@ fn commissions(shape: &Shape, survey: &Survey) -> Vec<Commission> {
 
 pub fn plans(shape: &Shape, survey: &Survey, terrain: &Terrain) -> Vec<Submission> {
     let (mut work, mut urgency) = (shape.rng(Stream::Work), shape.rng(Stream::Urgency));
-    let mut plans = Vec::new();
+    let (mut plans, losses) = (Vec::new(), Losses::of(shape));
     for sol in 0..shape.sols {
         let at = f64::from(sol) * SOL;
-        for Commission { name, node, b, basin } in commissions(shape, survey) {
+        for Commission { name, node, b, basin } in commissions(shape, survey, &losses, at) {
             let plan = BasinPlan { shape, b, basin: &basin, sol };
-            let blocks = plan.mapping() + &plan.spectral(&mut work, &mut urgency) + &plan.filler();
+            let mut blocks = plan.spectral(&losses, &mut work, &mut urgency) + &plan.filler();
+            if shape.regime != Regime::Year {
+                blocks.insert_str(0, &plan.mapping());
+            } else if sol == 0 {
+                let (name, blocks) = (format!("{name}-maps"), plan.standing_mapping());
+                plans.push(Submission { name, at, node: node.clone(), blocks });
+            }
             plans.push(Submission { name: format!("{name}-sol-{sol}"), at, node, blocks });
         }
         if shape.spanning_plan {
@@ -183,14 +203,15 @@ pub fn releases(shape: &Shape) -> String {
         ("extra", shape.overload),
         ("mosaic", shape.spanning_plan),
     ];
-    let mut text = String::new();
+    let (mut text, losses) = (String::new(), Losses::of(shape));
     for (sol, at) in (0..).zip(after..=shape.sols) {
+        let at = f64::from(at) * SOL;
         let frames = format!("raw/rover-{{1..{}}}/sol-{sol}/", shape.rovers);
         let results =
             kinds.iter().filter(|(_, made)| *made).map(|(kind, _)| format!("{kind}/sol-{sol}/"));
         for prefix in results.chain([frames]) {
             let keys =
-                [("at", seconds(f64::from(at) * SOL)), ("node", lander(1)), ("prefix", prefix)];
+                [("at", seconds(at)), ("node", lander(losses.desk(1, at))), ("prefix", prefix)];
             text += &block("release", &keys.map(|(key, text)| (key, quoted(text))));
         }
     }
@@ -276,10 +297,17 @@ impl BasinPlan<'_> {
             + &self.blocks(HAZARD, shape.groups, hazard)
     }
 
+    /// The first sol's mapping, as a plan that repeats in every sol.
+    fn standing_mapping(&self) -> String {
+        let (last, blocks) = (self.shape.sols - 1, self.mapping().replace("/sol-0/", "/sol-{sol}/"));
+        format!("repeat = {{ every = \"1 sol\", first = 0, last = {last} }}\n{blocks}")
+    }
+
     /// Shares the work out by Zipf's law. A rover with more tasks than frames makes several passes.
-    fn spectral(&self, rng: &mut impl Rng, urgency: &mut impl Rng) -> String {
+    fn spectral(&self, losses: &Losses, rng: &mut impl Rng, urgency: &mut impl Rng) -> String {
         let Self { shape, b, basin, sol } = *self;
         let mut ranked = basin.rovers.clone().collect_vec();
+        ranked.retain(|&number| !losses.is_given_up(number, f64::from(sol) * SOL));
         ranked.shuffle(rng);
         let weights = (1..=ranked.len()).map(|rank| (rank as f64).powf(-shape.skew)).collect_vec();
         let frames = 10.0 * f64::from(shape.groups);

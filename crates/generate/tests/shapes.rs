@@ -4,7 +4,7 @@ use corvid_core::fleet::{Contact, Fleet, Place, Role};
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, SOL};
 use corvid_formats::Scenario;
-use corvid_formats::scenario::Ask;
+use corvid_formats::scenario::{Ask, FaultKind};
 use corvid_generate::{Foresight, Hints, Regime, Shape, generate};
 
 fn scenario(shape: Shape) -> Scenario {
@@ -246,5 +246,19 @@ fn the_forecast_shows_the_basins_and_teams_that_the_fleet_file_names() {
         let mut bare = Fleet { escrow: Default::default(), ..Fleet::clone(&scenario.fleet) };
         assert!(bare.group_by(&scenario.forecast));
         assert_eq!(groups(&bare), groups(&scenario.fleet), "{rovers} rovers");
+    }
+}
+
+#[test]
+fn a_year_loses_frames_rovers_and_a_lander_and_goes_on_planning() {
+    assert_eq!(Shape::year().sols, 669);
+    let year = scenario(Shape { sols: 20, ..Shape::year() });
+    assert_eq!((year.fleet.nodes.len(), year.submissions.len()), (15, 2 * 20));
+    let (frames, lost_frames, shared) = (20 * 10 * 20, 4, 13);
+    assert_eq!(year.production.count(), frames - lost_frames + shared);
+    let lost = Vec::from_iter(year.faults.iter().filter(|it| it.kind == FaultKind::Destroy));
+    assert_eq!((lost.len(), year.faults.len()), (3, 3 + 20 * 10));
+    for loss in lost {
+        assert!(year.requests.iter().all(|it| it.node != loss.node || it.at < loss.at));
     }
 }

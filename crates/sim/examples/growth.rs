@@ -1,8 +1,9 @@
-//! Plays a scenario, and prints what its nodes keep at the end of each sol.
+//! Plays a scenario, and prints what its nodes keep at the end of each sol, or of every few.
 //!
-//! `cargo run --release -p corvid-sim --example growth -- SCENARIO`
+//! `cargo run --release -p corvid-sim --example growth -- SCENARIO [SOLS]`
 
 use std::error::Error;
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -33,9 +34,9 @@ fn encode(record: &Record) -> Vec<u8> {
     postcard::to_stdvec(record).expect("every record has an encoding")
 }
 
-/// The heap of a node that is started on this one's disk. Simulated nodes share manifests and
-/// cells, so a running one cannot be weighed.
-fn heap_bytes(world: &Simulation, id: NodeId) -> usize {
+/// The heap and the items in memory of a node that is started on this one's disk.
+/// Simulated nodes share manifests and cells, so a running one cannot be weighed.
+fn weigh(world: &Simulation, id: NodeId) -> (usize, usize) {
     let (scenario, disk) = (world.scenario(), world.disk(id));
     let boot = Boot {
         fleet: scenario.fleet.clone(),
@@ -54,12 +55,15 @@ fn heap_bytes(world: &Simulation, id: NodeId) -> usize {
         let records = records.map(|bytes| postcard::from_bytes(&bytes).expect("it was encoded"));
         started.insert(Node::start(boot, policy, records.collect())).poll(0);
     });
-    counts.bytes_current.try_into().unwrap_or(0)
+    let items = started.map_or(0, |node| node.inspect(0).items_in_memory());
+    (counts.bytes_current.try_into().unwrap_or(0), items)
 }
 
 /// The values of [`COLUMNS`].
 fn measure(world: &Simulation, id: NodeId) -> Option<[usize; 9]> {
-    let in_memory = world.node(id)?.inspect(0).items_in_memory();
+    // A node that is only switched off has its disk.
+    world.disk(id).records().next()?;
+    let (heap, in_memory) = weigh(world, id);
     let [mut lines, mut task_runs, mut pack_runs, mut ledger, mut items, mut store] = [0; 6];
     for record in world.disk(id).records() {
         let bytes = encode(record).len();
@@ -77,13 +81,13 @@ fn measure(world: &Simulation, id: NodeId) -> Option<[usize; 9]> {
             _ => {}
         }
     }
-    let [ledger, store, heap] = [ledger, store, heap_bytes(world, id)].map(|bytes| bytes / 1000);
+    let [ledger, store, heap] = [ledger, store, heap].map(|bytes| bytes / 1000);
     let data = (world.disk(id).used_bytes() / 1_000_000_000) as usize;
     Some([lines, task_runs, pack_runs, ledger, items, in_memory, store, heap, data])
 }
 
 /// The median rover, and the largest lander and archive, column by column.
-fn print_sol(world: &Simulation, sol: u64, traffic_mb: u64) {
+fn print_sol(world: &Simulation, sol: u64, costs: &str) {
     let fleet = &world.scenario().fleet;
     for role in [Role::Rover, Role::Lander, Role::Archive] {
         let nodes = fleet.ids().filter(|&node| fleet.role(node) == role);
@@ -96,21 +100,29 @@ fn print_sol(world: &Simulation, sol: u64, traffic_mb: u64) {
             figure.map(usize::to_string)
         });
         if !all.is_empty() {
-            println!("{sol} {role:?} {} {traffic_mb}", figures.collect::<Vec<_>>().join(" "));
+            println!("{sol} {role:?} {} {costs}", figures.collect::<Vec<_>>().join(" "));
         }
     }
 }
 
+/// Of this thread, which plays and audits the whole fleet.
+fn cpu_s() -> Result<f64, Box<dyn Error>> {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(figures.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e9)
+}
+
 fn main() -> Result<ExitCode, Box<dyn Error>> {
-    let scenario = Scenario::read(std::env::args_os().nth(1).ok_or("usage: growth SCENARIO")?)?;
+    let scenario = Scenario::read(std::env::args_os().nth(1).ok_or("usage: growth SCENARIO [SOLS]")?)?;
+    let every: NonZeroUsize = std::env::args().nth(2).as_deref().unwrap_or("1").parse()?;
     let sols = scenario.duration / SOL;
-    let mut world = Simulation::new(scenario, Options { parallel: true, ..Options::default() })?;
+    let mut world = Simulation::new(scenario, Options { parallel: false, ..Options::default() })?;
     println!("Figures are of the median rover, and of the largest lander and archive.");
-    println!("sol role {} fleet_metadata_MB", COLUMNS.join(" "));
-    for sol in 1..=sols {
-        let before = world.metadata_bytes();
+    println!("sol role {} fleet_metadata_MB_a_sol cpu_s_a_sol", COLUMNS.join(" "));
+    for first in (0..sols).step_by(every.get()) {
+        let (sol, bytes, cpu) = (sols.min(first + every.get() as u64), world.metadata_bytes(), cpu_s()?);
         world.run_until(sol * SOL)?;
-        print_sol(&world, sol, (world.metadata_bytes() - before) / 1_000_000);
+        let [mb, cpu] = [(world.metadata_bytes() - bytes) as f64 / 1e6, cpu_s()? - cpu].map(|all| all / (sol - first) as f64);
+        print_sol(&world, sol, &format!("{mb:.1} {cpu:.2}"));
     }
     let report = world.finish()?;
     println!("\nsol rejoins mean_bytes most_bytes");
