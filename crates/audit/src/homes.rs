@@ -141,8 +141,13 @@ impl Auditor {
         }
         for (plan, submitted) in self.tasks.plans.iter().enumerate() {
             let tasks = (0..submitted.plan.task_count()).map(|index| Task { plan, index });
-            let is_over = |task| self.progress.journeys[task].final_at.is_some() || self.tasks.due(task) <= at;
-            if submitted.home == home && self.homes.finished_at[plan].is_none() && tasks.clone().all(is_over) {
+            let is_over = |task| {
+                self.progress.journeys[task].final_at.is_some() || self.tasks.due(task) <= at
+            };
+            if submitted.home == home
+                && self.homes.finished_at[plan].is_none()
+                && tasks.clone().all(is_over)
+            {
                 self.homes.finished_at[plan] = Some(home);
                 for task in tasks {
                     let journey = &mut self.progress.journeys[task];

@@ -12,6 +12,7 @@ pub mod fleet;
 pub mod ids;
 pub mod io;
 pub mod ledger;
+mod lookups;
 pub mod migrate;
 pub mod needs;
 pub mod node;

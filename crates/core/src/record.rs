@@ -9,6 +9,7 @@ use crate::absence::Patterns;
 use crate::book::SharedPage;
 use crate::ids::{NameKey, NodeId, PackId, PlanId, StartId, TaskId};
 use crate::io::Order;
+use crate::ledger::cabinet::Volume;
 use crate::ledger::clocks::Beacon;
 use crate::ledger::decrees::ReleaseId;
 use crate::ledger::fold::FoldKey;
@@ -86,6 +87,8 @@ pub enum Record {
     Trend(Trend),
     /// How far the letters of each start of a node have been merged. The repair of a store drops it.
     Bookmarks(NodeId, Vec<(StartId, Bookmark)>),
+    /// Shards of finished work, numbered in order.
+    Volume(u32, Arc<Volume>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,6 +122,7 @@ pub enum RecordKey {
     ReleaseRank(ReleaseId),
     Trend,
     Bookmarks(NodeId),
+    Volume(u32),
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -169,6 +173,7 @@ impl Record {
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Trend(_) => RecordKey::Trend,
             Self::Bookmarks(writer, _) => RecordKey::Bookmarks(*writer),
+            Self::Volume(number, _) => RecordKey::Volume(*number),
             Self::Gaps(_) => RecordKey::Gaps,
             Self::Running(_) => RecordKey::Running,
             Self::NewHome(plan) => RecordKey::NewHome(*plan),

@@ -5,11 +5,13 @@
 
 use std::fmt::Debug;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rangemap::RangeSet;
 
 use crate::book::{Book, Pages};
 use crate::ids::{NameKey, PackId, StartId};
+use crate::ledger::cabinet::Volume;
 use crate::pack::{Manifest, SharedManifest};
 use crate::time::{HOUR, Millis};
 
@@ -34,6 +36,11 @@ pub trait Vault: Debug + Send + Sync {
     /// The next few entries, in the order of their names. Without a pack, `after` stands before
     /// every entry of its name. None are left once it gives none.
     fn entries(&self, after: (&str, Option<PackId>)) -> Vec<Entry>;
+
+    /// A volume whose record is durable. A node whose driver gives none keeps their bytes in memory.
+    fn volume(&self, _number: u32) -> Option<Arc<Volume>> {
+        None
+    }
 
     /// A node whose driver has none keeps its pages in memory.
     fn book(&self) -> &dyn Book {

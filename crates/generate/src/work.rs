@@ -87,7 +87,9 @@ fn frame(sol: u32) -> String {
 /// The `each` tables of a sol's frames.
 fn frames_taken(shape: &Shape, sol: u32) -> Vec<String> {
     let (end, groups) = (shape.rovers + 1, shape.groups);
-    let Some(unlucky) = loses_a_frame(shape, sol) else { return vec![frames_of(&(1..end), 0..groups)] };
+    let Some(unlucky) = loses_a_frame(shape, sol) else {
+        return vec![frames_of(&(1..end), 0..groups)];
+    };
     let alone = unlucky..unlucky + 1;
     let short = groups_of(&alone, groups - 1..groups) + ", i = \"0..8\"";
     let whole = [(1..unlucky, groups), (alone, groups - 1), (unlucky + 1..end, groups)];
@@ -299,7 +301,8 @@ impl BasinPlan<'_> {
 
     /// The first sol's mapping, as a plan that repeats in every sol.
     fn standing_mapping(&self) -> String {
-        let (last, blocks) = (self.shape.sols - 1, self.mapping().replace("/sol-0/", "/sol-{sol}/"));
+        let (last, blocks) =
+            (self.shape.sols - 1, self.mapping().replace("/sol-0/", "/sol-{sol}/"));
         format!("repeat = {{ every = \"1 sol\", first = 0, last = {last} }}\n{blocks}")
     }
 

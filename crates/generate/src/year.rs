@@ -37,9 +37,12 @@ impl Losses {
             return Self::default();
         }
         let mut rng = shape.rng(Stream::Losses);
-        let lost = (1..=shape.rovers).choose_multiple(&mut rng, (shape.rovers / ROVERS_A_LOSS) as usize);
+        let lost =
+            (1..=shape.rovers).choose_multiple(&mut rng, (shape.rovers / ROVERS_A_LOSS) as usize);
         let apart = (ROVERS_LOST.end - ROVERS_LOST.start) / lost.len() as f64;
-        let mut at_work = |share: f64| ((share * f64::from(shape.sols)).floor() + rng.random_range(0.2..0.5)) * SOL;
+        let mut at_work = |share: f64| {
+            ((share * f64::from(shape.sols)).floor() + rng.random_range(0.2..0.5)) * SOL
+        };
         let first_lander = Some(at_work(LANDER_LOST));
         let times = (0..).map(|k| at_work(ROVERS_LOST.start + f64::from(k) * apart));
         Self { rovers: lost.into_iter().zip(times).collect(), first_lander }

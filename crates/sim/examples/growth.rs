@@ -51,8 +51,12 @@ fn weigh(world: &Simulation, id: NodeId) -> (usize, usize) {
     let is_loaded = |it: &Record| !disk.is_stowed(it) && !matches!(it, Record::Page(..));
     let mut started = None;
     let counts = allocation_counter::measure(|| {
-        let records = disk.records().filter(|record| is_loaded(record)).map(encode);
-        let records = records.map(|bytes| postcard::from_bytes(&bytes).expect("it was encoded"));
+        let records = disk.records().filter(|record| is_loaded(record));
+        let records = records.map(|record| match record {
+            // A real node leaves its bytes on disk.
+            Record::Volume(..) => record.clone(),
+            _ => postcard::from_bytes(&encode(record)).expect("it was encoded"),
+        });
         started.insert(Node::start(boot, policy, records.collect())).poll(0);
     });
     let items = started.map_or(0, |node| node.inspect(0).items_in_memory());
@@ -112,16 +116,19 @@ fn cpu_s() -> Result<f64, Box<dyn Error>> {
 }
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
-    let scenario = Scenario::read(std::env::args_os().nth(1).ok_or("usage: growth SCENARIO [SOLS]")?)?;
+    let scenario =
+        Scenario::read(std::env::args_os().nth(1).ok_or("usage: growth SCENARIO [SOLS]")?)?;
     let every: NonZeroUsize = std::env::args().nth(2).as_deref().unwrap_or("1").parse()?;
     let sols = scenario.duration / SOL;
     let mut world = Simulation::new(scenario, Options { parallel: false, ..Options::default() })?;
     println!("Figures are of the median rover, and of the largest lander and archive.");
     println!("sol role {} fleet_metadata_MB_a_sol cpu_s_a_sol", COLUMNS.join(" "));
     for first in (0..sols).step_by(every.get()) {
-        let (sol, bytes, cpu) = (sols.min(first + every.get() as u64), world.metadata_bytes(), cpu_s()?);
+        let (sol, bytes, cpu) =
+            (sols.min(first + every.get() as u64), world.metadata_bytes(), cpu_s()?);
         world.run_until(sol * SOL)?;
-        let [mb, cpu] = [(world.metadata_bytes() - bytes) as f64 / 1e6, cpu_s()? - cpu].map(|all| all / (sol - first) as f64);
+        let [mb, cpu] = [(world.metadata_bytes() - bytes) as f64 / 1e6, cpu_s()? - cpu]
+            .map(|all| all / (sol - first) as f64);
         print_sol(&world, sol, &format!("{mb:.1} {cpu:.2}"));
     }
     let report = world.finish()?;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use corvid_core::book::{Book, Pages, SharedPage};
 use corvid_core::ids::{NameKey, PackId};
+use corvid_core::ledger::cabinet::Volume;
 use corvid_core::pack::SharedManifest;
 use corvid_core::vault::{Entry, Inventory, PackSet, Vault};
 use rustc_hash::FxHashMap;
@@ -26,6 +27,7 @@ struct Tables {
     /// Packs that are added to `by_name` when it is next read, which is seldom.
     unsorted: Vec<PackId>,
     pages: Pages,
+    volumes: FxHashMap<u32, Arc<Volume>>,
     /// How often a manifest or a page of names has been read.
     reads: u64,
 }
@@ -50,6 +52,13 @@ impl Index {
 
     pub fn add_page(&self, pack: PackId, page: &SharedPage) {
         self.tables().pages.insert(pack, page.clone());
+    }
+
+    pub fn set_volume(&self, number: u32, volume: Option<&Arc<Volume>>) {
+        match volume {
+            Some(volume) => self.tables().volumes.insert(number, volume.clone()),
+            None => self.tables().volumes.remove(&number),
+        };
     }
 
     pub fn add(&self, pack: &SharedManifest) {
@@ -110,6 +119,10 @@ impl Vault for Index {
             .take(PAGE)
             .cloned()
             .collect()
+    }
+
+    fn volume(&self, number: u32) -> Option<Arc<Volume>> {
+        self.tables().volumes.get(&number).cloned()
     }
 
     fn book(&self) -> &dyn Book {

@@ -17,6 +17,8 @@ use crate::table::{self, Changes, Contents, Table};
 use crate::vault::Lookups;
 
 const BATCH_ITEMS: usize = 20_000;
+/// A volume takes about as much memory as this many items.
+const VOLUME_ITEMS: usize = 100;
 
 /// Reads all that it can, but for the manifests of stowed packs that have lost nothing.
 pub fn read(old: &Connection, path: &Path, files: &BTreeMap<u64, u64>) -> Result<Contents> {
@@ -54,16 +56,17 @@ pub fn draft(old: &Connection, path: &Path, contents: &Contents) -> Result<()> {
     table.checkpoint()
 }
 
+/// Copies the pages of the book, and the volumes.
 fn copy_pages(old: &Connection, path: &Path, new: &mut Table) -> Result<()> {
     let (mut batch, mut lines, mut written) = (Changes::default(), 0, Ok(()));
     salvage::probe(old, &mut |row| {
         let mut found = Contents { takes_pages: true, ..Contents::default() };
         found.add(row);
-        if let Some(ref record @ Record::Page(_, ref page)) = found.records.pop()
+        if let Some(record @ (Record::Page(..) | Record::Volume(..))) = found.records.pop()
             && written.is_ok()
         {
-            batch.records.insert(record.key(), Some(record.clone()));
-            lines += page.0.len();
+            lines += if let Record::Page(_, page) = &record { page.0.len() } else { VOLUME_ITEMS };
+            batch.records.insert(record.key(), Some(record));
             if lines >= BATCH_ITEMS {
                 (written, lines) = (new.write(&std::mem::take(&mut batch)), 0);
             }

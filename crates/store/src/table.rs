@@ -68,7 +68,7 @@ pub struct Contents {
     pub census: Census,
     /// During a repair, the whole packs whose manifests were not kept in `records`.
     pub left_stowed: PackSet,
-    /// The pages of the book do not fit in memory, so they are left out unless this is set.
+    /// The book's pages and the volumes' bodies do not fit in memory, and are left out unless this is set.
     pub takes_pages: bool,
     pub commits: u64,
     pub bad_checksums: usize,
@@ -92,7 +92,10 @@ impl Contents {
         match postcard::from_bytes(key)? {
             Key::Record(RecordKey::Page(_)) if !self.takes_pages => {}
             Key::Record(_) => {
-                let record = postcard::from_bytes(value)?;
+                let mut record = postcard::from_bytes(value)?;
+                if let (Record::Volume(_, volume), false) = (&mut record, self.takes_pages) {
+                    *volume = volume.without_body().into();
+                }
                 if !self.census.takes_record(&record) {
                     self.records.push(record);
                 }
@@ -108,9 +111,11 @@ impl Contents {
         Ok(())
     }
 
+    /// Without the volumes, which are not whole here.
     pub fn to_changes(&self) -> Changes {
+        let whole = self.records.iter().filter(|it| !matches!(it, Record::Volume(..)));
         Changes {
-            records: self.records.iter().map(|r| (r.key(), Some(r.clone()))).collect(),
+            records: whole.map(|r| (r.key(), Some(r.clone()))).collect(),
             layouts: self.layouts.iter().map(|(&pack, l)| (pack, Some(l.clone()))).collect(),
             stowed: vault::Changes::new(),
             commits: Some(self.commits),

@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::mem::replace;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use corvid_core::book::Book;
 use corvid_core::ids::{NameKey, PackId};
+use corvid_core::ledger::cabinet::Volume;
 use corvid_core::pack::{Manifest, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
 use corvid_core::vault::{Entry, Inventory, Vault};
 use parking_lot::Mutex;
-use rusqlite::{Connection, OpenFlags, Params, Row, Transaction, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row, Transaction, params};
 
 use crate::error::{At, Error, Result};
 use crate::layout::Layout;
@@ -181,6 +183,14 @@ impl Vault for Store {
     fn entries(&self, (name, pack): (&str, Option<PackId>)) -> Vec<Entry> {
         let pack = pack.as_ref().map(encode).unwrap_or_default();
         self.0.lookups.entries(PAGE, params![name.as_bytes(), pack])
+    }
+
+    fn volume(&self, number: u32) -> Option<Arc<Volume>> {
+        let key = Key::Record(RecordKey::Volume(number));
+        match self.0.lookups.ask(|db| table::get(db, &key).optional())?? {
+            Record::Volume(_, volume) => Some(volume),
+            _ => None,
+        }
     }
 
     fn book(&self) -> &dyn Book {

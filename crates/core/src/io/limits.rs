@@ -1,5 +1,7 @@
 //! The sizes at which a node cuts its work and its messages into parts.
 
+use crate::time::{Millis, SOL};
+
 /// No promise rests on these. A real node always has [`Limits::REAL`], and the swarm shrinks
 /// them, so that a small fleet reaches the code that is there for a large one.
 ///
@@ -28,6 +30,8 @@ pub struct Limits {
     pub backlog_packs: usize,
     /// About so many held tasks are reviewed in one step, which takes a tenth of a second at most.
     pub step_tasks: u32,
+    /// Finished work leaves memory once its plan is this old.
+    pub filed_after: Millis,
 }
 
 impl Limits {
@@ -42,6 +46,7 @@ impl Limits {
         turn_names: 5_000,
         backlog_packs: 256,
         step_tasks: 50_000,
+        filed_after: 2 * SOL,
     };
 }
 

@@ -3,7 +3,7 @@
 //! A lease ends at a reading of its writer's clock. Everyone else keeps a bound that can only lag
 //! that clock, so no delay, pause, restart or old disk can make a lease seem over too soon.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,10 +11,12 @@ use super::task::{TaskCell, Token};
 use crate::ids::{NodeId, StartId};
 use crate::io::Lease;
 use crate::planted::Bug;
-use crate::time::{Millis, SECOND};
+use crate::time::{Millis, SECOND, SOL};
 
 /// Slack past a lease's end, on top of the drift that bounds already allow for.
 pub const CLAIM_MARGIN: Millis = 5 * SECOND;
+/// The clock of a start that has been followed by another is dropped once it is unheard of for this long.
+const KEPT_FOR: Millis = 2 * SOL;
 
 /// What one node passes on about a clock. Whole seconds, rounded down, keep it a lower bound.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,13 +41,21 @@ pub struct Clocks {
     me: StartId,
     drift_ppm: u64,
     others: BTreeMap<StartId, Clock>,
+    /// Those that leases named when old ones were last dropped.
+    leased: BTreeSet<StartId>,
     /// At least this long before this start, its node had another.
     lived_before: Millis,
 }
 
 impl Clocks {
     pub fn new(me: StartId, drift_ppm: u32) -> Self {
-        Self { me, drift_ppm: drift_ppm.into(), others: BTreeMap::new(), lived_before: 0 }
+        Self {
+            me,
+            drift_ppm: drift_ppm.into(),
+            others: BTreeMap::new(),
+            leased: BTreeSet::new(),
+            lived_before: 0,
+        }
     }
 
     /// The least that any other clock advances while this one advances by `span`.
@@ -93,21 +103,27 @@ impl Clocks {
         }
     }
 
-    /// Drops the clocks of earlier starts that have been unheard of for `age`, unless `in_use`.
-    /// Without a bound a lease can only seem to last longer, so this is always safe.
-    pub fn forget_old(&mut self, age: Millis, now: Millis, in_use: impl Fn(StartId) -> bool) {
-        let old = self.others.iter().filter(|&(&start, clock)| {
-            self.bound_of(clock, now) - clock.reading > age
-                && self.last_heard(start.node, now).is_some_and(|(latest, _)| latest != start)
-                && !in_use(start)
-        });
+    /// Whether it is of an earlier start, has been unheard of for long, and times no lease.
+    fn is_spent(&self, start: StartId, clock: &Clock, now: Millis) -> bool {
+        self.bound_of(clock, now) - clock.reading > KEPT_FOR
+            && !self.leased.contains(&start)
+            && self.last_heard(start.node, now).is_some_and(|(latest, _)| latest != start)
+    }
+
+    /// Drops the spent clocks, given those that leases name. Without a bound a lease can only seem to
+    /// last longer, so this is always safe.
+    pub fn forget_old(&mut self, leased: BTreeSet<StartId>, now: Millis) {
+        self.leased = leased;
+        let old = self.others.iter().filter(|&(&start, clock)| self.is_spent(start, clock, now));
         let old: Vec<_> = old.map(|(&start, _)| start).collect();
         old.iter().for_each(|start| _ = self.others.remove(start));
     }
 
+    /// A spent clock is left out, or nodes would hand it back to each other for ever.
     pub fn beacons(&self, now: Millis) -> impl Iterator<Item = Beacon> {
         let own = Beacon { start: self.me, reading_s: (now / SECOND) as u32, age_s: 0 };
-        let others = self.others.iter().map(move |(&start, clock)| Beacon {
+        let live = self.others.iter().filter(move |&(&start, it)| !self.is_spent(start, it, now));
+        let others = live.map(move |(&start, clock)| Beacon {
             start,
             reading_s: (clock.reading / SECOND) as u32,
             age_s: ((self.bound_of(clock, now) - clock.reading) / SECOND) as u32,

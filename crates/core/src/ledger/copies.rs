@@ -91,13 +91,12 @@ impl Lattice for PackCell {
 impl Ledger {
     /// Visits every run of packs with equal tokens, folded or not, in no order.
     pub fn visit_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
-        let unfolded = self.shards().map(|(key, shard)| (key, shard.clone()));
-        let folded = self.folded_since(0).filter(|&(key, _)| self.unfolded(key).is_none());
-        for (key, shard) in unfolded.chain(folded) {
-            if let (ShardKey::Packs(series), Shard::Packs(runs)) = (key, shard) {
+        for shard in self.shards() {
+            if let (ShardKey::Packs(series), Shard::Packs(runs)) = shard {
                 runs.iter().for_each(|(seqs, cell)| visit(series.start, seqs, cell));
             }
         }
+        self.visit_folded_packs(visit);
     }
 }
 

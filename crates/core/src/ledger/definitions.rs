@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cards::Part;
 use super::runs::digest_of;
-use super::{Ledger, ShardKey};
+use super::{BatchId, Ledger, ShardKey};
 use crate::ids::PlanId;
 
 /// One encoding of a plan.
@@ -23,6 +23,10 @@ impl Definition {
     pub fn of(plan: PlanId, bytes: &[u8]) -> Self {
         Self { plan, digest: digest_of(&bytes).to_le_bytes(), parts: Part::count(bytes) }
     }
+
+    pub(super) fn keys(self) -> impl Iterator<Item = ShardKey> {
+        (0..self.parts).map(move |number| ShardKey::Part(self, number))
+    }
 }
 
 impl Ledger {
@@ -33,8 +37,17 @@ impl Ledger {
 
     /// The encodings of a plan that are here whole.
     pub fn definitions(&self, plan: PlanId) -> impl Iterator<Item = Vec<u8>> {
+        let filed = self.filed.look_up_all(BatchId { plan, number: 0 }).iter();
+        let filed = filed.filter_map(|(key, _)| match *key {
+            ShardKey::Part(definition, 0) => Some(definition),
+            _ => None,
+        });
+        self.begun_definitions(plan).chain(filed).filter_map(|it| self.join_parts(it.keys()))
+    }
+
+    /// Those of which any part is in memory.
+    pub(super) fn begun_definitions(&self, plan: PlanId) -> impl Iterator<Item = Definition> {
         let first = Definition { plan, digest: [0; 8], parts: 0 };
-        let begun = self.definitions.range(first..).take_while(move |d| d.plan == plan);
-        begun.filter_map(|&d| self.join_parts((0..d.parts).map(|number| ShardKey::Part(d, number))))
+        self.definitions.range(first..).take_while(move |it| it.plan == plan).copied()
     }
 }

@@ -6,9 +6,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Ledger;
 use super::runs::{Lattice, Runs, Shared, join_sorted};
 use super::task::{Motion, TaskCell};
+use super::{Ledger, ShardKey};
 use crate::ids::{PlanId, RunId, TaskId};
 
 /// What is found of one task.
@@ -55,12 +55,16 @@ impl Lattice for Findings {
 }
 
 impl Findings {
-    /// What this ledger knows of these plans.
-    pub fn of(ledger: &Ledger, plans: impl Iterator<Item = PlanId>) -> Self {
+    /// What this ledger knows of these plans, each with its number of tasks.
+    pub fn of(ledger: &Ledger, plans: impl Iterator<Item = (PlanId, u32)>) -> Self {
         let closed = Shared::new(Finding { closed: true, ..Finding::default() });
-        let of_plan = |plan| {
-            let mut runs = Runs::default();
-            for (tasks, cell) in ledger.tasks(plan, 0..ledger.header(plan)?.tasks) {
+        let of_plan = |(plan, count)| {
+            let mut runs = Runs::with_capacity(1);
+            if ledger.is_filed(ShardKey::Header(plan)) {
+                runs.push(0..count, closed.clone());
+                return Some((plan, runs));
+            }
+            for (tasks, cell) in ledger.tasks(plan, 0..count) {
                 if cell.closed {
                     runs.push(tasks, closed.clone());
                 } else if !cell.votes.is_empty() {
@@ -75,7 +79,11 @@ impl Findings {
     /// The same for the proposer of a term, whom others have `told` what they know. An acceptance that
     /// none of them knows is given as a vote for its run, which can then be accepted again if this
     /// ledger is lost.
-    pub fn of_proposer(ledger: &Ledger, plans: impl Iterator<Item = PlanId>, told: &Self) -> Self {
+    pub fn of_proposer(
+        ledger: &Ledger,
+        plans: impl Iterator<Item = (PlanId, u32)>,
+        told: &Self,
+    ) -> Self {
         let mut own = Self::of(ledger, plans);
         for (&plan, found) in &mut own.0 {
             let mut named = Runs::default();
@@ -87,7 +95,7 @@ impl Findings {
                     }
                     for (tasks, cell) in ledger.tasks(plan, tasks) {
                         let suspects = SmallVec::from_iter(cell.accepted.first().copied());
-                        // An abridged cell names no run.
+                        // A cell that a rover wrote in disk format 1.5 may name no run.
                         named.push(
                             tasks,
                             Shared::new(Finding { closed: suspects.is_empty(), suspects }),

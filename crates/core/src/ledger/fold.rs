@@ -1,17 +1,19 @@
-//! Keeping the settled shards of a plan, or of a start, as one.
+//! Keeping the settled series of a start's packs as one.
 //!
-//! A fleet makes hundreds of batches and series a sol, and most end as a single run. Folded
-//! together they cost a run for each change of cell, and nothing for each shard. This is only how
-//! one node stores them: peers still see every shard, and news of one unfolds it.
+//! A fleet makes hundreds of series a sol, and most end as a single run. Folded together they cost
+//! a run for each change of cell, and nothing for each shard. This is only how one node stores
+//! them: peers still see every shard, and news of one unfolds it.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
-use super::runs::Runs;
+use super::copies::PackCell;
+use super::runs::{Runs, digest_of};
 use super::shard::{BATCH_TASKS, SERIES_PACKS};
 use super::{BatchId, Change, Entry, Ledger, OnDisk, SeriesId, Shard, ShardKey};
 use crate::ids::{PlanId, StartId};
@@ -24,6 +26,7 @@ const AGES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FoldKey {
+    /// Up to disk format 1.5. A start unfolds it.
     Tasks(PlanId),
     Packs(StartId),
 }
@@ -81,11 +84,32 @@ impl Fold {
     }
 }
 
+/// The digests of the folds, added up in groups, so that two ledgers can pass over most of theirs.
+#[derive(Debug, Default)]
+pub struct Sums(Vec<u64>);
+
+impl Sums {
+    const GROUPS: usize = 1024;
+
+    fn group(key: FoldKey) -> usize {
+        FxBuildHasher.hash_one(key) as usize % Self::GROUPS
+    }
+
+    fn of(&self, key: FoldKey) -> u64 {
+        self.0.get(Self::group(key)).copied().unwrap_or(0)
+    }
+
+    /// Adds a fold, or takes it out again.
+    fn toggle(&mut self, key: FoldKey, runs: &Shard) {
+        self.0.resize(Self::GROUPS, 0);
+        self.0[Self::group(key)] ^= digest_of(&(key, runs.digest()));
+    }
+}
+
 impl Shard {
     /// Whether no search of [`Ledger::shards`] for work or for trouble could find any in it.
     fn is_settled(&self) -> bool {
         match self {
-            Self::Tasks(runs) => runs.iter().all(|(_, c)| c.closing.abridged && c.orders.is_none()),
             Self::Packs(runs) => runs.iter().all(|(_, cell)| cell.saved()),
             _ => false,
         }
@@ -100,10 +124,13 @@ impl Ledger {
         let mut entries: Vec<_> = self.shards.extract_if(settled).collect();
         entries.sort_unstable_by_key(|(key, _)| *key);
         let mut writes = Vec::new();
-        let fold_of = |key| FoldKey::of(key).expect("only batches and series settle");
+        let fold_of = |key| FoldKey::of(key).expect("only series settle");
         for entries in entries.chunk_by(|a, b| fold_of(a.0).0 == fold_of(b.0).0) {
             let (key, first) = (fold_of(entries[0].0).0, &entries[0].1.shard);
             let empty = || Fold { runs: first.slice([]), versions: RangeMap::new() };
+            if let Some(before) = self.folds.get(&key) {
+                self.fold_sums.toggle(key, &before.runs);
+            }
             let fold = self.folds.entry(key).or_insert_with(empty);
             let latest = entries.iter().map(|(_, entry)| entry.version).max().unwrap_or(version);
             for (key, entry) in entries {
@@ -112,6 +139,8 @@ impl Ledger {
                 fold.versions.insert(number..number + 1, latest);
                 writes.push(Write::Delete(RecordKey::Shard(*key)));
             }
+            self.folded_up_to = self.folded_up_to.max(latest);
+            self.fold_sums.toggle(key, &fold.runs);
             fold.merge_old_ages();
             writes.push(Write::Put(Record::Fold(key, fold.runs.clone())));
         }
@@ -136,7 +165,16 @@ impl Ledger {
 
     /// Takes in a fold from disk, after every shard from there.
     pub fn load_fold(&mut self, key: FoldKey, runs: Shard) {
+        if let FoldKey::Tasks(_) = key {
+            let mut numbers = BTreeSet::new();
+            runs.for_each_range(|indices| numbers.extend(key.numbers(indices)));
+            for (key, tasks) in numbers.into_iter().map(|number| key.shard(number)) {
+                self.add(key, runs.slice([tasks]));
+            }
+            return self.writing.delete(RecordKey::Fold(key));
+        }
         self.version += 1;
+        self.folded_up_to = self.version;
         let mut versions = RangeMap::new();
         runs.for_each_range(|indices| {
             for number in key.numbers(indices.clone()) {
@@ -148,6 +186,7 @@ impl Ledger {
                 }
             }
         });
+        self.fold_sums.toggle(key, &runs);
         self.folds.insert(key, Fold { runs, versions });
     }
 
@@ -166,18 +205,34 @@ impl Ledger {
 
     /// The folded shards that may have changed after `version`.
     pub fn folded_since(&self, version: u64) -> impl Iterator<Item = (ShardKey, Shard)> {
-        self.folds.iter().flat_map(move |(&key, fold)| {
+        let folds = self.folds.iter().take_while(move |_| version < self.folded_up_to);
+        folds.flat_map(move |(&key, fold)| {
             let later = fold.versions.iter().filter(move |&(_, &changed)| changed > version);
             later.flat_map(|(numbers, _)| numbers.clone()).map(move |n| fold.shard(key, n))
         })
     }
 
+    pub(super) fn visit_folded_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
+        for (&key, fold) in &self.folds {
+            let (FoldKey::Packs(start), Shard::Packs(runs)) = (key, &fold.runs) else { continue };
+            for (numbers, _) in fold.versions.iter() {
+                let packs = key.shard(numbers.start).1.start..key.shard(numbers.end - 1).1.end;
+                runs.within(packs).for_each(|(seqs, cell)| visit(start, seqs, cell));
+            }
+        }
+    }
+
     /// The batches and series in which this ledger may know more than the other: all but those
-    /// that both have folded alike.
+    /// that both have folded or filed alike.
     pub fn tokens_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = ShardKey> + 'a {
-        let folded = self.folds.iter().flat_map(|(&key, fold)| {
+        let unlike = self
+            .folds
+            .iter()
+            .filter(|(key, _)| self.fold_sums.of(**key) != other.fold_sums.of(**key));
+        let folded = unlike.flat_map(|(&key, fold)| {
             let news = match other.folds.get(&key) {
-                Some(theirs) => theirs.runs.facts_new_in(&fold.runs),
+                Some(theirs) if theirs.runs.digest() == fold.runs.digest() => None,
+                Some(theirs) => theirs.runs.news_in(&fold.runs),
                 None => Some(fold.runs.clone()),
             };
             let mut numbers = Vec::new();
@@ -186,14 +241,19 @@ impl Ledger {
             });
             numbers.into_iter().map(move |number| key.shard(number).0)
         });
-        self.shards.keys().copied().filter(|&key| FoldKey::of(key).is_some()).chain(folded)
+        self.shards
+            .keys()
+            .copied()
+            .filter(|&key| FoldKey::of(key).is_some())
+            .chain(folded)
+            .chain(self.filed_beyond(other))
     }
 
     /// Gives a folded shard an entry of its own again, if these facts could change it. Tells
     /// whether they are worth merging.
     pub(super) fn unfold_for(&mut self, key: ShardKey, facts: &Shard) -> bool {
         let Some((shard, version)) = self.folded(key) else { return true };
-        if shard.facts_new_in(facts).is_none() && !self.is_recalled(key) {
+        if shard.news_in(facts).is_none() {
             return false;
         }
         self.shards.insert(key, Entry::new(shard, version, OnDisk::Whole));

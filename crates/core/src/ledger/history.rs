@@ -21,7 +21,7 @@ impl Ledger {
         }
     }
 
-    /// Notes a shard that has left its fold, and that changed no later than `version`.
+    /// Notes a shard that has left its fold or volume, and that changed no later than `version`.
     pub(super) fn recount_change(&mut self, key: ShardKey, version: u64) {
         let place = self.history.partition_point(|&(at, _)| at <= version);
         self.history.insert(place, (version, key));
@@ -36,8 +36,24 @@ impl Ledger {
         self.changed_among(version, |_, _| true)
     }
 
-    /// The same, among the shards that `pick` picks.
+    /// The same, among the shards that `pick` picks. It may be shown a filed batch without its cells,
+    /// which are all [plain](super::cabinet).
     pub fn changed_among(
+        &self,
+        version: u64,
+        pick: impl Fn(ShardKey, &Shard) -> bool,
+    ) -> Vec<(ShardKey, u64)> {
+        let mut changed = self.changed_in_memory(version, &pick);
+        let in_memory = changed.len();
+        self.filed.list_since(version, pick, &mut changed);
+        if changed.len() > in_memory {
+            changed.sort_unstable();
+        }
+        changed
+    }
+
+    /// The same without the filed shards.
+    pub fn changed_in_memory(
         &self,
         version: u64,
         pick: impl Fn(ShardKey, &Shard) -> bool,
@@ -77,7 +93,11 @@ impl Ledger {
     pub fn shard_since(&self, key: ShardKey, version: u64) -> Option<Shard> {
         match self.shards.get(&key) {
             Some(entry) => (entry.version > version).then(|| entry.since(key, version)),
-            None => self.folded(key).filter(|(_, at)| *at > version).map(|(shard, _)| shard),
+            None => self
+                .folded(key)
+                .or_else(|| self.filed.read(key))
+                .filter(|(_, at)| *at > version)
+                .map(|(shard, _)| shard),
         }
     }
 }

@@ -9,7 +9,7 @@ use super::{Ledger, Shard, ShardKey};
 use crate::ids::PlanId;
 
 /// Several nodes can accept one task. The earliest counts, so the greater of two timings holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Timing {
     /// It is open, or was accepted in disk format 1.4 or earlier.
     #[default]

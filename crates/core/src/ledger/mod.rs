@@ -4,7 +4,7 @@
 //! change, local or heard, is such a merge, so nothing in it can be taken back. The rules are pure
 //! functions from what is known to the next fact.
 
-mod abridge;
+pub mod cabinet;
 pub mod cards;
 pub mod clocks;
 pub mod copies;
@@ -12,6 +12,7 @@ pub mod decrees;
 pub mod definitions;
 mod entry;
 pub mod estimates;
+mod filing;
 pub mod findings;
 pub mod fold;
 pub mod handover;
@@ -62,6 +63,7 @@ use crate::ids::{NodeId, PackId, PlanId, StartId, TaskId};
 pub struct Ledger {
     shards: FxHashMap<ShardKey, Entry>,
     folds: FxHashMap<fold::FoldKey, fold::Fold>,
+    fold_sums: fold::Sums,
     /// Counts this start's changes.
     version: u64,
     /// The shards that are not folded, in the order of their versions, among earlier changes.
@@ -73,7 +75,9 @@ pub struct Ledger {
     pub(crate) edition: Option<decrees::Edition>,
     /// The encodings of plans of which any part is here.
     definitions: BTreeSet<definitions::Definition>,
-    abridging: abridge::Abridging,
+    filed: filing::Filed,
+    /// No folded series has changed after this version.
+    folded_up_to: u64,
     pins: FxHashMap<NodeId, pins::Index>,
     /// This start, once all that was on its disk has been loaded.
     pub(crate) loaded_by: Option<StartId>,
@@ -90,34 +94,25 @@ pub struct Change {
 
 impl Ledger {
     pub fn merge(&mut self, key: ShardKey, facts: &Shard, source: Option<NodeId>) {
-        self.merge_as(key, facts, source, |ledger| ledger.may_abridge(key));
-    }
-
-    /// `may_abridge` tells whether a shard that is new here may stay as abridged as it comes.
-    fn merge_as(
-        &mut self,
-        key: ShardKey,
-        facts: &Shard,
-        source: Option<NodeId>,
-        may_abridge: impl Fn(&Self) -> bool,
-    ) {
-        if !facts.fits(key) || self.is_superseded(key) || !self.unfold_for(key, facts) {
+        if !facts.fits(key)
+            || self.is_superseded(key)
+            || !self.unfold_for(key, facts)
+            || !self.take_out_for(key, facts)
+        {
             return;
         }
         self.notice_loss(key, facts);
-        self.make_way_for_recalled(key, facts);
         let version = self.version + 1;
         let news = match self.shards.get_mut(&key) {
             Some(entry) => {
-                let Some(news) = entry.shard.facts_new_in(facts) else { return };
+                let Some(news) = entry.shard.news_in(facts) else { return };
                 entry.change(key, &news, version);
                 entry.adopt_if_equal(facts);
                 self.writing.write(key, entry, news.clone());
                 news
             }
             None => {
-                let shard = facts.unabridged().filter(|_| !may_abridge(self));
-                let shard = shard.unwrap_or_else(|| facts.clone());
+                let shard = facts.clone();
                 let mut entry = Entry::new(shard.clone(), version, OnDisk::Whole);
                 self.writing.write_whole(key, &mut entry);
                 self.shards.insert(key, entry);
@@ -189,6 +184,11 @@ impl Ledger {
         cards::Part::cut(bytes).zip(0..).for_each(|(part, number)| self.add(key(number), part));
     }
 
+    /// Nothing is abridged, so there is no detail to ask back.
+    pub fn recalled(&self) -> Vec<(ShardKey, Shard)> {
+        Vec::new()
+    }
+
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
     }
@@ -202,25 +202,28 @@ impl Ledger {
     }
 
     pub fn shard(&self, key: ShardKey) -> Option<Cow<'_, Shard>> {
-        self.unfolded(key).map(Cow::Borrowed).or_else(|| Some(Cow::Owned(self.folded(key)?.0)))
+        match self.shards.get(&key) {
+            Some(entry) => Some(Cow::Borrowed(&entry.shard)),
+            None => Some(Cow::Owned(self.folded(key).or_else(|| self.filed.read(key))?.0)),
+        }
     }
 
+    /// Whether it is folded or filed, and so has no entry of its own.
     pub fn is_folded(&self, key: ShardKey) -> bool {
-        self.unfolded(key).is_none() && self.folded(key).is_some()
+        !self.shards.contains_key(&key) && (self.folded(key).is_some() || self.is_filed(key))
     }
 
     fn unfolded(&self, key: ShardKey) -> Option<&Shard> {
-        self.shards.get(&key).map(|entry| &entry.shard)
+        self.shards.get(&key).map(|entry| &entry.shard).or_else(|| self.filed.look_up(key))
     }
 
-    /// All but the [folded](fold) ones, in no particular order.
+    /// All but the [folded](fold) and [filed](cabinet) ones, in no particular order.
     pub fn shards(&self) -> impl Iterator<Item = (ShardKey, &Shard)> {
         self.shards.iter().map(|(&key, entry)| (key, &entry.shard))
     }
 
-    /// With any other batches that it is folded with.
     pub fn batch(&self, batch: BatchId) -> Option<&Arc<Runs<TaskCell>>> {
-        match self.shard_or_fold(ShardKey::Tasks(batch))? {
+        match self.unfolded(ShardKey::Tasks(batch))? {
             Shard::Tasks(runs) => Some(runs),
             _ => None,
         }
@@ -336,6 +339,7 @@ impl Ledger {
             .filter(|(key, _)| matches!(key, ShardKey::Tasks(_) | ShardKey::Packs(_)))
             .map(|(key, shard)| (key, shard.clone()))
             .chain(self.folded_since(0))
+            .chain(self.filed_batches())
             .collect();
         shards.sort_unstable_by_key(|(key, _)| *key);
         TokenSnapshot { shards }
@@ -358,9 +362,7 @@ impl TokenSnapshot {
     pub fn lacks(&self, earlier: &Self) -> Option<String> {
         earlier.shards.iter().find_map(|(key, theirs)| {
             let mut first = None;
-            self.get(*key)?
-                .facts_new_in(theirs)?
-                .for_each_range(|range| _ = first.get_or_insert(range));
+            self.get(*key)?.news_in(theirs)?.for_each_range(|range| _ = first.get_or_insert(range));
             Some(format!("{key:?} is behind at {:?}", first?))
         })
     }

@@ -27,9 +27,9 @@ use crate::time::Millis;
 pub struct TaskCell {
     /// Runs known to be accepted. They all have one hash.
     pub accepted: SmallVec<[RunId; 1]>,
-    /// Some run is accepted. A node that has abridged it no longer knows which.
+    /// Some run is accepted. Up to disk format 1.5 a rover forgot which, and its peers tell it again.
     pub closed: bool,
-    pub closing: Closing,
+    pub timing: Timing,
     pub token: Option<Token>,
     /// For each clock, the last lease written on it, those of losing claims included.
     pub leases: SmallVec<[Lease; 1]>,
@@ -42,31 +42,6 @@ pub struct TaskCell {
     /// Few cells have any for long, and room for two in each was a twentieth of a rover's memory.
     pub votes: ThinVec<Vote>,
     pub orders: Option<Box<Orders>>,
-}
-
-/// What is noted of a closed task.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(into = "u8", try_from = "u8")]
-pub struct Closing {
-    /// This node has let go of which runs were accepted.
-    pub abridged: bool,
-    pub timing: Timing,
-}
-
-impl From<Closing> for u8 {
-    fn from(Closing { abridged, timing }: Closing) -> Self {
-        (timing as Self) << 1 | Self::from(abridged)
-    }
-}
-
-impl TryFrom<u8> for Closing {
-    type Error = &'static str;
-
-    fn try_from(byte: u8) -> Result<Self, Self::Error> {
-        let timings = [Timing::Unknown, Timing::Late, Timing::OnTime];
-        let timing = *timings.get(usize::from(byte >> 1)).ok_or("no such timing of a task")?;
-        Ok(Self { abridged: byte & 1 == 1, timing })
-    }
 }
 
 /// The right to run a task. The greater of two tokens is the live one, so every node picks the
@@ -175,7 +150,7 @@ impl Lattice for TaskCell {
     fn join(&mut self, other: &Self) {
         join_sorted(&mut self.accepted, &other.accepted, |run| *run, |_, _| ());
         self.closed |= other.closed;
-        self.closing.timing = self.closing.timing.max(other.closing.timing);
+        self.timing = self.timing.max(other.timing);
         self.token = self.token.max(other.token);
         join_sorted(&mut self.leases, &other.leases, |lease| lease.clock, |a, b| *a = *b.max(a));
         self.sites.join(&other.sites);
@@ -200,11 +175,7 @@ impl Lattice for TaskCell {
         if self.round() != Round::default() {
             self.drop_votes_of_past_rounds();
         }
-        self.closing.abridged |= other.closing.abridged;
-        if self.closing.abridged {
-            (self.accepted, self.same) = (SmallVec::new(), ThinVec::new());
-        }
-        if self.closing.abridged || !self.accepted.is_empty() {
+        if !self.accepted.is_empty() {
             self.drop_what_acceptance_makes_moot();
         }
     }
@@ -233,7 +204,7 @@ impl TaskCell {
     }
 
     pub fn timed(self, timing: Timing) -> Self {
-        Self { closing: Closing { timing, ..self.closing }, ..self }
+        Self { timing, ..self }
     }
 
     pub fn of_site(site: Site) -> Self {
@@ -295,7 +266,8 @@ impl TaskCell {
     /// Whether the accepted result was gathered without an input that exists.
     pub fn is_short(&self) -> bool {
         let stands = |run: &Run| {
-            self.accepts(run.id) || self.closing.abridged && !run.marks.has(Marks::REFUSED)
+            self.accepts(run.id)
+                || self.closed && self.accepted.is_empty() && !run.marks.has(Marks::REFUSED)
         };
         self.runs.iter().any(|run| run.marks.has(Marks::SHORT) && stands(run))
     }

@@ -32,6 +32,8 @@ pub enum OnDisk {
 #[derive(Debug, Default)]
 pub struct Writing {
     due: Vec<ShardKey>,
+    /// Records that those replace.
+    replaced: Vec<RecordKey>,
     /// This step's.
     news: Vec<(ShardKey, Shard)>,
     /// The numbers of the records of news that are on disk, and how many runs they hold.
@@ -63,6 +65,11 @@ impl Writing {
         self.news.push((key, news));
     }
 
+    /// Deletes a record in the step that writes the shards which have come out of it.
+    pub fn delete(&mut self, record: RecordKey) {
+        self.replaced.push(record);
+    }
+
     /// Has this step write every amended shard whole, and delete the records of news.
     pub fn tidy_soon(&mut self) {
         self.news_runs = usize::MAX / 2;
@@ -72,8 +79,11 @@ impl Writing {
 impl Ledger {
     /// Takes in a shard from disk. The node acts on it as on any other change.
     pub fn load(&mut self, key: ShardKey, shard: &Shard) {
-        self.merge_as(key, shard, None, |_| true);
-        if let Some(entry) = self.shards.get_mut(&key) {
+        // It has a record of its own, so it was taken out of any volume that still has it.
+        self.take_out(key);
+        let is_new = !self.shards.contains_key(&key);
+        self.merge(key, shard, None);
+        if let Some(entry) = self.shards.get_mut(&key).filter(|_| is_new) {
             entry.on_disk = OnDisk::Whole;
             self.writing.due.pop();
         }
@@ -90,7 +100,11 @@ impl Ledger {
 
     /// Adds the writes that put all changes since the last call on disk.
     pub fn write_changes(&mut self, writes: &mut Vec<Write>) {
+        if !self.has_changes() {
+            self.filed.end_step();
+        }
         let Self { shards, writing, .. } = self;
+        writes.extend(writing.replaced.drain(..).map(Write::Delete));
         if writing.news_runs >= FEWEST_RUNS.max(writing.amended_runs / SHARD_RUNS_A_NEWS_RUN) {
             let Writing { records, amended, due, .. } = take(writing);
             *writing = Writing { due, records: records.end..records.end, ..Writing::default() };

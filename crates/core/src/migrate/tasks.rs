@@ -5,7 +5,7 @@ use crate::ids::{NodeId, StartId};
 use crate::ledger::late::Timing;
 use crate::ledger::runs::{Runs, Shared};
 use crate::ledger::standing::{Setting, StandingOrder, StandingOrders};
-use crate::ledger::task::{Closing, MarksByte, Orders, Round, Run, Skip, TaskCell, Withdrawal};
+use crate::ledger::task::{MarksByte, Orders, Round, Run, Skip, TaskCell, Withdrawal};
 use crate::ledger::undoing::OrderId;
 
 pub fn runs(old: frozen::Tasks) -> Runs<TaskCell> {
@@ -28,7 +28,7 @@ fn cell(old: frozen::TaskCell) -> TaskCell {
     TaskCell {
         accepted: old.accepted.into(),
         closed: old.closed,
-        closing: Closing { abridged: old.closing & 1 == 1, timing },
+        timing,
         token: old.token,
         leases: old.leases.into(),
         sites: old.sites,

@@ -71,16 +71,18 @@ pub struct Node {
 impl Node {
     /// `records` are all that the disk holds outside its vault, in any order.
     pub fn start(boot: Boot, policy: Box<dyn Policy>, records: Vec<Record>) -> Self {
+        let (storage, names) = (Storage::new(&boot), Names::new(&boot));
+        let cx = Context::new(boot, policy);
         let mut node = Self {
-            storage: Storage::new(&boot),
-            plans: Plans::default(),
-            names: Names::new(&boot),
+            storage,
+            plans: Plans::new(&cx),
+            names,
             acceptance: Acceptance::default(),
             work: Work::default(),
             transport: Transport::default(),
             files: BTreeSet::new(),
             collapse: collapse::Collapse::default(),
-            cx: Context::new(boot, policy),
+            cx,
         };
         node.transport_mut().expect_contacts();
         node.recover(records);

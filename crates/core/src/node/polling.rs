@@ -11,6 +11,7 @@ impl Node {
         self.cx.step.wake_at = Millis::MAX;
         self.cx.book.forget_written();
         self.do_chores();
+        self.file_backlog_in_time();
         self.transport_mut().publish_waits_in_time();
         self.plans_mut().repeat_in_time();
         self.deliver();
@@ -36,7 +37,6 @@ impl Node {
         self.settle();
         self.acceptance_mut().schedule_panels();
         self.transport_mut().send_status();
-        self.ask_peers_to_recall();
         self.storage_mut().feed_archives();
         self.settle();
         while self.acceptance_mut().post_questions_and_answers() {

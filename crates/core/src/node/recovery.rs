@@ -1,5 +1,7 @@
 //! Taking up what the disk holds, at a start.
 
+use std::collections::BTreeMap;
+
 use super::Node;
 use super::storage::Leftover;
 use crate::absence::Absences;
@@ -12,6 +14,7 @@ impl Node {
             migrate(records, self.cx.start, &self.cx.fleet);
         let is_converted = !writes.is_empty();
         writes.into_iter().for_each(|write| self.cx.write(write));
+        self.load_volumes(&mut records);
         records.sort_by_cached_key(|record| (turn_of(record), record.key()));
         let (mut packs, mut open_items) = (Vec::new(), Vec::new());
         let (mut taken_over, mut waits) = (Vec::new(), Vec::new());
@@ -22,6 +25,7 @@ impl Node {
                 | Record::OldFold(..)
                 | Record::OldNews(..)
                 | Record::OldLoss(_) => unreachable!("the migration replaces old records"),
+                Record::Volume(..) => unreachable!("they are loaded first"),
                 Record::Shard(key, shard) => self.cx.ledger.load(key, &shard),
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
@@ -82,6 +86,25 @@ impl Node {
             self.acceptance_mut().search_old_plans();
         }
         self.settle();
+        self.collapse.quiet_version = self.cx.ledger.version();
+    }
+
+    /// Takes the volumes out of the records. Their plans are all noted as filed, and any that has
+    /// records of its own then comes back as it would for news.
+    fn load_volumes(&mut self, records: &mut Vec<Record>) {
+        let mut volumes = BTreeMap::new();
+        records.retain(|record| {
+            let Record::Volume(number, volume) = record else { return true };
+            volumes.insert(*number, volume.clone());
+            false
+        });
+        volumes.iter().for_each(|(&number, volume)| self.cx.ledger.load_volume(number, volume));
+        let (cabinet, fleet) = (self.cx.ledger.cabinet().clone(), self.cx.fleet.clone());
+        let cards = volumes.iter().flat_map(|(&number, it)| cabinet.current_cards(number, it));
+        let mut acceptance = std::mem::take(&mut self.acceptance);
+        self.plans_mut()
+            .load_cards(cards, |plan, header| acceptance.note_filed(plan, header, &fleet));
+        self.acceptance = acceptance;
     }
 }
 

@@ -84,7 +84,6 @@ impl Node {
                 self.names_mut().note_arrival(name, place);
                 self.names_mut().note_found(place);
                 self.names_mut().review_booked_rivals(place);
-                self.recall_acceptance(place);
                 self.plans_mut().follow_rivals(name);
                 self.acceptance_mut().file_result(name, place);
             }

@@ -104,8 +104,6 @@ impl Node {
             matches!(message, SyncMessage::Open { scope: Some(_), .. } | SyncMessage::Widen(_));
         if self.transport_mut().hear_sync(from, message) {
             self.settle();
-            self.pass_on_parting(from);
-            self.ask_to_recall(from);
             self.acceptance_mut().review_all_panels();
             self.transport_mut().send_load(from);
         }

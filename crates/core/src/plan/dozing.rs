@@ -11,12 +11,15 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::Plan;
 use super::template::Template;
+use super::{Block, Plan};
 use crate::fleet::Fleet;
 
 /// A plan that needs more marks than this stays awake.
 const MOST_MARKS: usize = 16;
+/// A plan with more blocks than this is woken for them.
+const MOST_BLOCKS: usize = 256;
+const RESTLESS: u8 = 3;
 /// No name can hold it.
 const HOLE: &str = "\0";
 
@@ -27,12 +30,15 @@ pub struct Dozing {
     /// Made when it first dozes. `None` inside if it cannot.
     packed: OnceCell<Option<Packed>>,
     tasks: u32,
+    /// In a row, when it was to doze.
+    times_found_awake: u8,
 }
 
 #[derive(Debug)]
 struct Packed {
     bytes: Box<[u8]>,
     fleet: Arc<Fleet>,
+    blocks: Option<Box<[Block]>>,
     /// Every name that the plan makes or reads has one of these between its slashes.
     marks: Vec<String>,
     /// Those that the names which it makes need. Every sol's plan reads the same maps, and asking
@@ -42,23 +48,53 @@ struct Packed {
 
 impl Dozing {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self { tasks: plan.task_count(), awake: plan.into(), packed: OnceCell::new() }
+        Self {
+            tasks: plan.task_count(),
+            awake: plan.into(),
+            packed: OnceCell::new(),
+            times_found_awake: 0,
+        }
+    }
+
+    /// Readies it to doze, if that has not been done. `encodings` gives those to choose from.
+    pub fn pack(&self, fleet: &Arc<Fleet>, encodings: impl FnOnce() -> Vec<Vec<u8>>) {
+        self.packed.get_or_init(|| {
+            let (marks, output_marks) = marks(self)?;
+            let bytes = encodings().into_iter().find(|it| Plan::from_bytes(it, fleet).is_ok())?;
+            let blocks = (self.blocks().len() <= MOST_BLOCKS).then(|| self.blocks().into());
+            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), blocks, marks, output_marks })
+        });
     }
 
     pub fn doze(&mut self, fleet: &Arc<Fleet>) {
-        let Some(plan) = self.awake.get() else { return };
-        let pack = || {
-            let ((marks, output_marks), bytes) = (marks(plan)?, plan.to_bytes());
-            Plan::from_bytes(&bytes, fleet).ok()?;
-            Some(Packed { bytes: bytes.into(), fleet: fleet.clone(), marks, output_marks })
-        };
-        if self.packed.get_or_init(pack).is_some() {
-            self.awake.take();
+        self.pack(fleet, || vec![self.to_bytes()]);
+        if self.packed.get().is_some_and(Option::is_some) {
+            self.times_found_awake =
+                self.awake.take().map_or(0, |_| self.times_found_awake.saturating_add(1));
         }
+    }
+
+    /// Chores ask this about every open task, also one whose input will never come.
+    pub fn block(&self, task: u32) -> &Block {
+        match self.packed.get() {
+            Some(Some(Packed { blocks: Some(blocks), .. })) => {
+                &blocks[blocks.partition_point(|it| it.tasks.end <= task)]
+            }
+            _ => Plan::block(self, task),
+        }
+    }
+
+    pub fn by_block(&self, tasks: Range<u32>) -> impl Iterator<Item = (Range<u32>, &Block)> {
+        super::cut_by_block(tasks.start..tasks.end.min(self.tasks), |task| self.block(task))
     }
 
     pub fn awake(&self) -> Option<&Plan> {
         self.awake.get().map(|plan| &**plan)
+    }
+
+    /// Whether something wakes it whenever it dozes.
+    pub fn is_restless(&self) -> bool {
+        self.awake().is_some() && self.times_found_awake >= RESTLESS
     }
 
     /// A plan of one row a task takes as long to wake as to read.

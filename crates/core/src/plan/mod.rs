@@ -22,6 +22,7 @@ mod overlap;
 mod prefixes;
 mod reads;
 mod redo;
+mod register;
 mod repeat;
 mod rows;
 mod table;
@@ -50,6 +51,7 @@ pub use self::names::{NameError, check_name, check_prefix};
 pub use self::outline::Outline;
 pub(crate) use self::prefixes::Prefixes;
 pub use self::reads::{Makers, Reads};
+pub(crate) use self::register::Register;
 pub use self::repeat::{Repeat, StandingId, TimeOfDay};
 use self::rows::Rows;
 use self::table::Table;
@@ -118,6 +120,18 @@ pub struct Block {
     /// Encoded in the plan's tail.
     #[serde(skip)]
     pub keys: BlockKeys,
+}
+
+fn cut_by_block<'p>(
+    Range { start: mut at, end }: Range<u32>,
+    block_of: impl Fn(u32) -> &'p Block,
+) -> impl Iterator<Item = (Range<u32>, &'p Block)> {
+    std::iter::from_fn(move || {
+        let block = (at < end).then(|| block_of(at))?;
+        let range = at..block.tasks.end.min(end);
+        at = range.end;
+        Some((range, block))
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -319,13 +333,7 @@ impl Plan {
 
     /// Cuts a range of tasks where blocks end.
     pub fn by_block(&self, tasks: Range<u32>) -> impl Iterator<Item = (Range<u32>, &Block)> {
-        let (mut at, end) = (tasks.start, tasks.end.min(self.task_count()));
-        std::iter::from_fn(move || {
-            let block = (at < end).then(|| self.block(at))?;
-            let range = at..block.tasks.end.min(end);
-            at = range.end;
-            Some((range, block))
-        })
+        cut_by_block(tasks.start..tasks.end.min(self.task_count()), |task| self.block(task))
     }
 
     pub fn name(&self, task: u32) -> String {

@@ -70,10 +70,12 @@ mod tests {
         #[test]
         fn the_index_finds_what_a_scan_finds(keys in vec("[ab/]{0,5}", 0..40), text in "[ab/]{0,7}") {
             let keys: Vec<_> = keys.iter().zip((0..).map(|k| PlanId([k; 8]))).collect();
-            let mut index = Prefixes::default();
+            let (mut index, mut register) = (Prefixes::default(), crate::plan::Register::default());
             for &(key, plan) in &keys {
                 index.0.entry(key.as_bytes().into()).or_default().insert(plan);
+                register.add(key.as_bytes(), plan);
             }
+            register.sort();
             let scan = |fits: &dyn Fn(&str) -> bool| {
                 BTreeSet::from_iter(keys.iter().filter(|(key, _)| fits(key)).map(|&(_, plan)| plan))
             };
@@ -81,6 +83,9 @@ mod tests {
             prop_assert_eq!(BTreeSet::from_iter(index.above(text.as_bytes())), scan(&above));
             let around = |key: &str| above(key) || key.starts_with(&text);
             prop_assert_eq!(BTreeSet::from_iter(index.around(text.as_bytes())), scan(&around));
+            prop_assert_eq!(BTreeSet::from_iter(register.above(text.as_bytes())), scan(&above));
+            prop_assert_eq!(BTreeSet::from_iter(register.around(text.as_bytes())), scan(&around));
+            prop_assert_eq!(BTreeSet::from_iter(register.equal(text.as_bytes())), scan(&|it| it == text));
         }
     }
 }

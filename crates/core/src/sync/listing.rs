@@ -37,7 +37,7 @@ pub fn summarise(
     go_whole: impl Fn(ShardKey) -> bool,
 ) -> Vec<Listing> {
     let progress = |key| {
-        let shard = go_whole(key).then(|| ledger.shard(key)).flatten();
+        let shard = (go_whole(key) && !ledger.is_filed(key)).then(|| ledger.shard(key)).flatten();
         shard.as_deref().map_or(0, progress::of)
     };
     let together = |&(a, _): &(ShardKey, u64), &(b, _): &(ShardKey, u64)| {
@@ -67,9 +67,19 @@ impl Listing {
     }
 
     /// Decides who sends what the peer has listed: returns its duty, and amends this side's.
-    pub fn choose(&self, ledger: &Ledger, duties: &mut BTreeMap<ShardKey, Choice>) -> Choice {
+    /// `changed` are sorted, each with its digest, which spares the reading of filed shards.
+    pub fn choose(
+        &self,
+        ledger: &Ledger,
+        changed: &[(ShardKey, u64)],
+        duties: &mut BTreeMap<ShardKey, Choice>,
+    ) -> Choice {
         let changed_here = self.keys().filter_map(|key| duties.remove(&key)).count() > 0;
-        let mut digests = self.keys().filter_map(|key| ledger.digest(key)).peekable();
+        let digest = |key| match changed.binary_search_by_key(&key, |&(key, _)| key) {
+            Ok(at) if ledger.is_filed(key) => Some(changed[at].1),
+            _ => ledger.digest(key),
+        };
+        let mut digests = self.keys().filter_map(digest).peekable();
         let is_ahead = || {
             self.progress == 0
                 || ledger.shard(self.key).is_some_and(|it| progress::of(&it) >= self.progress)

@@ -47,7 +47,7 @@ pub use self::parcel::Parcel;
 use self::region::Region;
 use self::scope::Gain;
 pub use self::scope::{Scope, is_scoped};
-use self::session::{Session, send_facts};
+use self::session::Session;
 use self::sweeps::{Sweep, SweepSet, Sweeps};
 use crate::fleet::{Fleet, Forecast, Role};
 use crate::ids::{NodeId, PlanId, StartId};
@@ -286,20 +286,6 @@ impl Sync {
                 self.cursors.insert(peer, cursor);
             }
         }
-    }
-
-    /// Sends a peer facts that are not in the ledger, as far as it takes them.
-    pub fn tell(
-        &self,
-        peer: NodeId,
-        facts: &[(ShardKey, Shard)],
-        send: &mut impl FnMut(NodeId, SyncMessage),
-    ) {
-        let Some(session) = self.sessions.get(&peer) else { return };
-        let taken = facts.iter().filter(|(key, shard)| session.takes(*key, shard));
-        send_facts(taken.cloned().collect(), None, &self.limits, &mut |message| {
-            send(peer, message)
-        });
     }
 
     /// Queues a change for the next push.

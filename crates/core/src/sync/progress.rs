@@ -8,9 +8,7 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::task::TaskCell;
 
 /// Small enough that a whole batch's sum fits the measure.
-const ABRIDGED: u32 = 31;
-/// Less, because an abridged batch is short, and the whole one has nothing to add to it.
-const ACCEPTED: u32 = ABRIDGED - 1;
+const ACCEPTED: u32 = 31;
 
 pub fn of(shard: &Shard) -> u16 {
     let sum = |sum: u32, (length, each): (usize, u32)| sum + length as u32 * each;
@@ -27,7 +25,7 @@ pub fn of(shard: &Shard) -> u16 {
 
 fn of_task(cell: &TaskCell) -> u32 {
     if cell.closed {
-        return if cell.closing.abridged { ABRIDGED } else { ACCEPTED };
+        return ACCEPTED;
     }
     let moves = cell.token.map_or(0, |token| 1 + 4 * token.epoch.min(4) + token.hop.min(3));
     let runs: u32 = cell.runs.iter().map(|run| 1 + run.marks.count()).sum();

@@ -184,7 +184,7 @@ impl Session {
                 theirs.extend(last);
                 let mut duties: BTreeMap<_, _> =
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
-                let choose = |listing: &Listing| listing.choose(ledger, &mut duties);
+                let choose = |listing: &Listing| listing.choose(ledger, mine, &mut duties);
                 send(SyncMessage::Choices(theirs.iter().map(choose).collect()));
                 self.compare(ledger, duties, send);
             }
@@ -193,11 +193,9 @@ impl Session {
                 let duties = Vec::from_iter(mine.iter().zip(choices).flat_map(each));
                 self.compare(ledger, duties, send);
             }
-            (SyncMessage::Compare(parcel), stage) => {
-                // A peer that compares once it is level asks for detail that it has let go of.
-                let is_level = matches!(stage, Stage::Pushing);
+            (SyncMessage::Compare(parcel), _) => {
                 let lacking = |(key, theirs): &(ShardKey, Shard)| {
-                    let since = if is_level { 0 } else { self.known.version_of(*key) };
+                    let since = self.known.version_of(*key);
                     Some((*key, theirs.news_in(&ledger.shard_since(*key, since)?)?))
                 };
                 let answer = Vec::from_iter(parcel.shards().iter().filter_map(lacking));
@@ -245,7 +243,6 @@ impl Session {
 
     fn merge(&self, ledger: &mut Ledger, parcel: &Parcel) {
         for (key, shard) in parcel.shards() {
-            ledger.renew_forgotten(*key, shard, self.known.version_of(*key));
             ledger.merge(*key, shard, Some(self.peer));
         }
     }

@@ -542,47 +542,6 @@ fn a_fact_that_came_by_two_ways_goes_back_by_neither() {
     assert!(world.lanes.values().all(VecDeque::is_empty));
 }
 
-#[test]
-fn detail_that_comes_back_from_one_peer_is_completed_by_another_that_was_level() {
-    use crate::ledger::{BatchId, Header};
-
-    let task = crate::ids::TaskId { plan: PLAN, index: 7 };
-    let cell = |world: &World, node: usize| world.replicas[node].ledger.task(task).unwrap().clone();
-    let meet = |world: &mut World, a, b| {
-        world.link(a, b);
-        world.settle();
-        world.cut(a, b);
-    };
-    // The peer's batch may have changed elsewhere, which has the two compare it.
-    for (rover, knower, is_changed) in [(0, 1, false), (1, 0, false), (0, 1, true), (1, 0, true)] {
-        let mut world = World::new();
-        world.replicas[usize::from(rover)].ledger = Ledger::abridging(NodeId(rover));
-        let header = Shard::Header(Shared::new(Header {
-            homes: [NodeId(2)][..].into(),
-            ..Header::default()
-        }));
-        world.change(2, |ledger| ledger.add(ShardKey::Header(PLAN), header));
-        world.scatter(2, 0..1);
-        meet(&mut world, knower, 2);
-        let note = TaskCell { same: [(run(0, 49), run(1, 0))].into(), ..TaskCell::default() };
-        world.change(knower, |ledger| ledger.add_to_task(task, note));
-        meet(&mut world, rover, knower);
-        world.change(rover, |ledger| {
-            assert!(ledger.abridge(BatchId::of(task), &[]).is_some() && ledger.recall(task));
-        });
-        let detail = world.replicas[2].ledger.shard(ShardKey::Tasks(BatchId::of(task)));
-        let detail = detail.unwrap().into_owned();
-        world.change(rover, |ledger| ledger.add(ShardKey::Tasks(BatchId::of(task)), detail));
-        assert!(!cell(&world, rover.into()).accepted.is_empty());
-        if is_changed {
-            let acceptance = TaskCell::acceptance(run(1, 1));
-            world.change(knower, |ledger| ledger.add_to_tasks(PLAN, 2000..2001, acceptance));
-        }
-        meet(&mut world, rover, knower);
-        assert_eq!(*cell(&world, 0), *cell(&world, 1), "rover {rover}, changed: {is_changed}");
-    }
-}
-
 fn knowing_plans(nodes: Range<u16>, plans: u32) -> World {
     let mut world = World::new();
     for node in nodes {

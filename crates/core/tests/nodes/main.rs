@@ -128,12 +128,9 @@ fn check_accepted(bench: &Bench, plan: &Plan, id: PlanId) {
     }
 }
 
-/// Their tokens are equal, but for the detail that rovers have abridged.
 fn all_agree(bench: &Bench) -> bool {
     let all: Vec<_> = bench.hosts.iter().map(|host| host.node.tokens()).collect();
-    let keys = |k: usize| all[k].shards.iter().map(|(key, _)| key);
-    let has_all = |k: usize| keys(k).eq(keys(0)) && all.iter().all(|o| all[k].lacks(o).is_none());
-    (0..all.len()).all(has_all)
+    all.iter().all(|tokens| *tokens == all[0])
 }
 
 /// Counts the tasks, their runs, the flagged tasks, and those that are left unaccepted.

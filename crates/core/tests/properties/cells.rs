@@ -14,7 +14,7 @@ use corvid_core::ledger::posts::{Post, Posts};
 use corvid_core::ledger::runs::{Lattice, Runs, Shared};
 use corvid_core::ledger::sites::{Site, Sites};
 use corvid_core::ledger::task::{
-    Cause, Closing, Failure, Marks, Motion, Orders, Round, Skip, TaskCell, Token, Vote, Withdrawal,
+    Cause, Failure, Marks, Motion, Orders, Round, Skip, TaskCell, Token, Vote, Withdrawal,
 };
 use corvid_core::ledger::terms::{Answer, Base, Term, TermId, Terms};
 use corvid_core::ledger::twins::Twins;
@@ -116,7 +116,7 @@ pub fn task_fact() -> impl Strategy<Value = TaskCell> {
         1 => (run(), proptest::sample::select(vec![Timing::Unknown, Timing::Late, Timing::OnTime]))
             .prop_map(|(run, timing)| TaskCell::acceptance(run).timed(timing)),
         1 => Just(TaskCell { closed: true, ..none() }),
-        1 => Just(TaskCell { closed: true, closing: Closing { abridged: true, ..Closing::default() }, ..none() }),
+        1 => Just(TaskCell { closed: true, ..none() }),
         3 => (token(), lease())
             .prop_map(move |(t, lease)| TaskCell { token: Some(t), leases: [lease].into(), ..none() }),
         2 => (0..6u8, node()).prop_map(|(rank, node)| TaskCell::of_site(Site { rank, node })),

@@ -38,20 +38,27 @@ impl Histories {
     /// Samples until the node stops.
     pub async fn follow(&self, handle: Handle) {
         let period = PERIOD.div_f64(handle.settings().time_scale()).max(SHORTEST_PERIOD);
-        let take = |node: &Inspector| (node.mission_time(), node.bare_states());
+        let take = |node: &Inspector| (node.mission_time(), node.unfiled_states());
         let timed = move |node: &Node, now| (Instant::now(), take(&node.inspect(now)));
         while let Ok((began, (at, plans))) = handle.peek(timed).await {
             let samples = on_disk(u64::MAX, move || {
                 Vec::from_iter(plans.iter().map(|plan| (plan.id, sample(plan, at))))
             })
             .await;
-            for (plan, sample) in samples {
-                self.0.lock().entry(plan).or_default().push(sample);
-            }
+            self.add(samples);
             tokio::time::sleep(period.max(began.elapsed() * REST_FACTOR)).await;
         }
         // The API stays up, to tell its clients that the node is stopping.
         std::future::pending().await
+    }
+
+    /// The series of a plan that has been filed is dropped, as all are at a restart.
+    fn add(&self, samples: Vec<(PlanId, Sample)>) {
+        let mut all = self.0.lock();
+        let mut earlier = std::mem::take(&mut *all);
+        for (plan, sample) in samples {
+            all.entry(plan).or_insert(earlier.remove(&plan).unwrap_or_default()).push(sample);
+        }
     }
 }
 

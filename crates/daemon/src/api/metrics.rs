@@ -24,7 +24,8 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     let (unsaved, unsaved_bytes) = on_disk(u64::MAX, move || catalog.unsaved()).await;
     page.gauge("unsaved_datasets", "Datasets of which only this node's copy is known.", unsaved);
     page.gauge("unsaved_bytes", "The size of those datasets.", unsaved_bytes);
-    add_plans(&mut page, api.all_plans(true).await?.answer.into_iter().map(Series::of).collect());
+    let (plans, filed_tasks) = api.recent_plans(ENDED_PLANS).await?;
+    add_plans(&mut page, plans.into_iter().map(Series::of).collect(), filed_tasks);
     for (name, kind, help, value) in api.handle.counters().all() {
         // Prometheus asks for base units.
         let (name, value) = match name.strip_suffix("_microseconds") {
@@ -97,9 +98,10 @@ impl Series {
 }
 
 /// Takes the plans oldest first. Those that ended long ago are added up, so that sums stay right.
-fn add_plans(page: &mut Page, all: Vec<Series>) {
+fn add_plans(page: &mut Page, all: Vec<Series>, filed_tasks: u64) {
     let (mut plans, mut ended) = (Vec::new(), 0);
-    let mut earlier = Series { plan: "earlier".into(), ..Series::default() };
+    let tasks = TaskState::ALL.map(|it| if it == TaskState::Accepted { filed_tasks } else { 0 });
+    let mut earlier = Series { plan: "earlier".into(), tasks, ..Series::default() };
     for plan in all.into_iter().rev() {
         ended += usize::from(!plan.is_open);
         if plan.is_open || ended <= ENDED_PLANS {
@@ -111,7 +113,7 @@ fn add_plans(page: &mut Page, all: Vec<Series>) {
             *sum += tasks;
         }
     }
-    if ended > ENDED_PLANS {
+    if ended > ENDED_PLANS || filed_tasks > 0 {
         plans.push(earlier);
     }
     page.family("tasks", "gauge", "A plan's tasks in each state, as this node knows them.");
@@ -165,7 +167,7 @@ mod tests {
                 ..Series::default()
             };
             let mut page = Page::default();
-            add_plans(&mut page, (0..plans).map(plan).collect());
+            add_plans(&mut page, (0..plans).map(plan).collect(), 0);
             page.0
         };
         let many = page(1000);

@@ -49,6 +49,15 @@ impl Api {
         })
         .await
     }
+
+    /// All but filed plans that are not among the `latest`, and the number of accepted tasks in those.
+    pub async fn recent_plans(&self, latest: usize) -> Result<(Vec<PlanStatus>, u64)> {
+        let take = move |node: &Inspector| Ok((node.recent_states(latest), Facts::of(node)));
+        let view = self.study(true, take, |((plans, earlier), facts), as_of| {
+            (plans.iter().map(|plan| plan_status(plan, &facts, as_of)).collect(), earlier)
+        });
+        Ok(view.await?.answer)
+    }
 }
 
 /// What a plan's status needs from the node besides the plan.

@@ -301,5 +301,6 @@ fn small_limits(dice: &mut Dice) -> Limits {
         turn_names: dice.pick(&[2, 20]),
         backlog_packs: dice.pick(&[2, 8]),
         step_tasks: dice.pick(&[3, 100]),
+        filed_after: MINUTE,
     }
 }

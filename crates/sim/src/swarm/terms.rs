@@ -2,7 +2,6 @@
 
 use corvid_core::Node;
 use corvid_core::ledger::terms::PanelId;
-use corvid_core::ledger::{Shard, ShardKey};
 
 use crate::Simulation;
 
@@ -14,9 +13,7 @@ const LEAST_MEMBERS: usize = 4;
 pub fn check_terms(world: &Simulation) -> Result<(), String> {
     let fleet = &world.scenario().fleet;
     let living = Vec::from_iter(fleet.ids().filter_map(|id| world.node(id)));
-    let headers = living.iter().flat_map(|node| node.ledger().shards());
-    for (key, shard) in headers {
-        let (ShardKey::Header(plan), Shard::Header(header)) = (key, shard) else { continue };
+    for (plan, header) in living.iter().flat_map(|node| node.inspect(0).headers()) {
         let terms_at = |node: &Node| node.ledger().terms(PanelId::of(&header.witnesses)).cloned();
         let terms = terms_at(living[0]);
         let open = terms.as_ref().filter(|it| it.proposed.is_empty()).and_then(|it| it.opened());

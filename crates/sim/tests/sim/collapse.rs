@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use corvid_core::ids::{NodeId, TaskId};
 use corvid_core::io::{Command, Order};
-use corvid_core::ledger::Shard;
 use corvid_core::ledger::task::TaskCell;
+use corvid_core::ledger::{Shard, ShardKey};
 use corvid_core::node::inspect::{Firmness, Inspector, Stage};
 use corvid_core::record::Record;
-use corvid_core::time::{HOUR, MINUTE, SECOND, SOL};
+use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
@@ -73,6 +73,22 @@ fn is_final_on(world: &Simulation, node: NodeId, name: &str) -> bool {
     look(world, node).choose(name, None).is_ok_and(|copy| copy.firmness == Firmness::Accepted)
 }
 
+/// How many of the node's batches, series, headers and definitions have a record of their own.
+fn loose_shards(world: &Simulation, node: NodeId) -> usize {
+    let is_loose = |record: &&Record| {
+        matches!(
+            record,
+            Record::Shard(_, Shard::Tasks(_) | Shard::Packs(_) | Shard::Header(_) | Shard::Part(_))
+        )
+    };
+    world.disk(node).records().filter(is_loose).count()
+}
+
+fn has_filed(world: &Simulation, node: NodeId) -> bool {
+    let header = ShardKey::Header(task(world, "mesh/1/0").plan);
+    world.node(node).expect("it is up").ledger().is_filed(header)
+}
+
 /// The plan is done, and four sols have passed.
 fn aged() -> Result<Simulation, Box<dyn std::error::Error>> {
     let mut world = mission("")?;
@@ -84,24 +100,23 @@ fn aged() -> Result<Simulation, Box<dyn std::error::Error>> {
 }
 
 #[test]
-fn old_state_collapses_to_a_run_a_shard_and_stays_so_over_a_restart() -> Outcome {
+fn old_state_leaves_memory_and_stays_out_over_a_restart() -> Outcome {
     let mut world = aged()?;
     let [maker, onlooker, lander] = world.ids(["rover-1", "rover-2", "lander-2"]);
     world.inject(onlooker, FaultKind::Crash { lasting: MINUTE });
     world.run_for(HOUR)?;
-    for (key, shard) in &world.node(onlooker).expect("it is up").tokens().shards {
-        match shard {
-            Shard::Tasks(runs) => assert_eq!(runs.len(), 1, "{key:?}: {runs:?}"),
-            Shard::Packs(runs) => assert_eq!(runs.len(), 1, "{key:?}: {runs:?}"),
-            _ => {}
+    let tokens = world.node(onlooker).expect("it is up").tokens();
+    for (key, shard) in &tokens.shards {
+        if let Shard::Packs(runs) = shard {
+            assert_eq!(runs.len(), 1, "{key:?}: {runs:?}");
         }
     }
-    let is_line =
-        |record: &&Record| matches!(record, Record::Shard(_, Shard::Tasks(_) | Shard::Packs(_)));
-    assert_eq!(world.disk(onlooker).records().filter(is_line).count(), 0, "all are folded");
-    assert!(cell(&world, onlooker, "mesh/1/0").closing.abridged);
+    for node in world.ids(STAYING) {
+        assert_eq!(loose_shards(&world, node), 0, "all are folded or filed");
+        assert!(look(&world, node).unfiled_states().is_empty());
+        assert!(world.node(node).expect("it is up").tokens() == tokens);
+    }
     assert_eq!(accepted(&world, onlooker), TASKS);
-    // The mark spreads to nobody, and a rover keeps what its own results need.
     assert!(!cell(&world, lander, "mesh/1/0").accepted.is_empty());
     assert!(is_final_on(&world, maker, "mesh/1/0"));
     audited(world);
@@ -109,12 +124,12 @@ fn old_state_collapses_to_a_run_a_shard_and_stays_so_over_a_restart() -> Outcome
 }
 
 #[test]
-fn an_old_plan_dozes_on_while_its_tasks_are_counted() -> Outcome {
+fn a_filed_plan_is_listed_and_its_tasks_are_counted() -> Outcome {
     let world = aged()?;
     let home = look(&world, world.ids(["lander-1"])[0]);
     assert_eq!(home.bare_states()[0].progress().counts[&Stage::Accepted], TASKS);
     assert_eq!(home.plans_awake(), 0);
-    assert!(home.plan_states()[0].definition.is_some() && home.plans_awake() == 1);
+    assert!(home.plan_states()[0].definition.is_some());
     Ok(())
 }
 
@@ -143,7 +158,7 @@ fn an_old_plan_of_one_row_a_task_dozes_too() -> Outcome {
 fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Outcome {
     let mut world = aged()?;
     let [onlooker, home] = world.ids(["rover-2", "lander-1"]);
-    assert!(cell(&world, onlooker, "mesh/3/7").closing.abridged);
+    assert!(has_filed(&world, onlooker));
     world.command(onlooker, Command::Fetch(vec!["mesh/3/7".into()]))?;
     assert!(world.wait_for(HOUR, |world| is_final_on(world, onlooker, "mesh/3/7"))?);
 
@@ -152,8 +167,13 @@ fn an_old_result_that_is_fetched_is_final_and_a_late_withdrawal_arrives() -> Out
     let tasks = std::iter::once(index..index + 1).collect();
     world.command(home, Command::Order { plan, tasks, order })?;
     world.run_for(MINUTE)?;
-    let withdrawn = cell(&world, onlooker, "mesh/1/0");
-    assert!(withdrawn.closing.abridged && withdrawn.withdrawn().is_some());
+    assert!(cell(&world, onlooker, "mesh/1/0").withdrawn().is_some());
+    // Its volume must not bring the old cell back.
+    world.cut(onlooker, world.ids(["lander-2"])[0]);
+    world.inject(onlooker, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(SOL)?;
+    assert!(!has_filed(&world, onlooker));
+    assert!(look(&world, onlooker).withdrawal(task(&world, "mesh/1/0")).is_some());
     audited(world);
     Ok(())
 }
@@ -186,16 +206,13 @@ fn a_rover_back_after_20_sols_brings_nothing_back_and_its_wrong_results_are_flag
     let names: Vec<_> = (0..20).map(|i| format!("mesh/3/{i}")).collect();
     let rival = |name: &&String| !cell(&world, absent, name).runs.is_empty();
     let rivals: Vec<_> = names.iter().filter(rival).collect();
-    assert!(
-        !rivals.is_empty()
-            && rivals.iter().all(|name| cell(&world, onlooker, name).closing.abridged)
-    );
+    assert!(!rivals.is_empty() && has_filed(&world, onlooker));
     let runs = |world: &Simulation| -> usize {
         names.iter().map(|name| world.audit().runners(name).len()).sum()
     };
     let runs_before = runs(&world);
 
-    // Its only way back is through a rover that has let go of the detail.
+    // Its only way back is through a rover that has filed the plan.
     world.connect(absent, onlooker, SLOW);
     world.run_for(MINUTE)?;
     assert_eq!(accepted(&world, absent), TASKS);
@@ -232,37 +249,42 @@ fn a_wiped_archive_and_a_wiped_home_are_repaired_after_the_collapse() -> Outcome
 }
 
 #[test]
-fn a_contact_that_begins_just_before_a_rover_abridges_still_brings_the_detail() -> Outcome {
-    // Rover 3 knows the tasks, and is cut off before any is accepted.
-    let parted = || -> Result<Simulation, Box<dyn std::error::Error>> {
-        let mut world = mission("")?;
-        let [maker, absent, lander] = world.ids(["rover-1", "rover-3", "lander-3"]);
-        for rover in [maker, absent] {
-            world.stand_still(rover, HOUR)?;
-        }
-        link(&mut world);
-        world.connect(absent, lander, SLOW);
-        world.run_for(10 * SECOND)?;
-        world.cut(absent, lander);
-        world.run_for(SOL)?;
-        Ok(world)
-    };
-    let mut world = parted()?;
-    let [onlooker, absent] = world.ids(["rover-2", "rover-3"]);
-    assert!(world.wait_for(3 * SOL, |world| cell(world, onlooker, "mesh/1/0").closing.abridged)?);
-    let abridged_at = world.now();
-
-    // From within the handshake, of which the rover knows nothing, to after the exchange.
-    for lead in (5..200).step_by(15) {
-        let mut world = parted()?;
-        world.run_until(abridged_at - lead)?;
-        let known = cell(&world, onlooker, "mesh/1/0").accepted.clone();
-        assert!(!known.is_empty() && !cell(&world, absent, "mesh/1/0").closed);
-        world.connect(onlooker, absent, SLOW);
-        world.run_for(2 * MINUTE)?;
-        assert!(cell(&world, onlooker, "mesh/1/0").closing.abridged);
-        let report = world.stop();
-        assert!(report.is_clean(), "{lead} ms before: {report}");
+fn a_rover_that_is_never_up_for_long_files_and_folds_and_its_old_clocks_go() -> Outcome {
+    let mut world = mission("")?;
+    let [onlooker, third, lander] = world.ids(["rover-2", "rover-3", "lander-3"]);
+    link(&mut world);
+    world.connect(third, lander, FAST);
+    let mut starts = Vec::new();
+    while world.now() < 6 * SOL {
+        world.run_for(5 * HOUR)?;
+        starts.push(world.node(onlooker).ok_or("down")?.start_id());
+        world.inject(onlooker, FaultKind::Crash { lasting: HOUR });
     }
+    assert_eq!(loose_shards(&world, onlooker), 0);
+    let clocks = world.disk(onlooker).records().find_map(|record| match record {
+        Record::Clocks(beacons) => Some(BTreeSet::from_iter(beacons.iter().map(|it| it.start))),
+        _ => None,
+    });
+    let clocks = clocks.ok_or("no clocks are saved")?;
+    assert!(starts[..starts.len() / 3].iter().all(|start| !clocks.contains(start)));
+    Ok(())
+}
+
+#[test]
+fn a_plan_whose_input_never_comes_is_not_woken_by_chores() -> Outcome {
+    let plan = "[[tasks]]\nname = 'mesh/sol-0/{i}'\neach = { i = '0..1' }\nkind = 'work'\n\
+                inputs = ['raw/sol-0/{i}']\nruntime = '60s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
+    let mut world = Script::new().rovers(1, "64 GB").landers(3).submit("lander-1", plan).start();
+    let all = world.ids(["rover-1", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.put_now(all[0], "raw/sol-0/0", MB)?;
+    world.run_until(3 * SOL)?;
+    for _ in 0..24 {
+        world.run_for(HOUR)?;
+        assert_eq!(all.map(|node| look(&world, node).plans_awake()), [0; 4]);
+    }
+    world.put_now(all[0], "raw/sol-0/1", MB)?;
+    assert!(world.wait_for(HOUR, |world| is_final_on(world, all[1], "mesh/sol-0/1"))?);
+    audited(world);
     Ok(())
 }

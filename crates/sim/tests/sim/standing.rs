@@ -6,7 +6,6 @@ mod timing;
 use corvid_audit::Report;
 use corvid_core::ids::NodeId;
 use corvid_core::io::{Command, Order};
-use corvid_core::ledger::ShardKey;
 use corvid_core::time::{HOUR, MINUTE, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_formats::{Source, parse_plan};
@@ -44,12 +43,8 @@ fn on_time<const N: usize>(report: &Report) -> [u64; N] {
 
 /// The names of the plans that the node knows, sorted.
 fn plans(world: &Simulation, node: NodeId) -> Vec<String> {
-    let ledger = world.node(node).expect("it is up").ledger();
-    let name = |(key, _)| match key {
-        ShardKey::Header(plan) => Some(ledger.header(plan)?.name.clone()),
-        _ => None,
-    };
-    let mut names = Vec::from_iter(ledger.shards().filter_map(name));
+    let headers = world.node(node).expect("it is up").inspect(0).headers();
+    let mut names = Vec::from_iter(headers.iter().map(|(_, it)| it.name.clone()));
     names.sort();
     names
 }
@@ -204,11 +199,8 @@ fn a_home_that_is_cut_off_and_its_stand_in_make_the_same_repeats() -> Outcome {
     assert!(plans(&world, home) == made && plans(&world, heir) == made);
     // Once the home is back, the later repeats are its alone.
     assert!(world.node(heir).is_some_and(|it| it.locate("mesh/sol-4/1").is_some()));
-    let ledger = world.node(heir).ok_or("it is up")?.ledger();
-    let last = ledger.shards().find_map(|(key, _)| match key {
-        ShardKey::Header(plan) => ledger.header(plan).filter(|it| it.name == "plan-0-8"),
-        _ => None,
-    });
+    let headers = world.node(heir).ok_or("it is up")?.inspect(0).headers();
+    let last = headers.into_iter().map(|(_, it)| it).find(|it| it.name == "plan-0-8");
     assert_eq!(last.map(|header| &header.homes[..]), Some(&[home][..]));
     let report = audited(world);
     assert_eq!((on_time(&report), report.most_runs), ([FRAMES; 7], 1));

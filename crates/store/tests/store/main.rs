@@ -16,3 +16,4 @@ mod tmpfs;
 mod transfers;
 mod unreadable;
 mod vault;
+mod volumes;

@@ -61,7 +61,7 @@ impl AcceptanceMut<'_> {
 
     /// Takes the start that has converted an old store.
     pub fn search_old_plans(&mut self) {
-        for plan in Vec::from_iter(self.plans.iter().map(|(&plan, _)| plan)) {
+        for plan in Vec::from_iter(self.plans.in_memory().map(|(&plan, _)| plan)) {
             self.search_later(plan);
         }
         self.review_doubts();

@@ -7,6 +7,7 @@ use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::{AcceptanceMut, Selection};
 use crate::node::context::Context;
+use crate::node::plans::Plans;
 use crate::node::submit::plan_id;
 use crate::plan::Plan;
 
@@ -18,13 +19,15 @@ fn signers(cx: &Context) -> Vec<NodeId> {
 }
 
 /// Only the plans of the fleet's own panel could be given another.
-fn old_plans(cx: &Context) -> Vec<PlanId> {
+fn old_plans(cx: &Context, plans: &Plans) -> Vec<PlanId> {
     let panel = cx.fleet.own_panel();
     let old = cx.ledger.shards().filter_map(|shard| match shard {
         (ShardKey::Header(plan), Shard::Header(it)) if it.witnesses == panel => Some(plan),
         _ => None,
     });
-    old.collect()
+    let filed = plans.filed.ids().copied();
+    old.chain(filed.filter(|&plan| cx.ledger.header(plan).is_some_and(|it| it.witnesses == panel)))
+        .collect()
 }
 
 impl AcceptanceMut<'_> {
@@ -34,7 +37,7 @@ impl AcceptanceMut<'_> {
             return;
         }
         let cx = &*self.cx;
-        let next = cx.ledger.handover().advanced(cx.me, &signers(cx), || old_plans(cx));
+        let next = cx.ledger.handover().advanced(cx.me, &signers(cx), || old_plans(cx, self.plans));
         if let Some(next) = next {
             self.cx.ledger.add(ShardKey::Handover, Shard::Handover(Shared::new(next)));
             self.cx.push_soon();

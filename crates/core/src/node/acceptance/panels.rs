@@ -97,9 +97,20 @@ impl Panels {
     }
 }
 
+impl super::Acceptance {
+    pub fn note_filed(&mut self, plan: PlanId, header: &Header, fleet: &Fleet) {
+        self.panels.add_plan(plan, header, fleet);
+    }
+}
+
 impl Panel {
+    /// Each with its number of tasks.
+    fn sized_plans(&self) -> impl Iterator<Item = (PlanId, u32)> {
+        self.plans.iter().map(|(&plan, &(_, tasks))| (plan, tasks))
+    }
+
     fn findings(&self, ledger: &Ledger) -> Findings {
-        Findings::of(ledger, self.plans.keys().copied())
+        Findings::of(ledger, self.sized_plans())
     }
 
     fn header<'a>(&self, ledger: &'a Ledger) -> Option<&'a Shared<Header>> {
@@ -113,8 +124,9 @@ impl Panel {
 
 impl AcceptanceMut<'_> {
     pub fn terms_changed(&mut self, id: PanelId) {
-        let plans = Vec::from_iter(self.acceptance.panels.touch(id).plans.keys().copied());
-        for plan in plans {
+        let panel = self.acceptance.panels.touch(id);
+        let plans = self.plans.in_memory().map(|(&plan, _)| plan).chain(self.plans.undefined());
+        for plan in BTreeSet::from_iter(plans.filter(|plan| panel.plans.contains_key(plan))) {
             self.follow_if_seated(plan);
             if let Some(known) = self.plans.get(&plan).filter(|it| !it.open_batches.is_empty()) {
                 self.count_votes(plan, 0..known.header.tasks);
@@ -262,7 +274,7 @@ impl AcceptanceMut<'_> {
             for testimony in answers.iter().flat_map(|answer| &answer.testimony) {
                 told.join(&testimony.findings);
             }
-            Findings::of_proposer(ledger, panel.plans.keys().copied(), &told)
+            Findings::of_proposer(ledger, panel.sized_plans(), &told)
         })
     }
 

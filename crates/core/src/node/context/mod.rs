@@ -18,7 +18,7 @@ use self::wall::WallClock;
 use super::signals::Signal;
 use crate::absence::{Absences, Timetable};
 use crate::book::Register;
-use crate::fleet::{Fleet, Forecast, NodeSpec, Role};
+use crate::fleet::{Fleet, Forecast, NodeSpec};
 use crate::ids::{NodeId, StartId};
 use crate::io::{Boot, Effect, Limits, Notice, Step, Write};
 use crate::ledger::Ledger;
@@ -66,10 +66,7 @@ impl Context {
             wall: WallClock::new(boot.wall),
             step: Step::default(),
             signals: VecDeque::new(),
-            ledger: match boot.fleet.role(boot.start.node) {
-                Role::Rover => Ledger::abridging(boot.start.node),
-                Role::Lander | Role::Archive => Ledger::default(),
-            },
+            ledger: Ledger::new(boot.vault.clone()),
             book: Register::new(boot.vault),
             clocks: Clocks::new(boot.start, boot.fleet.max_drift_ppm),
             absences: Absences::default(),

@@ -249,7 +249,7 @@ impl<'a> Inspector<'a> {
         due: Millis,
     ) -> Result<(NodeId, NextStep), Fate> {
         match stage {
-            Stage::Accepted => Err(match cell.closing.timing {
+            Stage::Accepted => Err(match cell.timing {
                 Timing::Late => Fate::Lost(Limit::Overdue),
                 Timing::Unknown if due < view.now => Fate::Untimed,
                 Timing::Unknown | Timing::OnTime => Fate::OnTime,

@@ -176,9 +176,31 @@ impl Inspector<'_> {
         self.headers().into_iter().filter_map(|(id, _)| self.bare_state(id)).collect()
     }
 
+    /// The same without the filed plans, whose tasks are all accepted. It reads nothing from disk.
+    pub fn unfiled_states(&self) -> Vec<PlanState> {
+        let plans = &self.node.plans;
+        let ids = plans.in_memory().map(|(&id, _)| id).chain(plans.undefined());
+        ids.filter_map(|id| self.bare_state(id)).collect()
+    }
+
+    /// As [`Self::plan_states`], but it may leave out any filed plan that is not among the `latest`
+    /// of them. Gives the number of tasks in those too, which are all accepted, and none flagged.
+    pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, u64) {
+        if self.taint().has_flags() {
+            return (self.plan_states(), 0);
+        }
+        let filed = &self.node.plans.filed;
+        let recent = filed.by_homes().flat_map(|(_, dated)| dated.iter().rev().take(latest));
+        let mut states = Vec::from_iter(recent.filter_map(|&(_, id)| self.bare_state(id)));
+        let shown: u64 = states.iter().map(|state| u64::from(state.header.tasks)).sum();
+        states.extend(self.unfiled_states());
+        states.sort_unstable_by_key(|state| (state.header.submitted, state.id));
+        (states.into_iter().map(|state| self.defined(state)).collect(), filed.task_count() - shown)
+    }
+
     /// How many plans do not doze. The node's memory follows this.
     pub fn plans_awake(&self) -> usize {
-        self.node.plans.values().filter(|known| known.plan.awake().is_some()).count()
+        self.node.plans.in_memory().filter(|(_, known)| known.plan.awake().is_some()).count()
     }
 
     fn bare_state(&self, id: PlanId) -> Option<PlanState> {
@@ -342,7 +364,7 @@ impl PlanState {
             *progress.counts.entry(stage).or_default() += count;
             let Some(cell) = cell else { continue };
             progress.flagged += if cell.flagged() { count } else { 0 };
-            progress.late += if cell.closing.timing == Timing::Late { count } else { 0 };
+            progress.late += if cell.timing == Timing::Late { count } else { 0 };
             progress.withdrawn += if cell.withdrawn().is_some() { count } else { 0 };
             progress.overridden += if cell.is_overridden() { count } else { 0 };
             if let (Stage::Waiting, Some(holder)) = (stage, cell.holder()) {

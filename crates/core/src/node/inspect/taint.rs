@@ -98,6 +98,10 @@ impl Taint {
             && self.plans >= asked.plans.len()
     }
 
+    pub(super) fn has_flags(&self) -> bool {
+        !self.on_flagged.is_empty()
+    }
+
     pub(super) fn built_on_flagged(
         &self,
         plan: PlanId,
@@ -122,7 +126,8 @@ impl<'a> Inspector<'a> {
             _ => false,
         };
         let checked = taint.checked.load(Relaxed);
-        let changed = (checked != ledger.version()).then(|| ledger.changed_among(checked, differs));
+        let changed =
+            (checked != ledger.version()).then(|| ledger.changed_in_memory(checked, differs));
         let (mut batches, mut twins) = (Vec::new(), AllTwins::new());
         for (key, _) in changed.into_iter().flatten() {
             match (key, ledger.shard(key).as_deref()) {

@@ -46,6 +46,8 @@ impl<'a> Inspector<'a> {
                 _ => None,
             })
             .collect();
+        let filed = self.node.plans.filed.ids();
+        headers.extend(filed.filter_map(|&id| Some((id, &**self.node.cx.ledger.header(id)?))));
         headers.sort_unstable_by_key(|&(id, header)| (header.submitted, id));
         headers
     }

@@ -53,11 +53,11 @@ impl Lookup<'_> {
     fn is_unjudged(self, item: &Item, made: &Lineage) -> bool {
         let (name, shelf) = (NameKey::of(&item.name), self.storage.shelf());
         let mut here = shelf.copies(name).iter().filter_map(|&it| shelf.item(it).lineage());
-        self.cx.ledger.task(made.task).is_some_and(|cell| {
-            !cell.closing.abridged
-                && !cell.accepts(made.run)
-                && !cell.marked(made.run, Marks::REFUSED)
-        }) && !here.any(|other| (other.task, other.run) == (made.task, made.run))
+        self.cx
+            .ledger
+            .task(made.task)
+            .is_some_and(|cell| !cell.accepts(made.run) && !cell.marked(made.run, Marks::REFUSED))
+            && !here.any(|other| (other.task, other.run) == (made.task, made.run))
             && self.accepted_print(name, made.task).is_none()
     }
 

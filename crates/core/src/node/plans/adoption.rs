@@ -55,6 +55,7 @@ impl PlansMut<'_> {
         self.count_names();
         known.home = self.acting_home(id).unwrap_or(known.home);
         let (plan, tasks) = (known.plan.clone(), known.plan.task_count());
+        self.cx.ledger.take_out(ShardKey::Header(id));
         self.plans.directory.insert(id, known);
         self.note_repeat(id);
         self.close_batches(id);
@@ -85,8 +86,10 @@ impl PlansMut<'_> {
         }
         self.count_stowed_inputs(id, seen);
         self.recall_voids(id);
-        for (_, tasks) in BatchId::covering(id, 0..tasks) {
-            self.cx.signal(Signal::TasksChanged(id, tasks));
+        for (batch, tasks) in BatchId::covering(id, 0..tasks) {
+            if !self.cx.ledger.is_filed(ShardKey::Tasks(batch)) {
+                self.cx.signal(Signal::TasksChanged(id, tasks));
+            }
         }
     }
 
@@ -146,8 +149,14 @@ impl PlansMut<'_> {
         let Some(known) = self.plans.directory.get_mut(&id) else { return };
         let total = known.plan.task_count();
         known.open_batches.retain(|&number| {
-            let tasks = BatchId { plan: id, number }.tasks();
-            !self.cx.ledger.all_tasks(id, tasks.start..tasks.end.min(total), TaskCell::is_over)
+            let batch = BatchId { plan: id, number };
+            let tasks = batch.tasks();
+            !self.cx.ledger.is_filed(ShardKey::Tasks(batch))
+                && !self.cx.ledger.all_tasks(
+                    id,
+                    tasks.start..tasks.end.min(total),
+                    TaskCell::is_over,
+                )
         });
         known.presence.retain(|number, _| known.open_batches.contains(number));
         known.side_bytes.retain(|index, _| known.open_batches.contains(&(index / BATCH_TASKS)));
@@ -160,13 +169,17 @@ impl PlansMut<'_> {
         self.plans.open_ids().into_iter().for_each(|plan| self.close_batches(plan));
     }
 
+    /// A plan that is slow to wake, or that something keeps waking, dozes only if `also_slow_ones`.
     pub fn doze_old_plans(&mut self, also_slow_ones: bool) {
         let now = self.cx.mission_time();
-        for known in self.plans.directory.values_mut() {
+        for (&id, known) in self.plans.directory.loaded_mut() {
+            let is_restless = known.plan.is_restless() && !known.open_batches.is_empty();
             if known.header.submitted.saturating_add(OLD) < now
-                && (also_slow_ones || !known.plan.is_slow_to_wake())
+                && (also_slow_ones || !known.plan.is_slow_to_wake() && !is_restless)
                 && (known.open_batches.is_empty() || known.live_blocks(now).next().is_none())
             {
+                // Compressing it afresh would take most of a start.
+                known.plan.pack(&self.cx.fleet, || self.cx.ledger.definitions(id).collect());
                 known.doze(&self.cx.fleet);
             }
         }

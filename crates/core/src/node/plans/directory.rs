@@ -5,10 +5,11 @@
 pub mod lending;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Deref;
+use std::ops::Index;
 
 use smallvec::SmallVec;
 
+use super::filed::{Entry, Filed};
 use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
 use crate::plan::{Outline, Plan, Prefixes};
@@ -22,9 +23,11 @@ const MANY_PLANS: usize = 64;
 /// In the order of their ids.
 pub type Candidates = SmallVec<[PlanId; FEW_PLANS]>;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Directory {
+    /// Those that are not filed.
     plans: BTreeMap<PlanId, Known>,
+    pub filed: Filed,
     /// The plans that had an open batch when last looked at, each with the outline of its inputs.
     open: BTreeMap<PlanId, Outline>,
     makers: Prefixes,
@@ -41,18 +44,76 @@ pub struct Directory {
     pub lending: lending::Lending,
 }
 
-impl Deref for Directory {
-    type Target = BTreeMap<PlanId, Known>;
+impl Index<&PlanId> for Directory {
+    type Output = Known;
 
-    fn deref(&self) -> &Self::Target {
-        &self.plans
+    fn index(&self, id: &PlanId) -> &Known {
+        self.get(id).expect("the plan is known, and the disk gives it if it is filed")
     }
 }
 
 impl Directory {
+    pub fn new(filed: Filed) -> Self {
+        let (plans, open, makers, readers, named, undefined, early, has_held_back, lending) =
+            Default::default();
+        Self {
+            plans,
+            filed,
+            open,
+            makers,
+            readers,
+            named,
+            undefined,
+            early,
+            has_held_back,
+            lending,
+        }
+    }
+
+    /// A filed plan is read from disk.
+    #[inline]
+    pub fn get(&self, id: &PlanId) -> Option<&Known> {
+        self.plans.get(id).or_else(|| self.filed.get(*id))
+    }
+
+    pub fn contains_key(&self, id: &PlanId) -> bool {
+        self.plans.contains_key(id) || self.filed.has(*id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.plans.len() + self.filed.len()
+    }
+
+    /// Every plan, in the order of their ids. This reads all that are filed.
+    pub fn iter(&self) -> impl Iterator<Item = (&PlanId, &Known)> {
+        let all = BTreeSet::from_iter(self.plans.keys().chain(self.filed.ids()));
+        all.into_iter().filter_map(|id| Some((id, self.get(id)?)))
+    }
+
+    pub fn in_memory(&self) -> impl Iterator<Item = (&PlanId, &Known)> {
+        self.plans.iter()
+    }
+
+    /// Lets go of a finished plan whose shards have been filed.
+    pub fn file(&mut self, id: PlanId, entry: &Entry<'_>) {
+        let known = self.plans.remove(&id).expect("only a plan in memory is filed");
+        self.makers.remove(known.plan.outputs_outline(), id);
+        self.named.remove(&(NameKey::of(&known.header.name), id));
+        self.filed.add(id, entry);
+    }
+
+    /// Keeps a plan in memory again, if it was filed.
+    pub fn take_back(&mut self, id: PlanId) {
+        if !self.plans.contains_key(&id)
+            && let Some(known) = self.filed.take(id)
+        {
+            self.plans.insert(id, known);
+        }
+    }
+
     /// Notes a plan's header, which can come before its definition.
     pub fn announce(&mut self, id: PlanId, name: &str) {
-        if self.named.insert((NameKey::of(name), id)) && !self.plans.contains_key(&id) {
+        if self.named.insert((NameKey::of(name), id)) && !self.contains_key(&id) {
             self.undefined.insert(id);
         }
     }
@@ -60,6 +121,7 @@ impl Directory {
     /// Takes the plan as open, also if it was known before.
     pub fn insert(&mut self, id: PlanId, mut known: Known) {
         known.shares_lanes = self.open.len() >= MANY_PLANS;
+        self.take_back(id);
         self.announce(id, &known.header.name);
         self.undefined.remove(&id);
         self.makers.insert(known.plan.outputs_outline(), id);
@@ -84,12 +146,14 @@ impl Directory {
         }
     }
 
+    /// What is changed in a filed plan lasts only while it is being looked up.
     pub fn get_mut(&mut self, id: &PlanId) -> Option<&mut Known> {
-        self.plans.get_mut(id)
+        self.plans.get_mut(id).or_else(|| self.filed.get_mut(*id))
     }
 
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Known> {
-        self.plans.values_mut()
+    /// Those in memory, and the filed ones that have been looked up lately, in no order.
+    pub fn loaded_mut(&mut self) -> impl Iterator<Item = (&PlanId, &mut Known)> {
+        self.plans.iter_mut().chain(self.filed.lookups.iter_mut())
     }
 
     pub fn open(&self) -> impl Iterator<Item = (PlanId, &Known)> {
@@ -103,7 +167,8 @@ impl Directory {
     pub fn named(&self, name: &str) -> impl Iterator<Item = PlanId> {
         let key = NameKey::of(name);
         let namesakes = self.named.range((key, PlanId([0; 8]))..=(key, PlanId([u8::MAX; 8])));
-        namesakes.map(|&(_, id)| id)
+        sorted(namesakes.map(|&(_, id)| id).chain(self.filed.names.equal(name.as_bytes())))
+            .into_iter()
     }
 
     /// The plans that this node has heard of, and whose definitions are not here.
@@ -113,10 +178,10 @@ impl Directory {
 
     /// Every plan that makes the name is among these.
     pub fn makers(&self, name: &str) -> Candidates {
-        if self.plans.len() <= FEW_PLANS {
+        if self.plans.len() <= FEW_PLANS && self.filed.len() == 0 {
             return self.plans.keys().copied().collect();
         }
-        sorted(self.makers.above(name.as_bytes()))
+        sorted(self.makers.above(name.as_bytes()).chain(self.filed.makers.above(name.as_bytes())))
     }
 
     /// Every open plan that reads the name is among these.
@@ -129,7 +194,11 @@ impl Directory {
 
     /// Every plan that makes a name with one of these prefixes is among these.
     pub fn makers_under<'p>(&self, prefixes: impl IntoIterator<Item = &'p [u8]>) -> Candidates {
-        sorted(prefixes.into_iter().flat_map(|prefix| self.makers.around(prefix)))
+        sorted(
+            prefixes.into_iter().flat_map(|prefix| {
+                self.makers.around(prefix).chain(self.filed.makers.around(prefix))
+            }),
+        )
     }
 
     /// Every open plan that reads what this one makes is among these.

@@ -75,13 +75,37 @@ impl PlansMut<'_> {
         for (plan, _) in Vec::from_iter(self.plans.homes.new.extract_if(.., is_over)) {
             self.cx.write(Write::Delete(RecordKey::NewHome(plan)));
         }
-        for plan in self.plans.keys().copied().collect::<Vec<_>>() {
+        let mut plans = self.filed_plans_without_homes();
+        plans.extend(self.plans.in_memory().map(|(&plan, _)| plan));
+        for plan in plans {
             self.plans.homes.known_since.entry(plan).or_insert(self.cx.now);
             self.follow_leader(plan);
             if self.is_my_turn(plan) {
                 self.join_homes(plan, false, self.cx.mission_time());
             }
         }
+    }
+
+    /// Every filed plan that [needs a home](Self::needs_a_home) and has none is among these.
+    fn filed_plans_without_homes(&self) -> Vec<PlanId> {
+        let (mut plans, mut lost) = (BTreeSet::new(), BTreeSet::new());
+        for (homes, dated) in self.plans.filed.by_homes() {
+            if homes.iter().all(|&home| self.cx.suspects.is_overdue(home)) {
+                let unheard = self.cx.clocks.silence(homes[0], self.cx.now);
+                let recent = self.cx.mission_time().saturating_sub(unheard + RECENT + CLOCK_DOUBT);
+                plans.extend(dated.range((recent, PlanId([0; 8]))..).map(|&(_, plan)| plan));
+                lost.insert(homes[0]);
+            }
+        }
+        for stored in self.storage.shelf().packs().take_while(|_| !lost.is_empty()) {
+            let is_stranded = |cell: &PackCell| lost.iter().any(|&home| cell.awaited_by(home));
+            if !stored.plans.is_empty()
+                && self.cx.ledger.pack(stored.manifest.id).is_some_and(|it| is_stranded(it))
+            {
+                plans.extend(stored.plans.iter().filter(|&&plan| self.is_filed(plan)));
+            }
+        }
+        plans.into_iter().collect()
     }
 
     fn is_my_turn(&mut self, plan: PlanId) -> bool {
@@ -240,6 +264,7 @@ impl PlansMut<'_> {
     }
 
     pub fn header_changed(&mut self, plan: PlanId) {
+        self.take_back(plan);
         let before = self.plans.get(&plan).map(|known| known.header.clone());
         self.follow_leader(plan);
         self.open_plan(plan);

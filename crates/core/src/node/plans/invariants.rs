@@ -6,7 +6,7 @@ use crate::recount::{Outcome, agrees};
 
 impl Plans {
     pub fn check_invariants(&self, cx: &Context) -> Outcome {
-        let open = self.iter().filter(|(_, known)| !known.open_batches.is_empty());
+        let open = self.in_memory().filter(|(_, known)| !known.open_batches.is_empty());
         agrees("its open plans", self.open_ids(), open.map(|(&id, _)| id).collect())?;
         for (id, known) in self.open() {
             agrees("a plan's header", Some(&known.header), cx.ledger.header(id))?;

@@ -4,6 +4,8 @@
 mod adoption;
 mod deadlines;
 mod directory;
+mod filed;
+mod filing;
 mod homes;
 mod inputs;
 mod invariants;
@@ -20,14 +22,15 @@ use std::ops::Deref;
 pub use self::deadlines::due;
 use self::directory::Directory;
 pub use self::directory::lending::{Amendment, Loans, Need, pieces};
+use self::filed::Filed;
 use self::homes::Homes;
 pub use self::known::{Inputs, Known};
 pub use self::minting::LOT_TASKS;
 pub use self::orders::{check_priority, fact_of};
 pub use self::standing::Chain;
 use self::standing::Standing;
+use super::context::Context;
 
-#[derive(Default)]
 pub struct Plans {
     directory: Directory,
     homes: Homes,
@@ -37,6 +40,11 @@ pub struct Plans {
 }
 
 impl Plans {
+    pub fn new(cx: &Context) -> Self {
+        let directory = Directory::new(Filed::new(cx.ledger.cabinet().clone(), cx.fleet.clone()));
+        Self { directory, homes: Homes::default(), standing: Standing::default(), orders_given: 0 }
+    }
+
     pub fn standing(&self) -> &Standing {
         &self.standing
     }

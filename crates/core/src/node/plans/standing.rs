@@ -159,6 +159,11 @@ impl Standing {
         self.pending.contains_key(&plan)
     }
 
+    /// Whether the plan has yet to begin, or later repeats would be made from it.
+    pub(super) fn needs(&self, plan: PlanId) -> bool {
+        self.is_pending(plan) || self.chains.values().any(|chain| chain.latest.0 == plan)
+    }
+
     pub fn next_to_begin(&self) -> impl Iterator<Item = PlanId> {
         let mut pending =
             Vec::from_iter(self.pending.iter().map(|(&plan, &begins)| (begins, plan)));
@@ -231,6 +236,21 @@ impl PlansMut<'_> {
         self.plans.standing.add(plan, repeat, begins);
         self.cx.notice(Notice::Repeat { plan, standing, number });
         self.follow_orders(standing, number..=number);
+    }
+
+    /// Takes the filed repeats of one standing plan, with their numbers, and reads only the last.
+    pub(super) fn note_filed_repeats(&mut self, repeats: Vec<(u32, PlanId)>) {
+        let repeats = BTreeSet::from_iter(repeats);
+        if let Some(&(_, last)) = repeats.last()
+            && let Some(known) = self.plans.directory.get(&last)
+            && let Some(repeat) = known.plan.def().repeat()
+        {
+            self.plans.standing.add(last, repeat, known.header.submitted);
+            let chain =
+                self.plans.standing.chains.get_mut(&repeat.standing).expect("it was just added");
+            repeats.iter().for_each(|&(number, _)| chain.deal_with(number));
+            chain.repeats = repeats;
+        }
     }
 
     /// Begins the plans whose time has come, and makes the repeats that are due to be made.
@@ -457,6 +477,9 @@ impl PlansMut<'_> {
     pub fn follow_orders(&mut self, standing: StandingId, numbers: RangeInclusive<u32>) {
         let Some(chain) = self.plans.standing.chain(standing) else { return };
         for (number, plan) in chain.plans(numbers) {
+            if self.is_filed(plan) {
+                continue;
+            }
             let orders =
                 Vec::from_iter(self.cx.ledger.standing_orders(standing).of(number).cloned());
             for (order, tasks) in orders.iter().flat_map(|it| it.ranges().map(move |r| (it, r))) {

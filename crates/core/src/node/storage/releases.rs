@@ -254,7 +254,9 @@ impl StorageMut<'_> {
         if releases.reclaimable.is_empty() {
             return;
         }
-        for (key, _) in ledger.changed_among(since, |key, _| matches!(key, ShardKey::PinPage(..))) {
+        for (key, _) in
+            ledger.changed_in_memory(since, |key, _| matches!(key, ShardKey::PinPage(..)))
+        {
             let ShardKey::PinPage(node, page) = key else { continue };
             for name in ledger.pin_page(node, page).filter(|&name| ledger.is_pinned(node, name)) {
                 let shelf = &self.storage.shelf;

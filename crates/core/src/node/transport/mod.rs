@@ -13,7 +13,7 @@ use self::contacts::Contacts;
 use self::courier::Shipping;
 use self::mail::Correspondent;
 use self::peers::Peer;
-pub use self::peers::{kind_digest, sender};
+pub use self::peers::kind_digest;
 use crate::ids::NodeId;
 
 #[derive(Default)]

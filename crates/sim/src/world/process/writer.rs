@@ -190,6 +190,8 @@ impl World {
                     self.hosts[id].disk.manifest(pack).into_iter().for_each(|pack| vault.add(pack))
                 }
                 Write::Put(Record::Page(pack, ref page)) => vault.add_page(pack, page),
+                Write::Put(Record::Volume(number, ref it)) => vault.set_volume(number, Some(it)),
+                Write::Delete(RecordKey::Volume(number)) => vault.set_volume(number, None),
                 Write::Delete(RecordKey::Pack(pack)) => vault.remove(pack),
                 _ => {}
             }

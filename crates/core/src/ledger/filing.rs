@@ -1,0 +1,239 @@
+//! Moving shards into the [cabinet](super::cabinet), and out again when news of one comes.
+//!
+//! This is only how one node stores them. Every question about a shard has the same answer either way.
+
+use std::sync::Arc;
+
+use super::cabinet::{Cabinet, Dossier, Volume};
+use super::task::{Skip, TaskCell};
+use super::{BatchId, Change, Entry, Ledger, OnDisk, Shard, ShardKey};
+use crate::ids::PlanId;
+use crate::io::Write;
+use crate::lookups::Lookups;
+use crate::record::{Record, RecordKey};
+use crate::vault::Vault;
+
+#[derive(Debug, Default)]
+pub struct Filed {
+    cabinet: Cabinet,
+    lookups: Lookups<BatchId, Dossier>,
+    /// Nothing that is filed has changed after this version. It is 0 until something is.
+    up_to: u64,
+    has_taken: bool,
+}
+
+/// The dossier that a shard belongs in.
+fn dossier_of(key: ShardKey) -> Option<BatchId> {
+    match key {
+        ShardKey::Tasks(batch) => Some(batch),
+        ShardKey::Part(definition, _) => Some(BatchId { plan: definition.plan, number: 0 }),
+        ShardKey::Header(plan) | ShardKey::Takeovers(plan) | ShardKey::Late(plan) => {
+            Some(BatchId { plan, number: 0 })
+        }
+        _ => None,
+    }
+}
+
+/// Whether a start would find nothing to do about the task.
+fn is_plain(cell: &TaskCell) -> bool {
+    !cell.accepted.is_empty()
+        && !cell.flagged()
+        && cell.withdrawn().is_none()
+        && cell.skip() == Skip::NEVER
+}
+
+impl Filed {
+    fn dossier_with(&self, key: ShardKey) -> Option<BatchId> {
+        dossier_of(key).filter(|&batch| self.up_to > 0 && self.cabinet.has(batch))
+    }
+
+    /// A copy of a filed shard, with its version.
+    pub fn read(&self, key: ShardKey) -> Option<(Shard, u64)> {
+        let batch = self.dossier_with(key)?;
+        let (_, shard) = self.cabinet.read(batch)?.into_iter().find(|(it, _)| *it == key)?;
+        Some((shard, self.cabinet.version(batch)?))
+    }
+
+    /// A filed shard, which then stays in memory for a while.
+    pub fn look_up(&self, key: ShardKey) -> Option<&Shard> {
+        let dossier = self.look_up_all(self.dossier_with(key)?);
+        dossier.iter().find(|(it, _)| *it == key).map(|(_, shard)| shard)
+    }
+
+    pub fn look_up_all(&self, batch: BatchId) -> &[(ShardKey, Shard)] {
+        let read = || self.cabinet.has(batch).then(|| self.cabinet.read(batch))?;
+        self.lookups.get_or_read(batch, read).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn list_since(
+        &self,
+        version: u64,
+        pick: impl Fn(ShardKey, &Shard) -> bool,
+        list: &mut Vec<(ShardKey, u64)>,
+    ) {
+        if version >= self.up_to {
+            return;
+        }
+        let no_cells = Shard::Tasks(Arc::default());
+        for (batch, digest) in self.cabinet.since(version) {
+            if batch.number == 0 {
+                let picked = self
+                    .cabinet
+                    .read(batch)
+                    .into_iter()
+                    .flatten()
+                    .filter(|(key, it)| pick(*key, it));
+                list.extend(picked.map(|(key, shard)| (key, shard.digest())));
+            } else if pick(ShardKey::Tasks(batch), &no_cells) {
+                list.push((ShardKey::Tasks(batch), digest));
+            }
+        }
+    }
+
+    pub fn end_step(&mut self) {
+        if std::mem::take(&mut self.has_taken) {
+            self.cabinet.forget_taken();
+        }
+    }
+}
+
+impl Ledger {
+    pub fn new(vault: Arc<dyn Vault>) -> Self {
+        Self {
+            filed: Filed { cabinet: Cabinet::new(vault), ..Filed::default() },
+            ..Self::default()
+        }
+    }
+
+    pub fn cabinet(&self) -> &Cabinet {
+        &self.filed.cabinet
+    }
+
+    /// Whether the dossier that the shard belongs in is filed.
+    pub fn is_filed(&self, key: ShardKey) -> bool {
+        self.filed.dossier_with(key).is_some()
+    }
+
+    /// The plan's dossiers that could be filed, and that have not changed after `version`. The
+    /// first batch's is among them only if that leaves none.
+    pub fn fileable(&self, plan: PlanId, version: u64) -> Vec<BatchId> {
+        let count = self.header(plan).map_or(0, |header| header.tasks);
+        let is_quiet = |key| self.shards.get(&key).is_some_and(|entry| entry.version <= version);
+        let (mut batches, mut leaves_none) = (Vec::new(), true);
+        for (batch, tasks) in BatchId::covering(plan, 0..count) {
+            if self.keys_in(batch).all(is_quiet) && self.all_tasks(plan, tasks, is_plain) {
+                batches.push(batch);
+            } else if !self.is_filed(ShardKey::Tasks(batch)) {
+                leaves_none = false;
+            }
+        }
+        batches.retain(|batch| batch.number > 0 || leaves_none);
+        batches
+    }
+
+    /// Those in memory, and any that a dossier cannot do without.
+    fn keys_in(&self, batch @ BatchId { plan, number }: BatchId) -> impl Iterator<Item = ShardKey> {
+        let values = [ShardKey::Header, ShardKey::Takeovers, ShardKey::Late].map(|key| key(plan));
+        let values = values.into_iter().filter(|key| self.shards.contains_key(key));
+        let parts = self.begun_definitions(plan).flat_map(|definition| definition.keys());
+        [ShardKey::Tasks(batch)]
+            .into_iter()
+            .chain(values.chain(parts).take_while(move |_| number == 0))
+    }
+
+    /// Files dossiers that are [`Self::fileable`], each with the note for its card, and gives the
+    /// writes that do the same on disk.
+    pub fn file(&mut self, dossiers: &[(BatchId, Vec<u8>)]) -> Vec<Write> {
+        let (mut writes, mut volume, mut version) = (Vec::new(), Volume::default(), 0);
+        for (place, (batch, note)) in dossiers.iter().enumerate() {
+            let mut dossier = Dossier::new();
+            for key in Vec::from_iter(self.keys_in(*batch)) {
+                let entry = self.shards.remove(&key).expect("a fileable dossier is whole");
+                if let ShardKey::Part(definition, _) = key {
+                    self.definitions.remove(&definition);
+                }
+                version = version.max(entry.version);
+                dossier.push((key, entry.shard));
+                writes.push(Write::Delete(RecordKey::Shard(key)));
+            }
+            volume.add(*batch, dossier[0].1.digest(), note, &dossier);
+            if volume.is_full() || place + 1 == dossiers.len() {
+                let (number, volume) =
+                    (self.filed.cabinet.next_volume(), Arc::new(std::mem::take(&mut volume)));
+                self.shelve(number, &volume, std::mem::take(&mut version));
+                writes.push(Write::Put(Record::Volume(number, volume)));
+                self.writing.tidy_soon();
+            }
+        }
+        writes
+    }
+
+    /// Takes in a volume from disk, before any shard from there, and after those with lower numbers.
+    pub fn load_volume(&mut self, number: u32, volume: &Arc<Volume>) {
+        self.version += 1;
+        self.shelve(number, volume, self.version);
+    }
+
+    fn shelve(&mut self, number: u32, volume: &Arc<Volume>, version: u64) {
+        self.filed.up_to = self.filed.up_to.max(version);
+        for spent in self.filed.cabinet.add(number, volume, version) {
+            self.writing.delete(RecordKey::Volume(spent));
+        }
+    }
+
+    /// Gives back the memory of what has not been looked up lately, and of what has been filed.
+    pub fn forget_lookups(&mut self) {
+        self.filed.lookups.end_round();
+        self.filed.cabinet.forget_written();
+        self.shards.shrink_to(2 * self.shards.len());
+        self.history.shrink_to(4 * self.shards.len());
+    }
+
+    /// Takes a filed shard out, if these facts could change it. Tells whether they are worth merging.
+    pub(super) fn take_out_for(&mut self, key: ShardKey, facts: &Shard) -> bool {
+        if self.is_filed(key) {
+            if self.filed.read(key).is_some_and(|(shard, _)| shard.news_in(facts).is_none()) {
+                return false;
+            }
+            self.take_out(key);
+        }
+        true
+    }
+
+    /// Gives entries of their own again to the shards of this one's dossier, and of its plan's first.
+    pub fn take_out(&mut self, key: ShardKey) {
+        let Some(own) = dossier_of(key).filter(|_| self.filed.up_to > 0) else { return };
+        for batch in [BatchId { number: 0, ..own }, own] {
+            let Some(version) = self.filed.cabinet.version(batch) else { continue };
+            let Some((dossier, spent)) = self.filed.cabinet.take(batch) else { continue };
+            self.filed.has_taken = true;
+            self.filed.lookups.remove(&batch);
+            if let Some(spent) = spent {
+                self.writing.delete(RecordKey::Volume(spent));
+            }
+            for (key, shard) in dossier {
+                let mut entry = Entry::new(shard, version, OnDisk::Whole);
+                self.writing.write_whole(key, &mut entry);
+                self.shards.insert(key, entry);
+                self.recount_change(key, version);
+                match key {
+                    ShardKey::Part(definition, _) => _ = self.definitions.insert(definition),
+                    // This is how the node hears that the plan is back.
+                    ShardKey::Header(_) => {
+                        self.changes.push(Change { key, range: 0..1, source: None })
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub(super) fn filed_batches(&self) -> impl Iterator<Item = (ShardKey, Shard)> {
+        let keys = self.filed.cabinet.since(0).into_iter().map(|(batch, _)| ShardKey::Tasks(batch));
+        keys.filter_map(|key| Some((key, self.filed.read(key)?.0)))
+    }
+
+    pub(super) fn filed_beyond(&self, other: &Self) -> impl Iterator<Item = ShardKey> + use<> {
+        self.filed.cabinet.beyond(&other.filed.cabinet).into_iter().map(ShardKey::Tasks)
+    }
+}
