@@ -522,6 +522,7 @@ fn another_sols_names_do_not_wake_a_plan() {
         dozing.doze(&fleet);
         dozing.consumers("raw/4/sol-30/left", |_, _| panic!("it has no such input"));
         assert!(dozing.producer("maps/dem").is_none());
+        assert_eq!(dozing.by_block(2..5).map(|(tasks, _)| tasks.len()).sum::<usize>(), 3);
         assert!(dozing.producer("mesh/sol-4/4").is_none() && dozing.awake().is_none());
         assert!(dozing.producer("mesh/sol-3/4") == Some(4) && dozing.awake().is_some());
         dozing.doze(&fleet);

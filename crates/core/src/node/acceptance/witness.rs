@@ -30,7 +30,7 @@ impl AcceptanceMut<'_> {
                 || terms.is_some_and(|terms| terms.seat_of(self.cx.start).is_some())
         };
         let (chances, mut doubtful) = (LazyCell::new(|| self.chances()), Vec::new());
-        for (plan, known) in self.plans.open().filter(takes_part) {
+        for (plan, known) in self.plans.open_in_turn(self.cx.mission_time()).filter(takes_part) {
             for &number in &known.open_batches {
                 let tasks = BatchId { plan, number }.tasks();
                 let tasks = tasks.start..tasks.end.min(known.header.tasks);

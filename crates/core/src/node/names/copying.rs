@@ -16,7 +16,7 @@ use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
 use crate::ledger::{Shard, ShardKey};
 use crate::node::access::NamesMut;
-use crate::time::{HOUR, Millis, SECOND};
+use crate::time::{HOUR, Millis, SECOND, SOL};
 use crate::vault::PackSet;
 
 /// An answer ends with the page that takes it past this. At one a turn that is 1 kB a second.
@@ -26,6 +26,8 @@ const TURN_GAP: Millis = 30 * SECOND;
 const QUESTION_RUNS: usize = 512;
 /// How often a node works out which pages are in its charge.
 const SURVEY_GAP: Millis = HOUR;
+/// In a long mission it rests this long for each run of packs, up to a sol.
+const REST_A_RUN: Millis = 5 * SECOND;
 
 #[derive(Debug, Default)]
 pub struct Copying {
@@ -60,7 +62,6 @@ impl NamesMut<'_> {
         }
         // It asks for no poll, since a node that has a link gets them anyway.
         if self.cx.now >= self.names.copying.next_survey {
-            self.names.copying.next_survey = self.cx.now + SURVEY_GAP;
             self.survey_pages();
         }
         if self.names.copying.stirred.is_empty() || !self.cx.is_due(self.names.copying.next_turn) {
@@ -86,11 +87,14 @@ impl NamesMut<'_> {
             cell.kept_by(cx.me) || stands_in && cell.keepers().filter(is_there).count() < 2
         };
         copying.charge = PackSet::default();
+        let mut rest = 0;
         cx.ledger.visit_packs(|start, seqs, cell| {
+            rest += REST_A_RUN;
             if cell.released && is_scribe(start.node, cell) {
                 copying.charge.insert_run(start, seqs);
             }
         });
+        copying.next_survey = cx.now + rest.clamp(SURVEY_GAP, SOL);
         let unbooked = copying.charge.without(cx.book.packs());
         copying.lacking = PackSet::default();
         copying.lacking.extend(unbooked.iter().filter(|&pack| !self.storage.shelf().has(pack)));

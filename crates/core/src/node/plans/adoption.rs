@@ -166,7 +166,8 @@ impl PlansMut<'_> {
     }
 
     pub fn close_all_batches(&mut self) {
-        self.plans.open_ids().into_iter().for_each(|plan| self.close_batches(plan));
+        let plans = self.plans.open_in_turn(self.cx.mission_time()).map(|(id, _)| id);
+        Vec::from_iter(plans).into_iter().for_each(|plan| self.close_batches(plan));
     }
 
     /// A plan that is slow to wake, or that something keeps waking, dozes only if `also_slow_ones`.

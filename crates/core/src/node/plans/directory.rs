@@ -12,13 +12,16 @@ use smallvec::SmallVec;
 use super::filed::{Entry, Filed};
 use super::known::Known;
 use crate::ids::{NameKey, PackId, PlanId};
+use crate::ledger::runs::digest_of;
 use crate::plan::{Outline, Plan, Prefixes};
+use crate::time::Millis;
 use crate::vault::PackSet;
 
 /// With so few plans, asking each is quicker than asking the index.
 const FEW_PLANS: usize = 4;
 /// With so many open, a lane for each would slow down every choice of a task.
 const MANY_PLANS: usize = 64;
+const DOZING_A_TURN: u64 = 8;
 
 /// In the order of their ids.
 pub type Candidates = SmallVec<[PlanId; FEW_PLANS]>;
@@ -158,6 +161,19 @@ impl Directory {
 
     pub fn open(&self) -> impl Iterator<Item = (PlanId, &Known)> {
         self.open.keys().map(|id| (*id, &self.plans[id]))
+    }
+
+    /// The open plans that a round of chores looks at, at this mission time. Those whose inputs never
+    /// come pile up, so the ones that doze take turns. An input that arrives wakes its plan.
+    pub fn open_in_turn(&self, now: Millis) -> impl Iterator<Item = (PlanId, &Known)> {
+        let dozing = self.open().filter(|(_, known)| known.plan.awake().is_none()).count() as u64;
+        let turns = dozing.div_ceil(DOZING_A_TURN).max(1);
+        // Drawn afresh each time, since the nights or the chores could keep step with a rota.
+        let draw = digest_of(&now) | 1;
+        self.open().filter(move |(id, known)| {
+            let lot = u64::from_le_bytes(id.0).wrapping_mul(draw) >> 32;
+            lot.is_multiple_of(turns) || known.plan.awake().is_some()
+        })
     }
 
     pub fn open_ids(&self) -> Vec<PlanId> {

@@ -30,7 +30,7 @@ use crate::pack::{Item, Manifest};
 use crate::plan::{Plan, check_name, check_prefix};
 use crate::record::Record;
 use crate::sync::sweeps::Ticket;
-use crate::time::{Millis, SECOND};
+use crate::time::{HOUR, Millis, SECOND};
 use crate::vault::PackSet;
 
 /// The most names in one shard: 24 kB.
@@ -45,6 +45,11 @@ const ITEM_STOWED: usize = 50;
 /// The same, if it goes or is only looked at once more. Each stowed item that goes rewrites a page of
 /// the index, and no commit should be long.
 const ITEM_STOWED_SLOWLY: usize = 500;
+/// Tasks whose inputs never come hold more and more packs. While there is room, a node rests this long
+/// for each, beyond the first few, before it judges them again.
+const REST_A_HELD_PACK: Millis = 30 * SECOND;
+const FEW_HELD: usize = 64;
+const LONGEST_REST: Millis = 6 * HOUR;
 
 #[derive(Debug, Default)]
 pub struct Releases {
@@ -63,6 +68,7 @@ pub struct Releases {
     /// The packs that were held at their last turn, and those of them that are to have another.
     held_back: PackSet,
     retried: PackSet,
+    next_retry: Millis,
     /// For each released pack that has been held, the rank of a release that came just after that.
     pub(super) last_held: FxHashMap<PackId, u32>,
     /// For each plan, the cancelled and skipped tasks that would hold these reclaimable packs if they came back.
@@ -299,9 +305,13 @@ impl StorageMut<'_> {
     pub(super) fn review_holds(&mut self) {
         self.review_pins();
         self.give_up_lost_holds();
+        let is_due =
+            self.cx.now >= self.storage.releases.next_retry || !self.storage.is_roomy(self.cx);
         let (releases, ledger) = (&mut self.storage.releases, &self.cx.ledger);
-        if releases.retried.is_empty() {
+        if releases.retried.is_empty() && is_due {
             releases.retried = std::mem::take(&mut releases.held_back);
+            let rest = releases.retried.len().saturating_sub(FEW_HELD) as Millis * REST_A_HELD_PACK;
+            releases.next_retry = self.cx.now + rest.min(LONGEST_REST);
         }
         releases.revivable.retain(|&plan, (tasks, packs)| {
             while let Some(gone) =

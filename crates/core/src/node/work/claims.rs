@@ -141,7 +141,7 @@ impl WorkMut<'_> {
         let summary = self.summary();
         let (view, is_busy) = (summary.view(), self.work.agenda.has_ready());
         let mut all = Vec::new();
-        for (plan, known) in plans.open() {
+        for (plan, known) in plans.open_in_turn(cx.mission_time()) {
             let runnable: BTreeSet<u32> = known.runnable_batches().collect();
             let cells = |&number: &u32| cx.ledger.tasks(plan, BatchId { plan, number }.tasks());
             let others = known.open_batches.difference(&runnable).take_while(|_| restarted);
