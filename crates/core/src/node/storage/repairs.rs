@@ -18,6 +18,8 @@ use crate::node::access::StorageMut;
 use crate::time::{MINUTE, Millis, SECOND};
 use crate::vault::PackSet;
 
+/// Each look goes through the packs that are awake, and they can be of one item each.
+const MOST_AWAKE: usize = 1_000;
 /// How often it looks for packs that can make way.
 const FULL_GAP: Millis = 10 * SECOND;
 /// Time enough to offer a pack to the peers in reach, and to hear of their tokens.
@@ -58,6 +60,9 @@ impl Repairs {
     }
 
     fn room(&self, limits: &Limits) -> usize {
+        if self.awake.len() >= MOST_AWAKE {
+            return 0;
+        }
         limits.awake_items.saturating_sub(self.awake.values().map(|it| it.items).sum())
     }
 }
@@ -76,6 +81,7 @@ impl StorageMut<'_> {
         let mut room = self.storage.repairs.room(&self.cx.limits).min(self.cx.limits.turn_items);
         self.storage.repairs.next_turn = self.cx.now + if room == 0 { FULL_GAP } else { TURN_GAP };
         while room > 0
+            && self.storage.repairs.awake.len() < MOST_AWAKE
             && let Some(pack) = self.storage.repairs.waiting.take_from(self.storage.repairs.next)
         {
             self.storage.repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
