@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 
 use corvid_core::ids::{Hash, NodeId};
+use corvid_core::io::mail::{Letter, MAX_LETTER_BYTES, MailEffect, MailEvent};
 use corvid_core::io::{Command, Effect, Event, Job, Staged};
 use corvid_core::pack::Blob;
 use corvid_core::plan::{BlockDef, PlanDef, Values};
@@ -60,7 +61,16 @@ fn blob(name: &str) -> Blob {
 }
 
 /// Works a plan off on linked nodes, and passes every message through `channel`.
-fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u8>) {
+fn play(rng: &mut StdRng, channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u8>) {
+    play_with(Event::LinkUp, rng, channel);
+}
+
+/// The same for letters too, with `link` to bring two nodes together. Counts the packs that came by letter.
+fn play_with(
+    link: fn(NodeId) -> Event,
+    rng: &mut StdRng,
+    mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u8>,
+) -> usize {
     let mut nodes: Vec<_> = Bench::new().hosts.into_iter().map(|host| host.node).collect();
     nodes[0].command(0, Command::Submit(plan())).unwrap();
     for name in (1..=40).map(|k| format!("raw/{k}")) {
@@ -71,16 +81,14 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
     let pin = Command::Pin { node: NodeId(2), names: vec!["raw/1".into()], keep: true };
     nodes[1].command(0, pin).unwrap();
 
-    let (mut events, mut now) = (VecDeque::new(), 0);
+    let (mut events, mut now, mut mailed) = (VecDeque::new(), 0, 0);
     for _ in 0..3000 {
         let (a, b) = (rng.random_range(0..NODES), rng.random_range(0..NODES));
         let next = events.pop_front();
         if next.is_none() {
             let longest = if rng.random_ratio(1, 20) { 20 * HOUR } else { 200 * SECOND };
             now += rng.random_range(0..longest);
-            events.extend(
-                [(a, b), (b, a)].map(|(to, peer)| (to, Event::LinkUp(NodeId(peer as u16)))),
-            );
+            events.extend([(a, b), (b, a)].map(|(to, peer)| (to, link(NodeId(peer as u16)))));
         }
         let at = next.map_or(a, |(at, event)| {
             nodes[at].handle(now, event);
@@ -91,6 +99,16 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
                 Effect::Send(to, message) => Message::decode(&channel(rng, message.encode()))
                     .ok()
                     .map(|message| (to.index(), Event::Received(NodeId(at as u16), message))),
+                Effect::Mail(MailEffect::Post(to, mut letter)) => {
+                    letter.fill(|piece| Some(vec![0; piece.length as usize]));
+                    let letter = Letter::decode(&channel(rng, letter.encode())).ok();
+                    let arrived = letter.map(|it| MailEvent::Arrived(NodeId(at as u16), it.into()));
+                    arrived.map(|it| (to.index(), Event::Mail(it)))
+                }
+                Effect::Mail(MailEffect::Assemble(manifest)) => {
+                    mailed += 1;
+                    Some((at, Event::Mail(MailEvent::Assembled(manifest))))
+                }
                 Effect::Fetch(from, manifest, _) => Some((at, Event::Fetched(from, manifest))),
                 Effect::Run(Job { id, name, run, .. }) => {
                     assert!(run.attempt < 20, "{name} is run again and again");
@@ -108,11 +126,16 @@ fn play(rng: &mut StdRng, mut channel: impl FnMut(&mut StdRng, Vec<u8>) -> Vec<u
             });
         }
     }
+    mailed
 }
 
 /// Damages what is under the compression, which would otherwise refuse most changes itself.
 fn damage(rng: &mut StdRng, message: Vec<u8>) -> Vec<u8> {
     let packed = message[0] & 1 == 1 && rng.random_ratio(9, 10);
+    garble(rng, message, packed)
+}
+
+fn garble(rng: &mut StdRng, message: Vec<u8>, packed: bool) -> Vec<u8> {
     let mut bytes = if packed { zstd::decode_all(&message[1..]).unwrap() } else { message };
     for _ in 0..rng.random_range(1..4) {
         let at = rng.random_range(0..bytes.len());
@@ -236,6 +259,35 @@ fn a_small_message_cannot_unpack_to_much_memory() {
     assert!(decode_within_limit(&bomb).unwrap_err().contains("too much memory"));
     let zeros = pack(&vec![0; MAX_MESSAGE_BYTES + 1]);
     assert!(decode_within_limit(&zeros).unwrap_err().contains("too great"));
+}
+
+#[test]
+fn nodes_survive_damaged_letters() {
+    let _turn = TURN.lock();
+    let link = |to| Event::Mail(MailEvent::CanPost { to, bytes_per_s: 100_000 });
+    let channel = |rng: &mut StdRng, mut letter: Vec<u8>| {
+        // Most of a letter is payload, and its other parts come first.
+        let rest = letter.split_off(letter.len().min(1 << rng.random_range(5..16)));
+        let letter = if rng.random() { garble(rng, letter, false) } else { letter };
+        [letter, rest].concat()
+    };
+    let play = |seed| play_with(link, &mut StdRng::seed_from_u64(seed), channel);
+    assert!(seeds(8).map(play).sum::<usize>() > 0);
+}
+
+#[test]
+fn a_letter_cannot_claim_or_take_much_memory() {
+    let _turn = TURN.lock();
+    let empty = Letter::default().encode();
+    for list in empty.len() - 3..empty.len() {
+        for length in [20, MAX_LETTER_BYTES, MAX_LETTER_BYTES + 1] {
+            let mut bytes = [&empty[..list], &[0xff, 0xff, 0xff, 0xff, 0x0f]].concat();
+            bytes.resize(length, 0);
+            let region = Region::new(ALLOCATOR);
+            assert!(Letter::decode(&bytes).is_err());
+            assert!(region.change().bytes_allocated < 32 * MAX_LETTER_BYTES);
+        }
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use crate::ids::{NodeId, StartId};
 use crate::io::mail::{Letter, MailEvent};
 use crate::ledger::TokenSnapshot;
 use crate::planted::Bug;
+use crate::sync::SyncMessage;
 use crate::time::SECOND;
 use crate::wire::{Bulletin, Message};
 
@@ -55,15 +56,22 @@ impl Node {
                 self.review_absences();
             }
         }
+        let mut may_sign = true;
         for bytes in self.transport_mut().read_leaves(writer, std::mem::take(&mut letter.leaves)) {
             let Ok(message) = Message::decode(&bytes.0) else {
                 return self.transport_mut().spoil_reading(writer);
             };
-            if let Message::Sync(message) = message {
-                let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, from, message);
-                self.transport_mut().enclose(from, answers.into_iter().map(Message::Sync));
-            } else {
-                self.read_consignment(from, message);
+            match message {
+                // Or a sweep could go back to its keeper without what that node has come to take.
+                Message::Sync(SyncMessage::Widen(scope)) => {
+                    may_sign = self.transport_mut().hear_scope(writer, Some(scope));
+                }
+                Message::Sync(SyncMessage::Sweeps(_)) if !may_sign => {}
+                Message::Sync(message) => {
+                    let answers = self.cx.sync.read_mailed(&mut self.cx.ledger, from, message);
+                    self.transport_mut().enclose(from, answers.into_iter().map(Message::Sync));
+                }
+                message => self.read_consignment(from, message),
             }
             self.settle();
         }

@@ -57,6 +57,12 @@ impl Scope {
         Self { around, plans: &self.plans - &gain.plans, ..self.clone() }
     }
 
+    /// Whether it names shards that the other does not. Of one start's scopes, it is then the later.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        !self.plans.is_subset(&other.plans)
+            || self.around.iter().any(|it| !other.around.contains(it))
+    }
+
     /// Whether its node needs to know when that rover was last heard of.
     pub fn follows(&self, rover: NodeId) -> bool {
         self.around.contains(rover) || self.holders.contains(rover)

@@ -4,27 +4,30 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
 use corvid_core::io::mail::MailEffect;
 use corvid_core::io::{Effect, Step};
+use corvid_core::time::{MINUTE, Millis};
 
 use super::World;
 use super::mail::Posted;
 use crate::network::LinkId;
 
-/// Outside a thorough run, only so many of one start's editions await their reader at a time.
-const MOST_WATCHED: usize = 4;
+/// A thorough run looks at one edition of each pair in this time. Each look reads every token.
+const THOROUGH_GAP: Millis = 2 * MINUTE;
 
 impl World {
     /// Call straight after the poll, while the ledger is as the step's editions found it.
     pub(super) fn watch_editions(&mut self, id: NodeId, step: &Step) {
+        let options = &self.setting.options;
+        let gap = if options.thorough { THOROUGH_GAP } else { options.recheck };
         for effect in &step.effects {
             let &Effect::Mail(MailEffect::Post(to, _)) = effect else { continue };
-            let process = self.process(id);
+            let (now, process) = (self.now(), self.process(id));
             let (start, edition) = (process.start, process.node.edition_for(to));
-            let is_new = process.editions.insert(to, edition) != Some(edition) && edition > 0;
-            if !is_new || !self.hosts[id].contacts.contains(&LinkId::between(id, to)) {
+            let (last, next_look) = process.editions.entry(to).or_default();
+            if std::mem::replace(last, edition) == edition || edition == 0 || now < *next_look {
                 continue;
             }
-            let watched = self.hosts[to].editions.range((start, 0)..=(start, u64::MAX));
-            if self.setting.options.thorough || watched.count() < MOST_WATCHED {
+            *next_look = now + gap;
+            if self.hosts[id].contacts.contains(&LinkId::between(id, to)) {
                 let tokens = self.process(id).node.tokens_for(to);
                 self.hosts[to].editions.insert((start, edition), tokens);
             }

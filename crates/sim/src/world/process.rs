@@ -43,8 +43,8 @@ pub struct Process {
     /// While it is frozen, what it will find on waking.
     pub backlog: Option<Vec<Stimulus>>,
     pub sessions: FxHashMap<NodeId, Session>,
-    /// The last edition that it has cut for each correspondent.
-    pub editions: FxHashMap<NodeId, u64>,
+    /// The last edition that it has cut for each correspondent, and when the next is to be audited.
+    pub editions: FxHashMap<NodeId, (u64, Millis)>,
     /// When it began, and whether it has read a letter that was posted since.
     pub began: Micros,
     pub has_read_fresh_letter: bool,

@@ -8,6 +8,8 @@
 //! [leaves](crate::io::mail::Leaf), which fit in any letter. An edition goes by the number of its last leaf.
 
 mod reading;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 use std::sync::Arc;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Mark, Report};
 use crate::io::mail::{Bytes, Leaf};
+use crate::sync::SyncMessage;
 use crate::wire::Message;
 
 pub const LEAF_BYTES: usize = 4000;
@@ -155,7 +156,8 @@ impl Editions {
 fn chapters(messages: &[Message]) -> Vec<Vec<u8>> {
     let (mut chapters, mut bytes) = (vec![Vec::new()], 0);
     for message in messages {
-        if bytes >= CHAPTER_BYTES {
+        // Sweeps stay with the scope that precedes them.
+        if bytes >= CHAPTER_BYTES && !matches!(message, Message::Sync(SyncMessage::Sweeps(_))) {
             chapters.push(Vec::new());
             bytes = 0;
         }

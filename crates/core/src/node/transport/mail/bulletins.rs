@@ -3,12 +3,13 @@
 use super::Correspondent;
 use super::ration::ROUND;
 use super::shipments::MOST_SHIPMENTS;
-use crate::ids::{NodeId, PackId};
+use crate::ids::{NodeId, PackId, StartId};
 use crate::io::mail::{Letter, MAX_LETTER_BYTES};
 use crate::ledger::copies::PackCell;
 use crate::node::access::TransportMut;
 use crate::node::transport::peers::Peer;
 use crate::policy::Load;
+use crate::sync::Scope;
 use crate::wire::{Bulletin, Fate, Outcome};
 
 /// Ranges past these are left out of a bulletin, and so are sent again.
@@ -78,16 +79,14 @@ impl TransportMut<'_> {
         correspondent.airtime_at_bulletin = correspondent.count_airtime(now);
         correspondent.editions.hear(&report);
 
-        self.cx.sync.correspond(from, bulletin.scope.as_deref());
-        correspondent.is_edition_due |= is_new_start || correspondent.scope != bulletin.scope;
-        correspondent.scope = bulletin.scope;
         if is_new_start {
+            (correspondent.scope, correspondent.is_edition_due) = (None, true);
             correspondent.next_beacons = 0;
         }
 
         bulletin.asks.truncate(MOST_SHIPMENTS);
         correspondent.is_bulletin_due |= is_new_start || !bulletin.asks.is_empty();
-        correspondent.asks = bulletin.asks.as_slice().into();
+        correspondent.asks = bulletin.asks;
         correspondent.asks.sort_unstable();
         correspondent.refusals.retain(|pack, _| correspondent.asks.binary_search(pack).is_ok());
         correspondent.shipments.load = Some(Load { lanes: Vec::new(), ..bulletin.load }.bounded());
@@ -95,10 +94,24 @@ impl TransportMut<'_> {
             let age = self.cx.mission_time().saturating_sub(letter.written);
             meetings.gauges = now.checked_sub(age).map(|at| (bulletin.gauges, at));
         }
+        self.hear_scope(letter.writer, bulletin.scope);
         for (pack, fate) in bulletin.answers {
             self.hear_fate(from, pack, &fate, report.heard);
         }
         self.review_room(from);
+    }
+
+    /// Tells whether the correspondent's editions will have all of that scope from now on.
+    pub fn hear_scope(&mut self, writer: StartId, scope: Option<Box<Scope>>) -> bool {
+        self.cx.sync.correspond(writer.node, scope.as_deref());
+        let correspondent = self.correspondent(writer.node);
+        let is_latest = correspondent.latest.is_some_and(|(start, ..)| start == writer);
+        let is_old =
+            correspondent.scope.iter().zip(&scope).any(|(known, told)| known.exceeds(told));
+        if is_latest && !is_old && correspondent.scope != scope {
+            (correspondent.scope, correspondent.is_edition_due) = (scope, true);
+        }
+        is_latest
     }
 
     fn hear_fate(&mut self, from: NodeId, pack: PackId, fate: &Fate, heard: u64) {

@@ -141,8 +141,9 @@ impl TransportMut<'_> {
         let scope = &self.transport.scope_of(self.cx, to);
         let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope);
         messages.extend(Parcel::cut(self.cx.ledger.recalled()).map(SyncMessage::Compare));
-        // A signature stands for all that is in the signer's scope, so that must be known.
+        // A signature stands for all that is in the signer's scope, so each side must know the other's.
         if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
+            messages.extend(sync.scope().map(SyncMessage::Widen));
             messages.push(SyncMessage::Sweeps(sync.sweeps.known().news_for(&Default::default())));
         }
         messages.extend(start.map(SyncMessage::WrittenFor));
