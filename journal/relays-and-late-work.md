@@ -20,6 +20,7 @@ It now does so only when nobody has taken any for a while. And it would have kep
 
 With 15 rovers on real processes, 76.6% of the ceiling was on time, where the simulator has 78.2%, and had 71.2%. That run's audit had four
 failures to agree within 60 s, in 568 windows, all with the orbiter. It ran at 500 times real time on a busy machine, so 60 s were 0.12 s. They were not traced.
+The build before this change had eleven in the same run, and 68.8% on time.
 
 ## Late work
 
