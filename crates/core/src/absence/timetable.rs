@@ -58,8 +58,13 @@ impl Timetable {
             ages.insert(reader, age);
             let first = ways.partition_point(|way| way.0 < reader);
             for way in ways[first..].iter().take_while(|way| way.0 == reader) {
-                let heard =
-                    self.arrivals.get(way).map_or(now - age, |it| last_before(it, now - age));
+                // A way that will never open again would explain a silence for good.
+                let spans = self.arrivals.get(way);
+                let heard = match spans.and_then(|spans| spans.last()) {
+                    None if spans.is_some() => continue,
+                    Some(last) if last.end > now => last_before(&self.arrivals[way], now - age),
+                    _ => now - age,
+                };
                 queue.push(Reverse((now - heard, way.1)));
             }
         }

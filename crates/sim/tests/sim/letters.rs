@@ -1,5 +1,7 @@
 //! Links without a round trip.
 
+mod swarm;
+
 use corvid_core::ids::{Hash, NodeId};
 use corvid_core::io::Command;
 use corvid_core::ledger::ShardKey;
@@ -290,6 +292,18 @@ fn news_is_as_old_as_its_letter_also_to_a_node_that_it_is_passed_on_to() -> Outc
         let age = world.node(node).unwrap().inspect(3 * HOUR).heard(mars).ok_or("unheard")?;
         assert!((2 * HOUR - MINUTE..2 * HOUR + 16 * MINUTE).contains(&age), "{age}");
     }
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn the_letter_that_the_end_of_a_pass_cuts_off_is_repeated_in_the_next() -> Outcome {
+    let sky = Sky::default().down(HOUR, HOUR + 61 * SECOND).down(2 * HOUR, 2 * HOUR + MINUTE);
+    let mut world = sky.script().start();
+    let [mars, earth] = ends(&world);
+    world.put_now(mars, "raw/0", 45 * MB)?;
+    world.run_until(3 * HOUR)?;
+    assert!(has(&world, earth, "raw/0"));
     audited(world);
     Ok(())
 }

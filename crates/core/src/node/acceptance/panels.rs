@@ -20,8 +20,8 @@ const TURN: Millis = 2 * SECOND;
 /// Another node's proposal is left alone for a [`TURN`] that doubles with each attempt, up to this
 /// often. Otherwise two nodes that cannot see each other would outbid each other for ever.
 const MOST_DOUBLINGS: u32 = 11;
-/// The same if a party's news comes by letter, for which a round trip can take a day.
-const MOST_DOUBLINGS_BY_MAIL: u32 = 16;
+/// By letter a round trip can take a day, so there it goes on to this many times the age of the news.
+const AGES_A_PAUSE: u64 = 4;
 /// Votes wait while a term is changed. So a term that works stays for this many times as long as
 /// it took to open.
 const LEAST_STAY: u64 = 3;
@@ -286,9 +286,10 @@ impl AcceptanceMut<'_> {
         attendance: &Attendance,
         circle: Option<&Circle>,
     ) -> (Option<(Terms, Candidacy)>, Option<Millis>) {
-        let is_mailed = terms.parties().into_iter().any(|node| self.cx.postmark(node).is_some());
-        let most = if is_mailed { MOST_DOUBLINGS_BY_MAIL } else { MOST_DOUBLINGS };
-        let backoff = TURN << terms.attempts().min(most);
+        let mailed = terms.parties().into_iter().filter(|&node| self.cx.postmark(node).is_some());
+        let age = mailed.filter_map(|node| self.cx.age_of_news(node, self.cx.now)).min();
+        let longest = (age.unwrap_or(0).min(SOL / 4) * AGES_A_PAUSE).max(TURN << MOST_DOUBLINGS);
+        let backoff = longest.min(TURN << terms.attempts().min(2 * MOST_DOUBLINGS));
         let wait = match terms.proposed.last() {
             Some(term) if term.proposer.node != self.cx.me => backoff,
             // Proposals that cross spoil each other. This node's is the higher, so it goes first,

@@ -92,6 +92,10 @@ impl StorageMut<'_> {
 
     pub fn resume_piece(&mut self, piece: Piece) {
         let gaps = self.gaps_in(piece);
+        if gaps.is_empty() {
+            self.storage.spool.remove(&piece.pack);
+            return self.cx.effect(Effect::Mail(MailEffect::Unspool(piece.pack)));
+        }
         self.storage.spool.entry(piece.pack).or_default().extend(gaps);
         self.assemble_if_whole(piece.pack);
     }

@@ -162,6 +162,9 @@ impl TransportMut<'_> {
         self.suspend_pass(to);
         if let Some(correspondent) = self.transport.correspondents.get_mut(&to) {
             correspondent.count_airtime(self.cx.now);
+            if !correspondent.can_post {
+                correspondent.shipments.take_back(correspondent.serial);
+            }
             (correspondent.bytes_per_s, correspondent.can_post) = (None, false);
         }
     }

@@ -29,6 +29,8 @@ pub struct Shipments {
     line: BTreeSet<(u64, PackId)>,
     /// How each earlier shipment ended.
     past: BTreeMap<PackId, Past>,
+    /// The last letter that had pieces, and those.
+    last_pieces: (u64, Vec<Piece>),
     /// As the correspondent last told it.
     pub load: Option<Load>,
 }
@@ -127,6 +129,17 @@ impl Shipments {
         Some(shipment)
     }
 
+    /// Lines up again the pieces of the letter that was leaving when its pass ended.
+    pub fn take_back(&mut self, serial: u64) {
+        let (last, pieces) = std::mem::take(&mut self.last_pieces);
+        for piece in pieces.into_iter().filter(|_| last == serial) {
+            if let Some(shipment) = self.open.get_mut(&piece.pack) {
+                shipment.unsent.insert(piece.range());
+                self.line.insert((shipment.rank, piece.pack));
+            }
+        }
+    }
+
     pub fn doubt_all(&mut self) {
         self.open.values_mut().for_each(|shipment| shipment.is_doubted = true);
     }
@@ -158,6 +171,10 @@ impl Shipments {
             let grains = (room.saturating_sub(used) / data_scale / grain).max(1);
             let piece = Piece::of(pack, start..end.min(start + grains * grain));
             shipment.unsent.remove(piece.range());
+            if self.last_pieces.0 != letter.serial {
+                self.last_pieces = (letter.serial, Vec::new());
+            }
+            self.last_pieces.1.push(piece);
             letter.pieces.push((piece, Bytes::default()));
             used += piece.length * data_scale;
             shipment.covered = shipment.covered.saturating_sub(used);

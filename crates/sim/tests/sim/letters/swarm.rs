@@ -1,0 +1,70 @@
+//! The swarm with a hostile post, and the bugs that it must catch.
+
+use corvid_sim::swarm::{Case, FIRST_MAILED_SEED};
+
+/// Some mailed seeds take minutes, so these are among the quickest of the first sixty.
+const SEEDS: [[u64; 7]; 3] =
+    [[0, 1, 4, 7, 8, 11, 12], [13, 14, 15, 16, 17, 21, 31], [32, 37, 38, 43, 51, 52, 55]];
+
+fn check(seeds: &[u64]) {
+    for seed in seeds.iter().map(|seed| FIRST_MAILED_SEED + seed) {
+        Case::new(seed).run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+#[test]
+fn mailed_000() {
+    check(&SEEDS[0]);
+}
+
+#[test]
+fn mailed_013() {
+    check(&SEEDS[1]);
+}
+
+#[test]
+fn mailed_032() {
+    check(&SEEDS[2]);
+}
+
+#[test]
+fn a_piece_that_outlives_the_record_of_its_pack_is_deleted_before_it_comes_again() {
+    check(&[134, 343]);
+}
+
+#[cfg(debug_assertions)]
+mod planted {
+    use corvid_core::planted::Bug;
+    use corvid_sim::swarm::Failure;
+
+    use super::*;
+
+    fn is_caught(bug: Bug, words: &str) {
+        bug.plant();
+        let shows_it = |seed| match Case::new(FIRST_MAILED_SEED + seed).run() {
+            Err(Failure::Violations(found)) => found.iter().any(|it| it.contains(words)),
+            _ => false,
+        };
+        assert!(SEEDS.into_iter().flatten().any(shows_it), "no check found {bug:?}");
+    }
+
+    #[test]
+    fn merging_past_a_gap_is_caught() {
+        is_caught(Bug::MergePastGap, "state, and lacked some of");
+    }
+
+    #[test]
+    fn posting_before_the_sync_is_caught() {
+        is_caught(Bug::PostBeforeSync, "saved: ");
+    }
+
+    #[test]
+    fn crediting_light_time_to_a_lease_is_caught() {
+        is_caught(Bug::CreditLightTime, "lease: ");
+    }
+
+    #[test]
+    fn catching_up_on_a_replay_is_caught() {
+        is_caught(Bug::CatchUpOnReplay, "caught up");
+    }
+}
