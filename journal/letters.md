@@ -60,7 +60,7 @@ Of the swarm's first 401 mailed seeds, none broke a promise. Two failed by the f
 | Seed, from 3000000000 | What was late | Suspicion |
 | --- | --- | --- |
 | 109 | A saved pack on one disk after twelve calm hours | Stowed packs are woken a few at a time, and put back before a letter can be answered |
-| 132, 231 | Acceptance waits for a term | The pause between proposals doubled to 36 hours. It now follows the age of the news |
-| 303 | A term keeps an ended start after the calm | The same |
+| 132, 231 | Acceptance waits for a term | The pause between proposals doubled to 36 hours. It now follows the age of the news, and 132 still fails |
+| 303 | A term keeps an ended start after the calm | The same. It passes now |
 | 229 | A holder never gets its input | Not traced |
-| 380 | A repeat of a standing plan is not made | Not traced |
+| 380 | A repeat of a standing plan is not made | Not traced. It passes now |

@@ -6,6 +6,9 @@ use corvid_sim::swarm::{Case, FIRST_MAILED_SEED};
 const SEEDS: [[u64; 7]; 3] =
     [[0, 1, 4, 7, 8, 11, 12], [13, 14, 15, 16, 17, 21, 31], [32, 37, 38, 43, 51, 52, 55]];
 
+/// In these, a node loses power between posting a letter and the sync that it would have waited for.
+const CRASHING_SEEDS: [u64; 3] = [294, 487, 532];
+
 fn check(seeds: &[u64]) {
     for seed in seeds.iter().map(|seed| FIRST_MAILED_SEED + seed) {
         Case::new(seed).run().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
@@ -28,6 +31,11 @@ fn mailed_032() {
 }
 
 #[test]
+fn mailed_with_many_crashes() {
+    check(&CRASHING_SEEDS);
+}
+
+#[test]
 fn a_piece_that_outlives_the_record_of_its_pack_is_deleted_before_it_comes_again() {
     check(&[134, 343]);
 }
@@ -35,7 +43,7 @@ fn a_piece_that_outlives_the_record_of_its_pack_is_deleted_before_it_comes_again
 #[test]
 #[should_panic(expected = "repair: after the calm")]
 fn known_issue_a_loss_is_repaired_within_the_calm() {
-    check(&[303, 109]);
+    check(&[109]);
 }
 
 #[cfg(debug_assertions)]
@@ -51,12 +59,18 @@ mod planted {
             Err(Failure::Violations(found)) => found.iter().any(|it| it.contains(words)),
             _ => false,
         };
-        assert!(SEEDS.into_iter().flatten().any(shows_it), "no check found {bug:?}");
+        let mut seeds = CRASHING_SEEDS.into_iter().chain(SEEDS.into_iter().flatten());
+        assert!(seeds.any(shows_it), "no check found {bug:?}");
     }
 
     #[test]
     fn merging_past_a_gap_is_caught() {
         is_caught(Bug::MergePastGap, "state, and lacked some of");
+    }
+
+    #[test]
+    fn posting_before_the_sync_is_caught() {
+        is_caught(Bug::PostBeforeSync, "saved: ");
     }
 
     #[test]
