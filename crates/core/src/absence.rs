@@ -3,7 +3,8 @@
 //! The age of the news of a node says little: in a cut, all news grows old. So a node counts as
 //! *missed* only for the time in which most of its *circle*, the nodes that it usually meets, have
 //! been heard from without bringing news of it. It is *overdue* once it has been missed for clearly
-//! longer than it ever was before. That is a guess, so no promise may rest on it.
+//! longer than it ever was before, not counting its stated sleep.
+//! That is a guess, so no promise may rest on it.
 
 mod timetable;
 
@@ -30,6 +31,7 @@ const LEAST_CIRCLE: usize = 3;
 /// What a node has heard of the fleet. Each slice is indexed by [`NodeId`].
 pub struct News<'a> {
     pub fleet: &'a Fleet,
+    pub mission_time: Millis,
     /// The age of the latest news of each node, or `None` for one that is retired.
     pub ages: &'a [Option<Millis>],
     /// The nodes that a node says it meets.
@@ -50,6 +52,8 @@ pub struct Patterns {
 #[derive(Clone, Copy, Debug, Default)]
 struct Absence {
     missed_for: Millis,
+    /// The part of that in which it was to be awake.
+    unexcused: Millis,
     allowed: Millis,
 }
 
@@ -74,7 +78,7 @@ impl Absences {
 
     /// Whether the node has been missed for longer than its pattern allows, or is retired.
     pub fn is_overdue(&self, node: NodeId) -> bool {
-        self.nodes.get(node.index()).is_some_and(|it| it.missed_for > it.allowed)
+        self.nodes.get(node.index()).is_some_and(|it| it.unexcused > it.allowed)
     }
 
     /// How long the node's circle is known to have been without news of it. This stands still while
@@ -105,10 +109,15 @@ impl Absences {
         for (node, age) in fleet.ids().zip(news.ages) {
             let explained = circle_age(node).max(news.least_ages.get(&node).copied().unwrap_or(0));
             let missed_for = age.map_or(Millis::MAX, |age| age.saturating_sub(explained));
-            let before = std::mem::replace(&mut self.nodes[node.index()].missed_for, missed_for);
-            if missed_for < before / 2 {
+            let until = news.mission_time.saturating_sub(explained);
+            // No sleep is as long as the `silence`, which therefore rests on no wall clock.
+            let slept = fleet.power.of(node).slept_before(until, missed_for);
+            let unexcused = missed_for - if missed_for > fleet.silence { 0 } else { slept };
+            let absence = &mut self.nodes[node.index()];
+            let before = std::mem::replace(absence, Absence { missed_for, unexcused, ..*absence });
+            if missed_for < before.missed_for / 2 {
                 let longest = &mut self.patterns.longest[node.index()];
-                *longest = before.min(fleet.silence).max(*longest);
+                *longest = before.unexcused.min(fleet.silence).max(*longest);
             }
         }
         self.cut_off_for = circle_age(me);
@@ -177,7 +186,8 @@ impl News<'_> {
 mod tests {
     use super::*;
     use crate::fleet::NodeSpec;
-    use crate::time::HOUR;
+    use crate::power::Rhythm;
+    use crate::time::{HOUR, SOL};
 
     const ROVERS: [u16; 6] = [0, 1, 2, 3, 4, 5];
     const LANDERS: [u16; 3] = [6, 7, 8];
@@ -212,6 +222,8 @@ mod tests {
                 founders: 9,
                 escrow: Default::default(),
                 relays: Default::default(),
+                power: Default::default(),
+                scrub: 0,
                 kinds: [].into(),
             };
             let (ages, absences) = (vec![Some(0); 9], Absences::default());
@@ -229,6 +241,7 @@ mod tests {
                 let neighbours = |_| self.fleet.ids().collect();
                 let news = News {
                     fleet: &self.fleet,
+                    mission_time: self.now,
                     ages: &self.ages,
                     neighbours: &neighbours,
                     least_ages: &BTreeMap::new(),
@@ -278,6 +291,17 @@ mod tests {
     fn a_rover_of_a_fleet_that_has_no_cuts_is_soon_overdue() {
         let mut watcher = Watcher::new(6);
         watcher.pass(31, &[]);
+        assert_eq!(watcher.pass(2, &[3]), [3]);
+    }
+
+    #[test]
+    fn a_rover_that_sleeps_as_stated_is_overdue_only_once_it_fails_to_wake() {
+        let mut watcher = Watcher::new(6);
+        let times = [(41 * HOUR % SOL, 31 * HOUR % SOL)];
+        let Fleet { power, nodes, .. } = &mut watcher.fleet;
+        power.state(NodeId(3), &nodes[3], Rhythm::new(&times, None).unwrap());
+        watcher.pass(31, &[]);
+        assert_eq!(watcher.pass(10, &[3]), []);
         assert_eq!(watcher.pass(2, &[3]), [3]);
     }
 

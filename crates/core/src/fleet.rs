@@ -14,6 +14,7 @@ pub use self::carriage::LetterPairs;
 pub use self::escrow::{Escrow, Place, Since};
 use crate::ids::NodeId;
 use crate::needs::Needs;
+use crate::power::Power;
 use crate::time::{Millis, SECOND};
 
 /// Any three of four can open the first term.
@@ -75,6 +76,13 @@ pub struct Kind {
     pub absent: bool,
 }
 
+impl Kind {
+    /// Whether a run can go on after a shutdown.
+    pub fn keeps_checkpoints(&self) -> bool {
+        self.command.iter().flatten().any(|word| word.contains("{checkpoint}"))
+    }
+}
+
 /// Bounds on one run. The runner has a default for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
@@ -100,12 +108,15 @@ pub struct Fleet {
     pub max_drift_ppm: u32,
     /// A node unheard of for this long no longer counts as holding its copies.
     pub silence: Millis,
+    /// Each node reads all that it stores once in this time, to find rot.
+    pub scrub: Millis,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeSpec>,
     /// How many of them the fleet began with.
     pub founders: usize,
     pub escrow: Escrow,
     pub relays: Relays,
+    pub power: Power,
     pub kinds: BTreeMap<String, Kind>,
 }
 

@@ -75,6 +75,8 @@ pub enum Event {
     /// The job's program has ended, so its slot is free. [`Self::Finished`] or [`Self::Failed`]
     /// follows once the bytes are durable. A driver that does not wait for that leaves this out.
     Exited(JobId),
+    /// A checkpoint of the job is durable, from which a later run will go on.
+    Progressed(JobId),
     /// The program ended well and left this output.
     Finished {
         job: JobId,

@@ -21,6 +21,7 @@ pub mod packed;
 pub mod plan;
 pub mod planted;
 pub mod policy;
+pub mod power;
 pub mod record;
 mod recount;
 pub mod sync;

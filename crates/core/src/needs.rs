@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{Fleet, NodeSpec};
 use crate::ids::NodeId;
 use crate::plan::{Block, BlockKey, BlockKeys};
+use crate::time::{MINUTE, Millis};
 
 /// The needs that a kind, or a block of tasks, states.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,18 +62,25 @@ pub struct Demand<'a> {
     /// The operator's limit, which no plan can raise.
     most_memory_bytes: Option<u64>,
     nodes: [Option<&'a [NodeId]>; 2],
+    /// The planner's runtime, if it must pass in one go and some node may sleep or tire before.
+    unbroken: Option<Millis>,
 }
 
 impl Block {
     pub fn demand<'a>(&'a self, fleet: &'a Fleet) -> Demand<'a> {
-        Demand::new(fleet, &self.kind, &self.keys)
+        Demand::new(fleet, &self.kind, &self.keys).lasting(&self.kind, self.runtime)
     }
 }
 
 impl<'a> Demand<'a> {
     pub fn new(fleet: &'a Fleet, kind: &str, keys: &'a BlockKeys) -> Self {
-        let mut demand =
-            Self { fleet, share: Share::default(), most_memory_bytes: None, nodes: [None; 2] };
+        let mut demand = Self {
+            fleet,
+            share: Share::default(),
+            most_memory_bytes: None,
+            nodes: [None; 2],
+            unbroken: None,
+        };
         if let Some(kind) = fleet.kinds.get(kind) {
             let memory_bytes = kind.needs.memory_bytes.or(kind.limits.memory_bytes);
             demand.share = Share { cores: kind.needs.cores.unwrap_or(1), memory_bytes };
@@ -90,6 +98,19 @@ impl<'a> Demand<'a> {
         demand
     }
 
+    /// Goes by the planner's estimate and not by what was learned, so that all nodes agree on the hosts.
+    pub fn lasting(self, kind: &str, runtime: Millis) -> Self {
+        let is_free = self.fleet.power.is_ample_for(runtime.saturating_mul(self.cores().into()))
+            || self.fleet.kinds.get(kind).is_some_and(|kind| kind.keeps_checkpoints());
+        Self { unbroken: (!is_free).then_some(runtime), ..self }
+    }
+
+    /// The longest runtime at speed 1 that the node can give such a task in one go.
+    fn reach(&self, node: NodeId) -> Millis {
+        let longest = self.fleet.power.of(node).longest_run(self.cores());
+        longest.map_or(Millis::MAX, |it| (it as f64 * self.fleet.node(node).speed) as Millis)
+    }
+
     pub fn cores(&self) -> u32 {
         self.share.cores
     }
@@ -101,6 +122,7 @@ impl<'a> Demand<'a> {
             self.share.cores <= spec.slots
                 && memory.is_none_or(|(needed, has)| needed <= has)
                 && self.allows(node)
+                && self.unbroken.is_none_or(|runtime| runtime <= self.reach(node))
         })
     }
 
@@ -117,7 +139,7 @@ impl<'a> Demand<'a> {
     }
 
     fn is_plain(&self) -> bool {
-        self.share == Share::default() && self.nodes == [None; 2]
+        self.share == Share::default() && self.nodes == [None; 2] && self.unbroken.is_none()
     }
 
     fn allows(&self, node: NodeId) -> bool {
@@ -157,6 +179,15 @@ impl<'a> Demand<'a> {
         }
         if self.hosts().next().is_some() {
             return Err(("verify", "it takes two nodes, but only one can run these tasks".into()));
+        }
+        let but_for_sleep = Self { unbroken: None, ..*self }.hosts();
+        if let Some(reach) = but_for_sleep.map(|node| self.reach(node)).max() {
+            let cause = format!(
+                "no node can finish these tasks: `awake` and `slot_hours` allow a runtime of {}m at \
+                 most; split them, or have their kind keep a {{checkpoint}}",
+                reach / MINUTE
+            );
+            return Err(("runtime", cause));
         }
         let allowed =
             || self.fleet.ids().filter(|&id| self.allows(id)).map(|id| self.fleet.node(id));

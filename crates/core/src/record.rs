@@ -17,6 +17,7 @@ use crate::ledger::{Shard, ShardKey};
 use crate::migrate::frozen;
 use crate::node::{Missing, Prints, PrintsKey, Remains};
 use crate::pack::{Item, Label, SharedManifest};
+use crate::power::Spending;
 use crate::sync::Bookmark;
 use crate::time::Millis;
 
@@ -89,6 +90,7 @@ pub enum Record {
     Bookmarks(NodeId, Vec<(StartId, Bookmark)>),
     /// Shards of finished work, numbered in order.
     Volume(u32, Arc<Volume>),
+    Spending(Spending),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,6 +125,7 @@ pub enum RecordKey {
     Trend,
     Bookmarks(NodeId),
     Volume(u32),
+    Spending,
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -169,6 +172,7 @@ impl Record {
             Self::Sent(first, _) => RecordKey::Sent(*first),
             Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,
+            Self::Spending(_) => RecordKey::Spending,
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Trend(_) => RecordKey::Trend,

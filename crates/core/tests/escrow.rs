@@ -28,6 +28,8 @@ fn fleet(nodes: &[(Role, Place)], founders: usize) -> Fleet {
         founders,
         escrow: Escrow { places, ..Escrow::default() },
         relays: Default::default(),
+        power: Default::default(),
+        scrub: 0,
         kinds: BTreeMap::new(),
     }
 }

@@ -30,6 +30,8 @@ fn fleet() -> Fleet {
         founders: 0,
         escrow: Default::default(),
         relays: Default::default(),
+        power: Default::default(),
+        scrub: 0,
         kinds,
     }
 }

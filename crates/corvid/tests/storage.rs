@@ -34,6 +34,7 @@ async fn basin(rover_storage: &str, landers: u32, options: Options) -> Basin {
         r#"
         name = "basin"
         max_drift_ppm = 200
+        scrub = "6h"
         node = [
             {{ name = "rover", role = "rover", storage = "{rover_storage}", slots = 1 }},
             {{ name = "lander-{{1..{landers}}}", role = "lander", storage = "1 GB", slots = 1 }},

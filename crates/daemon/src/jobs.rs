@@ -185,7 +185,9 @@ async fn run(
     }
     let store = handle.store();
     let stop = async { drop(stopped.await) };
-    let mut outcome = runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended).await;
+    let progressed = || handle.tell(Event::Progressed(job.id));
+    let mut outcome =
+        runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended, progressed).await;
     taken.lock().take();
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
     let has_changed = !handle.0.programs.is_unchanged(&job.kind, program);

@@ -8,13 +8,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use corvid_core::ids::PackId;
-use corvid_core::time::{HOUR, MINUTE, Millis};
+use corvid_core::time::{MINUTE, Millis};
 use corvid_store::{CHUNK_BYTES, Error, Reader, SCRUB_PLACE, Store};
 
 use crate::handle::{Handle, on_disk};
 
-/// The time for one pass, unless that takes more real reading than these limits allow.
-const PASS: Millis = 6 * HOUR;
+/// A pass takes the fleet's `scrub`, unless that is more real reading than these limits allow.
 const MAX_BYTES_PER_SECOND: f64 = 32e6;
 /// However small it is, a pack costs a lookup and a seek, and a stowed one some memory.
 const MAX_PACKS_PER_SECOND: f64 = 100.0;
@@ -26,7 +25,7 @@ const TRIP_BYTES: u64 = 8 << 20;
 pub async fn run(handle: Handle) {
     let time_scale = handle.settings().time_scale();
     let gap = Duration::from_millis(GAP).div_f64(time_scale).max(SHORTEST_GAP);
-    let pass = Duration::from_millis(PASS).div_f64(time_scale);
+    let pass = Duration::from_millis(handle.fleet().scrub).div_f64(time_scale);
     let mut scrub = Scrub::resume(handle.store().clone(), handle.settings().data.join(SCRUB_PLACE));
     // What the pace allows, less what has been read. A pack is finished on credit, since a node that
     // restarts often would otherwise never get through a large one.

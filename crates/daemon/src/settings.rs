@@ -203,6 +203,10 @@ impl Settings {
         toml::to_string(self)
     }
 
+    pub(crate) fn work_folder(&self) -> PathBuf {
+        self.data.join("work")
+    }
+
     pub fn time_scale(&self) -> f64 {
         self.rehearsal.as_ref().map_or(1.0, |rehearsal| rehearsal.time_scale)
     }

@@ -18,6 +18,11 @@ use crate::programs::Guard;
 use crate::settings::{ClockFault, Settings, SettingsError, read_toml};
 use crate::vouches::Vouches;
 
+/// Beside each run, two may be suspended, and the task of another may have gone to a peer.
+const CHECKPOINTS_A_SLOT: usize = 4;
+/// Checkpoints take at most one part in this many of a node's `storage`.
+const CHECKPOINT_SHARE: u64 = 20;
+
 /// Enough for the commits that delete packs and exchange acknowledgments on a full disk.
 const RESERVE_BYTES: u64 = 16 << 20;
 const LEAST_RESERVE_BYTES: u64 = 1 << 20;
@@ -217,7 +222,13 @@ impl Setup {
             sandbox: settings.sandbox.unwrap_or(true),
             private: private.into_iter().cloned().collect(),
             readable: settings.readable.clone(),
-            ..corvid_runner::Settings::new(settings.data.join("work"))
+            checkpoints: corvid_runner::Allowance {
+                files: CHECKPOINTS_A_SLOT * self.fleet.node(self.me).slots as usize,
+                bytes: self.fleet.node(self.me).storage_bytes
+                    / settings.data_scale()
+                    / CHECKPOINT_SHARE,
+            },
+            ..corvid_runner::Settings::new(settings.work_folder())
         }
         .for_slots(self.fleet.node(self.me).slots)
     }

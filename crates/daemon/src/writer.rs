@@ -121,6 +121,8 @@ impl Writer {
         // Without the room that is on its way back, the node would delete as much again.
         let free_bytes =
             free_bytes + garbage_bytes + partial_bytes + self.handle.counters().spool_bytes.get();
+        let metadata_bytes =
+            metadata_bytes + corvid_runner::checkpoint_bytes(&self.handle.settings().work_folder());
         self.handle.tell(Event::Disk { metadata_bytes, free_bytes });
         Ok(())
     }

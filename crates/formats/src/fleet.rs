@@ -7,13 +7,15 @@ use corvid_core::fleet::{Escrow, Fleet, Kind, Limits, NodeSpec, Place, Relays, R
 use corvid_core::ids::NodeId;
 use corvid_core::needs::Demand;
 use corvid_core::plan::{BlockKeys, Each};
-use corvid_core::time::{HOUR, Millis};
+use corvid_core::power::Power;
+use corvid_core::time::{HOUR, Millis, SOL};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
 use crate::block::{Filler, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
 use crate::numbers::keep_in_toml;
+use crate::power::read_rhythm;
 use crate::source::{Error, Flaw, Source};
 use crate::values::{parse_duration, parse_rate, parse_size};
 
@@ -24,6 +26,8 @@ const MAX_DRIFT_PPM: u32 = 100_000;
 /// A node's name is also a host's and a folder's.
 const MAX_LABEL_BYTES: usize = 63;
 const DEFAULT_SILENCE: Millis = 48 * HOUR;
+/// A full rover then reads about as much as its instrument writes.
+const DEFAULT_SCRUB: Millis = 7 * SOL;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +35,7 @@ struct FleetFile {
     name: String,
     max_drift_ppm: u32,
     silence: Option<String>,
+    scrub: Option<String>,
     #[serde(default)]
     foreign_relays: Vec<String>,
     node: Vec<NodeBlock>,
@@ -51,6 +56,8 @@ struct NodeBlock {
     speed: Option<f64>,
     radio: Option<String>,
     produces: Option<String>,
+    awake: Option<String>,
+    slot_hours: Option<f64>,
     basin: Option<String>,
     team: Option<String>,
 }
@@ -135,13 +142,16 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
     let none = Each::default();
     let plain = Filler::first(&none);
     let silence = plain.optional("silence", &file.silence, positive(parse_duration))?;
+    let silence = silence.unwrap_or(DEFAULT_SILENCE);
+    let scrub = plain.optional("scrub", &file.scrub, positive(parse_duration))?;
 
-    let (mut nodes, mut escrow) = (Vec::new(), Escrow::default());
+    let (mut nodes, mut escrow, mut power) = (Vec::new(), Escrow::default(), Power::default());
     let (mut taken, mut relays) = (FxHashSet::default(), Relays::default());
     each_block("node", &file.node, |_, block| {
         block.each.repeat(|filler| {
             let (spec, names) = (block.spec(filler)?, filler.names("name", &block.name)?);
             let place = block.place(filler)?;
+            let rhythm = read_rhythm(filler, &block.awake, block.slot_hours, silence)?;
             if nodes.len() + names.len() > MAX_NODES {
                 return Err(Flaw::at("name", format!("the fleet has more than {MAX_NODES} nodes")));
             }
@@ -156,6 +166,7 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
                 if block.role == RoleKey::Relay {
                     relays.nodes.insert(NodeId(nodes.len() as u16));
                 }
+                power.state(NodeId(nodes.len() as u16), &spec, rhythm.clone());
                 nodes.push(NodeSpec { name, ..spec.clone() });
             }
             Ok(())
@@ -182,16 +193,17 @@ fn build(file: FleetFile, source: &Source) -> Result<Fleet, Flaw> {
         }
     }
 
-    let silence = silence.unwrap_or(DEFAULT_SILENCE);
     let (name, max_drift_ppm, founders) = (file.name, file.max_drift_ppm, nodes.len());
     let mut fleet = Fleet {
         name,
         max_drift_ppm,
         silence,
+        scrub: scrub.unwrap_or(DEFAULT_SCRUB),
         nodes,
         founders,
         escrow,
         relays,
+        power,
         kinds: BTreeMap::new(),
     };
     check_teams(&fleet).map_err(|cause| Flaw::at("node", cause))?;
@@ -292,7 +304,14 @@ impl KindTable {
         let (command, needs) = (self.command, needs.read(plain, fleet)?);
         let checks_writes = self.checks_writes.unwrap_or(is_built_in(command.as_deref()));
         let absent = false;
-        Ok(Kind { version, command, limits, needs, readable, environment, checks_writes, absent })
+        let prints = !command.iter().flatten().any(|word| word.contains("{output}"));
+        let kind =
+            Kind { version, command, limits, needs, readable, environment, checks_writes, absent };
+        if prints && kind.keeps_checkpoints() {
+            let cause = "{checkpoint} needs {output}, since what an earlier run printed is lost";
+            return Err(Flaw::at("command", cause));
+        }
+        Ok(kind)
     }
 }
 

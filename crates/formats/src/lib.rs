@@ -9,6 +9,7 @@ mod fleet;
 mod needs;
 mod numbers;
 mod plan;
+mod power;
 mod quotes;
 pub mod scenario;
 mod source;

@@ -132,6 +132,7 @@ fn rovers(shape: &Shape, name: &str, storage: u64, slots: u32) -> String {
     let megabytes = |bytes: u64| format!("{} MB", bytes.div_ceil(1_000_000));
     node(name, "rover", &megabytes(storage), slots, "40 Mbit/s")
         + &format!("produces = \"{}\"\n", megabytes(produces))
+        + &shape.regime.awake().unwrap_or_default()
 }
 
 pub fn node(name: &str, role: &str, storage: &str, slots: u32, radio: &str) -> String {

@@ -102,6 +102,12 @@ impl Regime {
         Vec::from_iter((self == Self::Storm).then(|| start..start + f64::from(sols) / 2.0 * SOL))
     }
 
+    /// The rovers' `awake` key, if they sleep.
+    pub(crate) fn awake(self) -> Option<String> {
+        let dusk = (DUSK * 24.0 * 60.0).round() as u32;
+        self.nights(1).next().map(|_| format!("awake = \"00:00-{}:{:02}\"\n", dusk / 60, dusk % 60))
+    }
+
     /// When the rovers are off.
     pub(crate) fn nights(self, sols: u32) -> impl Iterator<Item = Range<f64>> {
         let count = if matches!(self, Self::NightsOff | Self::Year) { sols } else { 0 };

@@ -12,6 +12,7 @@ use corvid_core::time::{HOUR, MINUTE, Millis};
 
 use crate::lanes::{ahead, rate};
 use crate::routes::Routes;
+use crate::sleepers;
 use crate::tuning::{Claims, Tuning, Work};
 
 /// No cut lasts longer, so a node that is silent for this long is presumed lost.
@@ -114,9 +115,13 @@ pub fn leased(
     let claim = |(orphan, work): Pick| {
         let span = orphans[orphan].span.min(24 * HOUR);
         let left = orphans[orphan].urgency.due.saturating_sub(view.now).max(span / 8);
-        Claim { orphan, work, lease: ((span as f64 * tuning.lease) as Millis).min(left) }
+        let wait = sleepers::wait_for(view, view.me, work, orphans[orphan].urgency.due);
+        let lease = ((span as f64 * tuning.lease) as Millis).min(left).max(wait.unwrap_or(0));
+        Claim { orphan, work, lease }
     };
-    picks.into_iter().filter(|&(_, work)| work > 0).map(claim).collect()
+    let can_wait = sleepers::in_good_hands(view, orphans);
+    let is_wanted = |&(orphan, work): &Pick| work > 0 && !can_wait(&orphans[orphan]);
+    picks.into_iter().filter(is_wanted).map(claim).collect()
 }
 
 impl Estate<'_> {

@@ -5,6 +5,7 @@ use corvid_core::policy::{Lot, View};
 use corvid_core::time::Millis;
 
 use crate::routes::{Routes, Target};
+use crate::sleepers;
 
 /// The work dealt so far to each host, from the plan being minted.
 #[derive(Default)]
@@ -27,8 +28,8 @@ impl Hosting {
         }
         let finish = |&node: &NodeId| {
             let spec = view.fleet.node(node);
-            let work = (self.dealt[node.index()] + lot.work) as f64;
-            let running = (work / (f64::from(spec.slots) * spec.speed)) as Millis;
+            let work = self.dealt[node.index()] + lot.work;
+            let running = sleepers::time_for(view, node, spec.slots, work);
             let fetching = lot.site.map_or(0, |site| routes.delay(view, site, Target::Node(node)));
             let finish = view.silence(node).saturating_add(fetching).saturating_add(running);
             (view.absences.is_overdue(node), finish, node)

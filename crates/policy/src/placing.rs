@@ -6,6 +6,7 @@ use corvid_core::policy::{Lot, View};
 use corvid_core::time::Millis;
 
 use crate::routes::Routes;
+use crate::sleepers;
 use crate::tuning::{Tuning, Work};
 
 /// The work dealt so far to each node, from the plan being minted.
@@ -33,7 +34,8 @@ pub fn place(
         _ => view.me,
     };
     dealer.dealt[holder.index()] += lot.work;
-    (holder, (span as f64 * tuning.lease) as Millis)
+    let wait = sleepers::wait_for(view, holder, lot.work, lot.urgency.due);
+    (holder, ((span as f64 * tuning.lease) as Millis).max(wait.unwrap_or(0)))
 }
 
 /// The node that would finish the lot soonest, among those heard of lately and expected back.
@@ -42,9 +44,9 @@ fn deal(routes: &mut Routes, dealer: &Dealer, view: &View<'_>, lot: &Lot) -> Nod
     let finish = |node: NodeId| {
         let spec = view.fleet.node(node);
         let slots = view.profile(node).map_or(spec.slots, |profile| profile.slots);
-        let away = view.last_heard(node)?.saturating_mul(2);
-        let work = (dealer.dealt[node.index()] + lot.work) as f64;
-        let finish = away + (work / (f64::from(slots.max(1)) * spec.speed)) as Millis;
+        let away = sleepers::awake_part(view, node, view.last_heard(node)?).saturating_mul(2);
+        let work = dealer.dealt[node.index()] + lot.work;
+        let finish = away.saturating_add(sleepers::time_for(view, node, slots, work));
         let in_time =
             view.now + finish.min(span / 2) <= routes.last_chance(view, node, lot.urgency);
         let reliable = spec.role > Role::Rover || away < span / 4;

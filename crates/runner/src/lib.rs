@@ -7,6 +7,7 @@
 //!
 //! A program that makes a [`Runner`] must call [`intercept`] first thing in `main`.
 
+mod checkpoints;
 mod doubt;
 mod machine;
 mod order;
@@ -28,6 +29,7 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tempfile::TempPath;
 use tokio::sync::watch;
 
+pub use crate::checkpoints::{Allowance, checkpoint_bytes};
 pub use crate::doubt::Doubt;
 use crate::protocol::Verdict;
 use crate::slot::Slot;
@@ -38,7 +40,7 @@ pub const WORLD_VARIABLE: &str = "CORVID_WORLD";
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Where tasks work. The runner owns this folder, and empties it on start.
+    /// Where tasks work. The runner owns this folder, and on start empties it of all but checkpoints.
     pub dir: PathBuf,
     /// The node's speed, by which runtimes are divided.
     pub speed: f64,
@@ -56,6 +58,7 @@ pub struct Settings {
     pub world: Option<PathBuf>,
     /// The most that a run may keep in memory of its output and scratch files, for each of its cores.
     pub file_bytes: u64,
+    pub checkpoints: Allowance,
     /// The folder that holds `proc` and `sys`, in which the kernel tells of memory.
     pub machine: PathBuf,
 }
@@ -72,6 +75,7 @@ impl Settings {
             readable: Vec::new(),
             world: env::var_os(WORLD_VARIABLE).map(PathBuf::from),
             file_bytes: u64::MAX,
+            checkpoints: Allowance { files: usize::MAX, bytes: u64::MAX },
             machine: "/".into(),
         }
     }
@@ -150,7 +154,7 @@ impl Runner {
         }
         // The wardens of an earlier start may still be removing their folders. Ours get other
         // names, so whatever this misses is harmless.
-        let _ = warden::empty_folder(&settings.dir);
+        let _ = warden::empty_but_for(&settings.dir, Some(checkpoints::FOLDER));
         settings.dir = fs::create_dir_all(&settings.dir)
             .and_then(|()| path::absolute(&settings.dir))
             .map_err(|cause| Error::Folder { path: settings.dir.clone(), cause })?;
@@ -180,11 +184,11 @@ impl Runner {
         inputs: Vec<Input>,
         stop: impl Future<Output = ()>,
     ) -> Outcome {
-        self.run_suspendably(job, kind, inputs, stop, watch::channel(false).1).await
+        self.run_suspendably(job, kind, inputs, stop, watch::channel(false).1, || ()).await
     }
 
     /// As [`run`](Self::run), but the job's processes and its time limit stand still while
-    /// `suspended` has been changed to true.
+    /// `suspended` has been changed to true. It calls `progressed` for each checkpoint that is durable.
     pub async fn run_suspendably(
         &self,
         job: &Job,
@@ -192,6 +196,7 @@ impl Runner {
         inputs: Vec<Input>,
         stop: impl Future<Output = ()>,
         suspended: watch::Receiver<bool>,
+        progressed: impl Fn(),
     ) -> Outcome {
         assert_eq!(inputs.len(), job.inputs.len(), "inputs of {}", job.name);
         let mut slot = match self.take_slot() {
@@ -202,7 +207,7 @@ impl Runner {
         let order = order::for_job(job, kind, &self.settings, spool);
         let spool = self.settings.dir.join(&order.spool);
         let ended = tokio::select! {
-            verdict = slot.run(&order, job, inputs, suspended) => verdict.map_err(Outcome::Aborted),
+            verdict = slot.run(&order, job, inputs, suspended, progressed) => verdict.map_err(Outcome::Aborted),
             () = stop => Err(Outcome::Stopped),
         };
         match ended {

@@ -7,8 +7,9 @@ use corvid_core::fleet::Kind;
 use corvid_core::io::Job;
 use corvid_core::time::{MINUTE, Millis};
 
+use crate::checkpoints::Locker;
 use crate::protocol::{
-    Access, INPUTS, InputFile, InputForm, Limits, OUTPUT, Order, OutputForm, Program,
+    Access, CHECKPOINT, INPUTS, InputFile, InputForm, Limits, OUTPUT, Order, OutputForm, Program,
 };
 use crate::{Settings, WORLD_VARIABLE};
 
@@ -69,6 +70,7 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: String) -> Or
         temporary: temporary_variables(kind, &limits),
         inputs,
         output,
+        checkpoint: kind.keeps_checkpoints().then(|| Locker::of(job, kind, settings)),
         limits,
         access,
         checks_writes,
@@ -125,7 +127,7 @@ fn fill(template: &[String], inputs: &[InputFile], args: &[String]) -> Vec<Strin
         match word.as_str() {
             "{inputs}" => command.extend(inputs.iter().map(|it| format!("{INPUTS}/{}", it.name))),
             "{args}" => command.extend_from_slice(args),
-            _ => command.push(word.replace("{output}", OUTPUT)),
+            _ => command.push(word.replace("{output}", OUTPUT).replace("{checkpoint}", CHECKPOINT)),
         }
     }
     command

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Doubt;
+use crate::checkpoints::Locker;
 
 pub const SUBCOMMAND: &str = "warden";
 pub const PROBE: &str = "warden-probe";
@@ -23,11 +24,14 @@ pub const SUSPEND: u8 = b'S';
 pub const RESUME: u8 = b'R';
 /// Says that every input was read to its end without error, and so is verified.
 pub const GO: u8 = b'!';
+/// An empty frame before the verdict says that a checkpoint is durable.
+pub const PROGRESSED: [u8; 4] = [0; 4];
 
 /// Names that a task sees, from its working folder. They are the same on every node, so a program
 /// that writes them into its output still gives the same bytes.
 pub const INPUTS: &str = "../in";
 pub const OUTPUT: &str = "output";
+pub const CHECKPOINT: &str = "checkpoint";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Order {
@@ -39,6 +43,7 @@ pub struct Order {
     pub temporary: Vec<String>,
     pub inputs: Vec<InputFile>,
     pub output: OutputForm,
+    pub checkpoint: Option<Locker>,
     pub limits: Limits,
     /// `None` turns the sandbox off.
     pub access: Option<Access>,

@@ -62,7 +62,8 @@ impl Slot {
         order: &Order,
         job: &Job,
         inputs: Vec<Input>,
-        suspended: watch::Receiver<bool>,
+        mut suspended: watch::Receiver<bool>,
+        progressed: impl Fn(),
     ) -> Result<Verdict, Error> {
         self.send(&[ORDER]).await?;
         self.send(&protocol::encode(order).map_err(Error::Warden)?).await?;
@@ -70,7 +71,12 @@ impl Slot {
             self.send_input(input, name, extent.blob.size).await?;
         }
         self.send(&[GO]).await?;
-        self.await_verdict(suspended).await.map_err(Error::Warden)
+        loop {
+            match &self.await_frame(&mut suspended).await.map_err(Error::Warden)?[..] {
+                [] => progressed(),
+                verdict => return protocol::decode(verdict).map_err(Error::Warden),
+            }
+        }
     }
 
     async fn send_input(&mut self, input: Input, name: &str, size: u64) -> Result<(), Error> {
@@ -97,7 +103,7 @@ impl Slot {
         self.socket.write_all(bytes).await.map_err(Error::Warden)
     }
 
-    async fn await_verdict(&mut self, mut suspended: watch::Receiver<bool>) -> io::Result<Verdict> {
+    async fn await_frame(&mut self, suspended: &mut watch::Receiver<bool>) -> io::Result<Vec<u8>> {
         loop {
             self.socket.flush().await?;
             tokio::select! {
@@ -110,7 +116,7 @@ impl Slot {
         }
         let mut body = vec![0; self.socket.read_u32_le().await? as usize];
         self.socket.read_exact(&mut body).await?;
-        protocol::decode(&body)
+        Ok(body)
     }
 
     /// Returns when the warden has killed its task and exited.

@@ -1,6 +1,6 @@
 //! What is durable on one node.
 
-use corvid_core::ids::{Hash, PackId};
+use corvid_core::ids::{Hash, PackId, TaskId};
 use corvid_core::io::Write;
 use corvid_core::pack::{Blob, Extent, SharedManifest};
 use corvid_core::record::{Record, RecordKey};
@@ -9,6 +9,7 @@ use postcard::experimental::serialized_size;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
+use crate::agenda::Micros;
 use crate::spool::Spool;
 
 /// How much of a fetch can be waiting for a sync when the power goes.
@@ -25,6 +26,8 @@ pub struct Disk {
     packs: FxHashMap<PackId, PackBytes>,
     stowed: PackSet,
     pub spool: Spool,
+    /// How much of its run each task need not do again.
+    pub checkpoints: FxHashMap<TaskId, Micros>,
     pack_bytes: u64,
     metadata_bytes: u64,
     /// Spares the scrub a search of the disks that no fault has touched.

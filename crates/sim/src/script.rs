@@ -9,7 +9,7 @@ use corvid_formats::scenario::RawItem;
 
 use crate::{Error, Options, Simulation};
 
-/// A fleet with the synthetic kind `work`, and no contacts until [`Simulation::connect`].
+/// A fleet with the synthetic kind `work`, a `scrub` of 6 hours, and no contacts until [`Simulation::connect`].
 ///
 /// ```
 /// use corvid_core::time::MINUTE;
@@ -106,7 +106,7 @@ impl Script {
             self.blocks
         );
         let fleet = format!(
-            "name = \"script\"\nmax_drift_ppm = 200\n{}[kind.work]\nsynthetic = true\n",
+            "name = \"script\"\nmax_drift_ppm = 200\nscrub = \"6h\"\n{}[kind.work]\nsynthetic = true\n",
             self.nodes
         );
         let mut files = vec![("scenario.toml".to_owned(), scenario), ("fleet.toml".into(), fleet)];

@@ -543,6 +543,15 @@ pub struct NodeStatus {
     pub heard_s: Option<f64>,
     /// Fewer than it has, while it is throttled.
     pub slots: u32,
+    /// Only while it is out of contact and asleep by its `awake` hours.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wakes_in_s: Option<f64>,
+    /// The slot time that it may spend in a sol, if it has `slot_hours`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub budget_s: Option<f64>,
+    /// What is left of that. Only for the answering node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub budget_left_s: Option<f64>,
     /// Tasks that it last said it has yet to run.
     pub queue: Option<u32>,
     pub storage_bytes: u64,

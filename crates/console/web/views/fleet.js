@@ -144,6 +144,7 @@ function disk(node) {
     "span.state",
     meter(bytes, whole, tone),
     `${used} of ${size(whole)}${runway}`,
+    node.wakes_in_s > 0 && h("span.badge", "asleep"),
     node.short_of_links && h("span.badge", "short of links"),
   );
 }

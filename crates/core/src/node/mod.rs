@@ -99,6 +99,7 @@ impl Node {
             Event::Mail(event) => self.handle_mail(event),
             Event::Fetched(_, manifest) => self.storage_mut().fetched(manifest),
             Event::FetchFailed(peer, pack) => self.storage_mut().fetch_failed(peer, pack),
+            Event::Progressed(job) => self.work_mut().job_progressed(job),
             Event::Exited(job) => self.work_mut().job_exited(job),
             Event::Finished { job, output, blob, unsure } => {
                 self.work_mut().job_ended(job, output, blob, End::Finished { unsure })

@@ -158,7 +158,7 @@ impl Plan {
             );
             return Err(PlanError::of_key("kind", cause));
         }
-        let demand = Demand::new(fleet, &def.kind, &def.keys);
+        let demand = Demand::new(fleet, &def.kind, &def.keys).lasting(&def.kind, def.runtime);
         demand.check(def.verify).map_err(|(key, cause)| PlanError::of_key(key, cause))?;
         templates.name.check_names().map_err(|error| PlanError::of_key("name", error))?;
         for (_, input) in &templates.inputs {

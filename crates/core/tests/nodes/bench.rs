@@ -86,6 +86,8 @@ impl Bench {
             founders,
             escrow: Default::default(),
             relays: Default::default(),
+            power: Default::default(),
+            scrub: 0,
             kinds: [(KIND.into(), Kind::default())].into(),
         });
         let (hosts, lanes, runs, accepted, finals, slow_jobs, unsure) = Default::default();

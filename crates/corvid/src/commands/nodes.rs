@@ -63,6 +63,15 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
     for node in nodes.iter().filter(|node| node.lost_packs > 0) {
         text.line(words::loss(&node.node, node.lost_packs));
     }
+    for NodeStatus { node, wakes_in_s, budget_s, budget_left_s, .. } in nodes {
+        if let Some(left) = wakes_in_s {
+            text.line(format!("{node} is asleep, and wakes in {}", words::span(*left)));
+        }
+        if let Some((left, all)) = budget_left_s.zip(*budget_s) {
+            let [left, all] = [left, all].map(|seconds| seconds / 3600.0);
+            text.line(format!("{node} has {left:.1} of this sol's {all:.1} slot-hours left"));
+        }
+    }
     let short = nodes.iter().filter(|node| node.short_of_links && !node.retired);
     for NodeStatus { node, runway_s, .. } in short {
         text.line(format!(

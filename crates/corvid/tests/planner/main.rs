@@ -17,6 +17,7 @@ mod plans;
 mod prefixes;
 mod python;
 mod scripts;
+mod sleep;
 mod standing;
 mod support;
 mod terms;

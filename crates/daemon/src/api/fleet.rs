@@ -9,6 +9,7 @@ use corvid_api::{
 };
 use corvid_core::ids::NodeId;
 use corvid_core::io::Command;
+use corvid_core::node::inspect::Inspector;
 use corvid_core::time::Millis;
 
 use super::Api;
@@ -64,6 +65,13 @@ pub async fn tokens(State(api): State<Api>) -> Result<Vec<u8>> {
     Ok(encoded.expect("a snapshot is plain data"))
 }
 
+/// In seconds, for a node that the fleet file has asleep and that is not seen to be up.
+pub fn wakes_in(node: &Inspector, id: NodeId) -> Option<f64> {
+    let left = node.fleet().power.of(id).asleep_for(node.mission_time());
+    let is_up = || id == node.knowledge().me || node.report(id).linked;
+    (left > 0 && !is_up() && !node.is_retired(id)).then(|| view::seconds(left))
+}
+
 /// List the fleet's nodes, with what each last said about itself
 #[utoipa::path(get, path = "/v1/nodes", params(ViewQuery), responses((status = 200, body = View<Vec<NodeStatus>>)))]
 pub async fn nodes(
@@ -83,6 +91,9 @@ pub async fn nodes(
                 lost_packs: lost.get(&id).copied().unwrap_or(0),
                 heard_s: node.heard(id).map(view::seconds),
                 slots: report.slots,
+                wakes_in_s: wakes_in(node, id),
+                budget_s: node.fleet().power.of(id).budget.map(view::seconds),
+                budget_left_s: node.budget_left().filter(|_| id == handle.me()).map(view::seconds),
                 queue: report.queued_tasks,
                 storage_bytes: spec.storage_bytes,
                 used_bytes: report.used_bytes,

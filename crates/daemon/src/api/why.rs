@@ -236,6 +236,15 @@ fn about_task(
         }
         Wait::Start(wait) => format!("waits for its plan to begin in {}{held}", span(view::seconds(wait))),
         Wait::Slot => format!("has its inputs and waits for a free slot{held}"),
+        Wait::Wake => format!(
+            "would not end before this node sleeps, so it waits for a later wake or another node{held}"
+        ),
+        Wait::Budget => format!(
+            "takes more than is left of this node's slot-hours, so it waits for the next sol or another node{held}"
+        ),
+        Wait::Resumption => format!(
+            "is suspended, for a throttle, for more urgent work or until the next sol's slot-hours{held}"
+        ),
         Wait::Room => {
             format!("waits for room on this node's disk, or for a node that has some{held}")
         }
@@ -344,8 +353,10 @@ fn about_token(node: &Inspector, task: &TaskReport) -> String {
         None | Some(0) => "its lease has ended, so another node may claim it".to_owned(),
         Some(left) => format!("its lease ends within {}", span(view::seconds(left))),
     };
-    task.holder
-        .map_or(String::new(), |holder| format!("; {} holds it, and {lease}", who(node, holder)))
+    let Some(holder) = task.holder else { return String::new() };
+    let sleep = super::fleet::wakes_in(node, holder);
+    let sleep = sleep.map(|left| format!(" and sleeps for another {}", span(left)));
+    format!("; {} holds it{}, and {lease}", who(node, holder), sleep.unwrap_or_default())
 }
 
 fn about_copy(node: &Inspector, dataset: &Dataset) -> String {

@@ -85,7 +85,7 @@ impl<'a> Nemesis<'a> {
             (_, Some(snapshot)) => process.roll_back(&snapshot)?,
             (FaultKind::Rot, _) => {
                 process.rot(0.2, &mut self.rng)?;
-                // A node finds rot when it reads, and its own scrub takes hours.
+                // A node finds rot when it reads, and its own scrub takes days.
                 self.session.read_all(node, &mut BTreeSet::new()).await;
             }
             _ => process.wipe()?,

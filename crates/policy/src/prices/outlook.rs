@@ -115,6 +115,11 @@ impl Desk<'_> {
             Some(PutOff::ByAllHosts) => prospect.narrow(Limit::Runway, |_| 0.0),
             None => {}
         }
+        let sleep = view.fleet.power.of(kind.node).asleep_for(view.now);
+        let is_up = kind.node == view.me || view.link(kind.node).is_some();
+        if kind.step == NextStep::RunThere && !is_up && sleep as f64 > left {
+            prospect.narrow(Limit::SilentHolder, |_| 0.0);
+        }
         let fastest = view.fleet.nodes.iter().map(|spec| spec.speed).fold(0.0, f64::max);
         let longest = (left + news_age(view, kind.node) as f64).min(kind.span as f64) * fastest;
         // A run that is under way may still end in time, but none can have begun before the plan.

@@ -161,8 +161,13 @@ fn size_of_entry(entry: Option<fs::Metadata>) -> Option<u64> {
 
 /// Changes if a task changes its inputs, as it can where the sandbox is off.
 pub fn state_of_inputs() -> Vec<(u64, u64, i64, i64)> {
+    state_of(Path::new(INPUTS))
+}
+
+/// Changes if anything in the folder does.
+pub fn state_of(folder: &Path) -> Vec<(u64, u64, i64, i64)> {
     let state = |it: fs::Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
-    walk(Path::new(INPUTS)).flatten().map(state).collect()
+    walk(folder).flatten().map(state).collect()
 }
 
 /// Each entry under `root`, without following links, and `None` for a folder whose path
@@ -194,11 +199,17 @@ pub fn remove(folder: &Path) -> io::Result<()> {
 /// Removes everything in a folder, even what a task has made unreadable or read-only, or nested
 /// without end. It goes on after an error, and gives the first.
 pub fn empty(folder: &Path) -> io::Result<()> {
+    empty_but_for(folder, None)
+}
+
+pub fn empty_but_for(folder: &Path, spared: Option<&str>) -> io::Result<()> {
     unlock(folder)?;
     let remove = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         let path = entry.path();
-        if entry.file_type()?.is_dir() {
+        if spared.is_some_and(|name| entry.file_name() == name) {
+            unlock(&path)
+        } else if entry.file_type()?.is_dir() {
             fs::remove_dir_all(&path).or_else(|_| dismantle(&path))
         } else {
             fs::remove_file(path)

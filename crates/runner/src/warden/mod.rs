@@ -12,6 +12,7 @@ mod open;
 mod openings;
 mod output;
 mod program;
+mod progress;
 mod read_only;
 mod room;
 mod sandbox;
@@ -32,10 +33,11 @@ use corvid_kinds::synthetic;
 use seccompiler::BpfProgram;
 
 use self::folder::Folder;
-pub use self::folder::empty as empty_folder;
+pub use self::folder::empty_but_for;
 use self::inputs::Inputs;
 use self::log::Log;
 pub use self::program::find as find_program;
+use self::progress::Progress;
 use self::read_only::ReadOnly;
 use self::room::{Counter, Room};
 use self::sandbox::Sandbox;
@@ -45,9 +47,9 @@ use self::stdout::{Stdout, Terms};
 use self::steps::Steps;
 use self::sys::Launch;
 use self::watch::Watch;
-use crate::Doubt;
 use crate::machine::{self, Kills};
 use crate::protocol::{self, GO, ORDER, OUTPUT, Order, OutputForm, Program, Verdict};
+use crate::{Doubt, checkpoints};
 
 const REOPENED: &str = "the program opens its standard output again, as by /dev/stdout, and cannot \
     be given it here; have it write to {output} instead";
@@ -182,7 +184,15 @@ impl Warden {
         }
 
         let mut log = Log::new(order.limits.log_bytes);
-        let verdict = match laid_out.and_then(|()| self.run(&order, &mut log)) {
+        let mut ended = laid_out.and_then(|()| self.run(&order, &mut log));
+        if let Some(locker) = &order.checkpoint
+            && matches!(ended, Ok(Verdict::Finished { .. }) | Err(Fault::Task(_)))
+            && let Err(error) = locker.discard(&self.folder.beside(checkpoints::FOLDER))
+        {
+            let _ = fs::remove_file(self.folder.beside(&order.spool));
+            ended = Err(error.into());
+        }
+        let verdict = match ended {
             Ok(verdict) => verdict,
             Err(Fault::Dismissed) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(Fault::Host(error)) => Verdict::Aborted(error.to_string()),
@@ -319,6 +329,14 @@ impl Warden {
         terms: Terms,
         log: &mut Log,
     ) -> Result<Try, Fault> {
+        let resume = |locker| {
+            Progress::resume(
+                locker,
+                self.folder.beside(checkpoints::FOLDER),
+                self.doubt_of(order, None),
+            )
+        };
+        let mut progress = order.checkpoint.as_ref().map(resume).transpose()?;
         let ruleset = match &order.access {
             Some(access) => {
                 let is_synthetic = matches!(order.program, Program::Synthetic(_));
@@ -388,9 +406,11 @@ impl Warden {
             shared: &self.shared,
             log,
             steps: &mut steps,
+            progress: progress.as_mut(),
         };
         let next = watch.until_over()?;
         let doubt = held_up.or(steps.may_be_killed().then_some(Doubt::Killed));
+        let doubt = doubt.or(progress.and_then(|it| it.doubt));
         Ok(next.map_or(Try::Last(doubt), Try::Another))
     }
 }

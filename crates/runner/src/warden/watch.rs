@@ -1,7 +1,7 @@
 //! Holds a running task to its limits, and suspends it when the node says so.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, PipeReader, Read};
+use std::io::{self, BufReader, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -16,13 +16,15 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 use super::folder::Folder;
 use super::inputs::Inputs;
 use super::log::Log;
+use super::progress::Progress;
 use super::room::Room;
 use super::shared::SharedFolders;
 use super::stdout::{Stdout, Terms};
 use super::steps::Steps;
 use super::{Fault, family, folder, memory, open, openings};
+use crate::Doubt;
 use crate::machine::Kills;
-use crate::protocol::{Limits, RESUME, SUSPEND};
+use crate::protocol::{Limits, PROGRESSED, RESUME, SUSPEND};
 
 const PATROL_GAP: Duration = Duration::from_millis(100);
 /// Memory is checked sooner if a task that fills this many bytes a second could pass its limit by then.
@@ -30,6 +32,8 @@ const FILL_RATE: f64 = 2e9;
 const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
 /// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
+/// A task stands still for its checkpoints for at most one part in this many of its time.
+const CHECKPOINT_SHARE: u32 = 20;
 const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
@@ -45,7 +49,7 @@ const LEFT_A_WRITER: &str = ": the program ended, but left a process that may st
 const UNWATCHED: &str = "this user has no inotify instance or watch left, by which to tell whether a \
     process that the program left may still write its output";
 
-pub struct Watch<'a> {
+pub struct Watch<'a, 'o> {
     pub leader: Pid,
     pub printed: PipeReader,
     pub stdout: Option<Stdout<'a>>,
@@ -63,9 +67,10 @@ pub struct Watch<'a> {
     pub shared: &'a SharedFolders,
     pub log: &'a mut Log,
     pub steps: &'a mut Steps,
+    pub progress: Option<&'a mut Progress<'o>>,
 }
 
-impl Watch<'_> {
+impl Watch<'_, '_> {
     /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
     /// That holds the terms of another try, if one is needed.
     pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
@@ -95,13 +100,16 @@ impl Watch<'_> {
         ioctl_fionbio(&self.printed, true)?;
         let exit = pidfd_open(self.leader, PidfdFlags::empty())?;
         let (limits, mut started) = (self.limits, Instant::now());
+        let ran_before = self.progress.as_ref().map_or(Duration::ZERO, |it| it.ran_before);
+        let time_left = limits.time.saturating_sub(ran_before);
         let first = |gap| if limits.patrol { gap } else { Duration::MAX };
         let (mut folder_at, mut memory_at) = (first(PATROL_GAP), first(self.memory_gap(0, 0)));
         let (mut has_ended, mut leftovers_at, mut machine_at) = (false, Duration::MAX, folder_at);
+        let mut checkpoint_at = if self.progress.is_some() { PATROL_GAP } else { Duration::MAX };
         loop {
             let told = !self.node.buffer().is_empty();
-            let due = limits.time.min(folder_at).min(machine_at).min(memory_at).min(leftovers_at);
-            let next = if told { Duration::ZERO } else { due };
+            let due = time_left.min(folder_at).min(machine_at).min(memory_at).min(leftovers_at);
+            let next = if told { Duration::ZERO } else { due.min(checkpoint_at) };
             let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
             let sources = [
                 Some(self.node.get_ref().as_fd()),
@@ -133,7 +141,7 @@ impl Watch<'_> {
                 has_ended = true;
             }
             let now = started.elapsed();
-            let is_late = now >= limits.time;
+            let is_late = now >= time_left;
             if has_ended && self.stdout.as_ref().is_some_and(Stdout::is_closed) {
                 return Ok(());
             }
@@ -157,6 +165,8 @@ impl Watch<'_> {
                     now + ((started.elapsed() - now) * 10).clamp(LEFTOVER_GAP, PATROL_GAP);
             }
             if told || spoke {
+                // The node may be about to shut down.
+                self.keep_checkpoint(now)?;
                 started += self.obey()?;
             }
             if has_printed && self.read_log()? {
@@ -176,7 +186,29 @@ impl Watch<'_> {
                 self.check_machine(&family::descendants()?).map(|()| PATROL_GAP)
             })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
+            when_due(started, &mut checkpoint_at, || self.keep_checkpoint(now))?;
         }
+    }
+
+    /// Keeps one that the program has newly declared, if its run could still give a result. Returns how
+    /// soon to look again.
+    fn keep_checkpoint(&mut self, ran: Duration) -> Result<Duration, Fault> {
+        let Some(progress) = self.progress.take() else { return Ok(PATROL_GAP) };
+        let began = Instant::now();
+        if progress.declared()?.is_some() {
+            family::suspend(self.leader)?;
+            let family = family::descendants()?;
+            self.check_machine(&family)?;
+            self.steps.conclude();
+            self.steps.follow(&family, self.leader);
+            progress.doubt = progress.doubt.or(self.steps.may_be_killed().then_some(Doubt::Killed));
+            if progress.keep(ran)? {
+                self.node.get_mut().write_all(&PROGRESSED).map_err(|_| Fault::Dismissed)?;
+            }
+            family::resume()?;
+        }
+        self.progress = Some(progress);
+        Ok((began.elapsed() * CHECKPOINT_SHARE).max(PATROL_GAP))
     }
 
     fn answer_call(&mut self, called: PollFlags) -> Result<(), Fault> {

@@ -110,7 +110,7 @@ pub async fn a_suspended_task_stands_still_and_so_does_its_time_limit() {
     let kind = limited(script, Limits { time: Some(3_000), ..Limits::default() });
     let (suspend, suspended) = watch::channel(false);
     let job = job("task", &[]);
-    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended);
+    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended, || ());
     let steer = async {
         let shells =
             || processes_under(rig.root.path()).into_iter().filter(|it| is_named(it, "sh"));

@@ -1,6 +1,7 @@
 //! Real processes under a real warden. This program is also the warden, the synthetic program and
 //! the node that one test kills.
 
+mod checkpoints;
 mod commands;
 mod descendants;
 mod disks;
@@ -69,6 +70,14 @@ fn main() -> ExitCode {
         return code;
     }
     let trials = trials! {
+        checkpoints: [
+            only_what_was_declared_is_resumed_and_only_once,
+            another_version_or_input_begins_afresh,
+            a_damaged_one_is_not_resumed,
+            a_run_is_unsure_if_one_that_it_goes_on_from_was,
+            the_oldest_makes_way,
+            one_that_can_never_be_kept_fails_the_task,
+        ],
         commands: [
             words_are_filled_in_without_a_shell,
             names_stay_inside_the_input_folder,

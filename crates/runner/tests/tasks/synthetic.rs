@@ -35,7 +35,7 @@ pub async fn it_makes_no_progress_while_suspended() {
         }
         Instant::now()
     };
-    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended);
+    let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended, || ());
     let (outcome, resumed) = tokio::join!(run, steer);
     bytes(outcome);
     assert!(resumed.elapsed() > Duration::from_millis(500));

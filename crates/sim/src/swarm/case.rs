@@ -1,6 +1,7 @@
 //! One seed's scenario, as the files that a user would write.
 
 mod needs;
+mod sleep;
 
 use std::ops::Range;
 
@@ -16,12 +17,14 @@ use super::fleet::{BROKEN, FLAKY, Roster};
 use super::weather::Weather;
 use super::whims;
 use super::work::Work;
-use crate::world::SCRUB_PERIOD;
 use crate::{Mishaps, Options, Whim};
 
 /// How long the healed group has. It must wait out leases that run to a deadline a day away,
 /// and then perhaps those of its own claims.
 const FINISH_TIME: Millis = 96 * HOUR;
+
+/// Short, since each calm must last for a whole pass.
+pub(super) const SCRUB_PERIOD: Millis = 6 * HOUR;
 
 /// Long enough for a release to be swept, and too short to count on for a repair.
 const LULL: Millis = HOUR;
@@ -41,6 +44,8 @@ pub const FIRST_TWISTED_SEED: u64 = 1_000_000_000;
 pub const FIRST_WIDE_SEED: u64 = 2_000_000_000;
 /// Seeds from this one on also give some plans a `start`, before or after their submission.
 const FIRST_TIMED_SEED: u64 = 2_002_000_000;
+/// Seeds from this one to the first mailed also have rovers that sleep, and that have budgets.
+pub const FIRST_SLEEPY_SEED: u64 = 2_500_000_000;
 /// In seeds from this one on, some nodes are reached only by letters, and the post is hostile.
 pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
 
@@ -243,6 +248,9 @@ impl Case {
         files.extend(work.plans);
         if seed.is_multiple_of(NEEDS_EVERY) && !twists.sole_hosts {
             needs::add(&mut Dice(SmallRng::seed_from_u64(!seed)), &mut files);
+        }
+        if (FIRST_SLEEPY_SEED..FIRST_MAILED_SEED).contains(&seed) {
+            sleep::add(dice, &mut files, &roster.names[..roster.rovers], now..duration);
         }
 
         let everyone = roster.names.len();

@@ -3,7 +3,7 @@
 use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis};
 
-use super::case::{Dice, Twists, quoted};
+use super::case::{Dice, SCRUB_PERIOD, Twists, quoted};
 
 /// The kinds of task: some runs of the second fail, and all of the third.
 pub const STEADY: &str = "steady";
@@ -34,8 +34,9 @@ impl Roster {
         let is_tight = dice.chance(0.4);
         let landers_fill = is_tight && twists.full_landers;
         let mut file = format!(
-            "name = \"swarm\"\nmax_drift_ppm = {drift_ppm}\nsilence = {}\n",
-            quoted(silence)
+            "name = \"swarm\"\nmax_drift_ppm = {drift_ppm}\nsilence = {}\nscrub = {}\n",
+            quoted(silence),
+            quoted(SCRUB_PERIOD)
         );
         let (mut names, mut workers) = (Vec::new(), Vec::new());
         let spared = twists.slotless.then(|| dice.between(1, rovers - 1)).map(|it| it..=it + 1);

@@ -21,7 +21,9 @@ use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, Millis, SECOND};
 use corvid_formats::Scenario;
 
-pub use self::case::{Case, FIRST_MAILED_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED};
+pub use self::case::{
+    Case, FIRST_MAILED_SEED, FIRST_SLEEPY_SEED, FIRST_TWISTED_SEED, FIRST_WIDE_SEED,
+};
 use self::dead_ends::{DeadEnds, LOOK_EVERY};
 pub use self::progress::check_progress;
 use self::record::Record;
@@ -138,9 +140,11 @@ fn run_linked(
 
 /// What a restarting node holds cannot be seen, and would pass for data that the group lacks.
 fn wait_until_awake(world: &mut Simulation, nodes: &[NodeId]) -> Result<(), Failure> {
-    let end = world.now() + LOOK_EVERY;
+    let mut end = world.now() + LOOK_EVERY;
     while let Some(&node) = nodes.iter().find(|&&node| !world.is_awake(node)) {
-        if world.now() >= end {
+        if world.scenario().fleet.power.of(node).asleep_for(world.now()) > 0 {
+            end = world.now() + LOOK_EVERY;
+        } else if world.now() >= end {
             let name = &world.scenario().fleet.node(node).name;
             return Err(Failure::Stuck(format!("{name} stays down")));
         }

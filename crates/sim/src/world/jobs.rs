@@ -5,7 +5,7 @@ use corvid_core::fleet::NodeSpec;
 use corvid_core::ids::{Hash, JobId, NodeId};
 use corvid_core::io::{Event, Job};
 use corvid_core::needs::Share;
-use corvid_core::time::Millis;
+use corvid_core::time::{MINUTE, Millis};
 use corvid_kinds::synthetic::runtime_factor;
 use rand::Rng;
 
@@ -16,10 +16,14 @@ use crate::agenda::{Micros, micros};
 use crate::bytes::{answer, blob};
 
 const LOG_BYTES: u64 = 500;
+/// How often a program that keeps checkpoints is taken to complete one.
+const CHECKPOINT_GAP: Millis = 10 * MINUTE;
 
 pub struct Running {
     job: Job,
     began: Millis,
+    /// With what earlier runs did of it.
+    whole: Micros,
     /// A pause puts it back.
     pub ends: Micros,
     /// While it is suspended, how long it has yet to run.
@@ -55,9 +59,18 @@ impl World {
         );
         let runtime = (micros(job.runtime) as f64 * factor * self.setting.scenario.bias.runtime
             / speed) as Micros;
+        let done = self.hosts[id].disk.checkpoints.get(&job.task).copied().unwrap_or(0);
+        let (whole, runtime) = (runtime, runtime.saturating_sub(done));
+        if self.keeps_checkpoints(&job) && runtime > micros(CHECKPOINT_GAP) {
+            self.later(
+                id,
+                micros(CHECKPOINT_GAP),
+                Stimulus::OutputSynced(Event::Progressed(job.id)),
+            );
+        }
         let (began, ends) = (self.now(), self.time.saturating_add(runtime));
         self.later(id, runtime, Stimulus::JobEnds(job.id));
-        self.process(id).jobs.insert(job.id, Running { job, began, ends, left: None });
+        self.process(id).jobs.insert(job.id, Running { job, began, whole, ends, left: None });
     }
 
     /// What the node would be short of with a further share in use.
@@ -100,6 +113,7 @@ impl World {
             return self.later(id, ends - time, Stimulus::JobEnds(job));
         }
         let running = jobs.remove(&job).expect("just found");
+        self.hosts[id].disk.checkpoints.remove(&running.job.task);
         let Job { name, kind, inputs, output_bytes, .. } = &running.job;
         let output_bytes = self.setting.scenario.bias.output_bytes(*output_bytes);
 
@@ -138,15 +152,28 @@ impl World {
 
     pub(super) fn stop_job(&mut self, id: NodeId, job: JobId) {
         if let Some(running) = self.process(id).jobs.remove(&job) {
-            self.record_run(id, running, None);
+            self.break_off(id, running);
             self.handle(id, Event::Aborted(job));
         }
     }
 
     pub(super) fn kill_jobs(&mut self, id: NodeId) {
         for running in std::mem::take(&mut self.process(id).jobs).into_values() {
-            self.record_run(id, running, None);
+            self.break_off(id, running);
         }
+    }
+
+    fn keeps_checkpoints(&self, job: &Job) -> bool {
+        self.setting.scenario.fleet.kinds.get(&job.kind).is_some_and(|it| it.keeps_checkpoints())
+    }
+
+    fn break_off(&mut self, id: NodeId, running: Running) {
+        let Running { ref job, whole, ends, left, .. } = running;
+        if self.keeps_checkpoints(job) {
+            let done = whole.saturating_sub(left.unwrap_or(ends.saturating_sub(self.time)));
+            self.hosts[id].disk.checkpoints.insert(job.task, done - done % micros(CHECKPOINT_GAP));
+        }
+        self.record_run(id, running, None);
     }
 
     fn record_run(&mut self, id: NodeId, running: Running, output: Option<Hash>) {

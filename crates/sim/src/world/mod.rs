@@ -35,7 +35,6 @@ pub use self::clients::{Whim, released_by};
 pub use self::host::Host;
 use self::host::Hosts;
 use self::mail::{Pass, Posted};
-pub use self::process::SCRUB_PERIOD;
 use self::process::Stimulus;
 use self::sessions::Session;
 use self::transfers::Slice;

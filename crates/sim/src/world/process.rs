@@ -29,8 +29,6 @@ use crate::vault::Index;
 
 /// How often the driver tells the node what its disk holds.
 const MEASURE_PERIOD: Millis = 4 * HOUR;
-/// The scrub reads every pack once in this time.
-pub const SCRUB_PERIOD: Millis = 6 * HOUR;
 const SCRUB_TURN: Millis = HOUR;
 /// A node that asks this often in a row to be polled at once, and does nothing, is stuck.
 const MOST_IDLE_POLLS: u32 = 10_000;
@@ -142,8 +140,9 @@ impl World {
     /// Each turn reads a different part of the packs.
     fn scrub(&mut self, id: NodeId) {
         let turn = self.now() / SCRUB_TURN;
+        let turns = self.setting.scenario.fleet.scrub.div_ceil(SCRUB_TURN);
         for pack in self.hosts[id].disk.rotten_packs() {
-            if (u64::from(pack.seq) + turn).is_multiple_of(SCRUB_PERIOD / SCRUB_TURN) {
+            if (u64::from(pack.seq) + turn).is_multiple_of(turns) {
                 self.report_rot(id, pack);
             }
         }

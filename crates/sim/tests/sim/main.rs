@@ -29,6 +29,7 @@ mod runway;
 mod salvage;
 mod scheduling;
 mod skipping;
+mod sleep;
 mod stalls;
 mod standing;
 mod stowing;

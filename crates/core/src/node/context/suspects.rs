@@ -132,7 +132,13 @@ impl Context {
         };
         let least_ages =
             &self.timetable.least_ages(&self.fleet, self.me, self.mission_time(), neighbours);
-        let news = News { fleet: &self.fleet, ages: &ages, neighbours: &neighbours, least_ages };
+        let news = News {
+            fleet: &self.fleet,
+            mission_time: self.mission_time(),
+            ages: &ages,
+            neighbours: &neighbours,
+            least_ages,
+        };
         self.absences.review(self.me, self.now, &news);
         self.write(Write::Put(Record::Patterns(self.absences.patterns().clone())));
         let suspects = Suspects::new(&self.fleet, &self.absences, &ages);

@@ -69,6 +69,16 @@ impl WallClock {
         self.mission_time(now).min(by_disk.max(by_others))
     }
 
+    /// Whether the clock has lost its time, as after a flat battery, and nobody has corrected it.
+    pub fn is_reset(&self) -> bool {
+        self.mission_time(0) == 0 && self.on_disk.is_some()
+    }
+
+    /// Whether a neighbour's clock bears mission time out.
+    pub fn is_seconded(&self) -> bool {
+        self.followed.votes >= 2
+    }
+
     fn by_slower_clocks(&self, now: Millis) -> Millis {
         self.wall_time(now).saturating_add_signed(self.followed.least_correction)
     }

@@ -75,6 +75,11 @@ impl Inspector<'_> {
         direct.into_iter().chain(carried).min()
     }
 
+    /// The slot time that this node may still spend in this sol, if it has a budget.
+    pub fn budget_left(&self) -> Option<Millis> {
+        self.node.work.budget_left(&self.node.cx)
+    }
+
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.node.cx.is_retired(node)
     }

@@ -9,7 +9,7 @@ use crate::ledger::task::{Marks, TaskCell};
 use crate::ledger::terms::majority;
 use crate::node::Node;
 use crate::node::plans::{due, pieces};
-use crate::node::work::State;
+use crate::node::work::{Curfew, State};
 use crate::plan::Plan;
 use crate::policy::{Urgency, may_be_put_off};
 use crate::time::Millis;
@@ -47,6 +47,12 @@ pub enum Wait {
     /// Word from its holder, which is another node.
     Holder,
     Slot,
+    /// This node's next wake, since it would not end in this one.
+    Wake,
+    /// This node's budget for the next sol.
+    Budget,
+    /// Slots for its run on this node, which stands still.
+    Resumption,
     /// Room on this node's disk, or a node to hand it to.
     Room,
     /// A longer runway on this rover, which may be another node, or a node that takes it over.
@@ -195,6 +201,8 @@ impl Inspector<'_> {
         if let Some((name, stage)) = unmade.min_by_key(|&(_, stage)| !stage.is_stopped()) {
             return Wait::Producer(name, stage);
         }
+        let block = self.node.plans[&task.plan].plan.block(task.index);
+        let curfew = self.node.work.curfew(&self.node.cx, block);
         match self.node.work.agenda().get(task).map(|duty| duty.state) {
             None => Wait::Holder,
             Some(State::Short)
@@ -209,10 +217,13 @@ impl Inspector<'_> {
             Some(State::Waiting | State::Short) => {
                 { absent }.next().map_or(Wait::Holder, Wait::Input)
             }
+            Some(State::Ready) if curfew == Some(Curfew::Sleep) => Wait::Wake,
+            Some(State::Ready) if curfew == Some(Curfew::Budget) => Wait::Budget,
             Some(State::Ready) if self.node.work.is_stalled(&self.node.cx, &self.node.storage) => {
                 Wait::Room
             }
             Some(State::Ready) => Wait::Slot,
+            Some(State::Running) if self.node.work.is_suspended(task) => Wait::Resumption,
             Some(State::Running) => Wait::Run,
             Some(State::Misfit) => Wait::OtherNode,
             Some(State::PutOff) => Wait::Retrial,

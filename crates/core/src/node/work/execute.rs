@@ -4,12 +4,15 @@ mod hosts;
 mod load;
 mod measuring;
 mod occupancy;
+mod power;
 mod starting;
 
 use std::collections::BTreeMap;
 
 use self::measuring::Measurements;
 use self::occupancy::Occupancy;
+pub use self::power::Curfew;
+use self::power::Meter;
 use self::starting::Waiting;
 use super::lost_runs::must_run_alone;
 use crate::ids::{Hash, JobId, NodeId, PackId, RunId, TaskId};
@@ -46,6 +49,7 @@ pub struct Slots {
     occupancy: Occupancy,
     waiting: Waiting,
     measurements: Measurements,
+    meter: Meter,
     started: u64,
     /// No job starts before this, because the last could not read or write.
     resting_until: Millis,
@@ -77,6 +81,7 @@ struct Running {
     listed: bool,
     /// No other job may run beside it.
     alone: bool,
+    keeps_checkpoints: bool,
     /// Its slot is free, and its output is on its way to the disk.
     exited: bool,
     /// How long its program ran, once it has exited.
@@ -145,6 +150,8 @@ impl WorkMut<'_> {
             self.work.slots.throttle = None;
         }
 
+        self.read_meter();
+        self.shed_jobs();
         self.work_off_arrears();
         self.review_chains();
     }
@@ -255,6 +262,7 @@ impl WorkMut<'_> {
             stopping: false,
             listed: after_sync || !self.work.slots.last_was_brief,
             alone: must_run_alone(cell),
+            keeps_checkpoints: self.cx.keeps_checkpoints(block),
             exited: false,
             ran: 0,
         };
@@ -349,7 +357,7 @@ impl WorkMut<'_> {
             return self.job_lost(id, Some(size));
         }
         self.work.slots.vacate(id, self.cx.now);
-        let Some(Running { name, lineage, label, epoch, ran, .. }) =
+        let Some(Running { name, lineage, label, epoch, ran, keeps_checkpoints, .. }) =
             self.work.slots.jobs.remove(&id)
         else {
             return;
@@ -369,11 +377,13 @@ impl WorkMut<'_> {
                 self.offer_repeat(task, ran);
             }
             let runtime = Some(Factor::near(ran.max(1) as f64 * self.cx.spec().speed));
+            // It may have gone on from an earlier run, so its time says nothing of the task's.
+            let runtime = runtime.filter(|_| !keeps_checkpoints);
             (name, Origin::Result(Lineage { run, runtime, ..lineage }))
         };
         self.storage_mut().append(Item::new(name, blob, origin), label, bytes);
         self.review_duties(task.plan, task.alone());
-        if !failed {
+        if !failed && !keeps_checkpoints {
             self.measure_run(task, ran, size);
         }
     }

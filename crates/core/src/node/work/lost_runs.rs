@@ -61,6 +61,11 @@ impl Roster {
         careful || losses(cell).next().is_some()
     }
 
+    /// For as long as a power cut would be no task's doing.
+    pub fn put_away(&mut self) -> Option<Write> {
+        self.written.take().map(|_| Write::Delete(RecordKey::Running))
+    }
+
     pub fn update(&mut self, tasks: impl Iterator<Item = TaskId> + Clone) -> Option<Write> {
         if self.closed || self.written.iter().flatten().copied().eq(tasks.clone()) {
             return None;

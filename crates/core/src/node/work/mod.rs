@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use self::agenda::Agenda;
 pub use self::agenda::State;
 use self::execute::Slots;
-pub use self::execute::{End, LOGS, log_name, logged_task};
+pub use self::execute::{Curfew, End, LOGS, log_name, logged_task};
 use self::failures::Failures;
 use self::lost_runs::Roster;
 pub use self::lost_runs::retrial;

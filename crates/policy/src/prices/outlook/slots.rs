@@ -13,6 +13,7 @@ use super::{luck, news_age};
 use crate::prices::demand::{Group, Weights};
 use crate::prices::market::{BARRED, Market, Rule};
 use crate::prices::ways::Way;
+use crate::sleepers::awake_part;
 
 /// The share of slot time that goes to first runs whose results count, and how far from that the
 /// best and the worst future are.
@@ -153,7 +154,11 @@ impl Shop {
         let centre = centre(view, groups);
         let rates = |at: &[f64]| {
             let middle = view.now + ((at[0] + at[1]) / 2.0) as Millis;
-            let rate = |node| f64::from(view.slots_at(node, middle)) * view.fleet.node(node).speed;
+            let rate = |node| {
+                let slots = view.slots_at(node, middle);
+                let awake = view.fleet.power.of(node).share_of(slots, view.now, at[0]..at[1]);
+                f64::from(slots) * awake * view.fleet.node(node).speed
+            };
             view.fleet.ids().map(rate).collect()
         };
         let by_shift = |way: &Way| {
@@ -178,7 +183,11 @@ impl Shop {
             bids,
             begins,
             rates: edges.windows(2).map(rates).collect(),
-            silences: view.fleet.ids().map(|node| news_age(view, node) as f64).collect(),
+            silences: view
+                .fleet
+                .ids()
+                .map(|node| awake_part(view, node, news_age(view, node)) as f64)
+                .collect(),
             holdings,
             by_deadline,
             chances: ways.iter().map(|ways| ways.iter().map(by_shift).collect()).collect(),

@@ -33,12 +33,13 @@ impl Work {
         throttle.map_or(u32::MAX, |(slots, _)| slots).min(cx.spec().slots)
     }
 
-    /// Whether this node's own disk keeps it from running tasks. It then offers peers no slots, so
-    /// that its queue goes to them, and goes on trying with whatever is left.
+    /// Whether this node's own disk or budget keeps it from running tasks. It then offers peers no slots,
+    /// so that its queue goes to them, and goes on trying with whatever is left.
     pub fn is_stalled(&self, cx: &Context, storage: &Storage) -> bool {
         let until = self.slots.resting_until + STALL_BEATS * cx.pace.tempo();
         self.slots.setbacks >= STALL_SETBACKS && cx.now < until
             || storage.room_for(cx, Tenant::Output) == 0
+            || self.is_tired(cx)
     }
 
     /// The work at speed 1 that is left of the running jobs.

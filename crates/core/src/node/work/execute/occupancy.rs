@@ -103,6 +103,10 @@ impl Occupancy {
         self.grants.entry(job).and_modify(|grant| grant.state = State::Suspended);
     }
 
+    pub fn is_suspended(&self, job: JobId) -> bool {
+        self.grants.get(&job).is_some_and(|grant| grant.state == State::Suspended)
+    }
+
     pub fn used(&self) -> Capacity {
         self.used_by(|_| true)
     }
@@ -134,9 +138,10 @@ impl Occupancy {
             .min()
     }
 
-    /// The most urgent of the suspended jobs, with the cores that it waits for.
-    pub fn next_to_resume(&self, now: Millis) -> Option<(JobId, Urgency, Share)> {
+    /// The most urgent of the suspended jobs that the room could hold, with the cores that it waits for.
+    pub fn next_to_resume(&self, room: Capacity, now: Millis) -> Option<(JobId, Urgency, Share)> {
         let suspended = self.grants.iter().filter(|(_, grant)| grant.state == State::Suspended);
+        let suspended = suspended.filter(|(_, grant)| grant.share.cores <= room.cores);
         let (&job, grant) = suspended.rev().max_by_key(|(_, grant)| grant.job.rank(now))?;
         Some((job, grant.job.urgency, Share { memory_bytes: None, ..grant.share }))
     }

@@ -7,8 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::BRIEF_JOBS_A_SLOT;
 use super::occupancy::Capacity;
+use super::{BRIEF_JOBS_A_SLOT, Curfew};
 use crate::ids::{JobId, TaskId};
 use crate::needs::Share;
 use crate::node::access::WorkMut;
@@ -61,12 +61,18 @@ impl WorkMut<'_> {
         for suspended in [true, false] {
             self.work.slots.occupancy.announce(suspended, self.cx.now, &mut self.cx.step.effects);
         }
-        self.cx.step.writes.extend(self.work.roster.update(self.work.slots.listed()));
+        self.set_meter();
+        let write = match self.is_bedtime() {
+            true => self.work.roster.put_away(),
+            false => self.work.roster.update(self.work.slots.listed()),
+        };
+        self.cx.step.writes.extend(write);
     }
 
     fn room_for_jobs(&self) -> Capacity {
         let memory_bytes = self.cx.spec().memory_bytes.unwrap_or(u64::MAX);
-        Capacity { cores: self.work.slot_count(self.cx), memory_bytes }
+        let is_spent = self.work.budget_left(self.cx) == Some(0);
+        Capacity { cores: if is_spent { 0 } else { self.work.slot_count(self.cx) }, memory_bytes }
     }
 
     /// What a task's job keeps from others, which is every slot if it must run alone.
@@ -88,6 +94,7 @@ impl WorkMut<'_> {
         let (room, now) = (self.room_for_jobs(), self.cx.now);
         if let Some(task) = self.work.slots.waiting.reserved.take()
             && let Some(duty) = self.work.agenda.get(task).filter(|duty| duty.state == State::Ready)
+            && self.curfew(task).is_none()
             && let share = self.share_of(task)
             && let Some(wait) = self.work.slots.occupancy.wait_for(share, room, now)
         {
@@ -101,7 +108,7 @@ impl WorkMut<'_> {
         }
         loop {
             let (job, urgency, cores) =
-                self.work.slots.occupancy.next_to_resume(self.cx.mission_time())?;
+                self.work.slots.occupancy.next_to_resume(room, self.cx.mission_time())?;
             if !self.work.slots.occupancy.fits(cores, room) {
                 let wait = self.work.slots.occupancy.wait_for(cores, room, now)?;
                 return Some(Blocked { urgency, wait });
@@ -124,6 +131,14 @@ impl WorkMut<'_> {
             return false;
         };
         let Some(task) = self.next_in_lane(lane) else { return false };
+        let next = blocked.unwrap_or(Blocked { urgency: lane.urgency, wait: Millis::MAX });
+        if let Some(curfew) = self.curfew(task) {
+            let has_started = self.fill_in(next.wait, next.urgency);
+            if curfew == Curfew::Budget && !has_started {
+                self.note_lack_of_budget();
+            }
+            return has_started;
+        }
         let (share, occupancy, now) =
             (self.share_of(task), &self.work.slots.occupancy, self.cx.mission_time());
         if let Some(Blocked { urgency, wait }) = blocked
@@ -136,9 +151,7 @@ impl WorkMut<'_> {
         } else if occupancy.wait_for(share, room, self.cx.now).is_some() {
             self.work.slots.waiting.reserved = Some(task);
         } else {
-            let Blocked { urgency, wait } =
-                blocked.unwrap_or(Blocked { urgency: lane.urgency, wait: Millis::MAX });
-            return self.fill_in(wait, urgency);
+            return self.fill_in(next.wait, next.urgency);
         }
         true
     }
@@ -151,8 +164,9 @@ impl WorkMut<'_> {
             let task = self.next_in_lane(lane.id)?;
             let may = self.local_runtime(lane.runtime) <= within
                 || lane.id.urgency.rank(now) > waiting.rank(now);
-            (may && self.work.slots.occupancy.fits(self.share_of(task), room))
-                .then_some((task, lane.id.urgency))
+            (may && self.curfew(task).is_none()
+                && self.work.slots.occupancy.fits(self.share_of(task), room))
+            .then_some((task, lane.id.urgency))
         };
         let best =
             self.work.agenda.lanes().filter_map(suits).max_by_key(|(_, urgency)| urgency.rank(now));
@@ -235,7 +249,8 @@ impl WorkMut<'_> {
 
     /// Reserves room for the lane's next task, if these jobs can give up enough.
     fn clear_the_way(&mut self, lane: LaneId, victims: &[JobId]) -> bool {
-        let Some(task) = self.next_in_lane(lane).filter(|_| !victims.is_empty()) else {
+        let can_start = |&task: &TaskId| !victims.is_empty() && self.curfew(task).is_none();
+        let Some(task) = self.next_in_lane(lane).filter(can_start) else {
             return false;
         };
         let task_of = |job| self.work.slots.jobs[&job].lineage.task;

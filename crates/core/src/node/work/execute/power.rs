@@ -1,0 +1,203 @@
+//! Keeping jobs within this node's wakes, its budget and its throttle.
+//!
+//! A node never switches itself off. It only avoids starting what its sleep would cut short.
+
+use crate::ids::{JobId, TaskId};
+use crate::io::Write;
+use crate::node::access::WorkMut;
+use crate::node::context::Context;
+use crate::node::work::Work;
+use crate::plan::Block;
+use crate::policy::Occupant;
+use crate::power::Spending;
+use crate::record::Record;
+use crate::time::{MINUTE, Millis, SOL};
+
+/// A node may start, or be switched off, this long before or after the stated time.
+const LEEWAY: Millis = 10 * MINUTE;
+/// A power cut makes a node forget what it has spent in at most this time.
+const SAVING_GAP: Millis = 5 * MINUTE;
+/// A job that should end within this time is not suspended.
+const LAST_STRETCH: Millis = MINUTE;
+
+#[derive(Debug, Default)]
+pub struct Meter {
+    spending: Spending,
+    /// On the local clock.
+    read_at: Millis,
+    saved_at: Millis,
+    /// The cores in use since it was read.
+    cores: u32,
+    /// What is left of the budget pays for none of the tasks that were ready.
+    is_short: bool,
+}
+
+/// Why a task does not start now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Curfew {
+    Sleep,
+    Budget,
+}
+
+impl Context {
+    /// A wrong clock could put the end of the wake too near in every start, and so keep the node idle.
+    fn knows_time_of_sol(&self) -> bool {
+        let started = self.wall.mission_time(0);
+        let wake = self.fleet.power.of(self.me).wake_at(started);
+        let woke_on_time = wake.is_some_and(|wake| wake.start.abs_diff(started) <= LEEWAY);
+        !self.wall.is_reset() && (woke_on_time || self.wall.is_seconded())
+    }
+
+    /// When the node expects to be switched off, on the local clock. That is at most the leeway ago.
+    /// If it cannot tell the time, or is up when it should not be, its start counts as its longest wake's.
+    fn bedtime(&self) -> Option<Millis> {
+        let (rhythm, time) = (self.fleet.power.of(self.me), self.mission_time());
+        let wake = rhythm.wake_at(time.saturating_sub(LEEWAY.min(self.now)))?;
+        if self.knows_time_of_sol() && wake.start <= time.saturating_add(LEEWAY) {
+            return Some(self.now.saturating_add(wake.end).saturating_sub(time));
+        }
+        let longest = rhythm.longest_wake()?;
+        Some(self.now - self.now % (longest + LEEWAY) + longest)
+    }
+
+    pub(in crate::node) fn keeps_checkpoints(&self, block: &Block) -> bool {
+        self.fleet.kinds.get(&block.kind).is_some_and(|kind| kind.keeps_checkpoints())
+    }
+}
+
+impl Work {
+    /// The slot time that is left of this sol's budget, if there is one.
+    pub fn budget_left(&self, cx: &Context) -> Option<Millis> {
+        Some(cx.fleet.power.of(cx.me).budget?.saturating_sub(self.slots.meter.spending.used))
+    }
+
+    pub(super) fn is_tired(&self, cx: &Context) -> bool {
+        self.slots.meter.is_short || self.budget_left(cx) == Some(0)
+    }
+
+    pub fn is_suspended(&self, task: TaskId) -> bool {
+        let mut jobs = self.slots.jobs.iter();
+        jobs.any(|(&id, job)| job.lineage.task == task && self.slots.occupancy.is_suspended(id))
+    }
+
+    /// What would cut a task of the block short if it started now.
+    pub fn curfew(&self, cx: &Context, block: &Block) -> Option<Curfew> {
+        let rhythm = cx.fleet.power.of(cx.me);
+        rhythm.longest_run(1)?;
+        let cores = block.demand(&cx.fleet).cores();
+        let runtime = (cx.ledger.expected(block).runtime as f64 / cx.spec().speed) as Millis;
+        // Whatever has been learned of its runtime, a host must try it when it has the most to give.
+        let longest = rhythm.longest_run(cores)?;
+        let most = longest - LEEWAY.min(longest / 2);
+        let needed = if cx.keeps_checkpoints(block) { 1 } else { runtime.min(most).max(1) };
+        let promised = self.slots.occupancy.occupants(cx.now);
+        let promised = promised.filter(|(id, _)| !self.slots.jobs[id].keeps_checkpoints);
+        let promised: Millis = promised.map(|(_, job)| job.left * u64::from(job.width)).sum();
+        if self.budget_left(cx).is_some_and(|left| left < promised + needed * u64::from(cores)) {
+            return Some(Curfew::Budget);
+        }
+        cx.bedtime().filter(|&bedtime| bedtime < cx.now + needed).map(|_| Curfew::Sleep)
+    }
+}
+
+impl WorkMut<'_> {
+    pub fn resume_spending(&mut self, spending: Spending) {
+        self.work.slots.meter.spending = spending;
+    }
+
+    /// A task that gets further in each run will finish however often the node goes down.
+    pub fn job_progressed(&mut self, id: JobId) {
+        self.work.slots.jobs.entry(id).and_modify(|job| job.listed = false);
+    }
+
+    pub(super) fn curfew(&self, task: TaskId) -> Option<Curfew> {
+        self.work.curfew(self.cx, self.plans[&task.plan].plan.block(task.index))
+    }
+
+    /// No task could start for lack of budget. If none runs either, peers are to take the queue.
+    pub(super) fn note_lack_of_budget(&mut self) {
+        if self.work.slots.running() == 0 && !self.work.slots.meter.is_short {
+            self.work.slots.meter.is_short = true;
+            self.cx.pace.status_wanted = true;
+        }
+    }
+
+    /// Charges the time since the last step, and begins a new budget if a sol has passed.
+    pub(super) fn read_meter(&mut self) {
+        let (rhythm, meter) = (self.cx.fleet.power.of(self.cx.me), &mut self.work.slots.meter);
+        let Some(budget) = rhythm.budget else { return };
+        let passed = self.cx.now - std::mem::replace(&mut meter.read_at, self.cx.now);
+        let Spending { sol, used, up } = &mut meter.spending;
+        *used = used.saturating_add(passed * u64::from(meter.cores));
+        *up = up.saturating_add(passed);
+        let today = self.cx.knows_time_of_sol().then(|| self.cx.mission_time() / SOL);
+        let a_sol = if today.is_some() { SOL } else { rhythm.awake_in(0..SOL) };
+        if *up >= a_sol || today.is_some_and(|today| today != *sol) {
+            // A run that overran was left to finish, and is paid for now.
+            let debt = used.saturating_sub(budget).min(budget);
+            meter.spending = Spending { sol: today.unwrap_or(*sol + 1), used: debt, up: 0 };
+            meter.is_short = false;
+            self.cx.pace.status_wanted = true;
+        }
+    }
+
+    /// Notes the cores that are in use from this step on.
+    pub(super) fn set_meter(&mut self) {
+        let Some(left) = self.work.budget_left(self.cx) else { return };
+        let cores = self.work.slots.running();
+        let has_stopped = std::mem::replace(&mut self.work.slots.meter.cores, cores) > cores;
+        if has_stopped || self.work.slots.meter.saved_at + SAVING_GAP <= self.cx.now {
+            self.work.slots.meter.saved_at = self.cx.now;
+            self.cx.write(Write::Put(Record::Spending(self.work.slots.meter.spending)));
+        }
+        self.cx.wake_at(self.work.slots.meter.saved_at + SAVING_GAP);
+        if cores > 0 {
+            self.cx.wake_at(self.cx.now + left.div_ceil(cores.into()));
+        }
+    }
+
+    /// Whether a power cut would now be the node's stated sleep.
+    pub(super) fn is_bedtime(&mut self) -> bool {
+        let Some(bedtime) = self.cx.bedtime() else { return false };
+        self.cx.wake_at(bedtime.saturating_add(LEEWAY));
+        self.cx.is_due(bedtime.saturating_sub(LEEWAY))
+    }
+
+    /// Suspends the least urgent jobs that a throttle has no slots for. A spent budget suspends only
+    /// those whose work will outlast the night.
+    pub(super) fn shed_jobs(&mut self) {
+        let (throttle, is_spent) =
+            (self.work.slots.throttle, self.work.budget_left(self.cx) == Some(0));
+        if throttle.is_none() && !is_spent {
+            return;
+        }
+        let mut jobs = Vec::from_iter(self.work.slots.occupancy.occupants(self.cx.now));
+        let ending = jobs.extract_if(.., |(_, job)| job.left <= LAST_STRETCH);
+        let ending: u32 = ending.map(|(_, job)| u32::from(job.width)).sum();
+        if ending > 0 {
+            self.cx.wake_at(self.cx.now + LAST_STRETCH);
+        }
+        jobs.sort_by_key(|(_, job)| job.rank(self.cx.mission_time()));
+        for (id, job) in jobs {
+            let lasting = self.work.slots.running().saturating_sub(ending);
+            if let Some((_, until)) = throttle.filter(|&(slots, _)| lasting > slots) {
+                self.set_aside(id, job, until);
+            } else if is_spent && self.work.slots.jobs[&id].keeps_checkpoints {
+                self.work.slots.occupancy.suspend(id);
+            }
+        }
+    }
+
+    /// A suspended job cannot be handed on. So one is given up if only another node can be in time.
+    fn set_aside(&mut self, id: JobId, job: Occupant, until: Millis) {
+        let task = self.work.slots.jobs[&id].lineage.task;
+        let slack = job.urgency.due.saturating_sub(self.cx.mission_time().saturating_add(job.left));
+        let demand = self.plans[&task.plan].plan.block(task.index).demand(&self.cx.fleet);
+        let has_stand_in = self.cx.hosts(demand).any(|host| host != self.cx.me);
+        if has_stand_in && job.ran < slack && slack < until.saturating_sub(self.cx.now) {
+            self.work.slots.stop(task, &mut self.cx.step.effects);
+        } else {
+            self.work.slots.occupancy.suspend(id);
+        }
+    }
+}

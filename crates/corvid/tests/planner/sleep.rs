@@ -1,0 +1,62 @@
+//! Long tasks on a rover that sleeps.
+
+use crate::support::{Basin, Ran};
+
+/// Each run gets one step further than the last, and then waits to be switched off.
+const FLEET: &str = r#"
+[[node]]
+name = "rover"
+role = "rover"
+storage = "200 MB"
+slots = 1
+awake = "00:00-02:00"
+slot_hours = 1.5
+
+[[node]]
+name = "lander-{1..3}"
+role = "lander"
+storage = "200 MB"
+slots = 0
+
+[kind.steps]
+checks_writes = true
+command = ["sh", "-ec", """
+n=$(cat $1/complete-*/n || echo 0)
+[ $n -lt 3 ] || { echo $n steps > $0; exit; }
+mkdir $1/next; echo $((n + 1)) > $1/next/n; mv $1/next $1/complete-$((n + 1)); sleep 600
+""", "{output}", "{checkpoint}"]
+"#;
+
+fn submit(basin: &Basin, kind: &str) -> Ran {
+    let estimates = "runtime = '3h'\noutput_size = '1 kB'\ndeadline = '5 sol'";
+    basin.write(
+        "plan.toml",
+        format!("name = 'long'\n[[tasks]]\nname = 'dem'\nkind = '{kind}'\n{estimates}"),
+    );
+    basin.run("lander-1", "submit plan.toml")
+}
+
+#[test]
+fn a_task_that_can_finish_nowhere_is_refused() {
+    submit(&Basin::with(FLEET), "nap").exits(2).says("allow a runtime of 90m at most");
+}
+
+#[test]
+fn a_long_task_goes_on_after_each_power_cut_and_stands_still_in_a_throttle() {
+    let basin = Basin::with(FLEET);
+    basin.run("rover", "nodes").says("of this sol's 1.5 slot-hours left");
+    submit(&basin, "steps").exits(0);
+    let folder = basin.fleet.node("rover").settings().data.join("work/checkpoints");
+    let kept = || std::fs::read(folder.read_dir().ok()?.next()?.ok()?.path()).ok();
+    let mut last = None;
+    for _ in 0..3 {
+        basin.until("rover", "why dem", |ran| ran.mentions("is running") && kept() != last);
+        last = kept();
+        basin.run("rover", "throttle 0 --for 8h").exits(0);
+        basin.until("rover", "why dem", |ran| ran.mentions("is suspended"));
+        basin.run("rover", "throttle 0 --for 0s").exits(0);
+        basin.restart("rover");
+    }
+    basin.until("lander-1", "get dem", |ran| ran.out == "3 steps\n");
+    assert_eq!(kept(), None);
+}

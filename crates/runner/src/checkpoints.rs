@@ -1,0 +1,137 @@
+//! The checkpoints on a node's disk: one file for each task, which is whole or is never used.
+//!
+//! A file is a hash of the rest, a [`Header`] after its length, and the archive of a folder. The hash is
+//! keyed by all that a run depends on, which also names the file.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use corvid_core::fleet::Kind;
+use corvid_core::io::Job;
+use serde::{Deserialize, Serialize};
+
+use crate::{Doubt, Settings, find_program, protocol};
+
+/// In the runner's folder, of which it is all that outlasts a start.
+pub const FOLDER: &str = "checkpoints";
+const HASH_BYTES: usize = blake3::OUT_LEN;
+
+/// What all checkpoints may take together. The oldest make way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    pub files: usize,
+    pub bytes: u64,
+}
+
+/// Where one task's checkpoint is kept. Each method takes the path of the [`FOLDER`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Locker {
+    key: [u8; blake3::KEY_LEN],
+    pub allowance: Allowance,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub number: u64,
+    /// The time that it took to get this far, which counts toward the time limit.
+    pub ran: Duration,
+    /// Of the runs that led to it.
+    pub doubt: Option<Doubt>,
+}
+
+impl Locker {
+    pub fn of(job: &Job, kind: &Kind, settings: &Settings) -> Self {
+        // A program can be replaced without a new version.
+        let named = kind.command.iter().flatten().filter(|word| word.starts_with('/'));
+        let files = find_program(kind).into_iter().chain(named.map(PathBuf::from));
+        let files = files.flat_map(fs::metadata).filter(fs::Metadata::is_file);
+        let stamps = Vec::from_iter(files.map(|it| (it.len(), it.mtime(), it.mtime_nsec())));
+        let inputs = Vec::from_iter(job.inputs.iter().map(|(name, extent)| (name, extent.blob)));
+        let program = (&job.kind, &kind.version, &kind.command, &kind.environment, stamps);
+        let task = (job.task, &job.name, &job.args, inputs, &job.files, job.share.cores);
+        let all = protocol::encode(&(program, kind.checks_writes, task)).expect("it is plain data");
+        Self { key: blake3::hash(&all).into(), allowance: settings.checkpoints }
+    }
+
+    fn path(&self, folder: &Path) -> PathBuf {
+        folder.join(blake3::Hash::from(self.key).to_hex().as_str())
+    }
+
+    fn hash_of(&self, mut file: &File) -> io::Result<blake3::Hash> {
+        file.seek(SeekFrom::Start(HASH_BYTES as u64))?;
+        Ok(blake3::Hasher::new_keyed(&self.key).update_reader(file)?.finalize())
+    }
+
+    /// Replaces the checkpoint with the archive that `pack` writes. After an error the last one stands.
+    pub fn keep(
+        &self,
+        folder: &Path,
+        header: Header,
+        pack: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // A draft lies where the next start removes it.
+        let above = folder.parent().ok_or(ErrorKind::NotFound)?;
+        let draft = tempfile::NamedTempFile::new_in(above)?;
+        let mut writer = BufWriter::new(draft.as_file());
+        writer.write_all(&[0; HASH_BYTES])?;
+        writer.write_all(&protocol::encode(&header)?)?;
+        pack(&mut writer)?;
+        let file = writer.into_inner().map_err(io::IntoInnerError::into_error)?;
+        file.write_all_at(self.hash_of(file)?.as_bytes(), 0)?;
+        file.sync_all()?;
+        let bytes = file.metadata()?.len();
+        fs::create_dir_all(folder)?;
+        draft.persist(self.path(folder))?;
+        self.remove_oldest(folder, bytes);
+        [folder, above].into_iter().try_for_each(|it| File::open(it)?.sync_all())
+    }
+
+    fn remove_oldest(&self, folder: &Path, mut bytes: u64) {
+        let mut others = Vec::from_iter(files(folder).filter(|it| it.0 != self.path(folder)));
+        others.sort_by_key(|(_, file)| Reverse(file.modified().ok()));
+        for (newer, (path, file)) in (1..).zip(others) {
+            bytes += file.len();
+            if newer >= self.allowance.files || bytes > self.allowance.bytes {
+                // Another warden may have removed it.
+                let _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    /// The header and the archive, if there is a checkpoint and all of it is as it was written.
+    pub fn open(&self, folder: &Path) -> io::Result<(Header, impl Read + use<>)> {
+        let (mut file, mut hash) = (File::open(self.path(folder))?, [0; HASH_BYTES]);
+        file.read_exact(&mut hash)?;
+        if self.hash_of(&file)? != hash {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        file.seek(SeekFrom::Start(HASH_BYTES as u64))?;
+        let mut length = [0; 4];
+        file.read_exact(&mut length)?;
+        let mut header = vec![0; u32::from_le_bytes(length) as usize];
+        file.read_exact(&mut header)?;
+        Ok((protocol::decode(&header)?, BufReader::new(file)))
+    }
+
+    /// For good, since a run that is to confirm another must share nothing with it.
+    pub fn discard(&self, folder: &Path) -> io::Result<()> {
+        match fs::remove_file(self.path(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| File::open(folder)?.sync_all()),
+        }
+    }
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)))
+}
+
+/// What the checkpoints take of the disk, given the runner's folder.
+pub fn checkpoint_bytes(dir: &Path) -> u64 {
+    files(&dir.join(FOLDER)).map(|(_, file)| file.len()).sum()
+}

@@ -1,0 +1,204 @@
+//! Rovers that state when they are awake and what they may spend, and throttles on running tasks.
+
+use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::node::inspect::Wait;
+use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const ROVER: NodeId = NodeId(0);
+const HOME: NodeId = NodeId(1);
+const ALL: [NodeId; 4] = [ROVER, HOME, NodeId(2), NodeId(3)];
+/// An hour of a sol.
+const BELL: Millis = SOL / 24;
+const MORNINGS: &str = "awake = '00:00-02:00'";
+const TIED: &str = "nodes = ['rover-1']";
+
+/// Tasks `t/1` and so on, which are due in five sols unless the keys say otherwise.
+fn tasks(count: u32, kind: &str, runtime: &str, keys: &str) -> String {
+    let deadline = if keys.contains("deadline") { "" } else { "deadline = '5 sol'" };
+    format!(
+        "[[tasks]]\nname = 't/{{1..{count}}}'\nkind = '{kind}'\nruntime = '{runtime}'\n\
+         output_size = '1 kB'\nnear = 'rover-1'\n{deadline}\n{keys}\n"
+    )
+}
+
+/// A rover with these keys and three landers, all linked. The kind `long` keeps checkpoints.
+fn basin(keys: &str, plan: &str) -> Simulation {
+    let long = "[kind.long]\ncommand = ['dem', '{checkpoint}', '{output}']";
+    let script =
+        Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}\n{long}"));
+    let mut world = script.landers(3).submit("lander-1", plan).start();
+    world.connect_all(&ALL, FAST);
+    world
+}
+
+/// Cuts the rover's power at two o'clock in each of so many sols, until the next.
+fn pass_mornings(world: &mut Simulation, sols: u64) -> Outcome {
+    for _ in 0..sols {
+        world.run_until(world.now() / SOL * SOL + 2 * BELL)?;
+        world.inject(ROVER, FaultKind::Crash { lasting: SOL - 2 * BELL });
+        world.run_for(SOL - 2 * BELL)?;
+    }
+    Ok(())
+}
+
+fn wait_of(world: &Simulation, index: u32) -> Wait {
+    world.node(ROVER).unwrap().inspect(0).wait(TaskId { plan: world.plan_id(0).unwrap(), index })
+}
+
+fn lost_runs(world: &Simulation) -> usize {
+    let task = TaskId { plan: world.plan_id(0).unwrap(), index: 0 };
+    world.node(HOME).unwrap().inspect(0).failures(task, "t/1").len()
+}
+
+fn finals(world: &Simulation) -> usize {
+    (1..=20).filter(|i| world.audit().is_final(&format!("t/{i}"))).count()
+}
+
+#[test]
+fn a_task_that_is_longer_than_a_wake_never_starts_on_that_rover() -> Outcome {
+    let mut world = basin(MORNINGS, &tasks(1, "work", "3h", ""));
+    ALL[1..].iter().try_for_each(|&lander| world.stand_still(lander, 10 * MINUTE))?;
+    world.run_until(5 * MINUTE)?;
+    assert_ne!(wait_of(&world, 0), Wait::Run);
+    pass_mornings(&mut world, 1)?;
+    assert!(finals(&world) == 1 && !world.audit().runners("t/1").contains(&ROVER));
+    assert_eq!(audited(world).leases.claimed, 0);
+    Ok(())
+}
+
+#[test]
+fn a_task_that_sleep_would_cut_short_waits_for_the_next_wake() -> Outcome {
+    let mut world = basin(MORNINGS, &tasks(2, "work", "90m", TIED));
+    world.run_until(100 * MINUTE)?;
+    assert_eq!(wait_of(&world, 1), Wait::Wake);
+    pass_mornings(&mut world, 2)?;
+    assert_eq!(audited(world).on_time, 2);
+    Ok(())
+}
+
+#[test]
+fn checkpoints_carry_a_task_over_eight_nights_and_no_power_cut_counts_against_it() -> Outcome {
+    let mut world = basin(MORNINGS, &tasks(1, "long", "17h", TIED));
+    pass_mornings(&mut world, 8)?;
+    world.run_for(30 * MINUTE)?;
+    assert_eq!((lost_runs(&world), finals(&world)), (0, 0));
+    assert!(world.wait_for(HOUR, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn only_a_power_cut_that_was_not_stated_makes_a_lost_run() -> Outcome {
+    for (at, losses) in [(2 * BELL + MINUTE, 0), (BELL, 1)] {
+        let rover = format!("storage = '64 GB'\nslots = 1\n{MORNINGS}");
+        let script = Script::new().with("runtime_factor = 3").nodes("rover", 1, &rover).landers(3);
+        let mut world = script.submit("lander-1", &tasks(1, "work", "1h", TIED)).start();
+        world.connect_all(&ALL, FAST);
+        world.run_until(at)?;
+        world.inject(ROVER, FaultKind::Crash { lasting: SOL - at });
+        world.run_until(SOL + 30 * MINUTE)?;
+        assert_eq!(lost_runs(&world), losses);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_wall_clock_keeps_a_lone_rover_from_its_work_or_its_next_budget() -> Outcome {
+    let reset = -1000 * SOL as i64;
+    for by_ms in [reset, HOUR as i64, -(HOUR as i64), 12 * HOUR as i64, 60 * SOL as i64] {
+        let keys = format!("{MORNINGS}\nslot_hours = 1.6");
+        let mut world = basin(&keys, &tasks(3, "work", "90m", TIED));
+        world.run_until(100 * MINUTE)?;
+        world.cut_all(&ALL);
+        world.inject(ROVER, FaultKind::ClockJump { by_ms });
+        pass_mornings(&mut world, 4)?;
+        world.connect_all(&ALL, FAST);
+        assert!(world.wait_for(HOUR, |world| finals(world) == 3)?, "{by_ms}");
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_budget_holds_over_restarts_and_is_new_each_sol() -> Outcome {
+    let mut world = basin("slot_hours = 2.2", &tasks(10, "work", "30m", TIED));
+    world.run_until(3 * HOUR)?;
+    world.inject(ROVER, FaultKind::Crash { lasting: MINUTE });
+    world.run_until(SOL - HOUR)?;
+    assert_eq!((finals(&world), wait_of(&world, 9)), (4, Wait::Budget));
+    world.run_until(2 * SOL - HOUR)?;
+    assert_eq!(finals(&world), 8);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_spent_budget_suspends_a_task_that_keeps_checkpoints() -> Outcome {
+    let mut world = basin("slot_hours = 2", &tasks(1, "long", "3h", TIED));
+    world.run_until(SOL - HOUR)?;
+    assert_eq!(wait_of(&world, 0), Wait::Resumption);
+    assert!(world.wait_for(130 * MINUTE, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn the_outlook_counts_only_the_hours_that_a_rover_has() -> Outcome {
+    for keys in [MORNINGS, "slot_hours = 2"] {
+        let script =
+            Script::new().nodes("rover", 4, &format!("storage = '64 GB'\nslots = 1\n{keys}"));
+        let mut world =
+            script.submit("rover-1", &tasks(200, "work", "10m", "deadline = '20h'")).start();
+        world.connect_all(&ALL, FAST);
+        world.run_for(MINUTE)?;
+        let outlook = world.node(ROVER).unwrap().inspect(0).outlook(world.plan_id(0).unwrap());
+        let on_time = outlook.unwrap().all.on_time;
+        assert!((10.0..=50.0).contains(&on_time), "{keys}: {on_time}");
+    }
+    Ok(())
+}
+
+#[test]
+fn work_is_claimed_from_a_sleeper_only_if_it_would_wake_too_late() -> Outcome {
+    for (deadline, is_claimed) in [("3 sol", false), ("20h", true)] {
+        let keys = format!("deadline = '{deadline}'\ninputs = ['raw/go']");
+        let mut world = basin(MORNINGS, &tasks(1, "long", "14m", &keys));
+        world.run_until(2 * BELL - 12 * MINUTE)?;
+        world.put_now(ROVER, "raw/go", 10)?;
+        pass_mornings(&mut world, 2)?;
+        let report = audited(world);
+        assert_eq!((report.on_time, report.leases.claimed > 0), (1, is_claimed), "{deadline}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_throttle_suspends_a_run_which_then_goes_on() -> Outcome {
+    let mut world = basin("", &tasks(1, "work", "3h", TIED));
+    world.run_until(HOUR)?;
+    world.stand_still(ROVER, 8 * HOUR)?;
+    world.run_until(8 * HOUR)?;
+    assert_eq!(wait_of(&world, 0), Wait::Resumption);
+    assert!(world.wait_for(190 * MINUTE, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_throttle_that_outlasts_the_deadline_gives_a_run_to_another_node() -> Outcome {
+    let mut world = basin("speed = 2", &tasks(1, "work", "2h", "deadline = '6h'"));
+    ALL[1..].iter().try_for_each(|&lander| world.stand_still(lander, 10 * MINUTE))?;
+    world.run_until(20 * MINUTE)?;
+    assert_eq!(wait_of(&world, 0), Wait::Run);
+    world.stand_still(ROVER, 8 * HOUR)?;
+    world.run_until(2 * HOUR)?;
+    assert_eq!(finals(&world), 0);
+    assert!(world.wait_for(HOUR, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
