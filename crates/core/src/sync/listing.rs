@@ -20,7 +20,7 @@ pub struct Listing {
 }
 
 /// Two versions of a shard share one once in 2^48, and then stay apart until either changes.
-type ShortDigest = [u8; 6];
+pub type ShortDigest = [u8; 6];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Choice {
@@ -101,7 +101,7 @@ impl Listing {
 }
 
 /// A sum will do, because the digest of a batch or series covers the indices in it.
-fn shorten(digests: impl IntoIterator<Item = u64>) -> ShortDigest {
+pub fn shorten(digests: impl IntoIterator<Item = u64>) -> ShortDigest {
     let sum = digests.into_iter().fold(0, u64::wrapping_add);
     std::array::from_fn(|k| sum.to_le_bytes()[k])
 }

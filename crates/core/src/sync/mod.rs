@@ -4,7 +4,7 @@
 //! sends only the slices of them that did.
 //!
 //! 1. The lower node lists its shards, each with a digest and a measure of progress. After an
-//!    unfinished exchange, the list [goes further back](known).
+//!    unfinished exchange, the list [goes further back](known). A first list is [narrowed](narrowing).
 //! 2. For a shard that changed on both sides, one sends its changes, and the other answers with
 //!    just what those lack. On a first meeting, the one with more progress sends.
 //! 3. Shards that changed on one side only follow, and then [terms, answers and releases](withheld).
@@ -18,6 +18,7 @@ mod interest;
 mod known;
 mod letters;
 mod listing;
+mod narrowing;
 mod node_set;
 mod packed;
 mod parcel;
@@ -41,7 +42,7 @@ use smallvec::SmallVec;
 use self::interest::Interest;
 use self::known::Had;
 pub use self::letters::{Bookmark, Editions, Mark, Reading, Report};
-use self::listing::{Choice, Listing};
+use self::listing::{Choice, Listing, ShortDigest};
 pub(crate) use self::packed::{Packed, ReceivedCells, SentCells};
 pub use self::parcel::Parcel;
 use self::region::Region;
@@ -91,6 +92,10 @@ pub enum SyncMessage {
     Sweeps(Vec<Sweep>),
     /// Ends an edition that was cut after its writer had heard from this start.
     WrittenFor(StartId),
+    /// Before the summary, a digest of each slice of what the sender would list.
+    Slices(Vec<ShortDigest>),
+    /// A bit for each of those, which is set if the sender would list the same.
+    EqualSlices(Vec<u8>),
 }
 
 #[derive(Debug)]
@@ -166,6 +171,13 @@ impl Sync {
             level_with: cursor.map(|cursor| cursor.level_with),
             scope: self.interest.as_ref().map(|interest| interest.scope.clone().into()),
             gained: gained.flatten(),
+        }
+    }
+
+    /// Round trips with this peer cost more than a long list.
+    pub fn note_far(&mut self, peer: NodeId) {
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.is_far = true;
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::known::{Had, Known, covers};
 use super::listing::{Choice, Listing, send_summary, summarise};
+use super::narrowing::Narrowing;
 use super::parts::{self, Pulls};
 use super::scope::Scope;
 use super::sweeps::SweepSet;
@@ -24,6 +25,7 @@ pub struct Session {
     /// The peer's, once it has opened its side.
     pub start: Option<StartId>,
     stage: Stage,
+    pub is_far: bool,
     /// The peer's. `None` if it takes everything.
     pub scope: Option<Box<Scope>>,
     pub known: Known,
@@ -52,7 +54,8 @@ pub struct Session {
 enum Stage {
     AwaitingOpen,
     /// With this side's changed shards and their digests, and the peer's listings so far.
-    AwaitingSummary(Vec<(ShardKey, u64)>, Vec<Listing>),
+    AwaitingSummary(Narrowing, Vec<Listing>),
+    AwaitingEqualSlices(Narrowing),
     AwaitingChoices(Vec<Listing>),
     /// With the shards to send once the peer's comparisons are answered.
     Answering(Vec<ShardKey>),
@@ -68,6 +71,7 @@ impl Session {
             limits,
             start: None,
             stage,
+            is_far: false,
             scope: None,
             known: Known::default(),
             relist_from: None,
@@ -170,18 +174,26 @@ impl Session {
                         }
                         _ => mine,
                     };
-                    let summary = summarise(ledger, &listed, |key| self.known.version_of(key) == 0);
-                    send_summary(&summary, self.limits.message_keys, send);
-                    Stage::AwaitingChoices(summary)
+                    self.narrow_or_list(ledger, Narrowing::of(listed), send)
                 } else {
-                    Stage::AwaitingSummary(mine, Vec::new())
+                    Stage::AwaitingSummary(Narrowing::of(mine), Vec::new())
                 };
+            }
+            (SyncMessage::Slices(theirs), Stage::AwaitingSummary(mine, _)) => {
+                send(SyncMessage::EqualSlices(mine.answer(&theirs)))
+            }
+            (SyncMessage::EqualSlices(equal), Stage::AwaitingEqualSlices(mine)) => {
+                crate::cover!("a first list is narrowed");
+                let mut mine = std::mem::take(mine);
+                mine.strike_out(&equal);
+                self.stage = self.narrow_or_list(ledger, mine, send);
             }
             (SyncMessage::SummaryPart(part), Stage::AwaitingSummary(_, theirs)) => {
                 theirs.extend(part)
             }
             (SyncMessage::Summary(last), Stage::AwaitingSummary(mine, theirs)) => {
                 theirs.extend(last);
+                let mine = &mine.lines;
                 let mut duties: BTreeMap<_, _> =
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
                 let choose = |listing: &Listing| listing.choose(ledger, mine, &mut duties);
@@ -239,6 +251,26 @@ impl Session {
             (SyncMessage::Widened, _) => self.widenings = self.widenings.saturating_sub(1),
             _ => {}
         }
+    }
+
+    fn narrow_or_list(
+        &self,
+        ledger: &Ledger,
+        mut mine: Narrowing,
+        send: &mut impl FnMut(SyncMessage),
+    ) -> Stage {
+        // Otherwise the two lists have little in common.
+        let lists_all = self.known.had.version == 0 && self.scope.is_none();
+        if lists_all
+            && !self.is_far
+            && let Some(digests) = mine.ask(&self.limits)
+        {
+            send(SyncMessage::Slices(digests));
+            return Stage::AwaitingEqualSlices(mine);
+        }
+        let summary = summarise(ledger, &mine.lines, |key| self.known.version_of(key) == 0);
+        send_summary(&summary, self.limits.message_keys, send);
+        Stage::AwaitingChoices(summary)
     }
 
     fn merge(&self, ledger: &mut Ledger, parcel: &Parcel) {

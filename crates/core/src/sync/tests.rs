@@ -593,15 +593,26 @@ fn a_new_node_gets_all_plans_however_many_there_are() {
     assert!(bytes_until_agreed(0..1, 300_000) > 300_000 * 8);
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "the summary outlasts the contact")]
-    fn nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know() {
-        let contact = 90 * 250_000 / 8;
-        assert!(super::bytes_until_agreed(0..2, 10_000) < contact);
-        assert!(
-            super::bytes_until_agreed(0..2, 300_000) < contact,
-            "the summary outlasts the contact"
-        );
+#[test]
+fn nodes_agree_in_one_thin_contact_after_a_restart_however_many_plans_they_know() {
+    let two_seconds = 2 * 250_000 / 8;
+    for plans in [10_000, 300_000] {
+        assert!(bytes_until_agreed(0..2, plans) < two_seconds, "{plans} plans");
+    }
+}
+
+#[test]
+fn a_narrowed_list_leaves_out_nothing_that_only_one_side_has() {
+    for apart in [1, 300, 5_000] {
+        let mut world = knowing_plans(0..2, 10_000);
+        for (node, number) in (0..2).flat_map(|node| (0..apart).map(move |it| (node, it))) {
+            let plan = PlanId(digest_of(&("own", node, number)).to_le_bytes());
+            let part = Shard::Part(Shared::new(Part(plan.0.into())));
+            world.change(node, |ledger| ledger.add(part_key(plan, 0), part));
+        }
+        world.link(0, 1);
+        world.settle();
+        assert!(world.digests(0) == world.digests(1));
+        assert_eq!(world.digests(0).len(), 10_000 + 2 * apart);
     }
 }

@@ -164,13 +164,14 @@ impl Message {
     /// Whether it may leave ahead of messages that wait for the disk. These only settle who sends
     /// what, and that ends with the session.
     pub fn may_overtake(&self) -> bool {
-        use SyncMessage::{Choices, Open, Summary, SummaryPart};
+        use SyncMessage::{Choices, EqualSlices, Open, Slices, Summary, SummaryPart};
         matches!(
             self,
             Self::Hello { .. }
                 | Self::Offer(_)
                 | Self::Lacks(_)
                 | Self::Sync(Open { .. } | Summary(_) | SummaryPart(_) | Choices(_))
+                | Self::Sync(Slices(_) | EqualSlices(_))
         )
     }
 
@@ -181,7 +182,11 @@ impl Message {
                 "clocks"
             }
             Self::Sync(
-                SyncMessage::Summary(_) | SyncMessage::SummaryPart(_) | SyncMessage::Choices(_),
+                SyncMessage::Summary(_)
+                | SyncMessage::SummaryPart(_)
+                | SyncMessage::Choices(_)
+                | SyncMessage::Slices(_)
+                | SyncMessage::EqualSlices(_),
             ) => "summary",
             Self::Sync(SyncMessage::Part(_)) => "plans",
             Self::Sync(SyncMessage::Compare(_)) => "compare",

@@ -74,6 +74,7 @@ impl TransportMut<'_> {
     pub fn link_is_far(&mut self, far: NodeId) {
         if let Some(peer) = self.transport.peers.get_mut(&far) {
             peer.courier.window.set_far();
+            self.cx.sync.note_far(far);
             self.send_load(far);
         }
     }
