@@ -184,11 +184,6 @@ impl Ledger {
         cards::Part::cut(bytes).zip(0..).for_each(|(part, number)| self.add(key(number), part));
     }
 
-    /// Nothing is abridged, so there is no detail to ask back.
-    pub fn recalled(&self) -> Vec<(ShardKey, Shard)> {
-        Vec::new()
-    }
-
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
     }

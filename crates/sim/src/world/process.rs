@@ -91,6 +91,12 @@ impl World {
             vault.add_page(*pack, page);
             false
         });
+        for record in &mut records {
+            if let Record::Volume(number, volume) = record {
+                vault.set_volume(*number, Some(volume));
+                *volume = volume.without_body().into();
+            }
+        }
         host.disk.stowed_packs().for_each(|pack| vault.add(pack));
         let boot = Boot {
             fleet: self.setting.scenario.fleet.clone(),

@@ -9,7 +9,7 @@ use crate::ids::{NodeId, PackId};
 use crate::io::Effect;
 use crate::io::mail::{Bytes, Letter, MAX_LETTER_BYTES, MailEffect};
 use crate::node::access::TransportMut;
-use crate::sync::{Mark, Parcel, SyncMessage};
+use crate::sync::{Mark, SyncMessage};
 use crate::time::{SECOND, SOL};
 use crate::wire::Message;
 
@@ -89,7 +89,6 @@ impl TransportMut<'_> {
             return;
         }
         (correspondent.next_round, correspondent.is_bulletin_due) = (self.cx.now + ROUND, true);
-        correspondent.is_edition_due |= !self.cx.ledger.recalled().is_empty();
         let airtime = correspondent.count_airtime(self.cx.now);
         let since_last = airtime - std::mem::replace(&mut correspondent.airtime_at_round, airtime);
         if correspondent.editions.has_unsent() {
@@ -140,7 +139,6 @@ impl TransportMut<'_> {
         let start = correspondent.latest.map(|(start, ..)| start);
         let scope = &self.transport.scope_of(self.cx, to);
         let (mut messages, mark) = sync.facts_since(&self.cx.ledger, mark, scope);
-        messages.extend(Parcel::cut(self.cx.ledger.recalled()).map(SyncMessage::Compare));
         // A signature stands for all that is in the signer's scope, so each side must know the other's.
         if !sync.sweeps.known().is_empty() && (start.is_some() || scope.is_none()) {
             messages.extend(sync.scope().map(SyncMessage::Widen));
