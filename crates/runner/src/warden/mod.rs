@@ -6,6 +6,7 @@ mod folder;
 mod inputs;
 mod keeper;
 mod log;
+mod lookups;
 mod memory;
 mod namespaces;
 mod open;
@@ -338,10 +339,7 @@ impl Warden {
         };
         let mut progress = order.checkpoint.as_ref().map(resume).transpose()?;
         let ruleset = match &order.access {
-            Some(access) => {
-                let is_synthetic = matches!(order.program, Program::Synthetic(_));
-                Some(self.sandbox.ruleset(program, access, &self.shared, is_synthetic)?)
-            }
+            Some(access) => Some(self.sandbox.ruleset(program, access, &self.shared)?),
             None => None,
         };
         let (printed, printer) = io::pipe()?;

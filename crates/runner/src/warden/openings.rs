@@ -19,6 +19,7 @@ use seccompiler::{
     SeccompRule,
 };
 
+use super::lookups::MAX_LINKS;
 use super::stdout::Stdout;
 use super::{Fault, sys};
 
@@ -32,7 +33,6 @@ const CALLS: &[(i64, u8, Option<u8>)] = &[
 ];
 /// Folders that show each process its own descriptors.
 const OWN_DESCRIPTORS: [&str; 2] = ["/proc/self/fd", "/proc/thread-self/fd"];
-const MAX_LINKS: usize = 40;
 
 /// `None` if this machine cannot hold calls up.
 pub fn filter() -> Option<BpfProgram> {

@@ -1,22 +1,22 @@
 //! What a task may touch. Landlock confines its files and signals, and seccomp denies it a network.
 //!
 //! A Landlock rule binds to an inode, and any file can be replaced, as `ldconfig` does its cache. So
-//! each run of a command gets a new ruleset. Only the synthetic program, which loads nothing, uses
-//! one again.
+//! a ruleset is used again only while all its paths lead where they did.
 
 use std::error::Error;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use landlock::{
     ABI, Access as _, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset,
     RulesetAttr, RulesetCreated, RulesetCreatedAttr, RulesetError, Scope,
 };
 
+use super::lookups::Lookups;
 use super::shared::SharedFolders;
 use super::{calls, folder};
-use crate::protocol::{Access, INPUTS};
+use crate::protocol::{Access, INPUTS, OWN_EXECUTABLE};
 
 /// The first version that stops a task from truncating the node's files.
 const LEAST_ABI: ABI = ABI::V3;
@@ -62,6 +62,9 @@ const RUNTIME_SETTINGS: &[&str] = &[
 /// Settings of other programs, which lie among the installed ones. An operator can open them.
 const SYSTEM_PRIVATE: &str = "/usr/local/etc";
 
+/// Each takes two descriptors, and keeps a program that was replaced on the disk.
+const MOST_KEPT: usize = 8;
+
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub fn available() -> bool {
@@ -71,7 +74,14 @@ pub fn available() -> bool {
 #[derive(Default)]
 pub struct Sandbox {
     filtered: bool,
-    last: Option<(Grants, OwnedFd)>,
+    /// The one that was used last comes first.
+    kept: Vec<Kept>,
+}
+
+struct Kept {
+    grants: Grants,
+    lookups: Lookups,
+    ruleset: OwnedFd,
 }
 
 #[derive(PartialEq)]
@@ -89,7 +99,6 @@ impl Sandbox {
         program: &Path,
         access: &Access,
         shared: &SharedFolders,
-        is_synthetic: bool,
     ) -> io::Result<BorrowedFd<'_>> {
         if !self.filtered {
             let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
@@ -99,14 +108,19 @@ impl Sandbox {
         }
         let shared = shared.folders().collect();
         let grants = Grants { program: program.to_owned(), access: access.clone(), shared };
-        let current = match self.last.take() {
-            Some(last) if is_synthetic && last.0 == grants => last,
-            _ => {
-                let ruleset = build_ruleset(&grants).map_err(io::Error::other)?;
-                (grants, ruleset)
+        let known = self.kept.iter().position(|it| it.grants == grants);
+        let mut known = known.map(|at| self.kept.remove(at));
+        let current = match known.take_if(|it| it.lookups.still_hold()) {
+            Some(known) => known,
+            None => {
+                let mut lookups = Lookups::begin();
+                let ruleset = build_ruleset(&grants, &mut lookups).map_err(io::Error::other)?;
+                Kept { grants, lookups, ruleset }
             }
         };
-        Ok(self.last.insert(current).1.as_fd())
+        self.kept.insert(0, current);
+        self.kept.truncate(MOST_KEPT);
+        Ok(self.kept[0].ruleset.as_fd())
     }
 }
 
@@ -120,25 +134,31 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
         .create()
 }
 
-fn build_ruleset(Grants { program, access, shared }: &Grants) -> Result<OwnedFd, Failure> {
+fn build_ruleset(Grants { program, access, shared }: &Grants, lookups: &mut Lookups) -> Result<OwnedFd, Failure> {
     let read = AccessFs::from_read(WANTED_ABI);
-    let writable = access.writable.iter().cloned().chain([".".into(), "/dev/null".into()]);
-    let writable = writable.chain(shared.iter().map(PathBuf::from));
-
     let mut ruleset = empty_ruleset()?;
     let mut allow = |path: &Path, rights: BitFlags<AccessFs>| {
-        // What this machine lacks needs no rule. Rights for folders are dropped from files.
-        let Ok(opened) = PathFd::new(path) else { return Ok(()) };
-        (&mut ruleset).add_rule(PathBeneath::new(opened, rights)).map(drop)
+        // What has gone meanwhile needs no rule. Rights for folders are dropped from files.
+        let opened = match PathFd::new(path) {
+            Err(_) if !path.exists() => return Ok(()),
+            opened => opened?,
+        };
+        (&mut ruleset).add_rule(PathBeneath::new(opened, rights))?;
+        Result::<(), Failure>::Ok(())
     };
-    allow(program, read)?;
+    if program == Path::new(OWN_EXECUTABLE) || lookups.resolve(program).is_some() {
+        allow(program, read)?;
+    }
     allow(Path::new(INPUTS), read)?;
     // An opening of `/dev/stdout` that the sandbox refused would go unnoticed.
     allow(Path::new(folder::OUT), AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)?;
-    for path in readable(access) {
+    for path in readable(access, lookups) {
         allow(&path, read)?;
     }
-    for path in writable {
+    let named = access.writable.iter().map(PathBuf::as_path).chain([Path::new("/dev/null")]);
+    // Only a mount can replace one of the slot's own folders.
+    let own = shared.iter().map(PathBuf::from).chain([".".into()]);
+    for path in named.filter_map(|path| lookups.resolve(path)).chain(own) {
         allow(&path, AccessFs::from_all(WANTED_ABI))?;
     }
     Option::from(ruleset).ok_or_else(|| "Landlock is not available".into())
@@ -146,42 +166,44 @@ fn build_ruleset(Grants { program, access, shared }: &Grants) -> Result<OwnedFd,
 
 /// Whether a task may read what lies at this path, which has no links before its last part.
 pub fn can_read(path: &Path, access: Option<&Access>) -> bool {
-    access.is_none_or(|access| readable(access).any(|open| path.starts_with(open)))
+    let open = access.map(|access| readable(access, &mut Lookups::begin()));
+    open.is_none_or(|open| open.iter().any(|open| path.starts_with(open)))
 }
 
-fn readable(access: &Access) -> impl Iterator<Item = PathBuf> {
-    let private: Vec<_> = access.private.iter().flat_map(fs::canonicalize).collect();
-    let unless_named =
-        Vec::from_iter(private.iter().cloned().chain(fs::canonicalize(SYSTEM_PRIVATE)));
-    let system = system_paths().flat_map(move |path| without(&path, &unless_named));
-    system.chain(access.readable.iter().flat_map(move |path| without(path, &private)))
-}
-
-fn system_paths() -> impl Iterator<Item = PathBuf> {
+fn readable(access: &Access, lookups: &mut Lookups) -> Vec<PathBuf> {
+    let mut private = Vec::from_iter(access.private.iter().filter_map(|it| lookups.resolve(it)));
+    let mut open = Vec::new();
+    for path in &access.readable {
+        open.extend(without(path, &private, lookups));
+    }
+    private.extend(lookups.resolve(Path::new(SYSTEM_PRIVATE)));
     let for_runtime = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         RUNTIME_SETTINGS.iter().any(|start| name.starts_with(start))
     };
-    SYSTEM.iter().map(PathBuf::from).chain(entries(Path::new("/etc")).filter(for_runtime))
-}
-
-fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+    let settings = lookups.list(Path::new("/etc")).into_iter().filter(for_runtime);
+    for path in SYSTEM.iter().map(PathBuf::from).chain(settings) {
+        open.extend(without(&path, &private, lookups));
+    }
+    open
 }
 
 /// Paths that cover all of `path` but the private ones. Landlock can only allow, so a folder that
 /// holds something private is replaced by its other entries.
-fn without(path: &Path, private: &[PathBuf]) -> Vec<PathBuf> {
-    let Ok(path) = fs::canonicalize(path) else { return Vec::new() };
+fn without(path: &Path, private: &[PathBuf], lookups: &mut Lookups) -> Vec<PathBuf> {
+    let Some(path) = lookups.resolve(path) else { return Vec::new() };
     if private.iter().any(|secret| path.starts_with(secret)) {
         return Vec::new();
     }
     if !private.iter().any(|secret| secret.starts_with(&path)) {
         return vec![path];
     }
-    // A link needs no rule of its own, and one for its target could give a private path away.
-    entries(&path)
-        .filter(|entry| !entry.is_symlink())
-        .flat_map(|entry| without(&entry, private))
-        .collect()
+    let mut open = Vec::new();
+    for entry in lookups.list(&path) {
+        // A link needs no rule of its own, and one for its target could give a private path away.
+        if lookups.resolve(&entry).as_ref() == Some(&entry) {
+            open.extend(without(&entry, private, lookups));
+        }
+    }
+    open
 }

@@ -1,0 +1,125 @@
+//! Tells whether some paths all lead where they did, for far less than it costs to follow them.
+//!
+//! They do if no mount has changed, and each name on the way is still the same file. One look at a
+//! folder vouches for all its names.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{self, Component, Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+/// The kernel follows no more in one path.
+pub const MAX_LINKS: usize = 40;
+/// Two changes that are further apart have different times on any file system.
+const SETTLED_SECONDS: u64 = 3;
+
+pub struct Lookups {
+    /// Has an event once a mount has come or gone.
+    mounts: Option<File>,
+    folders: BTreeMap<PathBuf, Folder>,
+}
+
+struct Folder {
+    /// From before any of its names were looked at.
+    changed: Option<Time>,
+    /// By their whole paths.
+    names: BTreeMap<PathBuf, Option<Target>>,
+    /// All its entries, if they matter.
+    listing: Option<Vec<PathBuf>>,
+}
+
+type Time = (i64, i64);
+
+#[derive(PartialEq)]
+enum Target {
+    Inode(u64, u64),
+    Link(PathBuf),
+}
+
+impl Lookups {
+    pub fn begin() -> Self {
+        Self { mounts: File::open("/proc/self/mounts").ok(), folders: BTreeMap::new() }
+    }
+
+    /// The path without links, if something is there.
+    pub fn resolve(&mut self, path: &Path) -> Option<PathBuf> {
+        self.follow(PathBuf::new(), &path::absolute(path).ok()?, &mut 0)
+    }
+
+    fn follow(&mut self, mut at: PathBuf, path: &Path, links: &mut usize) -> Option<PathBuf> {
+        for part in path.components() {
+            match part {
+                Component::ParentDir => _ = at.pop(),
+                Component::RootDir => at = "/".into(),
+                Component::CurDir | Component::Prefix(_) => {}
+                Component::Normal(name) => {
+                    let known = self.folder(&at).names.entry(at.join(name));
+                    match known.or_insert_with_key(|path| target(path)).as_ref()? {
+                        Target::Inode(..) => at.push(name),
+                        Target::Link(_) if *links == MAX_LINKS => return None,
+                        Target::Link(to) => {
+                            let to = to.clone();
+                            *links += 1;
+                            at = self.follow(at, &to, links)?;
+                        }
+                    }
+                }
+            }
+        }
+        Some(at)
+    }
+
+    pub fn list(&mut self, folder: &Path) -> Vec<PathBuf> {
+        let Some(folder) = self.resolve(folder) else { return Vec::new() };
+        self.folder(&folder).listing.get_or_insert_with(|| listing(&folder)).clone()
+    }
+
+    fn folder(&mut self, path: &Path) -> &mut Folder {
+        let new = || Folder { changed: settled_time(path), names: BTreeMap::new(), listing: None };
+        self.folders.entry(path.to_owned()).or_insert_with(new)
+    }
+
+    /// Whether each would give the same answer now. After one `false`, it can no longer tell.
+    pub fn still_hold(&mut self) -> bool {
+        let is_quiet = |mounts| {
+            poll(&mut [PollFd::new(mounts, PollFlags::PRI)], Some(&Timespec::default())) == Ok(0)
+        };
+        self.mounts.as_ref().is_some_and(is_quiet)
+            && self.folders.iter_mut().all(|(path, folder)| folder.is_as_it_was(path))
+    }
+}
+
+impl Folder {
+    fn is_as_it_was(&mut self, path: &Path) -> bool {
+        if self.names.len() > 1 || self.listing.is_some() {
+            let before = std::mem::replace(&mut self.changed, settled_time(path));
+            if before.is_some() && before == self.changed {
+                return true;
+            }
+        }
+        self.names.iter().all(|(name, known)| target(name) == *known)
+            && self.listing.as_ref().is_none_or(|known| listing(path) == *known)
+    }
+}
+
+/// When the folder last changed, unless another change now could leave that the same.
+fn settled_time(folder: &Path) -> Option<Time> {
+    let (now, folder) = (UNIX_EPOCH.elapsed().ok()?, fs::metadata(folder).ok()?);
+    let is_settled = folder.ctime().abs_diff(now.as_secs() as i64) > SETTLED_SECONDS;
+    is_settled.then(|| (folder.ctime(), folder.ctime_nsec()))
+}
+
+fn target(path: &Path) -> Option<Target> {
+    let file = fs::symlink_metadata(path).ok()?;
+    if file.is_symlink() {
+        return fs::read_link(path).ok().map(Target::Link);
+    }
+    Some(Target::Inode(file.dev(), file.ino()))
+}
+
+fn listing(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
