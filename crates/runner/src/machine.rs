@@ -2,6 +2,7 @@
 //!
 //! Each function takes the folder that holds `proc` and `sys`.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, process};
 
@@ -83,6 +84,13 @@ fn own_groups(root: &Path) -> Vec<PathBuf> {
 fn holds_us(group: &Path) -> bool {
     let id = process::id().to_string();
     fs::read_to_string(group.join("cgroup.procs")).is_ok_and(|ids| ids.lines().any(|it| it == id))
+}
+
+/// The start of a file of the kernel's, which makes its text anew for each call that reads it.
+pub fn first_page(file: &Path) -> Option<String> {
+    let mut page = [0; 4 << 10];
+    let length = fs::File::open(file).ok()?.read(&mut page).ok()?;
+    Some(String::from_utf8_lossy(&page[..length]).into_owned())
 }
 
 /// The number after `key`, on the first line that starts with that.

@@ -15,6 +15,8 @@ use rustix::process::{
     Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, kill_process_group, wait, waitpid,
 };
 
+use crate::machine;
+
 /// The one child of the warden that is no part of the task.
 static LEFT_OUT: AtomicI32 = AtomicI32::new(0);
 
@@ -47,6 +49,13 @@ impl Process {
         fs::read(folder.join("comm")).is_ok_and(|name| name == b"sleep\n")
             && file(&folder.join("exe")).is_some_and(|it| file("/bin/sleep".as_ref()) == Some(it))
     }
+}
+
+/// Whether the task's first process, which has ended, is known to have left no other.
+pub fn has_left_nothing(leader: Pid) -> bool {
+    // Its children have become the warden's.
+    let listed = machine::first_page("/proc/thread-self/children".as_ref());
+    listed.is_some_and(|children| parse_pid(children.trim_end()) == Some(leader))
 }
 
 /// All that descend from the warden, parents first.
