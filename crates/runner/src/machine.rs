@@ -2,9 +2,14 @@
 //!
 //! Each function takes the folder that holds `proc` and `sys`.
 
+use std::cell::Cell;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, process};
+
+/// For so long a count serves the runs that start. An old one can only cost a sound run.
+const FRESH: Duration = Duration::from_millis(10);
 
 /// The most that the node and its tasks can have: all that there is, or what their cgroups allow.
 pub fn memory_bytes(root: &Path) -> Option<u64> {
@@ -28,14 +33,19 @@ pub struct Kills {
     on_machine: Option<u64>,
     /// The nearest cgroup that keeps a count, and that count. It leaves out other containers.
     in_group: Option<(PathBuf, u64)>,
+    noted_at: Cell<Option<Instant>>,
 }
 
 impl Kills {
     /// Call it before a run starts.
     pub fn note(&mut self, root: &Path) {
+        if self.noted_at.get().is_some_and(|at| at.elapsed() < FRESH) {
+            return;
+        }
+        self.noted_at.set(Some(Instant::now()));
         let on_machine = kills_on_machine(root);
         if on_machine != self.on_machine {
-            *self = Self { on_machine, in_group: kills_in_group(root) };
+            (self.on_machine, self.in_group) = (on_machine, kills_in_group(root));
         }
     }
 
@@ -45,8 +55,11 @@ impl Kills {
 
     /// Whether one since may have hit the run.
     pub fn have_risen(&self, root: &Path) -> bool {
-        kills_on_machine(root) != self.on_machine
-            && (self.in_group.is_none() || kills_in_group(root) != self.in_group)
+        if kills_on_machine(root) == self.on_machine {
+            return false;
+        }
+        self.noted_at.set(None);
+        self.in_group.is_none() || kills_in_group(root) != self.in_group
     }
 }
 
@@ -95,6 +108,10 @@ pub fn first_page(file: &Path) -> Option<String> {
 
 /// The number after `key`, on the first line that starts with that.
 fn figure(file: &Path, key: &str) -> Option<u64> {
-    let text = fs::read_to_string(file).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
+    let find = |text: &str| {
+        text.lines().find_map(|it| it.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
+    };
+    // The page may end within a line.
+    let early = first_page(file).and_then(|page| find(page.rsplit_once('\n')?.0));
+    early.or_else(|| find(&fs::read_to_string(file).ok()?))
 }

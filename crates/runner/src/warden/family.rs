@@ -58,6 +58,13 @@ pub fn has_left_nothing(leader: Pid) -> bool {
     listed.is_some_and(|children| parse_pid(children.trim_end()) == Some(leader))
 }
 
+/// Whether the task, which is over, is known never to have had another process or thread.
+pub fn was_alone(leader: Pid) -> bool {
+    // The last id that was given out in this PID namespace.
+    let last = || machine::first_page("/proc/sys/kernel/ns_last_pid".as_ref());
+    getpid().is_init() && last().is_some_and(|last| parse_pid(last.trim_end()) == Some(leader))
+}
+
 /// All that descend from the warden, parents first.
 pub fn descendants() -> io::Result<Vec<Process>> {
     // Not every kernel lists children, and the others make us read about every process there is.

@@ -86,7 +86,9 @@ impl Watch<'_, '_> {
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
         self.check_memory(self.shared.used_bytes()?)?;
-        if self.limits.patrol {
+        // A lone process that ended well was not killed, which spares the costly count of kills.
+        let is_whole = || self.room.is_none() && status.success() && family::was_alone(self.leader);
+        if self.limits.patrol && !is_whole() {
             self.check_machine(&[])?;
         }
         // A shell passes the signal on in its exit status.
