@@ -90,20 +90,21 @@ impl Folder {
     /// A task can change the mode of the runner's folder, its slot's, and those in that.
     pub fn unlock(&self) -> io::Result<()> {
         self.root.parent().into_iter().chain([self.root.as_path()]).try_for_each(unlock)?;
-        for folder in [&self.work(), Path::new(OUT), Path::new(INPUTS)] {
-            if fs::metadata(folder)?.mode() & 0o7777 != MODE {
-                fs::set_permissions(folder, Permissions::from_mode(MODE))?;
-            }
-        }
-        Ok(())
+        [&self.work(), Path::new(OUT), Path::new(INPUTS)].into_iter().try_for_each(reset_mode)
     }
 
-    /// Leaves nothing that a task wrote for the next to find.
+    /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.
     pub fn clear(&self) -> io::Result<()> {
-        self.unlock()?;
         fs::remove_file(WRITTEN).or_else(ignore_missing)?;
         empty(&self.work())
     }
+}
+
+pub fn reset_mode(folder: &Path) -> io::Result<()> {
+    if fs::metadata(folder)?.mode() & 0o7777 != MODE {
+        fs::set_permissions(folder, Permissions::from_mode(MODE))?;
+    }
+    Ok(())
 }
 
 /// Names and modes are the task's doing. Any other error of the file system is this machine's.

@@ -30,6 +30,8 @@ pub struct Inputs {
     /// While the folder is in memory: whether that lists the newest entry first, as most kernels do.
     newest_first: Option<bool>,
     has_large: bool,
+    /// Whether the folder is known to be empty. Only one in memory can be, which no task may write to.
+    is_empty: bool,
     bytes_in_memory: u64,
 }
 
@@ -48,8 +50,12 @@ impl Inputs {
 
     pub fn lay_out(&mut self, inputs: &[InputFile], bytes: &mut impl Read) -> Result<(), Fault> {
         let folder = Path::new(INPUTS);
+        self.is_empty = inputs.is_empty() && self.newest_first.is_some();
+        if self.is_empty {
+            return Ok(date(folder)?);
+        }
         let size: u64 = inputs.iter().map(|input| input.size.max(PAGE_BYTES)).sum();
-        let Some(newest_first) = self.newest_first.filter(|_| size > 0) else {
+        let Some(newest_first) = self.newest_first else {
             self.unpack(inputs, bytes, folder)?;
             return Ok(date_all(folder)?);
         };
@@ -111,7 +117,7 @@ impl Inputs {
             self.keep_in_memory(false)?;
             folder::remove(Path::new(LARGE_DRAFT))?;
         }
-        folder::empty(Path::new(INPUTS))
+        if self.is_empty { Ok(()) } else { folder::empty(Path::new(INPUTS)) }
     }
 }
 
@@ -157,7 +163,6 @@ fn mount_or_copy(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Modes need no such pass, since they follow the warden's own mask.
 fn date_all(folder: &Path) -> io::Result<()> {
-    let times = Timestamps { last_access: TIME, last_modification: TIME };
     let mut pending = vec![(folder.to_owned(), true)];
     while let Some((path, is_folder)) = pending.pop() {
         if is_folder {
@@ -166,7 +171,12 @@ fn date_all(folder: &Path) -> io::Result<()> {
                 pending.push((entry.path(), entry.file_type()?.is_dir()));
             }
         }
-        utimensat(CWD, path, &times, AtFlags::empty())?;
+        date(&path)?;
     }
     Ok(())
+}
+
+fn date(path: &Path) -> io::Result<()> {
+    let times = Timestamps { last_access: TIME, last_modification: TIME };
+    Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
 }

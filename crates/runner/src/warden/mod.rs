@@ -255,7 +255,6 @@ impl Warden {
             Fault::Task(format!("the program {name:?} is not installed in {search_path}"))
         })?;
         let ended = self.supervise_until_settled(order, &program, log).and_then(|of_try| {
-            self.folder.unlock()?;
             let (blob, bytes) = output::collect(order.output, &self.folder.beside(&order.spool))?;
             Ok(Verdict::Finished { blob, bytes, doubt: self.doubt_of(order, of_try) })
         });
@@ -303,7 +302,9 @@ impl Warden {
         let inputs = (prints && order.access.is_none()).then(folder::state_of_inputs);
         loop {
             let mut stays_in_memory = self.folder.is_in_memory();
-            match self.supervise(order, program, terms, log) {
+            let tried = self.supervise(order, program, terms, log);
+            self.folder.unlock()?;
+            match tried {
                 Ok(Try::Last(doubt)) => return Ok(doubt),
                 Ok(Try::Another(next)) => terms = next,
                 Err(Fault::Reopened) if self.openings.is_some() => {

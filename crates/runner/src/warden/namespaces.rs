@@ -80,8 +80,17 @@ pub fn unmount(folder: &Path) -> io::Result<()> {
 
 /// What the files take in a folder from [`mount_memory`], whether they have names or not.
 pub fn used_bytes(folder: &Path) -> io::Result<u64> {
+    usage(folder).map(|it| it.content_bytes + it.files * INODE_BYTES)
+}
+
+pub struct Usage {
+    pub files: u64,
+    content_bytes: u64,
+}
+
+pub fn usage(folder: &Path) -> io::Result<Usage> {
     let usage = rustix::fs::statvfs(folder)?;
     // The folder itself takes one inode.
     let files = (usage.f_files - usage.f_ffree).saturating_sub(1);
-    Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize + files * INODE_BYTES)
+    Ok(Usage { files, content_bytes: (usage.f_blocks - usage.f_bfree) * usage.f_frsize })
 }

@@ -134,7 +134,10 @@ fn empty_ruleset() -> Result<RulesetCreated, RulesetError> {
         .create()
 }
 
-fn build_ruleset(Grants { program, access, shared }: &Grants, lookups: &mut Lookups) -> Result<OwnedFd, Failure> {
+fn build_ruleset(
+    Grants { program, access, shared }: &Grants,
+    lookups: &mut Lookups,
+) -> Result<OwnedFd, Failure> {
     let read = AccessFs::from_read(WANTED_ABI);
     let mut ruleset = empty_ruleset()?;
     let mut allow = |path: &Path, rights: BitFlags<AccessFs>| {

@@ -8,9 +8,10 @@
 //! The node's data or a program may lie in a covered folder. Mounted back in, they would come under
 //! the rule that lets the task write there. So the real folder is mounted aside, and links lead to it.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsString;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io, mem};
 
@@ -25,8 +26,8 @@ const SHORT_PATH_BYTES: usize = 75;
 
 pub struct SharedFolders {
     covers: [Cover; 2],
-    /// What the last call of [`Self::provide`] asked for, while that is in force.
-    needed: Option<Vec<PathBuf>>,
+    /// The calls of [`Self::provide`] that the present covers would answer.
+    served: HashSet<Vec<PathBuf>>,
 }
 
 struct Cover {
@@ -36,6 +37,16 @@ struct Cover {
     is_mounted: bool,
     /// The entries of the real folder to which links lead.
     links: BTreeSet<OsString>,
+    /// The links that the warden has made in it. They stay until a task changes anything there.
+    made: RefCell<Vec<(PathBuf, Stamp)>>,
+}
+
+/// A link's inode, which no other gets, and when it was last written and changed.
+type Stamp = (u64, [i64; 4]);
+
+fn stamp(link: &Path) -> io::Result<Stamp> {
+    let it = fs::symlink_metadata(link)?;
+    Ok((it.ino(), [it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()]))
 }
 
 impl Default for SharedFolders {
@@ -46,8 +57,9 @@ impl Default for SharedFolders {
             is_aside: false,
             is_mounted: false,
             links: BTreeSet::new(),
+            made: RefCell::default(),
         };
-        Self { covers: FOLDERS.map(cover), needed: None }
+        Self { covers: FOLDERS.map(cover), served: HashSet::new() }
     }
 }
 
@@ -69,20 +81,28 @@ impl SharedFolders {
     /// Gives the next run folders of its own, through which the `needed` paths still lead. Where
     /// they could not, the machine's folder shows, and is closed to the task.
     pub fn provide(&mut self, needed: Vec<PathBuf>) -> io::Result<()> {
-        if self.needed.as_ref() == Some(&needed) {
+        if self.served.contains(&needed) {
             return Ok(());
         }
+        let (before, served) = (self.layout(), mem::take(&mut self.served));
         self.withdraw()?;
         let targets: Vec<_> = needed.iter().flat_map(fs::canonicalize).collect();
         for cover in &mut self.covers {
             cover.mount(needed.iter().chain(&targets))?;
         }
-        self.needed = Some(needed);
+        if self.layout() == before {
+            self.served = served;
+        }
+        self.served.insert(needed);
         Ok(())
     }
 
+    fn layout(&self) -> Vec<(&'static Path, BTreeSet<OsString>)> {
+        self.mounted().map(|cover| (cover.folder, cover.links.clone())).collect()
+    }
+
     pub fn withdraw(&mut self) -> io::Result<()> {
-        self.needed = None;
+        self.served.clear();
         for cover in &mut self.covers {
             if mem::take(&mut cover.is_mounted) {
                 namespaces::unmount(cover.folder)?;
@@ -102,14 +122,16 @@ impl SharedFolders {
 
     /// Another path to this folder, if its own leaves no room for the name of a socket in it.
     pub fn short_path_to(&self, folder: &Path) -> io::Result<PathBuf> {
-        let own = self.folders().next().filter(|_| folder.as_os_str().len() > SHORT_PATH_BYTES);
+        let own = self.mounted().next().filter(|_| folder.as_os_str().len() > SHORT_PATH_BYTES);
         let (Some(own), Some(parent), Some(name)) = (own, folder.parent(), folder.file_name())
         else {
             return Ok(folder.to_owned());
         };
         // The link leads to the parent, since `find` and others do not enter one that ends a path.
-        let link = own.join(".slot");
-        symlink(parent, &link)?;
+        let link = own.folder.join(".slot");
+        if !own.made.borrow().iter().any(|(made, _)| *made == link) {
+            own.add_link(parent, link.clone())?;
+        }
         Ok(link.join(name))
     }
 
@@ -120,7 +142,8 @@ impl SharedFolders {
     /// Leaves nothing for the next run to find.
     pub fn clear(&self) -> io::Result<()> {
         for cover in self.mounted() {
-            if !cover.links.is_empty() || namespaces::used_bytes(cover.folder)? > 0 {
+            folder::reset_mode(cover.folder)?;
+            if !cover.is_untouched()? {
                 folder::empty(cover.folder)?;
                 cover.link()?;
             }
@@ -154,7 +177,23 @@ impl Cover {
         if self.is_mounted { self.link() } else { Ok(()) }
     }
 
+    /// Call it when the folder is empty.
     fn link(&self) -> io::Result<()> {
-        self.links.iter().try_for_each(|it| symlink(self.aside.join(it), self.folder.join(it)))
+        self.made.take();
+        self.links
+            .iter()
+            .try_for_each(|it| self.add_link(&self.aside.join(it), self.folder.join(it)))
+    }
+
+    fn add_link(&self, target: &Path, link: PathBuf) -> io::Result<()> {
+        let made = symlink(target, &link).and_then(|()| stamp(&link))?;
+        self.made.borrow_mut().push((link, made));
+        Ok(())
+    }
+
+    fn is_untouched(&self) -> io::Result<bool> {
+        let made = self.made.borrow();
+        Ok(namespaces::usage(self.folder)?.files == made.len() as u64
+            && made.iter().all(|(link, made)| stamp(link).is_ok_and(|now| now == *made)))
     }
 }

@@ -137,7 +137,10 @@ impl Watch<'_, '_> {
             if exited {
                 let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
                 let status = waitid(WaitId::Pid(self.leader), peek)?;
-                if !limits.patrol || status.and_then(|it| it.exit_status()) != Some(0) || family::has_left_nothing(self.leader) {
+                if !limits.patrol
+                    || status.and_then(|it| it.exit_status()) != Some(0)
+                    || family::has_left_nothing(self.leader)
+                {
                     return Ok(());
                 }
                 has_ended = true;

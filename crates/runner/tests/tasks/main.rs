@@ -10,6 +10,7 @@ mod job;
 mod known_issues;
 mod limits;
 mod outputs;
+mod reuse;
 mod rig;
 mod sandbox;
 mod synthetic;
@@ -56,6 +57,7 @@ fn intercept() -> Option<ExitCode> {
             "traffic" => disks::traffic(&rig).await,
             "no-namespace" => doubts::no_namespace(&rig).await,
             "limited" => doubts::under_limits(&folder).await,
+            "quiet" => reuse::quiet(&folder).await,
             "masked" => views::masked(&folder).await,
             "unwatched" => outputs::unwatched(&rig).await,
             _ => panic!("no such role: {role}"),
@@ -160,6 +162,12 @@ fn main() -> ExitCode {
             processes_may_append_to_standard_output_at_once,
             standard_output_needs_no_inotify_watch,
             ordinary_programs_print_what_they_do_by_hand,
+        ],
+        reuse: [
+            access_follows_each_change_between_two_runs,
+            access_follows_a_change_to_a_folder_that_had_long_been_quiet,
+            the_shared_folders_are_as_new_after_any_task,
+            kinds_that_take_turns_keep_their_sandboxes,
         ],
         sandbox: [
             only_inputs_and_programs_are_readable,

@@ -1,0 +1,95 @@
+//! A slot keeps its sandbox from run to run, and no run can tell.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use corvid_core::fleet::Kind;
+
+use crate::rig::{Rig, bash, play, text, until};
+
+/// The text of each of these files that a task can read.
+async fn read(rig: &Rig, files: &str) -> String {
+    let script = format!("cat {}/{files} 2> /dev/null; true", rig.root.path().display());
+    text(rig.run(&bash(&script), &[]).await)
+}
+
+fn write(root: &Path, name: &str, text: &str) {
+    fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
+    fs::write(root.join(name), text).unwrap();
+}
+
+pub async fn access_follows_each_change_between_two_runs() {
+    let rig = Rig::with(|root, settings| {
+        settings.readable.push(root.join("current"));
+        settings.private.push(root.join("node/keys"));
+    });
+    for (name, text) in [("one/file", "1"), ("two/file", "2"), ("node/keys/file", "K")] {
+        write(rig.root.path(), name, text);
+    }
+    let all = "{one,two,two/new,node/keys}/file";
+    assert_eq!(read(&rig, all).await, "");
+    for (version, expected) in [("one", "1"), ("two", "2")] {
+        symlink(version, rig.path("next")).unwrap();
+        fs::rename(rig.path("next"), rig.path("current")).unwrap();
+        assert_eq!(read(&rig, all).await, expected);
+    }
+    // Every path in the settings still leads to the same inode.
+    fs::rename(rig.path("node"), rig.path("two/node")).unwrap();
+    symlink("two/node", rig.path("node")).unwrap();
+    assert_eq!(read(&rig, all).await, "2");
+    write(rig.root.path(), "two/new/file", "N");
+    assert_eq!(read(&rig, all).await, "2N");
+}
+
+pub async fn access_follows_a_change_to_a_folder_that_had_long_been_quiet() {
+    play("quiet", "mount --make-rshared /");
+}
+
+pub async fn quiet(spare: &Path) {
+    let names = ["tables/a", "tables/b"];
+    let rig = Rig::with(|root, settings| settings.readable.extend(names.map(|it| root.join(it))));
+    names.iter().for_each(|name| write(rig.root.path(), name, "1"));
+    let age = || fs::metadata(rig.path("tables")).unwrap().modified().unwrap().elapsed();
+    until("its time vouches for it", || age().is_ok_and(|age| age.as_secs() >= 4)).await;
+    assert_eq!(read(&rig, "tables/{a,b}").await, "11");
+    write(spare, "cover", "2");
+    rustix::mount::mount_bind(spare.join("cover"), rig.path("tables/a")).unwrap();
+    assert_eq!(read(&rig, "tables/{a,b}").await, "21");
+    write(rig.root.path(), "draft", "3");
+    fs::rename(rig.path("draft"), rig.path("tables/b")).unwrap();
+    assert_eq!(read(&rig, "tables/{a,b}").await, "23");
+}
+
+pub async fn the_shared_folders_are_as_new_after_any_task() {
+    // Under a long path, the warden has a link of its own there.
+    let rig = Rig::with(|root, settings| settings.dir = root.join("long".repeat(30)));
+    let look = bash("find /dev/shm /tmp . -printf '%p %m %l %TY\\n'");
+    let new = text(rig.run(&look, &[]).await);
+    assert!(new.contains("/dev/shm/.slot"), "{new}");
+    for change in [
+        "ln -sfn /usr /dev/shm/.slot",
+        "mv /dev/shm/.slot /dev/shm/note",
+        "touch -h -d 1999-06-01 /dev/shm/.slot",
+        "ln /dev/shm/.slot /dev/shm/note",
+        "touch /tmp/note /dev/shm/note",
+        "chmod 500 /tmp /dev/shm .",
+    ] {
+        text(rig.run(&bash(change), &[]).await);
+        assert_eq!(text(rig.run(&look, &[]).await), new, "{change}");
+    }
+}
+
+pub async fn kinds_that_take_turns_keep_their_sandboxes() {
+    let rig = Rig::new();
+    ["a", "b"].iter().for_each(|name| write(rig.root.path(), name, name));
+    let script =
+        format!("cat {}/{{a,b}} 2> /dev/null; stat -c ' %w' /dev/shm", rig.root.path().display());
+    let mut seen = Vec::new();
+    for name in ["a", "b", "a", "b"] {
+        let kind = Kind { readable: vec![rig.path(name)], ..bash(&script) };
+        seen.push(text(rig.run(&kind, &[]).await));
+        assert!(seen[seen.len() - 1].starts_with(&format!("{name} ")), "{seen:?}");
+    }
+    assert_eq!(seen[1], seen[3], "nothing was mounted anew");
+}
