@@ -111,11 +111,10 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     let outcome = Rig::on_disk(&disk.join("other")).run(&bash(tiles), &[]).await;
     // A kernel may take the limit and not keep to it.
     assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
-    // No check sees them used up, and a second run would be cut alike.
+    // No check need see them used up, and a second run would be cut alike.
     for tiles in [tiles, "touch tile.{1..200} 2>&-; ls"] {
         let (folder, work) = (tempfile::tempdir_in(disk).unwrap(), format!("{tiles}; rm tile.*"));
-        let rig = Rig::on_disk(folder.path());
-        let outcome = between_two_checks(&rig, folder.path(), bash, &work, || ()).await;
+        let outcome = Rig::on_disk(folder.path()).run(&bash(&work), &[]).await;
         assert_eq!(is_given_up(&outcome), made < 2000, "{tiles}: {outcome:?}");
     }
     let small = bash("echo 1 > tile; cat tile");

@@ -102,14 +102,20 @@ pub async fn neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure()
 }
 
 pub async fn a_program_that_ends_its_own_helpers_runs_once() {
-    let traced = "until grep -q 'TracerPid:.[1-9]' /proc/$!/status; do sleep 0.01; done";
+    let is_traced = |id| format!("grep -q 'TracerPid:.[1-9]' /proc/{id}/status");
+    // A step is let go when it loads a program.
+    let has_loaded = "[ -z \"$(jobs | grep sleep)\" -o $(< /proc/$!/comm) = sleep ]";
+    let traced = format!("until {has_loaded} && {}; do sleep 0.01; done", is_traced("$!"));
     let pool = "import multiprocessing as m, time
 with m.get_context('fork').Pool(2) as pool:
     for worker in m.active_children():
         while 'TracerPid:\\t0' in open(f'/proc/{worker.pid}/status').read(): time.sleep(0.01)
 print('y')";
     // Its step makes the time run out, once that is followed.
-    let timed = format!("sleep 600 & {traced}; kill -ALRM $PPID; wait");
+    let timed = format!(
+        "sleep 600 & {traced}; until {}; do :; done; kill -ALRM $PPID; wait",
+        is_traced("$$")
+    );
     for program in [
         bash(&format!("sleep 600 & {traced}; kill $!; wait; echo y")),
         bash(&format!(
