@@ -189,6 +189,8 @@ async fn run(
     let mut outcome =
         runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended, progressed).await;
     taken.lock().take();
+    // The job that gets the slot starts on this thread, and should not wait for this output to be stored.
+    tokio::task::yield_now().await;
     // A shell reads its script as it goes, and any program can be swapped just before it starts.
     let has_changed = !handle.0.programs.is_unchanged(&job.kind, program);
     let may_write = handle.settings().sandbox == Some(false);

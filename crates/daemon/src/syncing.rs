@@ -127,7 +127,9 @@ impl Handle {
             let mut queue = self.0.syncing.small.lock();
             queue.bytes.extend(bytes);
             queue.sequels.push(sequel);
-            let due = Instant::now() + patience;
+            // If it waited until all places were taken, the slots would stand still during the sync.
+            let is_crowded = queue.sequels.len() >= WAITING_OUTPUTS / 2;
+            let due = Instant::now() + if is_crowded { Duration::ZERO } else { patience };
             if queue.due.is_none_or(|earlier| due < earlier) {
                 queue.due = Some(due);
                 self.0.syncing.small_is_due.notify_one();
