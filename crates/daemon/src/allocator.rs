@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Handle;
+
 const TRIM_GAP: Duration = Duration::from_secs(10);
 
 /// By default, each large buffer that is freed raises the size up to which glibc serves buffers from
@@ -24,9 +26,9 @@ pub fn fix_thresholds() {}
 
 /// By itself glibc shrinks a thread's heap only from its end, so each stays at its own peak. That
 /// was a quarter of a lander's memory.
-pub async fn trim_now_and_then() {
+pub async fn trim_now_and_then(handle: Handle) {
     loop {
-        tokio::time::sleep(TRIM_GAP).await;
+        handle.0.lull.rest(TRIM_GAP).await;
         #[cfg(target_env = "gnu")]
         #[allow(unsafe_code)]
         // SAFETY: it takes a number, locks each heap in turn, and touches only free pages.

@@ -74,7 +74,8 @@ impl Engine {
             for pack in self.doubts.due(&self.node, self.handle.now()) {
                 self.handle.send(Input::Rotten(pack));
             }
-            let wait = self.handle.0.clock.until(self.wake_at).min(LONGEST_WAIT);
+            let wait =
+                self.handle.0.clock.until(self.wake_at).min(self.handle.0.lull.gap(LONGEST_WAIT));
             let mut next = match inputs.recv_timeout(wait) {
                 Ok(input) => Some(input),
                 Err(RecvTimeoutError::Timeout) => None,
@@ -169,6 +170,14 @@ impl Engine {
         let step = self.node.poll(now);
         self.wake_at = step.wake_at;
         self.shortage_log.follow(self.node.shortage());
+        let is_idle = step.writes.is_empty()
+            && self.answers.is_empty()
+            && self.queries.is_empty()
+            && self.jobs.are_over()
+            && self.node.shortage().is_none();
+        if !is_idle && self.handle.0.lull.stir() {
+            self.holding.rouse();
+        }
         self.holding.clone().step(step.writes, step.effects, |effect| self.carry_out(effect));
         // Queries run last, so that all that they can see is in a step that their answers follow.
         let mut answers = std::mem::take(&mut self.answers);

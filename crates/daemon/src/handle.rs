@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::event_log::{self, EventLog};
+use crate::lull::Lull;
 use crate::session::Link;
 use crate::settings::Settings;
 use crate::syncing::Syncing;
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub inputs: mpsc::Sender<Input>,
     pub places: Places,
     pub syncing: Syncing,
+    pub lull: Lull,
     pub notices: broadcast::Sender<Arc<[Notice]>>,
 }
 

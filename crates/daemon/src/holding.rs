@@ -124,14 +124,20 @@ impl Holding {
         self.commit_is_due.notify_one();
     }
 
+    /// Has the writer ask again how long to wait.
+    pub fn rouse(&self) {
+        let _state = self.state.lock();
+        self.commit_is_due.notify_one();
+    }
+
     /// Waits until a commit is due, or `until`. With `haste`, no write lingers.
-    pub fn next_turn(&self, until: Instant, haste: bool) -> Turn {
+    pub fn next_turn(&self, until: impl Fn() -> Instant, haste: bool) -> Turn {
         let mut guard = self.state.lock();
         loop {
             // The commit fails, with the store's reason.
             let Some(state) = &mut *guard else { return Turn::Last(0) };
             let due = state.gate.commit_at().map(|at| self.origin + Duration::from_millis(at));
-            let now = Instant::now();
+            let (now, until) = (Instant::now(), until());
             if state.is_closed {
                 return Turn::Last(state.gate.begin_commit());
             } else if due.is_some_and(|due| haste || due <= now)

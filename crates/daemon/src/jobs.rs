@@ -139,6 +139,10 @@ impl Jobs {
         Box::new(move || drop(runtime.spawn(task)))
     }
 
+    pub fn are_over(&self) -> bool {
+        self.running.is_empty()
+    }
+
     /// Does nothing to a job that has ended.
     pub fn stop(&mut self, job: JobId) {
         self.running.remove(&job);

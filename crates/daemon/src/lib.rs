@@ -18,6 +18,7 @@ pub mod fleet_file;
 mod handle;
 mod holding;
 mod jobs;
+mod lull;
 pub mod mail;
 pub mod places;
 mod process;

@@ -88,7 +88,7 @@ pub fn run(
     runtime.spawn(session::accept(links, handle.clone()));
     runtime.spawn(syncing::tidy(handle.clone()));
     runtime.spawn(scrub::run(handle.clone()));
-    runtime.spawn(allocator::trim_now_and_then());
+    runtime.spawn(allocator::trim_now_and_then(handle.clone()));
     let signed = setup.charter.terms.at.filter(|_| setup.is_signed).map(|at| at.to_string());
     tracing::info!(node = setup.settings.name, start = %handle.start(), signed, "started");
 
@@ -197,6 +197,7 @@ fn open(
         inputs,
         places: Places::default(),
         syncing: Syncing::default(),
+        lull: Default::default(),
         notices: broadcast::Sender::new(NOTICE_BACKLOG),
     };
     shared.clock.set_drift(setup.clock_fault.drift_ppm);

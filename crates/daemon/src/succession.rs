@@ -89,7 +89,9 @@ impl Succession {
             self.read_introduction();
             match self.review(self.fetch_programs().await?) {
                 Ok(Some(next)) => return Ok(next),
-                Ok(None) => sleep(PERIOD).await,
+                // A change of a program is judged once a second look has found the same.
+                Ok(None) if self.looks.0 != self.looks.1 => sleep(PERIOD).await,
+                Ok(None) => self.handle.0.lull.rest(PERIOD).await,
                 Err(error) => {
                     tracing::error!(%error, "cannot take up a fleet file or program yet");
                     sleep(PAUSE_AFTER_ERROR).await;

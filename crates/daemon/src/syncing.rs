@@ -187,7 +187,7 @@ impl Handle {
 /// Syncs the bytes that nobody waits for, and gives freed room back to the file system.
 pub async fn tidy(handle: Handle) {
     loop {
-        tokio::time::sleep(HOUSEKEEPING_GAP).await;
+        handle.0.lull.rest(HOUSEKEEPING_GAP).await;
         let store = handle.store().clone();
         if handle.synced(store.take_strays()).await.is_err() {
             return;

@@ -39,8 +39,10 @@ impl Writer {
     }
 
     fn serve(&mut self) -> corvid_store::Result<()> {
-        let mut housekeeping_at = Instant::now();
+        let (handle, began, mut kept_house) = (self.handle.clone(), Instant::now(), None);
         loop {
+            let housekeeping_at =
+                || kept_house.map_or(began, |at| at + handle.0.lull.gap(HOUSEKEEPING_GAP));
             // On a full disk, puts wait for the room that a commit frees.
             match self.holding.next_turn(housekeeping_at, self.full) {
                 Turn::Commit(step) => {
@@ -55,9 +57,9 @@ impl Writer {
                 }
                 Turn::Idle => {}
             }
-            if Instant::now() >= housekeeping_at {
+            if Instant::now() >= housekeeping_at() {
                 self.keep_house()?;
-                housekeeping_at = Instant::now() + HOUSEKEEPING_GAP;
+                kept_house = Some(Instant::now());
             }
         }
     }

@@ -4,9 +4,9 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 type Found = io::Result<Vec<SocketAddr>>;
@@ -32,22 +32,19 @@ impl Address {
     }
 
     /// Tries all of the name's addresses at once, so that a silent one hides no other.
-    pub(crate) async fn reach<
-        T: Send + 'static,
-        F: Future<Output = io::Result<T>> + Send + 'static,
-    >(
+    pub(crate) async fn reach<T, F: Future<Output = io::Result<T>>>(
         &mut self,
         limit: Duration,
         connect: impl Fn(SocketAddr) -> F,
     ) -> io::Result<T> {
-        let mut calls = JoinSet::new();
+        let mut calls = FuturesUnordered::new();
         for address in self.resolve().await? {
             // The kernel doubles its wait between tries, and would sleep through a contact.
-            calls.spawn(timeout(limit, connect(address)));
+            calls.push(timeout(limit, connect(address)));
         }
         let mut failure = io::Error::new(io::ErrorKind::NotFound, "its name has no address");
-        while let Some(call) = calls.join_next().await {
-            match call?.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        while let Some(call) = calls.next().await {
+            match call.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(socket) => return Ok(socket),
                 Err(cause) => failure = cause,
             }

@@ -2,15 +2,20 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use corvid_core::ids::NodeId;
+use futures_util::future::{join_all, select};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep};
 
 use crate::address::Address;
 use crate::handshake::Secured;
 use crate::links::{Call, Exchange};
+use crate::timing::tick;
 
 /// Callers that have not yet proved who they are. Further ones wait in the kernel's backlog.
 const MAX_HANDSHAKES: usize = 256;
@@ -53,22 +58,58 @@ pub async fn listen(exchange: Arc<Exchange>, listener: TcpListener) {
     }
 }
 
-pub async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String) {
+/// Makes all tries in one turn of a thread of their own. On the node's runtime, each refusal would wake
+/// another of its threads.
+pub async fn dial_all(exchange: Arc<Exchange>, mut peers: Vec<(NodeId, String)>) {
+    peers.retain(|&(peer, _)| peer != exchange.me);
+    if peers.is_empty() {
+        return;
+    }
+    let diallers = || {
+        let dial = |(peer, address)| dial(exchange.clone(), peer, address, Handle::current());
+        unconstrained(join_all(peers.iter().cloned().map(dial)))
+    };
+    let ((_stop, stopped), apart) = (oneshot::channel::<()>(), diallers());
+    let (alive, ended) = oneshot::channel::<()>();
+    let run = move || {
+        let _alive = alive;
+        let runtime = Builder::new_current_thread().enable_all().build();
+        runtime.map(|it| drop(it.block_on(select(Box::pin(apart), stopped))))
+    };
+    _ = std::thread::Builder::new().name("dialler".into()).spawn(run);
+    _ = ended.await;
+    tracing::warn!("cannot dial from a thread of its own, which would save power");
+    diallers().await;
+}
+
+async fn dial(exchange: Arc<Exchange>, peer: NodeId, address: String, runtime: Handle) {
     let (timing, mut address) = (exchange.timing, Address::new(address));
+    let both = |to| async move {
+        let (one, other) = tokio::try_join!(TcpStream::connect(to), TcpStream::connect(to))?;
+        Ok((one.into_std()?, other.into_std()?))
+    };
+    // A set ends its task when it is dropped.
+    let mut session = JoinSet::new();
     loop {
-        if !exchange.is_linked(peer) {
-            let call = async {
-                let both = |to| async move {
-                    tokio::try_join!(TcpStream::connect(to), TcpStream::connect(to))
+        if !exchange.is_linked(peer)
+            && let reach = address.reach(2 * timing.beat, both)
+            && let Some((one, other)) = exchange.attempt(Some(peer), timing, reach).await
+        {
+            let exchange = exchange.clone();
+            let talk = async move {
+                let call = async {
+                    let channels = (TcpStream::from_std(one)?, TcpStream::from_std(other)?);
+                    // If the peer's own call gets through meanwhile, this one must not take its place.
+                    exchange.call(peer, channels, || !exchange.is_linked(peer)).await
                 };
-                let channels = address.reach(2 * timing.beat, both).await?;
-                // If the peer's own call gets through meanwhile, this one must not take its place.
-                exchange.call(peer, channels, || !exchange.is_linked(peer)).await
+                if let Some(call) = exchange.attempt(Some(peer), timing, call).await {
+                    exchange.serve(call, timing).await;
+                }
             };
-            if let Some(call) = exchange.attempt(Some(peer), timing, call).await {
-                exchange.serve(call, timing).await;
-            }
+            session.spawn_on(talk, &runtime);
+            session.join_next().await;
         }
-        sleep(timing.beat.mul_f64(rand::random_range(0.25..0.75))).await;
+        exchange.until_unlinked(peer).await;
+        tick(timing.beat / 2, Duration::ZERO).await;
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use corvid_core::ids::NodeId;
 use corvid_core::wire::WIRE_VERSION;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -92,6 +92,7 @@ impl Links {
                 .map_err(StartError::Keys)?,
             roster,
             current: Mutex::default(),
+            session_ended: Notify::new(),
             warned: Mutex::default(),
             announce,
         });
@@ -106,9 +107,7 @@ impl Links {
             bound = listener.local_addr().ok();
             tasks.spawn(direct::listen(exchange.clone(), listener));
         }
-        for (peer, address) in config.peers.into_iter().filter(|&(peer, _)| peer != me) {
-            tasks.spawn(direct::dial(exchange.clone(), peer, address));
-        }
+        tasks.spawn(direct::dial_all(exchange.clone(), config.peers));
         for address in config.radios {
             tasks.spawn(radio::attach(exchange.clone(), address));
         }
@@ -153,6 +152,7 @@ pub(crate) struct Exchange {
     pub handshaker: Handshaker,
     roster: watch::Receiver<Roster>,
     current: Mutex<HashMap<NodeId, Current>>,
+    session_ended: Notify,
     warned: Mutex<HashMap<Option<NodeId>, Instant>>,
     announce: mpsc::UnboundedSender<Session>,
 }
@@ -256,6 +256,17 @@ impl Exchange {
             Ok(_) = roster.wait_for(|roster| roster.revoked.bars(&name, &messages.fingerprint)) => {
                 tracing::warn!("ended the session with {name}: its key is revoked");
             }
+        }
+        self.session_ended.notify_waiters();
+    }
+
+    pub async fn until_unlinked(&self, peer: NodeId) {
+        loop {
+            let ended = self.session_ended.notified();
+            if !self.is_linked(peer) {
+                return;
+            }
+            ended.await;
         }
     }
 

@@ -13,12 +13,11 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::frame::invalid;
 use crate::payload::{Payload, Wait};
-use crate::timing::{LEAST_BYTES_A_BEAT, Timing};
+use crate::timing::{LEAST_BYTES_A_BEAT, Timing, tick};
 
 /// The longest message: the core's longest, and room for the driver's own header.
 pub const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 1024;
@@ -143,7 +142,7 @@ pub(crate) fn open(
         let closed = || io::Error::other("closed by this node");
         let reason = tokio::select! {
             Err(cause) = receive(reader, &deliver, state) => cause,
-            Err(cause) = transmit(writer, queued, timing.heartbeat, state) => cause,
+            Err(cause) = transmit(writer, queued, timing, state) => cause,
             cause = silence(timing, state, &wait) => cause,
             () = state.ending.notified() => closed(),
             () = deliver.closed() => closed(),
@@ -203,19 +202,24 @@ async fn write_number(writer: &mut (impl AsyncWrite + Unpin), number: usize) -> 
 async fn transmit(
     writer: impl AsyncWrite + Unpin,
     mut queued: mpsc::UnboundedReceiver<Vec<u8>>,
-    beat: Duration,
+    timing: Timing,
     state: &State,
 ) -> io::Result<()> {
     let mut writer = BufWriter::new(writer);
     loop {
-        match timeout(beat, queued.recv()).await {
-            Ok(Some(message)) => {
+        let next = tokio::select! {
+            biased;
+            message = queued.recv() => Some(message),
+            () = tick(timing.beat, timing.heartbeat.saturating_sub(timing.beat)) => None,
+        };
+        match next {
+            Some(Some(message)) => {
                 write_number(&mut writer, message.len() + 1).await?;
                 writer.write_all(&message).await?;
                 state.queued_bytes.fetch_sub(message.len(), Relaxed);
             }
-            Ok(None) => return Err(io::Error::other("closed by this node")),
-            Err(_idle) => write_number(&mut writer, HEARTBEAT).await?,
+            Some(None) => return Err(io::Error::other("closed by this node")),
+            None => write_number(&mut writer, HEARTBEAT).await?,
         }
         if queued.is_empty() {
             writer.flush().await?;
@@ -227,7 +231,7 @@ async fn transmit(
 async fn silence(timing: Timing, state: &State, payload: &Wait) -> io::Error {
     let mut quiet_beats = 0;
     while quiet_beats < timing.patience_beats() {
-        sleep(timing.beat).await;
+        tick(timing.beat, timing.beat / 2).await;
         let (heard_bytes, is_deaf) = (state.heard_bytes.swap(0, Relaxed), state.deaf.load(Relaxed));
         quiet_beats = if heard_bytes > 0 || is_deaf { 0 } else { quiet_beats + 1 };
         // Messages go first, and may leave payload no room.

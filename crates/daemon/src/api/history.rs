@@ -46,7 +46,7 @@ impl Histories {
             })
             .await;
             self.add(samples);
-            tokio::time::sleep(period.max(began.elapsed() * REST_FACTOR)).await;
+            handle.0.lull.rest(period.max(began.elapsed() * REST_FACTOR)).await;
         }
         // The API stays up, to tell its clients that the node is stopping.
         std::future::pending().await
