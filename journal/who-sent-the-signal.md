@@ -20,6 +20,19 @@ Linux tells the sender only to the receiver and to its tracer.
 Tracing must change no result. So a step is traced only once it has started up and shows no sanitizer's reservation, and is let go when it loads another program.
 A signal that a step ignores wakes it if it is traced, and can cut a write to a pipe short. That makes the run unsure.
 
+Runs for 20 tasks on two real nodes, once each on a busy machine:
+
+| Program | Before | After |
+| --- | --: | --: |
+| Python's `with Pool(4)` | 31 | 20 |
+| `timeout 0.5`, on a step that sleeps or one that computes | 40 | 20 |
+| Nine times `timeout 0.05` | 40 | 23 |
+| `timeout -s KILL` | 40 | 40 |
+| 40 steps built with a sanitizer | 20 | 20 |
+| A step under `strace -f` | 20 | 21 |
+
+A step that a check finds while it starts up is not traced until the next, which may explain the 23.
+
 ## What is left
 
 - **`SIGKILL`.** The kernel keeps no sender for it, and tells no tracer. A program that kills its helpers so, as Python's `subprocess.run(timeout=...)` does, runs twice.
