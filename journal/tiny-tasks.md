@@ -46,4 +46,13 @@ Two waits were found by reading:
 These two, a queue of 10 jobs a slot in place of 4, and starting a task on its warden's core can only be judged on an idle machine.
 [The patch](tiny-tasks.patch) has a switch for each. The first two are in the product, and the other two are not.
 
+## On real nodes
+
+10,000 tasks on four one-slot nodes, release builds side by side, at a load of about 100.
+
+| Build | Processor time a task, µs | Of which outside the nodes | Tasks a second |
+| --- | --- | --- | --- |
+| 484379f | 4,080; 3,239; 2,876 | 2,350; 1,933; 1,875 | 439; 511; 562 |
+| 225755a | 2,546; 2,206; 1,568 | 1,271; 1,060; 870 | 594; 678; 808 |
+
 **Tests.** `reuse.rs` in crates/runner/tests/tasks. Six faults were planted in the new code, in two builds, and the tests meant for them failed.
