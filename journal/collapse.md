@@ -1,5 +1,7 @@
 # Collapsing old state
 
+Abridging has been [replaced by filing](filing.md).
+
 ## The problem
 
 Every node kept every run of every batch and series for good. We knew that from the code, and guessed that

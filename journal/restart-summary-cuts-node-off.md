@@ -1,5 +1,7 @@
 # restart-summary-cuts-node-off
 
+On near links in a fleet of one basin, the list is now [narrowed first](filing.md#the-first-contact).
+
 **Found by** a tester that is a model, on real nodes at 19d43c4.
 
 **How it showed.** After 115,000 plans, a restarted rover never synced again, even on a link with no limit. It ended each session with "it takes too much memory".
