@@ -30,6 +30,7 @@ class AsOf(TypedDict):
     mission_s: float
     caught_up: bool
     links: int
+    correspondents: int
     heard_s: float | None
     disk_full: DiskFull | None
 

@@ -125,9 +125,10 @@ function topBar(silence) {
   );
 }
 
-function knowledge({ links, heard_s, mission_s }) {
+function knowledge({ links, correspondents, heard_s, mission_s }) {
+  const reach = correspondents ? "letters only" : "alone";
   const alone =
-    heard_s === null ? "has heard from no other node" : `alone, last word ${span(heard_s)} ago`;
+    heard_s === null ? "has heard from no other node" : `${reach}, last word ${span(heard_s)} ago`;
   const contact = links ? `in contact with ${count(links, "node")}` : alone;
   return `${contact} · mission time ${span(mission_s)}`;
 }

@@ -23,6 +23,9 @@ pub struct AsOf {
     pub caught_up: bool,
     /// How many nodes it is in contact with now.
     pub links: u32,
+    /// How many nodes it exchanges letters with.
+    #[serde(default)]
+    pub correspondents: u32,
     /// How long ago it last heard from any other node, if it has.
     pub heard_s: Option<f64>,
     /// Set if it has lately had no room for a result or an input that it waits for.

@@ -115,7 +115,35 @@ export async function fleetView(source, { prefix = "", sort = "", last, after })
         `${digits(from + 1)} to ${digits(from + rows.length)}`,
       ),
     ),
+    post(nodes),
+  ].filter(Boolean);
+}
+
+/** The answering node's correspondents, if it has any, and the letters that it refused. */
+function post(nodes) {
+  const rows = nodes.filter(({ letters }) => letters);
+  const refused = nodes.find((node) => node.refused_letters)?.refused_letters;
+  if (!rows.length && !refused) return null;
+  const arrival = ({ letters: { arrived_s } }) =>
+    arrived_s == null ? "none yet" : `${span(arrived_s)} ago`;
+  const columns = [
+    ["Correspondent", ({ node }) => named(node)],
+    ["Carrier", ({ letters }) => `${letters.carrier}, ${letters.open ? "open" : "closed"}`],
+    [">Sent", ({ letters }) => digits(letters.sent)],
+    [">Unconfirmed", ({ letters }) => size(letters.unconfirmed_bytes)],
+    [">Received", ({ letters }) => digits(letters.received)],
+    ["Last arrival", arrival],
   ];
+  return card(
+    "Letters",
+    "The counts are since this node started. A letter can be much older than its arrival.",
+    rows.length > 0 && table(columns, rows),
+    refused &&
+      h(
+        "p.warning",
+        `${count(refused.count, "letter")} refused, the last because ${refused.last_cause}`,
+      ),
+  );
 }
 
 /** An absent node's report can be older than the plans whose tasks it has been given. */

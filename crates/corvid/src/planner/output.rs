@@ -196,6 +196,9 @@ pub fn print_error(code: Option<Code>, exit: Exit, message: &str) {
 fn age(as_of: &AsOf) -> String {
     let contact = match (as_of.links, as_of.heard_s) {
         (0, None) => "which has heard from no other node".to_owned(),
+        (0, Some(age)) if as_of.correspondents > 0 => {
+            format!("which has only letters, and news that is at least {} old", words::span(age))
+        }
         (0, Some(age)) => format!("which has been out of contact for {}", words::span(age)),
         (links, _) => format!("which is in contact with {}", words::count(links, "node")),
     };

@@ -176,7 +176,8 @@ fn a_plan_finishes_through_a_folder_that_is_copied_carelessly() {
     mission.work("crater");
     mission
         .until("earth", "nodes", |ran| ran.mentions("letters refused here: "))
-        .says("letters with lander (folder, open): ");
+        .says("letters with lander (folder, open): ")
+        .says("earth, which has only letters, and news that is at least ");
     let spool = mission.dir("earth").join("data/spool");
     mission.until("earth", "status", |_| fs::read_dir(&spool).unwrap().next().is_none());
 }

@@ -33,6 +33,7 @@ pub fn as_of(node: &Inspector) -> AsOf {
         mission_s: seconds(node.mission_time()),
         caught_up: knowledge.caught_up,
         links: knowledge.links,
+        correspondents: node.correspondents().len() as u32,
         heard_s: knowledge.heard.map(seconds),
         disk_full: knowledge
             .shortage
