@@ -297,6 +297,35 @@ fn news_is_as_old_as_its_letter_also_to_a_node_that_it_is_passed_on_to() -> Outc
 }
 
 #[test]
+fn known_issue_a_restart_makes_news_by_letter_look_younger() -> Outcome {
+    let mut world = Sky::default().down(0, HOUR).script().start();
+    world.run_until(3 * HOUR)?;
+    let [mars, earth] = ends(&world);
+    let before = world.node(earth).ok_or("down")?.inspect(0).heard(mars).ok_or("unheard")?;
+    world.inject(earth, FaultKind::Crash { lasting: MINUTE });
+    world.run_for(2 * MINUTE)?;
+    let after = world.node(earth).ok_or("down")?.inspect(0).heard(mars).ok_or("unheard")?;
+    assert!(after + LIGHT_TIME / 2 < before, "{before}, then {after}");
+    Ok(())
+}
+
+#[test]
+fn known_issue_data_that_only_drains_leaves_an_archive_no_room_for_a_fetch() -> Outcome {
+    let sky = Sky::default().both(0, DAY).near("lander-1", "lander-2");
+    let script = Script::new().landers(2).nodes("archive", 1, "storage = '400 MB'\nslots = 0");
+    let mut world = script.file("contacts.csv", &sky.file()).start();
+    let [mars, earth] = ends(&world);
+    (0..30).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), 20 * MB))?;
+    world.run_until(12 * HOUR)?;
+    world.put_now(mars, "wanted", 60 * MB)?;
+    world.command(earth, Command::FetchAt(9, vec!["wanted".into()]))?;
+    world.run_until(DAY)?;
+    let drained = (0..30).filter(|item| has(&world, earth, &format!("raw/{item}"))).count();
+    assert!(drained > 15 && !has(&world, earth, "wanted"), "{drained}");
+    Ok(())
+}
+
+#[test]
 fn the_letter_that_the_end_of_a_pass_cuts_off_is_repeated_in_the_next() -> Outcome {
     let sky = Sky::default().down(HOUR, HOUR + 61 * SECOND).down(2 * HOUR, 2 * HOUR + MINUTE);
     let mut world = sky.script().start();
