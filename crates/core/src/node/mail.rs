@@ -6,7 +6,7 @@ use crate::ids::{NodeId, StartId};
 use crate::io::mail::{Letter, MailEvent};
 use crate::ledger::TokenSnapshot;
 use crate::planted::Bug;
-use crate::sync::SyncMessage;
+use crate::sync::{Scope, SyncMessage};
 use crate::time::SECOND;
 use crate::wire::{Bulletin, Message};
 
@@ -115,10 +115,15 @@ impl Node {
         }
     }
 
+    /// What a correspondent is sent. `None` is everything.
+    pub fn scope_of(&self, reader: NodeId) -> Option<Box<Scope>> {
+        self.transport.scope_of(&self.cx, reader)
+    }
+
     /// The tokens that a correspondent has said that it takes. In a fleet of one basin, those are all.
     pub fn tokens_for(&self, reader: NodeId) -> TokenSnapshot {
         let mut tokens = self.tokens();
-        if let Some(scope) = self.transport.scope_of(&self.cx, reader) {
+        if let Some(scope) = self.scope_of(reader) {
             tokens.shards.retain(|&(key, _)| scope.names(key));
         }
         tokens

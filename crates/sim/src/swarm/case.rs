@@ -48,6 +48,8 @@ const FIRST_TIMED_SEED: u64 = 2_002_000_000;
 pub const FIRST_SLEEPY_SEED: u64 = 2_500_000_000;
 /// In seeds from this one on, some nodes are reached only by letters, and the post is hostile.
 pub const FIRST_MAILED_SEED: u64 = 3_000_000_000;
+/// Mailed seeds give plans a `start` only from this one on.
+const FIRST_TIMED_MAILED_SEED: u64 = 3_001_000_000;
 
 const HOSTILE_POST: Mishaps =
     Mishaps { lost: 0.2, held: 0.2, repeated: 0.2, longest_hold: 48 * HOUR };
@@ -234,7 +236,8 @@ impl Case {
             files.push(("forecast.csv".into(), forecast));
         }
         files.insert(0, ("scenario.toml".into(), scenario + &work.blocks + &weather.faults));
-        if (FIRST_TIMED_SEED..FIRST_MAILED_SEED).contains(&seed) {
+        if (FIRST_TIMED_SEED..FIRST_MAILED_SEED).contains(&seed) || seed >= FIRST_TIMED_MAILED_SEED
+        {
             let dice = &mut Dice(SmallRng::seed_from_u64(seed.rotate_left(32)));
             for (_, plan) in work.plans.iter_mut().filter(|(_, plan)| !plan.contains("repeat =")) {
                 if dice.chance(0.3) {

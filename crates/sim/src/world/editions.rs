@@ -4,6 +4,7 @@ use corvid_audit::evidence::Evidence;
 use corvid_core::ids::NodeId;
 use corvid_core::io::mail::MailEffect;
 use corvid_core::io::{Effect, Step};
+use corvid_core::sync::Scope;
 use corvid_core::time::{MINUTE, Millis};
 
 use super::World;
@@ -12,6 +13,15 @@ use crate::network::LinkId;
 
 /// A thorough run looks at one edition of each pair in this time. Each look reads every token.
 const THOROUGH_GAP: Millis = 2 * MINUTE;
+
+/// The editions that a process has cut for one correspondent.
+#[derive(Default)]
+pub struct Watch {
+    last: u64,
+    /// That of the last.
+    scope: Option<Box<Scope>>,
+    next_look: Millis,
+}
 
 impl World {
     /// Call straight after the poll, while the ledger is as the step's editions found it.
@@ -22,8 +32,15 @@ impl World {
             let &Effect::Mail(MailEffect::Post(to, _)) = effect else { continue };
             let (now, process) = (self.now(), self.process(id));
             let (start, edition) = (process.start, process.node.edition_for(to));
-            let (last, next_look) = process.editions.entry(to).or_default();
-            if std::mem::replace(last, edition) == edition || edition == 0 || now < *next_look {
+            let Watch { last, scope, next_look } = process.editions.entry(to).or_default();
+            if std::mem::replace(last, edition) == edition || edition == 0 {
+                continue;
+            }
+            // A restarted reader can ask for less. It may then skip the earlier editions, so none of
+            // those can stand for this one.
+            let before = std::mem::replace(scope, process.node.scope_of(to));
+            let is_narrower = before.iter().zip(&*scope).any(|(before, now)| before.exceeds(now));
+            if now < *next_look && !is_narrower {
                 continue;
             }
             *next_look = now + gap;

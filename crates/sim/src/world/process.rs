@@ -19,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::writer::Writer;
 use super::clients::Receipt;
+use super::editions::Watch;
 use super::jobs::Running;
 use super::mail::Posted;
 use super::sessions::Session;
@@ -41,8 +42,7 @@ pub struct Process {
     /// While it is frozen, what it will find on waking.
     pub backlog: Option<Vec<Stimulus>>,
     pub sessions: FxHashMap<NodeId, Session>,
-    /// The last edition that it has cut for each correspondent, and when the next is to be audited.
-    pub editions: FxHashMap<NodeId, (u64, Millis)>,
+    pub editions: FxHashMap<NodeId, Watch>,
     /// When it began, and whether it has read a letter that was posted since.
     pub began: Micros,
     pub has_read_fresh_letter: bool,

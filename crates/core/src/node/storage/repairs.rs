@@ -30,6 +30,8 @@ const PATIENCE_AMONG_ROVERS: Millis = 20 * MINUTE;
 #[derive(Debug, Default)]
 pub struct Repairs {
     waiting: PackSet,
+    /// Those of them that lack a second keeper. It may hold others too.
+    endangered: PackSet,
     /// The line is a ring, and goes on from here.
     next: PackId,
     awake: BTreeMap<PackId, Awake>,
@@ -48,10 +50,12 @@ struct Awake {
 impl Repairs {
     pub fn request(&mut self, pack: PackId) {
         self.waiting.insert(pack);
+        self.endangered.insert(pack);
     }
 
     pub fn cancel(&mut self, pack: PackId) {
         self.waiting.remove(pack);
+        self.endangered.remove(pack);
     }
 
     /// Whether packs are waiting for others to leave memory.
@@ -85,6 +89,7 @@ impl StorageMut<'_> {
             && let Some(pack) = self.storage.repairs.waiting.take_from(self.storage.repairs.next)
         {
             self.storage.repairs.next = PackId { seq: pack.seq.saturating_add(1), ..pack };
+            self.storage.repairs.endangered.remove(pack);
             self.review_pack(pack, false);
             let items =
                 self.storage.shelf.in_memory(pack).map_or(0, |stored| stored.manifest.items.len());
@@ -98,6 +103,17 @@ impl StorageMut<'_> {
         }
     }
 
+    fn is_endangered_pack_waiting(&mut self) -> bool {
+        let endangered = &mut self.storage.repairs.endangered;
+        let is_sound = |&pack: &PackId| {
+            self.cx.ledger.pack(pack).is_some_and(|it| self.cx.suspects.is_sound(it))
+        };
+        while let Some(pack) = { endangered.iter().next() }.filter(is_sound) {
+            endangered.remove(pack);
+        }
+        !endangered.is_empty()
+    }
+
     /// Stows the packs that are at rest again, and those that every peer in reach has passed over.
     fn make_way(&mut self) {
         crate::cover!("repairs wait for memory");
@@ -105,12 +121,13 @@ impl StorageMut<'_> {
             self.transport.receivers().flat_map(|(_, peer)| peer.courier.workload()).collect();
         let among_rovers =
             self.transport.receivers().all(|(&peer, _)| self.cx.fleet.role(peer) == Role::Rover);
+        let may_linger = among_rovers && !self.is_endangered_pack_waiting();
         for (pack, entry @ Awake { woken, can_wait, .. }) in
             std::mem::take(&mut self.storage.repairs.awake)
         {
             let Some(stored) = self.storage.shelf.in_memory(pack) else { continue };
             let at_rest = self.cx.ledger.pack(pack).is_some_and(|cell| self.is_at_rest(cell));
-            let patience = if among_rovers && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
+            let patience = if may_linger && can_wait { PATIENCE_AMONG_ROVERS } else { PATIENCE };
             let passed_over = self.transport.is_in_touch() && woken + patience <= self.cx.now;
             if moving.contains(&pack)
                 || self.storage.shelf.stirred.contains(pack)

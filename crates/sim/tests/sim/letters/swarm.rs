@@ -41,9 +41,18 @@ fn a_piece_that_outlives_the_record_of_its_pack_is_deleted_before_it_comes_again
 }
 
 #[test]
-#[should_panic(expected = "repair: after the calm")]
-fn known_issue_a_loss_is_repaired_within_the_calm() {
+fn a_pack_with_one_copy_does_not_wait_behind_those_that_a_rover_has() {
     check(&[109]);
+}
+
+#[test]
+fn a_reader_that_skips_editions_is_held_to_the_scope_of_the_one_that_it_merged() {
+    check(&[153, 180]);
+}
+
+#[test]
+fn mailed_with_plans_that_have_a_start() {
+    check(&[1_000_000, 1_000_001, 1_000_002]);
 }
 
 #[cfg(debug_assertions)]
