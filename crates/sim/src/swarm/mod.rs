@@ -84,8 +84,8 @@ impl Case {
             run_linked(&mut world, until, &self.group, &mut dead_ends)?;
             let is_last = until >= world.scenario().duration;
             wait_until_awake(&mut world, &self.group)?;
-            progress::check_disks(&world).map_err(Failure::Disks)?;
             record.catch_up(&mut world);
+            progress::check_disks(&world, &record).map_err(Failure::Disks)?;
             record.check_puts(&world).map_err(Failure::Disks)?;
             let is_watched = dead_ends.latest().is_some_and(|at| until < at + AFTERMATH);
             match self.check_the_end(&world, &record, &dead_ends) {

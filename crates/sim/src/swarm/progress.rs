@@ -10,6 +10,7 @@ use corvid_core::time::SOL;
 use corvid_formats::scenario::{Fault, FaultKind, RawItem, Submission};
 
 use super::fleet::{BROKEN, FLAKY};
+use super::record::Record;
 use crate::Simulation;
 
 const LARGEST_PACK_BYTES: u64 = 80_000_000;
@@ -23,7 +24,7 @@ pub fn check_repair(world: &Simulation) -> Result<(), String> {
 
 /// No disk is over its size, and raw data is gone only if it was released, or a fault hit its
 /// producer before it was saved. The audit cannot see this, because such data may never have been in a whole pack.
-pub fn check_disks(world: &Simulation) -> Result<(), String> {
+pub fn check_disks(world: &Simulation, record: &Record) -> Result<(), String> {
     let scenario = world.scenario();
     let nodes = || scenario.fleet.ids().filter_map(|id| world.node(id));
     for id in scenario.fleet.ids() {
@@ -32,11 +33,14 @@ pub fn check_disks(world: &Simulation) -> Result<(), String> {
             return Err(format!("{} wrote {} bytes", spec.name, world.disk(id).used_bytes()));
         }
         let is_kept = |name: &str| nodes().any(|node| node.locate(name).is_some());
+        // A whim can put a name early, on a node that does not live to put it on time.
+        let put_at =
+            |item: &RawItem| record.last_put(&item.name, id).unwrap_or(item.at).min(item.at);
         let is_lost = |item: &RawItem| {
             world.audit().was_produced(&item.name)
                 && !is_kept(&item.name)
                 && !world.audit().was_released(&item.name)
-                && !lost_data_since(world, id, item.at)
+                && !lost_data_since(world, id, put_at(item))
         };
         if let Some(RawItem { name, .. }) = scenario.production.items(id).find(is_lost) {
             return Err(format!("{name} is on no node"));
@@ -222,6 +226,7 @@ impl Group<'_> {
         // A cancelled task holds nothing back from a release, so its home may have only the verdict.
         let is_final = audit.is_final(&name)
             || audit.was_purged_while_cancelled(&name)
+                && !self.has(&name)
                 && home.and_then(|home| self.world.node(home)).is_some_and(is_accepted);
         if may_be_accepted && !is_final {
             return stuck("is saved, but not accepted and readable at its home");

@@ -50,6 +50,11 @@ impl Record {
         }
     }
 
+    /// When the node last answered a put of the name.
+    pub fn last_put(&self, name: &str, node: NodeId) -> Option<Millis> {
+        self.puts.get(&(name.to_owned(), node)).copied()
+    }
+
     /// No release takes what was put after it, though the name had been put before.
     pub fn check_puts(&self, world: &Simulation) -> Result<(), String> {
         let fleet = &world.scenario().fleet;

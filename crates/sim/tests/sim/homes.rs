@@ -176,6 +176,7 @@ fn the_plan_passes_down_the_line_as_one_home_after_another_is_retired() -> Outco
         world.command(rover, Command::Retire(lost))?;
         world.run_for(30 * MINUTE)?;
         assert!(has_all_results(&world, heir) && homes(&world, rover)[0] == heir);
+        assert!(are_all_final_at(&world, heir));
         world.declare_repaired();
     }
     assert_eq!(homes(&world, rover).len(), 4);
@@ -194,8 +195,15 @@ fn an_old_finished_plan_moves_only_when_a_planner_asks() -> Outcome {
     assert!(homes(&world, rover) == [lost] && !has_all_results(&world, rover));
     world.command(rover, Command::TakeOver(world.plan_id(0).ok_or("no plan")?))?;
     world.run_for(HOUR)?;
+    assert!(are_all_final_at(&world, rover));
     assert_eq!(audited(world).accepted, u64::from(FRAMES));
     Ok(())
+}
+
+/// The report cannot tell this of a plan that had finished at a home that is now destroyed.
+fn are_all_final_at(world: &Simulation, home: NodeId) -> bool {
+    world.audit().home_of(0) == Some(home)
+        && (1..=FRAMES).all(|frame| world.audit().is_final(&format!("mesh/{frame}")))
 }
 
 #[test]

@@ -115,6 +115,11 @@ fn nodes_that_often_restart_claim_from_a_holder_that_they_never_heard_of() {
     check(2_001_000_125..=2_001_000_125);
 }
 
+#[test]
+fn data_that_was_put_early_may_go_unsaved_with_its_node() {
+    check(2_002_001_129..=2_002_001_129);
+}
+
 fn check(seeds: RangeInclusive<u64>) {
     let failure = |seed| {
         let case = Case::new(seed);
