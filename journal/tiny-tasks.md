@@ -55,4 +55,18 @@ These two, a queue of 10 jobs a slot in place of 4, and starting a task on its w
 | 484379f | 4,080; 3,239; 2,876 | 2,350; 1,933; 1,875 | 439; 511; 562 |
 | 225755a | 2,546; 2,206; 1,568 | 1,271; 1,060; 870 | 594; 678; 808 |
 
+## On an idle machine
+
+Timed in turn on 32 idle cores, three times each. Both rates doubled, which misses the aim of 2.2 times.
+
+| Build | `bench/run results`, a second | 20,000 tasks on four slots, a second |
+| --- | --- | --- |
+| 484379f | 5,014; 5,106; 4,641 | 2,470; 2,464; 2,215 |
+| The runner's changes | 9,311; 9,643; 8,371 | |
+| And yielding | 9,677; 9,684; 8,978 | |
+| And the early sync, as built | 10,015; 10,025; 9,305 | 4,933; 4,574; 4,652 |
+| With the deeper queue | 9,493; 9,667; 9,506 | |
+| With pinning | 9,661; 9,741; 9,310 | |
+| With both | 9,653; 9,868; 9,296 | |
+
 **Tests.** `reuse.rs` in crates/runner/tests/tasks. Six faults were planted in the new code, in two builds, and the tests meant for them failed.

@@ -154,6 +154,8 @@ class Program:
             self.values.append(value)
 
     def solve(self) -> float:
+        if not self.rewards:
+            return 0.0
         model = highspy.HighsLp()
         model.num_col_, model.num_row_ = len(self.rewards), len(self.numbers)
         model.col_cost_ = [-reward for reward in self.rewards]
