@@ -322,7 +322,8 @@ fn ahead_in_line(
         let (is_witness, is_met) = (header.witnesses.contains(&node), circle.contains(&node));
         // A lander of the next basin may be close too, but the results would have no way to it.
         let is_rover_of_theirs = |it| fleet.role(it) == Role::Rover && circle.contains(&it);
-        let is_outside = !met(node).any(is_rover_of_theirs);
+        // Rovers are not ranked so, since their profiles change often and nodes must agree on the line.
+        let is_outside = fleet.role(node) != Role::Rover && !met(node).any(is_rover_of_theirs);
         (!is_met && !is_witness, role, is_outside, !is_witness, node)
     };
     let mine = rank(me);
