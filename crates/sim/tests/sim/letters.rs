@@ -336,3 +336,33 @@ fn the_letter_that_the_end_of_a_pass_cuts_off_is_repeated_in_the_next() -> Outco
     audited(world);
     Ok(())
 }
+
+/// What the audit finds when a letter from Earth crosses sooner than Earth's disk syncs.
+fn violations_with_slow_syncs() -> Vec<String> {
+    let sky = Sky::default().row((0, DAY), ["lander-1", "archive-1"], [4_000_000; 2], 3 * SECOND);
+    let options = Options { fsync: 5 * MINUTE, ..Options::default() };
+    let mut world = sky.script().start_with(options);
+    let [mars, earth] = ends(&world);
+    for item in 0..10 {
+        world.put_now(mars, &format!("raw/{item}"), MB).unwrap();
+        world.run_for(HOUR + item * 30 * SECOND).unwrap();
+        world.put_now(mars, &format!("cut/{item}"), MB).unwrap();
+        world.run_for(item * MINUTE).unwrap();
+        world.inject(earth, FaultKind::Crash { lasting: MINUTE });
+    }
+    assert!(world.audit().was_saved("raw/9"));
+    world.audit().violations().to_vec()
+}
+
+#[test]
+fn no_letter_acknowledges_a_copy_before_its_sync() {
+    assert_eq!(violations_with_slow_syncs(), [""; 0]);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn posting_before_the_sync_is_caught() {
+    corvid_core::planted::Bug::PostBeforeSync.plant();
+    let found = violations_with_slow_syncs();
+    assert!(found.iter().any(|it| it.contains("saved: ")), "{found:?}");
+}
