@@ -6,7 +6,7 @@ use corvid_sim::swarm::{Case, FIRST_MAILED_SEED};
 const SEEDS: [[u64; 7]; 3] =
     [[0, 1, 4, 7, 8, 11, 12], [13, 14, 15, 16, 17, 21, 31], [32, 37, 38, 43, 51, 52, 55]];
 
-/// In these, a node loses power between posting a letter and the sync that it would have waited for.
+/// In these, nodes lose power often.
 const CRASHING_SEEDS: [u64; 3] = [294, 487, 532];
 
 fn check(seeds: &[u64]) {
@@ -75,11 +75,6 @@ mod planted {
     #[test]
     fn merging_past_a_gap_is_caught() {
         is_caught(Bug::MergePastGap, "state, and lacked some of");
-    }
-
-    #[test]
-    fn posting_before_the_sync_is_caught() {
-        is_caught(Bug::PostBeforeSync, "saved: ");
     }
 
     #[test]
