@@ -55,7 +55,7 @@ The forecast explains a silence along the whole way, since a control centre behi
 
 ## Open
 
-Of the swarm's first 401 mailed seeds, none broke a promise. Two failed by the first wrong guess above and four by the last. These six ended too slowly:
+Of the swarm's first 401 mailed seeds, none broke a promise. Two failed by the first wrong guess above and four by the last. These six ended too slowly, and three were [traced later](mailed-seeds.md):
 
 | Seed, from 3000000000 | What was late | Suspicion |
 | --- | --- | --- |

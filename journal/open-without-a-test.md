@@ -4,6 +4,7 @@ Testers and developers that are models saw or read these. None was fixed, and no
 
 | Fault | How it is known |
 | --- | --- |
+| A rover that relays by letter [drops a pack's pieces](mailed-seeds.md) again and again, so that a task never gets its input | Seed 3000000229, which takes minutes |
 | A node kept under 1 MB on its disk after everything had been released. It may be a partial transfer | Seen twice |
 | A cut exchange [can still jam short contacts](cut-contact-relists-all-for-good.md) if more than 16,000 shards would have to be listed again | Read |
 | A rover [ran a repeat an hour early](wrong-wall-runs-repeats-early.md) while its wall clock was a day slow and a lander's a day fast. It was not traced | Seen once |
