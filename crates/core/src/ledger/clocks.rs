@@ -136,7 +136,8 @@ impl Clocks {
         if node == self.me.node {
             return Some((self.me, 0));
         }
-        (self.others.range(StartId { node, nonce: [0; 6] }..=StartId { node, nonce: [0xff; 6] }))
+        (self.others.range(StartId { node, nonce: [0; 6] }..))
+            .take_while(|(start, _)| start.node == node)
             .map(|(&start, clock)| (start, self.bound_of(clock, now) - clock.reading))
             .min_by_key(|&(_, age)| age)
     }

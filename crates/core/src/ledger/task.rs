@@ -347,6 +347,10 @@ impl TaskCell {
 
     /// Whether a claim would leave something to run.
     pub fn worth_claiming(&self, verify: bool, attempts: usize) -> bool {
+        // A claim gives up on no saved result, so most cells need not be copied.
+        if self.runs.iter().all(|run| run.marks.has(Marks::SAVED)) {
+            return self.token.is_some() && self.needs_run(verify, attempts);
+        }
         let token = self.token.map(|token| Token { epoch: u32::MAX, ..token });
         token.is_some() && Self { token, ..self.clone() }.needs_run(verify, attempts)
     }

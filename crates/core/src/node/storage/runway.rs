@@ -125,16 +125,23 @@ impl StorageMut<'_> {
 
     fn backlog(&self) -> Backlog {
         let (cx, mut backlog) = (&*self.cx, Backlog::default());
-        for stored in self.storage.shelf.packs() {
-            let (pack, bytes) = (stored.manifest.id, stored.usage.bytes);
-            let Some(cell) = cx.ledger.pack(pack) else { continue };
-            if !cell.kept_by(cx.me) || cell.keepers().any(|it| cx.fleet.role(it) > Role::Rover) {
-                continue;
+        let shelf = &self.storage.shelf;
+        // Nearly all of a shelf is cache, which the ledger tells apart a run at a time.
+        for series in shelf.series() {
+            let Some(runs) = cx.ledger.series(series) else { continue };
+            for (seqs, cell) in runs.within(series.packs()) {
+                if !cell.kept_by(cx.me) || cell.keepers().any(|it| cx.fleet.role(it) > Role::Rover)
+                {
+                    continue;
+                }
+                for pack in shelf.packs_of(series.start, seqs) {
+                    let bytes = shelf.in_memory(pack).map_or(0, |stored| stored.usage.bytes);
+                    let other_half = if cell.saved() { bytes / 2 } else { 0 };
+                    backlog.packs.insert(pack);
+                    backlog.bytes += bytes - other_half;
+                    backlog.other_halves += other_half;
+                }
             }
-            let other_half = if cell.saved() { bytes / 2 } else { 0 };
-            backlog.packs.insert(pack);
-            backlog.bytes += bytes - other_half;
-            backlog.other_halves += other_half;
         }
         backlog
     }

@@ -1,6 +1,7 @@
 //! The packs that this node stores, and an index of the names in them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,8 @@ use smallvec::SmallVec;
 
 use super::stowed::Stowed;
 use crate::ids::{NameKey, PackId, StartId};
+use crate::ledger::SeriesId;
+use crate::ledger::shard::SERIES_PACKS;
 use crate::pack::{Extent, Item, Manifest, PlanIds, SharedManifest};
 use crate::policy::Usage;
 use crate::recount::{Outcome, agrees};
@@ -151,6 +154,19 @@ impl Shelf {
     /// The packs in memory, in the order of their ids.
     pub fn packs(&self) -> impl Iterator<Item = &Stored> {
         self.packs.values().filter_map(|&slot| self.slots[slot as usize].as_ref())
+    }
+
+    /// Those that have a pack in memory, in order.
+    pub fn series(&self) -> impl Iterator<Item = SeriesId> {
+        let after = |series: &SeriesId| {
+            let last =
+                PackId { start: series.start, seq: series.packs().start + (SERIES_PACKS - 1) };
+            self.packs
+                .range((Excluded(last), Unbounded))
+                .next()
+                .map(|(&pack, _)| SeriesId::of(pack))
+        };
+        std::iter::successors(self.packs.keys().next().copied().map(SeriesId::of), after)
     }
 
     /// Of the packs in memory. The numbers are of one series, and mostly one or two.
