@@ -5,7 +5,7 @@ use super::context::SLOWEST_TEMPO;
 use super::plans::Known;
 use crate::ids::PlanId;
 use crate::io::Write;
-use crate::ledger::Ledger;
+use crate::ledger::{BatchId, Ledger};
 use crate::record::Record;
 use crate::time::{HOUR, Millis};
 
@@ -28,6 +28,7 @@ impl Node {
         self.transport_mut().review_connection();
         self.acceptance_mut().review_all_panels();
         self.set_tempo();
+        self.rest_from_runs();
         if self.cx.absences.is_review_due(&self.cx.fleet, self.cx.now) {
             self.review_absences();
             self.acceptance_mut().ask_for_prints();
@@ -48,6 +49,26 @@ impl Node {
         self.names_mut().forget_lists();
         self.save_clocks();
         self.cx.wake_at(self.cx.pace.next_chores());
+    }
+
+    /// Short tasks quicken the chores, but where contacts are rare their results pile up unaccepted,
+    /// and each round would go through them all again. A well-connected node keeps its pace, since it
+    /// must notice a lost worker in moments.
+    fn rest_from_runs(&mut self) {
+        let (now, mut runs, mut slowest) = (self.cx.mission_time(), 0, SLOWEST_TEMPO);
+        for (plan, known) in self.plans.open_in_turn(now) {
+            for &number in &known.open_batches {
+                runs += self.cx.ledger.batch(BatchId { plan, number }).map_or(0, |it| it.len());
+            }
+            slowest = slowest.min(slowest_tempo(known, now));
+        }
+        self.cx.effort.reviewed_runs += runs as u64;
+        self.cx.pace.rest_from_runs(if self.transport.contacts().well_connected {
+            0
+        } else {
+            runs
+        });
+        self.cx.pace.limit_rest(slowest);
     }
 
     /// Acts on who has gone missing or been heard again.
@@ -77,6 +98,7 @@ impl Node {
 
     /// The same when one plan has been added, without a look at the others.
     pub(super) fn quicken_for(&mut self, plan: PlanId) {
+        self.cx.pace.limit_rest(slowest_tempo(&self.plans[&plan], self.cx.mission_time()));
         self.pace_at(
             tempo_of(&self.cx.ledger, &self.plans[&plan], self.cx.mission_time())
                 .min(self.cx.pace.tempo()),
@@ -89,6 +111,11 @@ impl Node {
             self.transport.contacts().well_connected.then_some(self.transport.peers().len()),
         );
     }
+}
+
+/// What the plan's deadlines allow, however long its tasks take.
+fn slowest_tempo(known: &Known, now: Millis) -> Millis {
+    known.live_blocks(now).map(|it| it.deadline / BEATS_A_DEADLINE).min().unwrap_or(SLOWEST_TEMPO)
 }
 
 fn tempo_of(ledger: &Ledger, known: &Known, now: Millis) -> Millis {

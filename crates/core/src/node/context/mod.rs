@@ -1,5 +1,6 @@
 //! What every component shares: who the node is, its clocks, its ledger, and the step in the making.
 
+mod effort;
 mod pace;
 mod postmarks;
 mod suspects;
@@ -10,6 +11,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use self::effort::Effort;
 use self::pace::Pace;
 pub use self::pace::{BUSY_TASKS, SLOWEST_TEMPO};
 pub use self::suspects::Suspects;
@@ -51,6 +53,7 @@ pub struct Context {
     pub suspects: Suspects,
     pub sync: Sync,
     pub pace: Pace,
+    pub effort: Effort,
 }
 
 impl Context {
@@ -76,6 +79,7 @@ impl Context {
             sync: Sync::new(boot.start, is_scoped(&boot.fleet, &boot.limits))
                 .with_limits(boot.limits),
             pace: Pace::default(),
+            effort: Effort::default(),
             fleet: boot.fleet,
             forecast: boot.forecast,
         }

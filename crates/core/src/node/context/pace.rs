@@ -11,10 +11,12 @@ pub const SLOWEST_TEMPO: Millis = 20 * SECOND;
 /// How often a kind of chatter may go at once before it has to keep to its period.
 const BURST: u64 = 16;
 const CHORE_BEATS: u64 = 30;
-/// Chores go through every open plan, and every pack that has yet to travel. With this long between
-/// them for each, they take the same small share of the time however large the backlog is.
+/// Chores go through every open plan, its runs of alike tasks, and every pack that has yet to travel.
+/// With this long between them for each, they take the same small share of the time however large
+/// the backlog is.
 const CHORE_REST_A_PLAN: Millis = 40;
 const CHORE_REST_A_PACK: Millis = 10;
+const CHORE_REST_A_RUN: Millis = 10;
 const STATUS_BEATS: u64 = 6;
 /// On a well-connected node, a beat of the allowance for bursts takes this long for each peer.
 const BEAT_A_PEER: Millis = 5;
@@ -31,6 +33,8 @@ pub struct Pace {
     pub last_chores: Option<Millis>,
     /// The least time until the next.
     chore_rest: Millis,
+    /// The same, for the open runs.
+    run_rest: Millis,
     pub last_status: Millis,
     /// This node's load has changed in a way that its peers should soon hear of.
     pub status_wanted: bool,
@@ -48,6 +52,7 @@ impl Default for Pace {
             wants: Pacer::every(12),
             last_chores: None,
             chore_rest: 0,
+            run_rest: 0,
             last_status: 0,
             status_wanted: false,
             push_wanted: false,
@@ -79,8 +84,18 @@ impl Pace {
         self.chore_rest = rest.min(CHORE_BEATS * SLOWEST_TEMPO);
     }
 
+    pub fn rest_from_runs(&mut self, runs: usize) {
+        self.run_rest = (runs as Millis * CHORE_REST_A_RUN).min(CHORE_BEATS * SLOWEST_TEMPO);
+    }
+
+    /// The rest from runs leaves chores as frequent as they are at this tempo.
+    pub fn limit_rest(&mut self, tempo: Millis) {
+        self.run_rest = self.run_rest.min(tempo.saturating_mul(CHORE_BEATS));
+    }
+
     pub fn next_chores(&self) -> Millis {
-        self.last_chores.map_or(0, |last| last + self.chore_rest.max(CHORE_BEATS * self.tempo))
+        let rest = self.chore_rest.max(self.run_rest);
+        self.last_chores.map_or(0, |last| last + rest.max(CHORE_BEATS * self.tempo))
     }
 
     pub fn next_status(&self) -> Millis {

@@ -21,6 +21,9 @@ use crate::vault::{PackSet, STOWED_AFTER};
 const SEARCH_GAP: Millis = 20 * MINUTE;
 /// In haste, this is both the time between searches and how long a pack must have lain unused.
 const HASTE: Millis = 30 * SECOND;
+/// Haste does nothing for a pack that must stay, as when it waits for a link that cannot carry it. So
+/// each such pack puts the next search off by this long.
+const REST_A_PACK: Millis = 100;
 pub const TURN_GAP: Millis = 2 * SECOND;
 /// Stowed packs cannot be evicted on the spot, so cached ones make way once less than one part in
 /// this many of the disk is on offer. A spare pack is stowed only if half of that is left, and
@@ -30,6 +33,8 @@ const ROOM_SHARE: u64 = 16;
 #[derive(Debug, Default)]
 pub struct Stowing {
     last_search: Millis,
+    /// How many packs it left in memory that had been there for a whole [`SEARCH_GAP`].
+    staying: usize,
     next_turn: Millis,
     /// Packs to ask the driver to index.
     idle: Vec<PackId>,
@@ -61,9 +66,20 @@ impl StorageMut<'_> {
             let left = room.checked_sub(if stored.spare { stored.usage.bytes } else { 0 });
             left.map(|left| room = left).is_some()
         };
-        let idle = self.storage.shelf.packs().filter(|stored| self.may_stow(stored)).filter(fits);
+        let (mut idle, mut searched, mut staying) = (Vec::new(), 0, 0);
+        for stored in self.storage.shelf.packs() {
+            searched += 1;
+            if self.may_stow(stored) {
+                idle.push(stored);
+            } else if stored.usage.arrived + SEARCH_GAP < self.cx.now {
+                staying += 1;
+            }
+        }
+        let idle = idle.into_iter().filter(fits);
         let (indexed, idle): (Vec<_>, _) = (idle.map(|stored| stored.manifest.id))
             .partition(|&pack| self.storage.shelf.stowed.vault.has(pack));
+        self.cx.effort.searched_packs += searched;
+        self.storage.stowing.staying = staying;
         self.storage.stowing.idle = idle;
         self.storage.stowing.next_for.clear();
         indexed.into_iter().for_each(|pack| self.stow(pack));
@@ -239,8 +255,9 @@ impl StorageMut<'_> {
     pub fn stow_in_time(&mut self) {
         self.storage.shelf.stowed.forget_reads();
         let hurries = self.is_crowded() && self.storage.stowing.idle.is_empty();
+        let rest = (self.storage.stowing.staying as Millis * REST_A_PACK).clamp(HASTE, SEARCH_GAP);
         let next_search =
-            self.storage.stowing.last_search + if hurries { HASTE } else { SEARCH_GAP };
+            self.storage.stowing.last_search + if hurries { rest } else { SEARCH_GAP };
         if self.cx.spec().role != Role::Rover && self.cx.is_due(next_search) {
             self.stow_idle_packs();
         }

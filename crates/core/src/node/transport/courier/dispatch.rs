@@ -22,6 +22,11 @@ use crate::wire::{Brief, Holding, Message, Outcome};
 /// No other peer has room for a second copy that has not been made in this share of the `silence`.
 const ONE_COPY_SHARE: u64 = 24;
 
+/// A result that is still here after this share of the `silence` is part of a jam.
+const JAM_SHARE: u64 = 48;
+/// A sample of the packs that are passed over is this share of a lot of the backlog.
+const SAMPLE_SHARE: usize = 4;
+
 /// Added to the rank of a pack that is in the post already, so that only idle time repeats it.
 const REPEAT_RANK: u64 = 1 << 63;
 
@@ -63,6 +68,20 @@ struct Decision {
     carry: Option<Carry>,
     /// It counted on another peer, which has until then.
     holds_until: Option<Millis>,
+    /// It is to go, and no answer to an offer could change that.
+    is_sure: bool,
+    /// It is of no use to the peer, and is likely to be of none at the next contact either.
+    may_pass_over: bool,
+}
+
+/// What is to become of several.
+#[derive(Default)]
+struct Decisions {
+    ranked: Vec<(u64, PackId)>,
+    withheld: Vec<(PackId, Millis)>,
+    to_pass_over: Vec<PackId>,
+    /// One that was passed over is now sure to go.
+    has_surprise: bool,
 }
 
 impl TransportMut<'_> {
@@ -159,7 +178,10 @@ impl TransportMut<'_> {
         if self.transport.shipments_in_pass(to).is_some_and(|it| it.contains(pack)) {
             return None;
         }
-        let cell = self.cx.ledger.pack(pack).filter(|cell| !cell.kept_by(to))?;
+        let cell = self.cx.ledger.pack(pack)?;
+        if cell.kept_by(to) {
+            return Some(Decision { may_pass_over: true, ..Decision::default() });
+        }
         let stored = self.storage.shelf().get(pack)?;
         let (bytes, is_pressing) =
             (stored.usage.bytes, self.transport.shipping.sweeps.is_pressing(pack));
@@ -232,7 +254,48 @@ impl TransportMut<'_> {
         let carry = self.cx.policy.borrow_mut().carry(view, to, peer.load.as_ref()?, &cargo);
         let carry = carry.filter(|carry| carry.custody || !peer.courier.known_to_have(pack));
         let holds_until = leaving_until.into_iter().chain(direct_until).min();
-        Some(Decision { carry, holds_until: holds_until.filter(|_| carry.is_none()) })
+        let is_news = carry.is_some_and(|carry| carry.custody || !holders.contains(&to));
+        let is_jammed = is_awaited
+            && !label.to.contains(&to)
+            && cargo.waited > self.cx.fleet.silence / JAM_SHARE
+            && self.cx.suspects.is_secure(cell);
+        let may_pass_over = is_jammed && !is_news && holds_until.is_none();
+        let holds_until = holds_until.filter(|_| carry.is_none());
+        let needs_no_offer =
+            peer.courier.known_to_lack(pack) || self.transport.passes.contains_key(&to);
+        let is_sure = carry.is_some_and(|carry| carry.custody || needs_no_offer);
+        Some(Decision { carry, holds_until, is_sure, may_pass_over })
+    }
+
+    fn weigh(&mut self, to: NodeId, packs: &[PackId], all: &mut Decisions) {
+        self.cx.effort.weighed_packs += packs.len() as u64;
+        let summary = self.summary();
+        let (view, was_passed) =
+            (summary.view(), self.transport.shipping.sweeps.is_passed_over(to));
+        for &pack in packs {
+            let decision = self.carry(&view, to, pack);
+            all.ranked.extend(decision.carry.map(|carry| (carry.rank, pack)));
+            all.withheld.extend(decision.holds_until.map(|until| (pack, until)));
+            all.to_pass_over.extend(decision.may_pass_over.then_some(pack));
+            all.has_surprise |= decision.is_sure && was_passed(pack);
+        }
+    }
+
+    /// The ranks of those packs that the peer should get.
+    fn rank(&mut self, to: NodeId, mut packs: Vec<PackId>) -> Vec<(u64, PackId)> {
+        packs.sort_unstable();
+        packs.dedup();
+        let mut all = Decisions::default();
+        self.weigh(to, &packs, &mut all);
+        if all.has_surprise {
+            let mut rest = self.transport.shipping.sweeps.take_passed_over(to);
+            rest.retain(|pack| packs.binary_search(pack).is_err());
+            self.weigh(to, &rest, &mut all);
+        }
+        let shipping = &mut self.transport.shipping;
+        shipping.sweeps.pass_over(to, &all.to_pass_over);
+        all.withheld.into_iter().for_each(|(pack, until)| shipping.withheld.add(pack, until));
+        all.ranked
     }
 
     /// Whether raw data may take the room that the peer keeps for results, which may never come and
@@ -281,13 +344,9 @@ impl TransportMut<'_> {
         let Some(peer) = peer else { return };
         let (mut packs, sweeps) = peer.courier.take_pending();
         if sweeps {
-            packs.extend(
-                self.transport
-                    .shipping
-                    .sweeps
-                    .pressing()
-                    .chain(self.storage.custody().popular.clone()),
-            );
+            let sample = self.cx.limits.backlog_packs.div_ceil(SAMPLE_SHARE);
+            packs.extend(self.transport.shipping.sweeps.pressing_for(to, sample));
+            packs.extend(&self.storage.custody().popular);
             packs.extend(
                 self.names
                     .requests()
@@ -307,26 +366,13 @@ impl TransportMut<'_> {
             });
         }
         let count = peer.courier.take_backlog(sweeps, self.cx.limits.backlog_packs);
-        packs.extend(self.transport.shipping.sweeps.backlog(
-            to,
-            &self.storage.custody().outbound,
-            count,
-        ));
-        if packs.is_empty() {
+        let mut lot =
+            self.transport.shipping.sweeps.backlog(to, &self.storage.custody().outbound, count);
+        if packs.is_empty() && count == 0 {
             return;
         }
-        packs.sort_unstable();
-        packs.dedup();
-        let summary = self.summary();
-        let (view, mut ranked, mut withheld) = (summary.view(), Vec::new(), Vec::new());
-        for pack in packs {
-            let Decision { carry, holds_until } = self.carry(&view, to, pack);
-            ranked.extend(carry.map(|carry| (carry.rank, pack)));
-            withheld.extend(holds_until.map(|until| (pack, until)));
-        }
-        withheld
-            .into_iter()
-            .for_each(|(pack, until)| self.transport.shipping.withheld.add(pack, until));
+        packs.append(&mut lot);
+        let ranked = self.rank(to, packs);
         let Some(Peer { courier, .. }) = self.transport.receiver_mut(to) else { return };
         // A rover takes a backlog only by exception, and the next sweep goes on from here.
         if count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
@@ -360,7 +406,11 @@ impl TransportMut<'_> {
 
     /// If the policy still wants the pack sent, counts it as on its way, and gives its message and rank.
     pub fn consignment(&mut self, to: NodeId, pack: PackId) -> Option<(Message, u64)> {
-        let Decision { carry, holds_until } = self.carry(&self.summary().view(), to, pack);
+        let Decision { carry, holds_until, may_pass_over, .. } =
+            self.carry(&self.summary().view(), to, pack);
+        if may_pass_over {
+            self.transport.shipping.sweeps.pass_over(to, &[pack]);
+        }
         holds_until.into_iter().for_each(|until| self.transport.shipping.withheld.add(pack, until));
         let (Carry { custody, rank }, stored) = (carry?, self.storage.shelf().get(pack)?);
         let cell = PackCell::clone(self.cx.ledger.pack(pack)?);
@@ -427,6 +477,11 @@ impl TransportMut<'_> {
             let lacks = holding != Holding::Whole;
             if lacks && self.storage.custody().popular.contains(&pack) {
                 courier.consider(pack);
+            }
+            // If it has a use for this one after all, it may have for the others too.
+            let sweeps = &mut self.transport.shipping.sweeps;
+            if lacks && sweeps.is_passed_over(from)(pack) {
+                sweeps.take_passed_over(from).into_iter().for_each(|pack| courier.consider(pack));
             }
             match lacks {
                 true => self.transport.shipping.waybills.remove_holder(pack, from),

@@ -4,18 +4,28 @@
 //! So a contact begins with the *pressing* packs, and takes the rest, the *backlog*, a lot at a time
 //! and only as its link runs out of others. It also looks at those that an earlier contact with the
 //! same neighbour left unfinished.
+//!
+//! Results that wait for a link which cannot carry them are pressing too, and by the ten thousand. Those
+//! that were of no use to a neighbour are *passed over* for it until they change. A contact tries a
+//! sample of them, and the rest only if that shows that the neighbour has become of use.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::ids::{NodeId, PackId};
 
+/// A bit for each.
+type Neighbours = u128;
+
 #[derive(Debug, Default)]
 pub struct Sweeps {
-    /// The packs that are unsaved, awaited or urgent.
-    pressing: FxHashSet<PackId>,
+    /// The packs that are unsaved, awaited or urgent, each with the neighbours for which it is passed over.
+    pressing: FxHashMap<PackId, Neighbours>,
+    /// In the order of their bits, each with where its next sample begins. Nothing is passed over for
+    /// one that comes too late for a bit.
+    neighbours: Vec<(NodeId, usize)>,
     /// The last pack of the backlog that was considered for each neighbour, in any contact.
     cursors: BTreeMap<NodeId, PackId>,
     /// The packs that were on their way when a contact ended, each with the latest such neighbour.
@@ -24,16 +34,16 @@ pub struct Sweeps {
 
 impl Sweeps {
     pub fn set_pressing(&mut self, pack: PackId, is_pressing: bool) {
-        _ = if is_pressing { self.pressing.insert(pack) } else { self.pressing.remove(&pack) };
+        _ = if is_pressing { self.pressing.insert(pack, 0) } else { self.pressing.remove(&pack) };
     }
 
     pub fn is_pressing(&self, pack: PackId) -> bool {
-        self.pressing.contains(&pack)
+        self.pressing.contains_key(&pack)
     }
 
     /// Forgets the packs that need not travel any more.
     pub fn relax(&mut self, is_outbound: impl Fn(PackId) -> bool) {
-        self.pressing.retain(|&pack| is_outbound(pack));
+        self.pressing.retain(|&pack, _| is_outbound(pack));
         self.cut.retain(|&pack, _| is_outbound(pack));
     }
 
@@ -58,18 +68,70 @@ impl Sweeps {
 
     /// In no particular order.
     pub fn pressing(&self) -> impl Iterator<Item = PackId> {
-        self.pressing.iter().copied()
+        self.pressing.keys().copied()
+    }
+
+    fn place_of(&self, peer: NodeId) -> Option<usize> {
+        self.neighbours.iter().position(|&(node, _)| node == peer)
+    }
+
+    fn bit_of(&self, peer: NodeId) -> Neighbours {
+        self.place_of(peer).map_or(0, |place| 1 << place)
+    }
+
+    pub fn pass_over(&mut self, peer: NodeId, packs: &[PackId]) {
+        let has_room = self.neighbours.len() < Neighbours::BITS as usize;
+        if !packs.is_empty() && has_room && self.place_of(peer).is_none() {
+            self.neighbours.push((peer, 0));
+        }
+        let bit = self.bit_of(peer);
+        for &pack in packs {
+            self.pressing.entry(pack).and_modify(|passed| *passed |= bit);
+        }
+    }
+
+    pub fn is_passed_over(&self, peer: NodeId) -> impl Fn(PackId) -> bool {
+        let bit = self.bit_of(peer);
+        move |pack| bit != 0 && self.pressing.get(&pack).is_some_and(|passed| passed & bit != 0)
+    }
+
+    /// Gives the packs that were passed over for this neighbour, and no longer are.
+    pub fn take_passed_over(&mut self, peer: NodeId) -> Vec<PackId> {
+        let (bit, mut packs) = (self.bit_of(peer), Vec::new());
+        for (&pack, passed) in self.pressing.iter_mut().filter(|(_, passed)| **passed & bit != 0) {
+            *passed &= !bit;
+            packs.push(pack);
+        }
+        packs
+    }
+
+    /// The pressing packs, but only the next `sample` of those that are passed over for this neighbour.
+    pub fn pressing_for(&mut self, peer: NodeId, sample: usize) -> Vec<PackId> {
+        let Some(place) = self.place_of(peer) else { return self.pressing().collect() };
+        let those = |bit| {
+            let packs = self.pressing.iter().filter(move |&(_, passed)| passed >> place & 1 == bit);
+            packs.map(|(&pack, _)| pack)
+        };
+        let mut packs = Vec::from_iter(those(0));
+        let (passed, next) = (self.pressing.len() - packs.len(), &mut self.neighbours[place].1);
+        let first = *next % passed.max(1);
+        packs.extend(those(1).skip(first).chain(those(1).take(first)).take(sample));
+        *next = first + sample;
+        packs
     }
 
     /// The next `count` of the packs for this neighbour, going round so that each has its turn.
+    /// Those that are passed over lose theirs.
     pub fn backlog(&mut self, peer: NodeId, packs: &BTreeSet<PackId>, count: usize) -> Vec<PackId> {
         if count == 0 {
             return Vec::new();
         }
         let cursor = self.cursors.entry(peer).or_default();
         let round = packs.range((Excluded(*cursor), Unbounded)).chain(packs.range(..=*cursor));
-        let lot: Vec<_> = round.copied().take(count).collect();
+        let mut lot: Vec<_> = round.copied().take(count).collect();
         *cursor = lot.last().copied().unwrap_or(*cursor);
+        let is_passed_over = self.is_passed_over(peer);
+        lot.retain(|&pack| !is_passed_over(pack));
         lot
     }
 }
@@ -77,6 +139,20 @@ impl Sweeps {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn samples_get_round_to_every_pack_that_is_passed_over() {
+        let packs = Vec::from_iter((0..10).map(|seq| PackId { seq, ..PackId::default() }));
+        let (mut sweeps, peer) = (Sweeps::default(), NodeId(1));
+        packs.iter().for_each(|&pack| sweeps.set_pressing(pack, true));
+        sweeps.pass_over(peer, &packs);
+        let lots = [(); 4].map(|()| sweeps.pressing_for(peer, 3));
+        assert!(lots.iter().all(|lot| lot.len() == 3));
+        assert_eq!(BTreeSet::from_iter(lots.into_iter().flatten()).len(), 10);
+        assert_eq!(sweeps.pressing_for(NodeId(2), 3).len(), 10);
+        sweeps.set_pressing(packs[4], true);
+        assert_eq!(sweeps.pressing_for(peer, 0), [packs[4]]);
+    }
 
     #[test]
     fn short_contacts_get_round_to_every_pack_of_a_backlog() {
