@@ -215,6 +215,20 @@ impl Known {
         self.open_batches.iter().filter(move |number| is_bare(number) || has_lead(number)).copied()
     }
 
+    /// False only if all these tasks, which are of one batch, have [`Inputs::NoLead`] and need their lead.
+    pub fn may_have_lead(&self, tasks: Range<u32>) -> bool {
+        if self.is_claimable_bare || !self.voids.is_empty() {
+            return true;
+        }
+        let first = (tasks.start % BATCH_TASKS) as usize;
+        match self.presence.get(&(tasks.start / BATCH_TASKS)).map(|presence| &presence.counts) {
+            Some(Counts::Each(counts)) => {
+                counts[first..first + tasks.len()].iter().any(|count| count & LEAD != 0)
+            }
+            counts => counts.is_some(),
+        }
+    }
+
     /// The name of a task's lead input or, if that is void, of its first that is not.
     pub fn real_lead(&self, index: u32) -> Option<String> {
         let block = self.plan.block(index);

@@ -152,6 +152,13 @@ impl WorkMut<'_> {
                     untimed.extend(cell.leases.iter().map(|lease| lease.clock));
                     continue;
                 };
+                // Most are other nodes' business, since their inputs are elsewhere.
+                if !known.may_have_lead(tasks.clone())
+                    && holder != cx.me
+                    && !cell.sites.is_stranded()
+                {
+                    continue;
+                }
                 // A busy fleet's leases mostly run out on holders that are working through them.
                 let is_plain = is_busy && holder != cx.me && cell.sites.highest().is_none();
                 let parts = known.by_urgency(tasks, cell).map(|(tasks, block, urgency)| {
@@ -211,18 +218,21 @@ impl WorkMut<'_> {
     /// is going to run.
     fn stranded(&self, overdue: &Overdue<'_>) -> Vec<PlanTasks> {
         let Overdue { plan, known, block, cell, holder, span, since, .. } = *overdue;
+        let can_run = self.work.can_run(self.cx, block)
+            && !self.is_spent(self.cx.me, overdue)
+            && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
+        if can_run {
+            return Vec::new();
+        }
         let demand = block.demand(&self.cx.fleet);
         // No neighbour has taken it off this node in a whole lease.
         let is_own =
             cell.holder() == Some(self.cx.me) && cell.needs_run(block.verify, self.cx.attempts());
-        let can_run = self.work.can_run(self.cx, block)
-            && !self.is_spent(self.cx.me, overdue)
-            && (holder == self.cx.me || self.work.slot_count(self.cx) > 0);
         let is_told = cell.sites.is_stranded() || cell.sites.is_sure() && demand.is_choosy();
         let first = self.work.agenda.get(TaskId { plan, index: overdue.tasks.start });
         let is_on_sale =
             first.is_some_and(|duty| duty.is_relayed) && known.can_move(overdue.tasks.start, block);
-        if is_told || block.input_count == 0 && !is_own || can_run || is_on_sale {
+        if is_told || block.input_count == 0 && !is_own || is_on_sale {
             return Vec::new();
         }
         // Another holder that is in touch mostly gets to a plain task, and a fit keeper is its heir.
