@@ -7,6 +7,7 @@ mod collapse;
 mod cramped;
 mod decrees;
 mod draining;
+mod effort;
 mod estimates;
 mod first_witnesses;
 mod full;

@@ -1,0 +1,114 @@
+//! A node's searches follow what happens, and not how much is waiting.
+
+use std::error::Error;
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::Limits;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_sim::{Options, Script, Simulation};
+
+use crate::hauling::has;
+use crate::{Outcome, audited};
+
+/// Each fills a pack.
+const RESULTS: u64 = 1_000;
+const AMPLE: u64 = 10_000_000_000;
+
+fn meet(world: &mut Simulation, a: NodeId, b: NodeId) -> Outcome {
+    world.connect(a, b, AMPLE);
+    world.run_for(MINUTE)?;
+    world.cut(a, b);
+    Ok(world.run_for(MINUTE)?)
+}
+
+fn results_on(world: &Simulation, node: NodeId) -> u64 {
+    (1..=RESULTS).filter(|i| has(world, node, &format!("out/{i}"))).count() as u64
+}
+
+/// Two landers keep all the results, and the link from the first to their home carries one an hour.
+fn jam() -> Result<(Simulation, [NodeId; 3]), Box<dyn Error>> {
+    let plan = format!(
+        "[[tasks]]\nname = 'out/{{1..{RESULTS}}}'\nkind = 'work'\nruntime = '1s'\n\
+         output_size = '6 MB'\ndeadline = '1h'\nnear = 'lander-1'"
+    );
+    let limits = Limits { crowd_items: 100, ..Limits::REAL };
+    let mut world = Script::new()
+        .nodes("rover", 1, "storage = '500 GB'\nslots = 0")
+        .landers(2)
+        .nodes("archive", 1, "storage = '8 TB'\nslots = 0")
+        .submit("archive-1", &plan)
+        .start_exactly(Options { limits, ..Options::default() });
+    let [rover, lander, other, home] = world.ids(["rover-1", "lander-1", "lander-2", "archive-1"]);
+    world.connect(lander, other, AMPLE);
+    world.connect(lander, home, 15_000);
+    meet(&mut world, rover, lander)?;
+    world.run_for(3 * HOUR)?;
+    meet(&mut world, rover, lander)?;
+    assert_eq!(results_on(&world, lander), RESULTS);
+    Ok((world, [rover, lander, home]))
+}
+
+#[test]
+fn contacts_weigh_a_jam_again_only_once_they_can_move_it() -> Outcome {
+    let (mut world, [rover, lander, home]) = jam()?;
+    let weighed = |world: &Simulation| world.node(lander).unwrap().effort().weighed_packs;
+    let mut packs = 0;
+    for _ in 0..10 {
+        let before = weighed(&world);
+        world.connect(rover, lander, AMPLE);
+        world.run_for(MINUTE)?;
+        packs += weighed(&world) - before;
+        world.cut(rover, lander);
+        world.run_for(MINUTE)?;
+    }
+    let each = packs / 10;
+    assert!(each < RESULTS / 2, "{each} packs for each contact");
+
+    world.cut(lander, home);
+    let mut trips = 0;
+    while results_on(&world, rover) < 20 && trips < 200 {
+        meet(&mut world, rover, home)?;
+        meet(&mut world, rover, lander)?;
+        trips += 1;
+    }
+    meet(&mut world, rover, home)?;
+    assert_eq!(results_on(&world, home), RESULTS, "after {trips} trips");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_jam_that_crowds_memory_is_not_searched_in_haste() -> Outcome {
+    let (mut world, [_, lander, _]) = jam()?;
+    let searched = |world: &Simulation| world.node(lander).unwrap().effort().searched_packs;
+    let before = searched(&world);
+    world.run_for(HOUR)?;
+    let packs = searched(&world) - before;
+    assert!((RESULTS..40 * RESULTS).contains(&packs), "{packs} packs in an hour");
+    audited(world);
+    Ok(())
+}
+
+/// A rover works through short tasks in a cut. Every other input is missing, so no two lie in one run.
+fn runs_reviewed_in_an_hour(tasks: u32) -> Result<u64, Box<dyn Error>> {
+    let plan = format!(
+        "[[tasks]]\nname = 'out/{{i}}'\neach = {{ i = '1..{tasks}' }}\nkind = 'work'\n\
+         inputs = ['raw/{{i}}']\nruntime = '50ms'\noutput_size = '100 B'\ndeadline = '1d'\nnear = 'rover-1'"
+    );
+    let script = Script::new().rovers(1, "64 GB").landers(3).submit("rover-1", &plan);
+    let mut world = script.start_exactly(Options::default());
+    let [rover] = world.ids(["rover-1"]);
+    (1..=tasks).step_by(2).try_for_each(|i| world.put_now(rover, &format!("raw/{i}"), 10))?;
+    world.run_for(HOUR)?;
+    let reviewed = |world: &Simulation| world.node(rover).unwrap().effort().reviewed_runs;
+    let before = reviewed(&world);
+    world.run_for(HOUR)?;
+    Ok(reviewed(&world) - before)
+}
+
+#[test]
+fn chores_cost_no_more_for_four_times_the_unaccepted_results() -> Outcome {
+    let (few, many) = (runs_reviewed_in_an_hour(500)?, runs_reviewed_in_an_hour(2_000)?);
+    assert!(few > 500 && many < few * 3 / 2, "{many} runs against {few}");
+    Ok(())
+}
