@@ -27,3 +27,5 @@ A model that had not written [letters](letters.md) ran fleets of three to seven 
 ## A wrong guess
 
 A `retry` from Earth seemed lost, as the task still read `failed`. Its logs showed that it had run again, and that the sandbox had refused it a file.
+
+The age of news has since been mended: postmarks are saved with the clocks that they date. Its known-issue test is now an ordinary one.

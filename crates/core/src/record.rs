@@ -20,6 +20,7 @@ use crate::pack::{Item, Label, SharedManifest};
 use crate::power::Spending;
 use crate::sync::Bookmark;
 use crate::time::Millis;
+use crate::wire::Postmark;
 
 /// The version of the encoding of [`Record`] and [`RecordKey`]. Each only adds variants to the last.
 pub const DISK_VERSION: u32 = 6;
@@ -91,6 +92,8 @@ pub enum Record {
     /// Shards of finished work, numbered in order.
     Volume(u32, Arc<Volume>),
     Spending(Spending),
+    /// Those of the readings in [`Clocks`](Self::Clocks).
+    Postmarks(Vec<Postmark>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -126,6 +129,7 @@ pub enum RecordKey {
     Bookmarks(NodeId),
     Volume(u32),
     Spending,
+    Postmarks,
 }
 
 /// For how long a node has been up without a neighbour, over all its starts.
@@ -173,6 +177,7 @@ impl Record {
             Self::Missing(_) => RecordKey::Missing,
             Self::Throttle(..) => RecordKey::Throttle,
             Self::Spending(_) => RecordKey::Spending,
+            Self::Postmarks(_) => RecordKey::Postmarks,
             Self::Waits(_) => RecordKey::Waits,
             Self::ReleaseRank(id, _) => RecordKey::ReleaseRank(*id),
             Self::Trend(_) => RecordKey::Trend,

@@ -84,6 +84,7 @@ impl<T> Gate<T> {
                 Record::OpenItem { .. }
                 | Record::Partial(_)
                 | Record::Clocks(_)
+                | Record::Postmarks(_)
                 | Record::Gaps(_)
                 | Record::Bookmarks(..)
                 | Record::Waits(_)

@@ -84,6 +84,7 @@ impl Node {
 
     pub(super) fn save_clocks(&mut self) {
         self.cx.write(Write::Put(Record::Clocks(self.cx.clocks.beacons(self.cx.now).collect())));
+        self.cx.save_postmarks();
         self.transport_mut().save_gaps();
     }
 

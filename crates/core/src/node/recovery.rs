@@ -30,6 +30,7 @@ impl Node {
                 Record::Fold(key, runs) => self.cx.ledger.load_fold(key, runs),
                 Record::News(number, news) => self.cx.ledger.load_news(number, &news),
                 Record::Clocks(beacons) => beacons.iter().for_each(|b| self.cx.clocks.hear(*b, 0)),
+                Record::Postmarks(all) => self.cx.load_postmarks(all),
                 Record::Page(pack, page) => self.cx.book.load(pack, page),
                 Record::Sent(first, count) => self.names_mut().load_sent(first, count),
                 Record::Missing(missing) => self.names_mut().load_missing(missing),

@@ -297,7 +297,7 @@ fn news_is_as_old_as_its_letter_also_to_a_node_that_it_is_passed_on_to() -> Outc
 }
 
 #[test]
-fn known_issue_a_restart_makes_news_by_letter_look_younger() -> Outcome {
+fn a_restart_does_not_make_news_by_letter_look_younger() -> Outcome {
     let mut world = Sky::default().down(0, HOUR).script().start();
     world.run_until(3 * HOUR)?;
     let [mars, earth] = ends(&world);
@@ -305,7 +305,7 @@ fn known_issue_a_restart_makes_news_by_letter_look_younger() -> Outcome {
     world.inject(earth, FaultKind::Crash { lasting: MINUTE });
     world.run_for(2 * MINUTE)?;
     let after = world.node(earth).ok_or("down")?.inspect(0).heard(mars).ok_or("unheard")?;
-    assert!(after + LIGHT_TIME / 2 < before, "{before}, then {after}");
+    assert!(after >= before, "{before}, then {after}");
     Ok(())
 }
 

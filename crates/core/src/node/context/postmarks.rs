@@ -6,7 +6,9 @@
 
 use super::Context;
 use crate::ids::{NodeId, StartId};
+use crate::io::Write;
 use crate::ledger::clocks::Beacon;
+use crate::record::Record;
 use crate::time::{Millis, SECOND};
 use crate::wire::Postmark;
 
@@ -34,6 +36,16 @@ impl Context {
         {
             self.postmarks.insert(node, postmark);
         }
+    }
+
+    pub fn save_postmarks(&mut self) {
+        if !self.postmarks.is_empty() {
+            self.write(Write::Put(Record::Postmarks(self.postmarks.values().copied().collect())));
+        }
+    }
+
+    pub fn load_postmarks(&mut self, all: Vec<Postmark>) {
+        self.postmarks.extend(all.into_iter().map(|it| (it.start.node, it)));
     }
 
     /// The last that the start is known to have given.
