@@ -15,5 +15,5 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A streamed put [clears up to twice its size](puts-at-the-brim.md) on a file system that is smaller than `storage` | Seen |
 | `wait` [goes on](saying-that-raw-data-is-lost.md) for a task whose raw input went with a destroyed node. `why` says that it may be lost | Read |
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
-| A backlog [pauses for up to half an hour](letters-by-hand.md#what-is-open) behind a small relay whose links are idle | Seen |
-| Packs are [sent again](letters-by-hand.md#what-is-open) if their letters come in reverse, and over and over while the reader's spool cannot be written | Seen |
+| A backlog [pauses for up to half an hour](letters-on-real-nodes.md#what-is-open) behind a small relay whose links are idle | Seen |
+| Packs are [sent again](letters-on-real-nodes.md#what-is-open) if their letters come in reverse, and over and over while the reader's spool cannot be written | Seen |

@@ -1,4 +1,4 @@
-# Letters carried by hand
+# Letters on real nodes
 
 A model that had not written [letters](letters.md) ran fleets of three to seven real nodes, and moved Earth's folders itself. Each case ran once.
 
