@@ -1,8 +1,11 @@
 //! What a node learns from meeting others: how often each comes.
 
+mod watch;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use self::watch::Watch;
 use super::courier::LinkLore;
 use crate::ids::NodeId;
 use crate::io::Write;
@@ -36,6 +39,7 @@ pub struct Contacts {
     /// It has steady links to most of the fleet, as on an ordinary network.
     pub well_connected: bool,
     pub links: LinkLore,
+    watch: Watch,
     earlier: Option<Earlier>,
     /// As they stood at the end of the last start.
     earlier_gaps: BTreeMap<NodeId, Gaps>,
@@ -59,6 +63,8 @@ pub struct Meetings {
     pub parted: Option<Millis>,
     /// When the last session ended. A pass for letters counts as a meeting, but need bring no word.
     pub last_session: Option<Millis>,
+    /// As `parted`, but by the [`Watch`].
+    gap_from: Option<Millis>,
     /// The sum of the squares of the gaps between meetings, in seconds.
     gaps_squared: u64,
     longest_gap: Millis,
@@ -68,17 +74,25 @@ pub struct Meetings {
 
 impl Contacts {
     pub fn meet(&mut self, peer: NodeId, now: Millis) {
+        self.watch.meet(now);
+        let now = self.watch.read(now);
         let Gaps { open, longest } = self.gaps(peer, now);
-        let first = Meetings { parted: Some(0), ..Meetings::default() };
+        let first = Meetings { gap_from: Some(0), ..Meetings::default() };
         let meetings = self.meetings.entry(peer).or_insert(first);
-        let gap = meetings.parted.take().map_or(0, |parted| (now - parted) / SECOND);
+        let gap = meetings.gap_from.take().map_or(0, |from| (now - from) / SECOND);
+        meetings.parted = None;
         meetings.gaps_squared += gap * gap;
         meetings.longest_gap = longest.max(open);
         meetings.count += 1;
     }
 
     pub fn part(&mut self, peer: NodeId, during: Range<Millis>) {
-        self.meetings.entry(peer).or_default().parted = Some(during.end);
+        let meetings = self.meetings.entry(peer).or_default();
+        meetings.parted = Some(during.end);
+        meetings.gap_from = Some(self.watch.read(during.end));
+        if self.meetings.values().all(|it| it.parted.is_some()) {
+            self.watch.left_alone(during.end);
+        }
         if self.ended.len() == KEPT_CONTACTS {
             self.complete_from = self.ended.pop_front().map_or(0, |(_, oldest)| oldest.end);
         }
@@ -86,6 +100,7 @@ impl Contacts {
     }
 
     pub fn steady(&self, now: Millis) -> impl Iterator<Item = NodeId> {
+        let now = self.watch.read(now);
         let limit = STEADY_WAIT * (now.max(HOUR) / SECOND);
         self.meetings.keys().copied().filter(move |&node| self.waited(node, now) < limit)
     }
@@ -107,16 +122,18 @@ impl Contacts {
         self.meetings.keys().chain(earlier).chain(self.earlier_gaps.keys()).copied().collect()
     }
 
+    /// `now` is by the [`Watch`].
     fn gaps(&self, node: NodeId, now: Millis) -> Gaps {
-        let Some(Meetings { parted, longest_gap, .. }) = self.meetings.get(&node) else {
+        let Some(Meetings { gap_from, longest_gap, .. }) = self.meetings.get(&node) else {
             let earlier = self.earlier_gaps.get(&node).copied().unwrap_or_default();
             return Gaps { open: earlier.open.saturating_add(now), ..earlier };
         };
-        Gaps { open: parted.map_or(0, |parted| now - parted), longest: *longest_gap }
+        Gaps { open: gap_from.map_or(0, |from| now - from), longest: *longest_gap }
     }
 
     /// For each neighbour, the mean wait from a random moment.
     pub fn waits(&self, now: Millis) -> impl Iterator<Item = (NodeId, Millis)> {
+        let now = self.watch.read(now);
         self.neighbours().into_iter().map(move |node| {
             let earlier =
                 self.earlier.as_ref().and_then(|it| Some((*it.waits.get(&node)?, it.weight)));
@@ -138,10 +155,10 @@ impl Contacts {
         })
     }
 
-    /// The waits for a node from each second of this start, added up.
+    /// The waits for a node from each second of this start, added up. `now` is by the [`Watch`].
     fn waited(&self, node: NodeId, now: Millis) -> Millis {
         let (parted, squares) =
-            self.meetings.get(&node).map_or((Some(0), 0), |it| (it.parted, it.gaps_squared));
+            self.meetings.get(&node).map_or((Some(0), 0), |it| (it.gap_from, it.gaps_squared));
         let open_gap = parted.map_or(0, |parted| (now - parted) / SECOND);
         (squares + open_gap * open_gap) * SECOND / 2
     }
@@ -160,7 +177,8 @@ impl TransportMut<'_> {
     }
 
     pub fn save_gaps(&mut self) {
-        let (contacts, now) = (&self.transport.contacts, self.cx.now);
+        let contacts = &self.transport.contacts;
+        let now = contacts.watch.read(self.cx.now);
         let gaps =
             contacts.neighbours().into_iter().map(|it| (it, contacts.gaps(it, now))).collect();
         self.cx.write(Write::Put(Record::Gaps(gaps)));
