@@ -264,11 +264,8 @@ impl StorageMut<'_> {
         if full || urgent {
             self.close_pack(&stream);
         } else if let Some(patience) = patience {
-            self.storage
-                .packing
-                .close_by
-                .entry(stream)
-                .or_insert(self.cx.now.saturating_add(patience));
+            let by = self.storage.packing.close_by.entry(stream).or_insert(Millis::MAX);
+            *by = self.cx.now.saturating_add(patience).min(*by);
         }
     }
 
