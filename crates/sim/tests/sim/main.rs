@@ -37,6 +37,7 @@ mod stowing;
 mod swarm;
 mod terms;
 mod threads;
+mod thrift;
 mod unsure;
 mod waking;
 
