@@ -1,5 +1,7 @@
 # K17: a dead rover's tasks are claimed too late
 
+A short queue in a foreseen cut is now [left to its holder](repeats-and-storms.md).
+
 **Found by** the `dead-rover` drill. All figures here are simulated.
 
 **How it showed.** With 60 rovers and a deadline of 12 hours, seed 411200 had 25.3% of the rover's 5,000 tasks on time. With twelve rovers, six of seeds 1 to 36 missed 99%, and the worst had 5%.

@@ -1,8 +1,7 @@
 //! Slots and links are not spent on what a cut or a storm only seems to call for.
 
-use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
-use corvid_sim::{Error, Script, Simulation};
+use corvid_sim::{Error, Script};
 
 use crate::hauling::has;
 use crate::{FAST, MB, Outcome, audited};

@@ -1,0 +1,69 @@
+# Repeated work, and what a storm leaves behind
+
+All figures are simulated, one run each, with clean audits. Seeds 301 to 303 were tuned on, and 9201 to 9203 were not.
+The small storm is `--regime storm --rovers 20 --sols 6 --groups 20 --grain 10`. The figures after a change also had a form of the
+[rule for raw data](payload-and-urgent-results.md) and of the rule for claims in a storm, both of which were then left out.
+
+## Foreseen cuts
+
+Most repeats in `reference` 301 were tasks held by a team whose cut the forecast had right, and which came back under two hours
+before the deadline. [K17](k17-dead-rover-claimed-too-late.md) had made heirs doubt such a holder like any other.
+
+| Option | Repeats in 301, % | Tasks on time |
+| --- | --: | --: |
+| Before | 8.0 | 194,220 |
+| An idle fleet hands less work into a foreseen cut | 5.4 | 194,228 |
+| Trust the forecast unless the holder owes over 70% of what its own slots can do (chosen) | 3.8 | 194,106 |
+| Both | 3.8 | 194,084 |
+
+K17 tried nearly the same rule, and it failed because each claim made the rest of the queue fit. The finding now stands until the holder is heard of.
+On 9201 to 9203, repeats went from 5.4, 11.6 and 8.3% to 0.6, 1.7 and 0.5%, and tasks on time moved by -116, +4 and +13.
+
+On 9201, no other regime that was run lost over 0.2 points: `home-lost` had 333 fewer tasks on time, and `tactical`, `thin`, `overload`, `lander-lost`, `cut-off-teams` and `rich-chains` had more.
+
+With a prototype that doubted long queues less than this does, the dead-rover drill stayed at 100% in 49 cases of 12 to 37 hours. Twelve cases of 6 hours had 89.2% against 89.4%.
+The price is a case that the drill does not stage: a short queue whose rover dies in a foreseen cut is claimed only once it should be back.
+
+## Claims in a storm
+
+After 48 hours every keeper of an input took its holder for lost. In [a patch](isolation-does-not-count.patch), the time in which a node heard of nobody does not count.
+
+**That patch is not in, so a storm still repeats about 14% of its work.** With it, seed 14 of `so_do_two_plans_with_the_same_names_and_each_builds_on_its_own_results` fails:
+a flagged task with six runs and one vote reads as neither disputed nor stuck. It does so even though flagged tasks wait no longer than before.
+So it is probably an older bug that the changed schedule reaches. It was not traced, and the patch should follow its fix.
+
+| Small storm, 301 | Repeats, % |
+| --- | --: |
+| Before | 14.0 |
+| A node that is alone claims no late work | 4.1 |
+| Nor for six hours afterwards | 3.2 |
+| In place of both, that time is left out of a holder's silence | 3.1 |
+| And out of the time for which a holder has stalled (the patch) | 1.9 |
+
+Seeds 9201 to 9203 have 1.4, 1.5 and 3.0%, where 9201 had 10.8%. With 60 rovers, 301 went from 15.2% to 2.1% under the third row.
+A home that is alone still claims, since its planner can read the results. That is about 0.7 points.
+
+Two wrong guesses. The policy first kept this memory, but it is asked only when there is something to claim, so a lander that got
+the inputs after the storm knew of none. And two tests showed that retries and second runs must not wait longer than before. The figures lack that exception.
+
+## Late tasks after a storm
+
+With 60 rovers, 301 had 61,453 tasks on time. None of the spectral tasks that were due five hours after the storm was among them.
+A mean wait grows with the square of a gap, so after 74 hours of storm every link seems to take about 26 hours, and such work looks hopeless.
+Gaps are now timed by a clock that stands still in a blackout.
+
+By itself that took the small storm from 19,965 to 20,282 on time, of a roofline of 22,553, for 4% more payload. With all changes, 9201 went from 19,807 to 20,521.
+With 60 rovers, 1,417 of those spectral tasks are on time, and 62,306 in all. But 466 fewer of the next sol's meshes are, and 3,500 fewer tasks are accepted by the end.
+Other changes to sharing and hauling lie between those two runs, and neither loss was traced.
+
+So about a tenth of the gap is closed. Of the rest, some 650 results were at home with no witness in reach, and the roofline takes votes as free.
+About 4,200 tasks heard of their plan with at most five hours left, half of them on two rovers. How much of that is avoidable is not known.
+
+## Nights off
+
+Seed 301 has 65,174 on time, of a roofline of 70,252. Nothing was changed for it, and with 20 rovers 9201 went from 22,144 to 22,149.
+
+- Slots are the limit: about 2,070 hours a sol, for 2,370 of work.
+- About 700 slot hours go to runs that begin in time and end up late.
+- A team that is cut off runs out of work, and hears of the next plan up to a sol late. A rich rover's queue then spreads to few other teams.
+- 386 tasks are late for votes. Those that were looked at ran on a lander at night, and were accepted at dawn.
