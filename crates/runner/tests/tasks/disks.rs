@@ -108,14 +108,16 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     let tiles = "for k in {1..200}; do echo $k > tile.$k; done; cat tile.*";
     let lines = sure(rig.run(&bash(&format!("{tiles}; rm tile.*")), &[]).await);
     assert_eq!(String::from_utf8(lines).unwrap().lines().count(), 200);
-    let outcome = Rig::on_disk(&disk.join("other")).run(&bash(tiles), &[]).await;
-    // A kernel may take the limit and not keep to it.
-    assert_eq!(is_given_up(&outcome), made < 2000, "{outcome:?}");
     // No check need see them used up, and a second run would be cut alike.
-    for tiles in [tiles, "touch tile.{1..200} 2>&-; ls"] {
-        let (folder, work) = (tempfile::tempdir_in(disk).unwrap(), format!("{tiles}; rm tile.*"));
-        let outcome = Rig::on_disk(folder.path()).run(&bash(&work), &[]).await;
-        assert_eq!(is_given_up(&outcome), made < 2000, "{tiles}: {outcome:?}");
+    let removed = [tiles, "touch tile.{1..200} 2>&-; ls"].map(|it| format!("{it}; rm tile.*"));
+    for (number, work) in [tiles, &removed[0], &removed[1]].into_iter().enumerate() {
+        let folder = disk.join(format!("node-{number}"));
+        let outcome = Rig::on_disk(&folder).run(&bash(work), &[]).await;
+        // A kernel may take the limit and not keep to it.
+        assert_eq!(is_given_up(&outcome), made < 2000, "{work}: {outcome:?}");
+        // A run's files can outlast its outcome, and the next node needs their inodes.
+        let is_gone = || fs::remove_dir_all(&folder).is_ok() || !folder.exists();
+        until("the folder is gone", is_gone).await;
     }
     let small = bash("echo 1 > tile; cat tile");
     assert_eq!(sure(rig.run(&small, &[]).await), b"1\n");
