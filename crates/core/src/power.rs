@@ -121,13 +121,19 @@ impl Rhythm {
 
     /// The most slot time that it can give in a span, if it begins that with a whole budget.
     fn slot_time(&self, slots: u32, span: Range<Millis>) -> Millis {
+        self.slot_time_with(None, slots, span)
+    }
+
+    /// The same, if no more than this is left of the first sol's budget.
+    pub fn slot_time_with(&self, left: Option<Millis>, slots: u32, span: Range<Millis>) -> Millis {
+        let left = left.unwrap_or(Millis::MAX);
         let budget = self.budget.unwrap_or(Millis::MAX);
         let within = |part| self.awake_in(part).saturating_mul(slots.into()).min(budget);
         let (first, last) = (span.start / SOL + 1, span.end / SOL);
         if last < first {
-            return within(span);
+            return within(span).min(left);
         }
-        let ends = within(span.start..first * SOL) + within(last * SOL..span.end);
+        let ends = within(span.start..first * SOL).min(left) + within(last * SOL..span.end);
         (last - first).saturating_mul(within(0..SOL)).saturating_add(ends)
     }
 

@@ -69,6 +69,11 @@ pub enum Limit {
     FullDisk,
     Stopped,
     Overdue,
+    NoProgram,
+    Restarts,
+    Uplink,
+    BeyondForecast,
+    UnseenInputs,
 }
 
 impl fmt::Display for Expected {

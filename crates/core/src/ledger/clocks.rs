@@ -142,6 +142,20 @@ impl Clocks {
             .min_by_key(|&(_, age)| age)
     }
 
+    /// The least time that each start of the node has lasted, of those heard of within `lately`.
+    pub fn uptimes(
+        &self,
+        node: NodeId,
+        lately: Millis,
+        now: Millis,
+    ) -> impl Iterator<Item = Millis> {
+        (self.others.range(StartId { node, nonce: [0; 6] }..))
+            .take_while(move |(start, _)| start.node == node)
+            .filter(move |(_, clock)| self.bound_of(clock, now) - clock.reading <= lately)
+            .map(|(_, clock)| clock.reading)
+            .chain((node == self.me.node).then_some(now))
+    }
+
     /// At least this long has passed since another start was last heard of.
     pub fn unheard_for(&self, start: StartId, now: Millis) -> Millis {
         self.others.get(&start).map_or(0, |clock| self.bound_of(clock, now) - clock.reading)

@@ -2,7 +2,8 @@
 
 use super::access::Summary;
 use super::storage::Tenant;
-use crate::policy::{Figures, Load, View};
+use crate::policy::{Figure, Figures, Load, View};
+use crate::time::MINUTE;
 use crate::wire::Gauges;
 
 impl Summary<'_> {
@@ -21,7 +22,8 @@ impl Summary<'_> {
             undrained_bytes: self.storage.custody().undrained_bytes,
             room_bytes,
             result_room_bytes: self.storage.room_for(self.cx, Tenant::GuestResult),
-            figures: Figures::default(),
+            figures: Figures::default()
+                .with(Figure::BudgetMinutes, self.work.budget_left(self.cx).map(|it| it / MINUTE)),
             runway: self.storage.runway(),
             doubled_bytes: self.storage.doubled_bytes(),
             raw_room_bytes: self.storage.room_for(self.cx, Tenant::Instrument),

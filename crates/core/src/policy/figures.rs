@@ -13,6 +13,8 @@ pub enum Figure {
     DatasetMegabytes = 1,
     RecordMegabytes = 2,
     RunwayMinutes = 3,
+    /// What is left of this sol's slot-hours.
+    BudgetMinutes = 8,
 }
 
 /// Tags and values. Those of unknown tags are kept, so that a node passes on just what it heard.

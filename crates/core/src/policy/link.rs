@@ -37,6 +37,9 @@ pub trait Links {
     /// The share of its latest contacts that the forecast foretold, from 0 to 1.
     fn forecast_share(&self) -> f64;
 
+    /// The slot time that this node or a peer in reach may still spend in this sol, if it has a budget.
+    fn budget_left(&self, node: NodeId) -> Option<Millis>;
+
     /// The results here that other nodes await, and that can be on time. It takes time to count them.
     fn awaited_bytes(&self) -> u64;
 }

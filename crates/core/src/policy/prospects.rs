@@ -1,8 +1,10 @@
 //! Unfinished tasks as a policy is asked about them, and what it expects of them.
 
+use std::ops::Range;
+
 use super::{LaneId, View};
 use crate::ids::NodeId;
-use crate::time::Millis;
+use crate::time::{Millis, SOL};
 
 /// What unfinished tasks must share to have the same chance of being on time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,8 +24,20 @@ pub struct Pending {
     /// For one task, at full scale: what must move for it to run elsewhere, and what it gives.
     pub lead_bytes: u64,
     pub output_bytes: u64,
-    /// If only some nodes can run them, the slots of those at speed 1.
-    pub fitting_slots: Option<u32>,
+    /// If only some nodes can run them, what those have to give.
+    pub hosts: Option<Hosts>,
+    /// The mission time before which no node with slots has the plan.
+    pub arrival: Millis,
+    /// If they need data from other nodes than their holder, a number that stands for those.
+    pub sources: Option<u32>,
+}
+
+/// The only nodes that can run some tasks. Both figures are at speed 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hosts {
+    pub slots: u32,
+    /// What their wakes and slot-hours allow by the deadline.
+    pub work: Millis,
 }
 
 /// Which nodes leave tasks to others, since they are short of links.
@@ -68,6 +82,23 @@ pub enum Limit {
     Stopped,
     /// Their deadline has passed.
     Overdue,
+    /// No node that may run them has their program.
+    NoProgram,
+    /// Every node that may run them is switched off before a run can end.
+    Restarts,
+    /// The forecast's passes cannot carry the plan to a node with slots in time.
+    Uplink,
+    /// No node with slots is known to have the plan, and the forecast does not say when one will.
+    BeyondForecast,
+    /// They need data from nodes that are out of reach, unless their holder has it already.
+    UnseenInputs,
+}
+
+impl Limit {
+    /// Whether this node cannot tell what becomes of such tasks.
+    pub fn is_doubt(self) -> bool {
+        matches!(self, Self::BeyondForecast | Self::UnseenInputs)
+    }
 }
 
 /// How many equally likely futures an outlook is worked out for.
@@ -114,9 +145,19 @@ impl View<'_> {
             true => self.load.slots,
             false => self.profile(node).map_or(all, |profile| profile.slots),
         };
-        // A node that offers fewer, and not for its last throttle, is taken to go on so.
-        let usual =
-            if last(self.now).is_some_and(|it| it.slots == offered) { all } else { offered };
+        // A node that offers fewer, and not for its last throttle or its budget, is taken to go on so.
+        let is_passing = last(self.now).is_some_and(|it| it.slots == offered)
+            || offered == 0 && self.fleet.power.of(node).budget.is_some();
+        let usual = if is_passing { all } else { offered };
         last(at).filter(|it| at < it.until).map_or(usual, |it| it.slots.min(usual))
+    }
+
+    /// The most work at speed 1 that so many of a node's slots can do in what is left of a span of mission time.
+    pub fn work_in(&self, node: NodeId, slots: u32, span: Range<Millis>) -> f64 {
+        let start = span.start.max(self.now);
+        let left = self.links.budget_left(node).filter(|_| start / SOL == self.now / SOL);
+        let time =
+            self.fleet.power.of(node).slot_time_with(left, slots, start..span.end.max(start));
+        time as f64 * self.fleet.node(node).speed
     }
 }

@@ -209,7 +209,13 @@ fn loss(
 ) -> Loss {
     let is_local = matches!(
         limit,
-        Limit::SilentHolder | Limit::Unaware | Limit::NoWayHome | Limit::Links | Limit::Runway
+        Limit::SilentHolder
+            | Limit::Unaware
+            | Limit::NoWayHome
+            | Limit::Links
+            | Limit::Runway
+            | Limit::Restarts
+            | Limit::UnseenInputs
     );
     let places = outlook.by_node.iter().filter(|((it, _), _)| is_local && *it == limit);
     let mut places = Vec::from_iter(places.map(|(&(_, id), &tasks)| (tasks, id)));
@@ -261,6 +267,27 @@ fn loss(
         }
         Limit::FullDisk => (model::Limit::FullDisk, "too little room on this node's disk".into()),
         Limit::Stopped => (model::Limit::Stopped, "failed or cancelled".into()),
+        Limit::NoProgram => {
+            (model::Limit::NoProgram, "no node that may run them has their program".into())
+        }
+        Limit::Restarts => (
+            model::Limit::Restarts,
+            format!(
+                "each run is cut short by a shutdown of {named}; split them, or keep a checkpoint"
+            ),
+        ),
+        Limit::Uplink => (
+            model::Limit::Uplink,
+            "the forecast's passes cannot carry the plan to a node with slots in time".into(),
+        ),
+        Limit::BeyondForecast => (
+            model::Limit::BeyondForecast,
+            "the forecast does not say when a node with slots will have the plan".into(),
+        ),
+        Limit::UnseenInputs => (
+            model::Limit::UnseenInputs,
+            format!("late unless their holder already has their inputs from {named}"),
+        ),
         Limit::Overdue => (model::Limit::Overdue, "past their deadline already".into()),
     };
     Loss { limit, tasks, nodes, text: format!("{}: {why}", words::count(tasks, "task")) }

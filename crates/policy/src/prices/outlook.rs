@@ -58,11 +58,12 @@ impl Desk<'_> {
             stock.bytes += tasks * kind.lead_bytes as f64;
         }
 
-        // A repeat of a standing plan is made ahead, and waits for its time.
+        // A repeat of a standing plan is made ahead, and waits for its time. A plan from afar waits for a pass.
         let mut begins = vec![f64::MAX; groups.len()];
         for (kind, _) in pending {
             let begins = &mut begins[group_of[&kind.lane]];
-            *begins = begins.min(kind.lane.urgency.due.saturating_sub(view.now + kind.span) as f64);
+            let start = kind.lane.urgency.due.saturating_sub(kind.span).max(kind.arrival);
+            *begins = begins.min(start.saturating_sub(view.now) as f64);
         }
         let edges =
             edges(groups.iter().map(|it| it.left(view.now)).chain(begins.clone()).collect());

@@ -1,5 +1,7 @@
 //! What a plan's home expects, against what then happens.
 
+mod hindrances;
+
 use corvid_core::ids::NodeId;
 use corvid_core::node::inspect::Outlook;
 use corvid_core::policy::Limit;

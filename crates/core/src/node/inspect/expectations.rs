@@ -1,6 +1,6 @@
 //! How many of a plan's tasks are expected on time, and what keeps the others from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::{NodeId, PlanId};
 use crate::policy::{FUTURES, Limit, NextStep, Pending, Prospect, Reckoning, Shares};
@@ -44,7 +44,57 @@ pub(super) enum Fate {
     /// Accepted by an earlier release, before or after a deadline that has passed.
     Untimed,
     Lost(Limit),
+    /// The same, with their holder.
+    LostAt(Limit, NodeId),
     Pending(Pending),
+}
+
+/// The nodes besides their holder from which some tasks need data.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Sources {
+    /// For each node, a result of no size that would have to get home from there by the same deadline.
+    pub trips: Vec<Pending>,
+    /// The holder is known to lack some of that data.
+    are_needed: bool,
+}
+
+impl Sources {
+    pub fn of(kind: Pending, mut nodes: BTreeSet<NodeId>, are_needed: bool) -> Option<Self> {
+        nodes.retain(|&node| node != kind.node && node != kind.lane.urgency.home);
+        let trip = |node| Pending {
+            node,
+            step: NextStep::Trip,
+            unaware: false,
+            put_off: None,
+            lead_bytes: 0,
+            output_bytes: 0,
+            ..kind
+        };
+        (!nodes.is_empty())
+            .then(|| Self { trips: nodes.into_iter().map(trip).collect(), are_needed })
+    }
+
+    /// Leaves tasks, in each future, no better off than the trip that fares worst. Gives the node of
+    /// the one that does so on the whole.
+    fn hold_back<'a>(
+        &self,
+        tasks: &mut Prospect,
+        prospect: impl Fn(&Pending) -> &'a Prospect,
+    ) -> NodeId {
+        let mut trips = Vec::from_iter(self.trips.iter().map(|trip| (trip.node, prospect(trip))));
+        let hope = |trip: &Prospect| trip.on_time.iter().sum::<f32>();
+        trips.sort_by(|a, b| hope(a.1).total_cmp(&hope(b.1)));
+        for (_, trip) in &trips {
+            let total = |loss: &(Limit, Shares)| loss.1.iter().sum::<f32>();
+            let worst = trip.losses.iter().max_by(|a, b| total(a).total_cmp(&total(b)));
+            let Some(&(limit, _)) = worst else { continue };
+            let is_known = self.are_needed || limit == Limit::UnforeseenCuts;
+            let before = tasks.on_time.map(|share| share.max(f32::MIN_POSITIVE));
+            let kept = |future: usize| f64::from(trip.on_time[future] / before[future]);
+            tasks.narrow(if is_known { limit } else { Limit::UnseenInputs }, kept);
+        }
+        trips[0].0
+    }
 }
 
 /// How many tasks there are of each block, priority and fate.
@@ -56,6 +106,8 @@ pub struct Inquiry {
     pub(super) rivals: Vec<(PlanId, String, Fates)>,
     /// The kinds of all those plans, sorted, as the policy was asked about them.
     pub(super) pending: Vec<(Pending, u32)>,
+    /// By the numbers in those kinds.
+    pub(super) sources: BTreeMap<u32, Sources>,
     pub(super) reckoning: Reckoning,
     /// How many of the [`Fate::Untimed`] tasks were late.
     pub(super) late: u32,
@@ -102,9 +154,11 @@ impl Tally {
         let doubt = DOUBT * tasks * (lost.max(0.0) / self.sums.tasks.max(1.0)).sqrt().sqrt();
         let low = self.settled + (self.futures[EXTREMES] - doubt).max(0.0);
         let high = self.settled + (self.futures[FUTURES - 1 - EXTREMES] + doubt).min(self.open);
+        let unknown: f64 =
+            self.sums.losses.iter().filter(|it| it.0.is_doubt()).map(|it| it.1).sum();
         Expectation {
             low: low.min(self.sums.on_time),
-            high: high.max(self.sums.on_time),
+            high: (high.max(self.sums.on_time) + unknown).min(self.sums.tasks),
             ..self.sums
         }
     }
@@ -120,9 +174,18 @@ fn open(fates: &Fates) -> impl Iterator<Item = (&Pending, f64)> {
 
 impl Inquiry {
     pub fn answer(self) -> Outlook {
-        let Self { fates, rivals, pending, reckoning, late, room_bytes } = self;
+        let Self { fates, rivals, pending, sources, reckoning, late, room_bytes } = self;
         let mut prospects = reckoning();
         let place = |kind: &Pending| pending.partition_point(|(it, _)| it < kind);
+        // For each kind with sources, how many of its losses are its holder's, and whose the rest are.
+        let mut culprits = BTreeMap::new();
+        for (at, (kind, _)) in pending.iter().enumerate() {
+            let Some(number) = kind.sources else { continue };
+            let mut prospect = prospects[at].clone();
+            let node = sources[&number].hold_back(&mut prospect, |trip| &prospects[place(trip)]);
+            culprits.insert(*kind, (prospects[at].losses.len(), node));
+            prospects[at] = prospect;
+        }
         let every = Vec::from_iter(0..FUTURES);
         let rivals = BTreeMap::from_iter(rivals.into_iter().map(|(id, name, fates)| {
             let expected = |(kind, tasks)| tasks * mean(&prospects[place(kind)].on_time, &every);
@@ -153,13 +216,19 @@ impl Inquiry {
                 Fate::OnTime => (1.0, Vec::new(), None),
                 Fate::Untimed => (1.0 - late, vec![(Limit::Overdue, late)], None),
                 Fate::Lost(limit) => (0.0, vec![(limit, 1.0)], None),
+                Fate::LostAt(limit, node) => {
+                    *outlook.by_node.entry((limit, node)).or_default() += tasks;
+                    (0.0, vec![(limit, 1.0)], None)
+                }
                 Fate::Pending(kind) => {
                     let Prospect { on_time, losses } = &prospects[place(&kind)];
                     let losses = Vec::from_iter(
                         losses.iter().map(|(limit, it)| (*limit, mean(it, &typical))),
                     );
-                    for &(limit, share) in &losses {
-                        *outlook.by_node.entry((limit, kind.node)).or_default() += tasks * share;
+                    for (at, &(limit, share)) in losses.iter().enumerate() {
+                        let source = culprits.get(&kind).filter(|&&(own, _)| own <= at);
+                        let node = source.map_or(kind.node, |&(_, node)| node);
+                        *outlook.by_node.entry((limit, node)).or_default() += tasks * share;
                     }
                     outlook.awaiting_inputs +=
                         if kind.step == NextStep::Inputs { count } else { 0 };

@@ -1,12 +1,15 @@
 //! Asking the policy about a plan. The ledger's runs of tasks are gathered into a few kinds, on the
 //! node's thread, and the [`Inquiry`] that this gives is answered elsewhere.
 
+mod hindrances;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use self::hindrances::Looks;
 use super::Case;
-use super::expectations::{Fate, Fates, Inquiry, Outlook};
+use super::expectations::{Fate, Fates, Inquiry, Outlook, Sources};
 use super::stage::standing_runs;
 use super::{Inspector, PlanState, Stage};
 use crate::ids::{NodeId, PlanId, TaskId};
@@ -18,7 +21,7 @@ use crate::node::plans::{Inputs, Known, Loans, due, pieces};
 use crate::node::storage::Tenant;
 use crate::plan::{Block, Plan};
 use crate::policy::{
-    LaneId, Limit, Load, NextStep, Pending, PutOff, Urgency, View, may_be_put_off,
+    Hosts, LaneId, Limit, Load, NextStep, Pending, PutOff, Urgency, View, may_be_put_off,
 };
 use crate::time::{Millis, SECOND};
 
@@ -37,6 +40,21 @@ pub(super) struct Subject<'a> {
     pub loans: &'a Loans,
     /// Sorted ranges of [`stuck_tasks`](PlanState::stuck_tasks).
     pub stuck: &'a [Range<u32>],
+}
+
+impl Subject<'_> {
+    fn cell(&self, task: u32) -> Option<&TaskCell> {
+        let run = self.runs.get(self.runs.partition_point(|(tasks, _)| tasks.end <= task))?;
+        run.0.contains(&task).then_some(run.1)
+    }
+}
+
+/// What is found out while the tasks of one outlook are sorted into kinds.
+struct Survey {
+    sizes: LeadSizes,
+    looks: Looks,
+    /// Each with the number that stands for it.
+    sources: BTreeMap<Sources, u32>,
 }
 
 /// The sizes of the lead inputs that are here, by the class of the tasks that read them.
@@ -104,13 +122,15 @@ impl<'a> Inspector<'a> {
     ) -> Option<Inquiry> {
         let (cx, summary) = (&self.node.cx, self.node.summary());
         let view = View { now: self.mission_time(), local_now: self.now, ..summary.view() };
-        let mut sizes = LeadSizes::default();
-        let fates = own.map(|own| self.fates(&view, own, &mut sizes)).unwrap_or_default();
+        let mut survey =
+            Survey { sizes: LeadSizes::default(), looks: Looks::ALL, sources: BTreeMap::new() };
+        let fates = own.map(|own| self.fates(&view, own, &mut survey)).unwrap_or_default();
+        survey.looks = Looks::NONE;
         if own.is_some_and(|own| fates.values().sum::<u32>() < own.known.header.tasks) {
             return None;
         }
         let rival = |it: &Subject<'_>| {
-            Some((it.id?, it.known.header.name.clone(), self.fates(&view, it, &mut sizes)))
+            Some((it.id?, it.known.header.name.clone(), self.fates(&view, it, &mut survey)))
         };
         let rivals = Vec::from_iter(rivals.iter().filter_map(rival));
         let mut pending = BTreeMap::<Pending, u32>::new();
@@ -120,25 +140,30 @@ impl<'a> Inspector<'a> {
                 *all = all.saturating_add(*tasks);
             }
         }
+        for &trip in survey.sources.keys().flat_map(|sources| &sources.trips) {
+            pending.entry(trip).or_default();
+        }
         let pending = Vec::from_iter(pending);
         let is_home = own.is_some_and(|own| own.known.home == cx.me);
         Some(Inquiry {
             reckoning: cx.policy.borrow().outlook(&view, &pending),
             late: own.and_then(|own| own.id).map_or(0, |id| cx.ledger.untimed_late_tasks(id)),
             room_bytes: is_home.then(|| self.node.storage.room_for(cx, Tenant::Output)),
+            sources: survey.sources.into_iter().map(|(it, number)| (number, it)).collect(),
             fates,
             rivals,
             pending,
         })
     }
 
-    fn fates(&self, view: &View<'_>, subject: &Subject<'_>, sizes: &mut LeadSizes) -> Fates {
+    fn fates(&self, view: &View<'_>, subject: &Subject<'_>, survey: &mut Survey) -> Fates {
         let Subject { known, runs, loans, stuck, .. } = subject;
         let base = subject.id.and_then(|plan| self.base(plan));
         let (mut fates, mut runs) = (Fates::new(), &runs[..]);
         let short =
             Vec::from_iter(view.fleet.ids().filter(|&it| self.report(it).is_short_of_links));
         let is_short = |node| short.binary_search(&node).is_ok();
+        let arrival = LazyCell::new(|| self.arrival(view, subject));
         for block in known.plan.blocks() {
             let Range { start, end } = block.tasks;
             runs = &runs[runs.partition_point(|(tasks, _)| tasks.end <= start)..];
@@ -154,7 +179,8 @@ impl<'a> Inspector<'a> {
                         parts.into_iter().map(move |(tasks, inputs)| (tasks, *cell, lent, inputs))
                     })
                 });
-            let mut model = None;
+            let (mut model, mut hosts) = (None, BTreeMap::new());
+            let is_cut_short = LazyCell::new(|| self.is_always_cut_short(known, block));
             let is_tied = LazyCell::new(|| self.node.cx.is_tied(block));
             let put_off_by = LazyCell::new(|| {
                 match self.node.cx.hosts(block.demand(view.fleet)).all(is_short) {
@@ -168,11 +194,20 @@ impl<'a> Inspector<'a> {
                 let due = due(&known.header, block, Some(cell));
                 let base = base.zip(subject.id.map(|plan| TaskId { plan, index: tasks.start }));
                 let stage = self.chances.stage(Case { block: Some(block), base }, Some(cell));
-                let fate = self.next_step(view, stage, cell, inputs, due).map_or_else(
+                let unhindered = |(node, step)| match step {
+                    NextStep::Trip => Ok((node, step, 0)),
+                    _ if *is_cut_short => Err(Fate::LostAt(Limit::Restarts, node)),
+                    _ => Ok((node, step, arrival.by(due).map_err(Fate::Lost)?)),
+                };
+                let next = self.next_step(view, stage, cell, inputs, due).and_then(unhindered);
+                let fate = next.map_or_else(
                     |fate| fate,
-                    |(node, step)| {
+                    |(node, step, arrival)| {
+                        let sizes = &mut survey.sizes;
                         let model =
                             *model.get_or_insert_with(|| self.model(view, known, block, sizes));
+                        let begins = known.header.submitted.max(arrival);
+                        let hosts = hosts.entry((begins, due));
                         let priority = lent.map_or(priority, |lent| lent.priority.max(priority));
                         let lane = LaneId {
                             urgency: Urgency { due, priority, home: known.home },
@@ -190,6 +225,8 @@ impl<'a> Inspector<'a> {
                             step,
                             unaware,
                             put_off: is_put_off.then(|| *put_off_by),
+                            hosts: *hosts.or_insert_with(|| hosts_of(view, block, begins..due)),
+                            arrival,
                             ..model
                         })
                     },
@@ -198,10 +235,29 @@ impl<'a> Inspector<'a> {
                 let overlaps = later.iter().take_while(|it| it.start < tasks.end);
                 let stuck = overlaps.map(|it| it.end.min(tasks.end) - it.start.max(tasks.start));
                 let stuck = if matches!(fate, Fate::Pending(_)) { stuck.sum() } else { 0 };
-                let parts =
-                    [(Fate::Lost(Limit::MissingInputs), stuck), (fate, tasks.len() as u32 - stuck)];
-                for (fate, count) in parts.into_iter().filter(|&(_, count)| count > 0) {
-                    *fates.entry((block.tasks.start, priority, fate)).or_default() += count;
+                let mut add = |fate, count| {
+                    if count > 0 {
+                        *fates.entry((block.tasks.start, priority, fate)).or_default() += count;
+                    }
+                };
+                if let Fate::Pending(kind) = fate
+                    && (kind.step != NextStep::Trip && inputs != Inputs::All && stuck == 0)
+                    && let Some(looks) = survey.looks.left_for(block, tasks.len() as u32)
+                {
+                    for task in tasks {
+                        let nodes = self.sources(view, subject, task, looks);
+                        // A busy holder may have been given what this node has not.
+                        let are_needed = kind.node == view.me
+                            || subject.id.is_none()
+                            || kind.step == NextStep::Inputs && known.home == view.me;
+                        let next = survey.sources.len() as u32;
+                        let sources = Sources::of(kind, nodes, are_needed)
+                            .map(|sources| *survey.sources.entry(sources).or_insert(next));
+                        add(Fate::Pending(Pending { sources, ..kind }), 1);
+                    }
+                } else {
+                    add(Fate::Lost(Limit::MissingInputs), stuck);
+                    add(fate, tasks.len() as u32 - stuck);
                 }
             }
         }
@@ -219,7 +275,6 @@ impl<'a> Inspector<'a> {
         let (expected, demand) = (self.node.cx.ledger.expected(block), block.demand(view.fleet));
         let runtime = expected.runtime.max(1);
         let width = demand.cores().saturating_mul(if block.verify { 2 } else { 1 });
-        let rate = |node| f64::from(view.fleet.node(node).slots) * view.fleet.node(node).speed;
         Pending {
             lane: LaneId {
                 width: width.try_into().unwrap_or(u16::MAX),
@@ -233,9 +288,9 @@ impl<'a> Inspector<'a> {
             put_off: None,
             lead_bytes: sizes.of(self, &known.plan, block),
             output_bytes: expected.output_bytes,
-            fitting_slots: demand
-                .is_choosy()
-                .then(|| demand.hosts().map(rate).sum::<f64>().ceil() as u32),
+            hosts: None,
+            arrival: 0,
+            sources: None,
         }
     }
 
@@ -300,4 +355,16 @@ impl<'a> Inspector<'a> {
             None => node == view.me && is_idle(&view.load),
         }
     }
+}
+
+/// If only some nodes can run the block's tasks, what they can give in this span of mission time.
+fn hosts_of(view: &View<'_>, block: &Block, span: Range<Millis>) -> Option<Hosts> {
+    let demand = Some(block.demand(view.fleet)).filter(|demand| demand.is_choosy())?;
+    let (mut slots, mut work) = (0.0, 0.0);
+    for host in demand.hosts() {
+        let spec = view.fleet.node(host);
+        slots += f64::from(spec.slots) * spec.speed;
+        work += view.work_in(host, spec.slots, span.clone());
+    }
+    Some(Hosts { slots: slots.ceil() as u32, work: work as Millis })
 }

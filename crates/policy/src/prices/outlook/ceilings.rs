@@ -48,22 +48,20 @@ impl Ceilings {
         for (place, (kind, tasks)) in pending.iter().enumerate() {
             let Urgency { due, priority, home } = kind.lane.urgency;
             let (travels, bytes) = (kind.node != home, kind.output_bytes as f64);
-            let slots = kind.fitting_slots.filter(|_| kind.step != NextStep::Trip);
+            let hosts = kind.hosts.filter(|_| kind.step != NextStep::Trip);
             let team = meetings.teams[kind.node.index()];
             let leaves = kind.step != NextStep::RunAnywhere
                 && meetings.teams.get(home.index()) != Some(&team);
             let uses = [
                 leaves.then_some((Ceiling::FromTeam(team), bytes)),
-                slots.map(|slots| (Ceiling::Slots(slots), work_of(kind))),
+                hosts.map(|hosts| (Ceiling::Slots(hosts.slots), work_of(kind))),
                 travels.then_some((Ceiling::To(home), bytes)),
                 (travels && kind.step != NextStep::RunAnywhere)
                     .then_some((Ceiling::From(kind.node), bytes)),
             ];
             for (ceiling, each) in uses.into_iter().flatten() {
                 let allowed = || match ceiling {
-                    Ceiling::Slots(slots) => {
-                        f64::from(slots) * due.saturating_sub(view.now).min(kind.span) as f64
-                    }
+                    Ceiling::Slots(_) => hosts.map_or(0.0, |hosts| hosts.work as f64),
                     Ceiling::FromTeam(team) => {
                         let left = due.saturating_sub(view.now) as f64;
                         let shifts =

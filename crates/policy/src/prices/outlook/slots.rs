@@ -156,8 +156,9 @@ impl Shop {
             let middle = view.now + ((at[0] + at[1]) / 2.0) as Millis;
             let rate = |node| {
                 let slots = view.slots_at(node, middle);
-                let awake = view.fleet.power.of(node).share_of(slots, view.now, at[0]..at[1]);
-                f64::from(slots) * awake * view.fleet.node(node).speed
+                let [from, to] = [at[0] as Millis, (at[1] as Millis).max(at[0] as Millis + 1)];
+                let by = |time| view.work_in(node, slots, view.now..view.now + time);
+                (by(to) - by(from)) / (to - from) as f64
             };
             view.fleet.ids().map(rate).collect()
         };

@@ -5,8 +5,8 @@ use crate::node::access::Summary;
 use crate::node::transport::Transport;
 use crate::node::transport::peers::Peer;
 use crate::pack::Label;
-use crate::policy::{Link, Links};
-use crate::time::{Millis, SECOND};
+use crate::policy::{Figure, Link, Links};
+use crate::time::{MINUTE, Millis, SECOND};
 
 /// A transfer is left to one peer for this many times as long as another would need for it, and a
 /// second more. So a frozen or slow peer delays nothing by more than a small factor.
@@ -27,6 +27,14 @@ impl Transport {
 }
 
 impl Links for Summary<'_> {
+    fn budget_left(&self, node: NodeId) -> Option<Millis> {
+        if node == self.cx.me {
+            return self.work.budget_left(self.cx);
+        }
+        let load = self.transport.peers().get(&node)?.load.as_ref()?;
+        Some(load.figures.get(Figure::BudgetMinutes)?.saturating_mul(MINUTE))
+    }
+
     fn link(&self, peer: NodeId) -> Option<Link> {
         let Peer { courier, since, .. } = self.transport.receiver(peer)?;
         Some(Link {

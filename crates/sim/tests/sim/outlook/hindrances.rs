@@ -1,0 +1,134 @@
+//! Tasks that have slots enough, and still cannot be on time.
+
+use corvid_core::ids::NodeId;
+use corvid_core::node::inspect::Outlook;
+use corvid_core::policy::Limit;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use crate::{FAST, Outcome, audited};
+
+const NO_SLOTS: &str = "storage = '8 TB'\nslots = 0";
+
+fn tasks(name: &str, runtime: &str, deadline: &str, rest: &str) -> String {
+    format!(
+        "[[tasks]]\nname = '{name}'\nkind = 'work'\nruntime = '{runtime}'\n\
+         output_size = '1 kB'\ndeadline = '{deadline}'\n{rest}\n"
+    )
+}
+
+fn foreseen(rows: &str) -> Script {
+    let contacts = format!("start,end,a,b,rate,rate_back,delay\n{rows}");
+    Script::new().with("forecast = 'contacts.csv'").file("contacts.csv", &contacts)
+}
+
+/// Of the last plan.
+fn outlook(world: &Simulation, node: &str) -> Outlook {
+    let plan = world.plan_id(world.scenario().submissions.len() - 1).unwrap();
+    world.node(world.ids([node])[0]).unwrap().inspect(0).outlook(plan).unwrap()
+}
+
+fn lost(outlook: &Outlook, limit: Limit) -> f64 {
+    outlook.all.losses.get(&limit).map_or(0.0, |tasks| tasks.round())
+}
+
+#[test]
+fn a_gather_and_its_reader_are_late_if_a_source_is_cut_off_past_the_deadline() -> Outcome {
+    for (back_s, on_time) in [(3_600, 2), (36_000, 0)] {
+        let mut rows = format!("{back_s},43200,rover-4,lander-1,2000000,,\n");
+        (1..=3).for_each(|k| rows += &format!("0,43200,rover-{k},lander-1,2000000,,\n"));
+        let plan = tasks("map", "1m", "2h", "gather = true\ninputs = ['raw/rover-{1..4}/0']")
+            + &tasks("route", "1m", "2h", "inputs = ['map']");
+        let script = foreseen(&rows).rovers(4, "64 GB").landers(1);
+        let mut world = script.submit("lander-1", &plan).start();
+        for k in 0..4 {
+            world.put_now(NodeId(k), &format!("raw/rover-{}/0", k + 1), 1000)?;
+        }
+        world.run_until(20 * MINUTE)?;
+        let outlook = outlook(&world, "lander-1");
+        assert_eq!(outlook.all.on_time.round(), on_time as f64, "{outlook:?}");
+        let blamed = outlook.by_node.iter().filter(|it| it.0.1 == NodeId(3) && !it.0.0.is_doubt());
+        assert_eq!(blamed.map(|it| it.1).sum::<f64>().round(), 2.0 - on_time as f64);
+        world.run_until(2 * HOUR)?;
+        assert_eq!(audited(world).on_time, on_time);
+    }
+    Ok(())
+}
+
+/// Ten tasks from Earth that are due in four hours, with these passes up and one down that ends then.
+fn from_earth(up: &str, down_end_s: u32) -> Simulation {
+    let rows = format!(
+        "0,{down_end_s},rover-1,lander-1,2000000,,\n0,{down_end_s},lander-1,archive-1,2000000,0,1200\n{up}"
+    );
+    let script = foreseen(&rows).rovers(1, "64 GB").landers(1).nodes("archive", 1, NO_SLOTS);
+    let plan = format!("home = 'lander-1'\n{}", tasks("t/{1..10}", "1m", "4h", ""));
+    script.submit("archive-1", &plan).start()
+}
+
+#[test]
+fn a_plan_that_no_pass_carries_in_time_is_late() -> Outcome {
+    let passes = [("3600,7200", 64_000, 10), ("3600,3610", 10, 0), ("13400,14400", 64_000, 0)];
+    for (span, bps, on_time) in passes {
+        let mut world = from_earth(&format!("{span},archive-1,lander-1,{bps},0,1200\n"), 86_400);
+        world.run_until(MINUTE)?;
+        let outlook = outlook(&world, "archive-1");
+        assert_eq!(outlook.all.on_time.round(), on_time as f64, "{span}: {outlook:?}");
+        assert_eq!(lost(&outlook, Limit::Uplink), 10.0 - on_time as f64);
+        world.run_until(4 * HOUR)?;
+        assert_eq!(audited(world).on_time, on_time);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forecast_that_ends_before_any_pass_up_leaves_the_plan_in_doubt() -> Outcome {
+    let mut world = from_earth("", 3_600);
+    world.run_until(MINUTE)?;
+    let outlook = outlook(&world, "archive-1");
+    assert_eq!(lost(&outlook, Limit::BeyondForecast), 10.0, "{outlook:?}");
+    assert_eq!((outlook.all.on_time, outlook.all.high), (0.0, 10.0));
+    Ok(())
+}
+
+#[test]
+fn a_task_that_every_shutdown_restarts_is_late_unless_another_host_stays_up() -> Outcome {
+    for (runtime, landers, late) in
+        [("3h", NO_SLOTS, 9.0), ("100m", NO_SLOTS, 0.0), ("3h", "storage = '8 TB'\nslots = 1", 0.0)]
+    {
+        let script = Script::new().rovers(1, "64 GB").nodes("lander", 3, landers);
+        let plan = tasks("t/{1..9}", runtime, "90h", "near = 'rover-1'");
+        let mut world = script.submit("lander-1", &plan).start();
+        world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+        for _ in 0..2 {
+            world.run_for(2 * HOUR)?;
+            world.inject(NodeId(0), FaultKind::Crash { lasting: HOUR });
+            world.run_for(HOUR)?;
+        }
+        world.run_for(10 * MINUTE)?;
+        for node in ["lander-1", "rover-1"] {
+            assert_eq!(lost(&outlook(&world, node), Limit::Restarts), late, "{runtime} {node}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn tasks_of_one_rover_get_only_what_is_left_of_its_slot_hours() -> Outcome {
+    for earlier in [1, 18] {
+        let tied = |name: &str| tasks(name, "10m", "12h", "nodes = ['rover-1']");
+        let rover = "storage = '64 GB'\nslots = 1\nslot_hours = 4";
+        let script = Script::new().nodes("rover", 1, rover).landers(3);
+        let mut world = (script.submit("lander-1", &tied(&format!("a/{{1..{earlier}}}"))))
+            .file("b.toml", &format!("name = 'b'\n{}", tied("b/{1..40}")))
+            .with("[[submit]]\nat = '4h'\nnode = 'lander-1'\nplan = 'b.toml'")
+            .start();
+        world.connect_all(&[0, 1, 2, 3].map(NodeId), FAST);
+        world.run_until(4 * HOUR + MINUTE)?;
+        let expected = ["lander-1", "rover-1"].map(|node| outlook(&world, node).all.on_time);
+        world.run_until(16 * HOUR)?;
+        let truth = (audited(world).on_time - earlier) as f64;
+        assert!(expected.iter().all(|it| (it - truth).abs() < 4.0), "{expected:?} {truth}");
+    }
+    Ok(())
+}
