@@ -210,6 +210,7 @@ class Task(TypedDict):
     holder: Peer | None
     lease_left_s: float | None
     revision: list[int]
+    running: bool
     here: bool
     flagged: bool
     withdrawn: bool

@@ -51,6 +51,13 @@ pub fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     }
 }
 
+/// As [`list`], but `a, b and 7 more` if there are more than `most`.
+pub fn some_of(items: impl ExactSizeIterator<Item = impl ToString>, most: usize) -> String {
+    let more = items.len().checked_sub(most).filter(|&more| more > 0);
+    let named = items.take(most).map(|item| item.to_string());
+    list(named.chain(more.map(|more| format!("{more} more"))))
+}
+
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let standing = if self.retired { "retired".to_owned() } else { heard(self.heard_s) };

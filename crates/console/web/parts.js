@@ -88,6 +88,7 @@ export function stateMark(state) {
 export function badges(item) {
   const marks = { ...item, cancelled: item.cancelled && item.state !== "cancelled" };
   return [
+    "running",
     "lost",
     "flagged",
     "refused",

@@ -322,6 +322,9 @@ pub struct Task {
     /// It compares lexicographically, and never falls as a node learns more. Empty once accepted.
     #[serde(default)]
     pub revision: Vec<u64>,
+    /// It is `waiting`, and runs on the answering node, or for five minutes or more on one in contact.
+    #[serde(default)]
+    pub running: bool,
     /// Its result is readable on this node.
     pub here: bool,
     pub flagged: bool,
@@ -575,6 +578,9 @@ pub struct NodeStatus {
     /// The kinds whose tasks it fails though other nodes finish them. It tries one now and then.
     #[serde(default)]
     pub failing: Vec<String>,
+    /// The kinds whose program it lacks, so that it leaves their tasks to others.
+    #[serde(default)]
+    pub lacking: Vec<String>,
     /// Only for a node with which the answering node exchanges letters.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub letters: Option<Letters>,

@@ -174,5 +174,6 @@ function disk(node) {
     `${used} of ${size(whole)}${runway}`,
     node.wakes_in_s > 0 && h("span.badge", "asleep"),
     node.short_of_links && h("span.badge", "short of links"),
+    node.slots > 0 && node.lacking?.map((kind) => h("span.badge", "lacks ", named(kind))),
   );
 }

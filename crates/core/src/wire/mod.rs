@@ -13,7 +13,7 @@ pub use self::brief::Brief;
 pub use self::bulletin::Postmark;
 pub(crate) use self::bulletin::{Bulletin, Fate};
 pub use self::stream::{Decoder, Encoder};
-use crate::ids::{NodeId, PackId, StartId};
+use crate::ids::{NodeId, PackId, StartId, TaskId};
 use crate::ledger::clocks::Beacon;
 use crate::ledger::copies::PackCell;
 use crate::policy::Load;
@@ -103,6 +103,8 @@ pub enum Message {
     },
     /// Precedes the [`Self::Clocks`] that it dates.
     Postmarks(Vec<Postmark>),
+    /// Follows a [`Self::Status`], with the sender's long runs if it has any. It is only for planners.
+    Running(Vec<TaskId>),
 }
 
 /// How much of a pack a node has.
@@ -191,7 +193,7 @@ impl Message {
             Self::Sync(SyncMessage::Part(_)) => "plans",
             Self::Sync(SyncMessage::Compare(_)) => "compare",
             Self::Sync(_) => "facts",
-            Self::Status { .. } | Self::Handed(_) => "status",
+            Self::Status { .. } | Self::Running(_) | Self::Handed(_) => "status",
             Self::Offer(_)
             | Self::Lacks(_)
             | Self::Receipt { .. }

@@ -86,6 +86,11 @@ fn list_nodes(text: &mut Table, nodes: &[NodeStatus], me: &str) {
             "{node} fails tasks of {kinds} that others finish, and takes few; see its log"
         ));
     }
+    for NodeStatus { node, lacking, .. } in nodes.iter().filter(|it| it.slots > 0 && !it.retired) {
+        for kind in lacking {
+            text.line(format!("{node} lacks the program of kind {kind}; see its log"));
+        }
+    }
     for NodeStatus { node, letters, refused_letters, .. } in nodes {
         if let Some(Letters { carrier, open, sent, received, arrived_s, unconfirmed_bytes }) =
             letters

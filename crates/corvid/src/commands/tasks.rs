@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Outcome {
         output
             .listing(heading, page, |text, task| {
                 let state = output::marks([
-                    (true, task.state.as_str()),
+                    (true, if task.running { "running" } else { task.state.as_str() }),
                     (task.lost, "lost"),
                     (task.flagged, "flagged"),
                     (task.withdrawn, "withdrawn"),

@@ -228,6 +228,29 @@ fn a_node_with_no_program_or_an_old_one_leaves_the_kind_to_others() {
 }
 
 #[test]
+fn the_home_names_a_program_that_no_host_has() {
+    let fleet = Deployed::of(3, 3);
+    let install = |node| {
+        let path = fleet.0.fleet.node(node).dir().join("bin/shout");
+        corvid_link::write_program(&path, b"#!/bin/sh\necho one\n").unwrap();
+    };
+    install("r1");
+    fleet.init("desk", 3, &SHOUT.replace("./bin", "./bin/../bin"));
+    fleet.copy("desk/fleet.toml", "r1");
+    for node in ["r2", "r3"] {
+        let line = format!("{node} lacks the program of kind shout");
+        fleet.until("r1", "nodes", |ran| ran.mentions(&line));
+    }
+    fleet.0.submit("r1", "p", &[("loud", "shout", "nodes = ['r2', 'r3']")]).exits(0);
+    fleet.0.run("r1", "why loud").says("kind shout is installed").says("lack it: r2 and r3");
+
+    install("r3");
+    fleet.0.run("r3", "installed shout 1").exits(0);
+    fleet.0.run("r1", "wait p --timeout 60s").exits(0);
+    assert!(!fleet.0.run("r1", "nodes").mentions("r3 lacks"));
+}
+
+#[test]
 fn added_landers_leave_the_standing_panel_as_it_was() {
     let fleet = Deployed::of(4, 4);
     fleet.0.isolate("r1");

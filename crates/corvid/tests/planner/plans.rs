@@ -262,3 +262,13 @@ fn a_finished_plan_says_that_it_was_late_and_a_lost_keeper_shows() {
     basin.isolate("r1");
     assert!(away().iter().any(|away| away.packs > 0 && away.keeper.node != "r1"));
 }
+
+#[test]
+fn an_ended_lease_is_not_blamed_for_a_missing_input() {
+    let nodes = "[[node]]\nname = 'r{1..3}'\nrole = 'rover'\nstorage = '200 MB'\nslots = 1";
+    let basin = Basin::at_speed(600.0, nodes);
+    basin.submit("r1", "sol", &[("map", "copy", "inputs = ['raw/r2/a']")]).exits(0);
+    let has_ended = |ran: &Ran| ran.json()["answer"]["task"]["lease_left_s"] == 0.0;
+    let why = basin.until("r1", "why map --json", has_ended).says("the input raw/r2/a");
+    assert!(!why.mentions("may claim"), "{why:?}");
+}

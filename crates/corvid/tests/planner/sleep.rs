@@ -60,3 +60,13 @@ fn a_long_task_goes_on_after_each_power_cut_and_stands_still_in_a_throttle() {
     basin.until("lander-1", "get dem", |ran| ran.out == "3 steps\n");
     assert_eq!(kept(), None);
 }
+
+#[test]
+fn the_home_sees_a_long_run_while_its_holder_is_in_contact() {
+    let basin = Basin::at_speed(60.0, FLEET);
+    submit(&basin, "steps").exits(0);
+    basin.until("lander-1", "tasks long", |ran| ran.mentions("running"));
+    basin.run("lander-1", "why dem").says("is running; rover");
+    basin.isolate("rover");
+    basin.until("lander-1", "tasks long", |ran| ran.mentions("waiting"));
+}

@@ -102,6 +102,7 @@ pub async fn nodes(
                 short_of_links: report.is_short_of_links,
                 reported_s: report.age.map(view::seconds),
                 failing: node.failing_kinds(id),
+                lacking: node.lacking_kinds(id).map(String::from).collect(),
                 letters: handle.0.mail.letters(id, &correspondents),
                 refused_letters: handle.0.mail.refused().filter(|_| id == handle.me()),
             }

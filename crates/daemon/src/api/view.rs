@@ -206,6 +206,7 @@ pub fn task(node: &Inspector, report: TaskReport) -> model::Task {
         holder: report.holder.map(|holder| peer(node, holder)),
         lease_left_s: report.lease_left.map(seconds),
         revision: report.token.map(revision).unwrap_or_default(),
+        running: report.stage == Stage::Waiting && node.is_running(report.id),
         here: report.readable,
         flagged: report.flagged,
         withdrawn: report.withdrawn,

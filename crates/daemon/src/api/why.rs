@@ -1,7 +1,7 @@
 //! A task's or a dataset's situation, in one sentence.
 
 use axum::extract::State;
-use corvid_api::words::{count, list, span};
+use corvid_api::words::{count, list, some_of, span};
 use corvid_api::{Code, NameQuery, View, Why};
 use corvid_core::ids::NodeId;
 use corvid_core::ledger::task::Cause;
@@ -15,7 +15,7 @@ use super::extract::Query;
 use super::refusal::refuse;
 use super::view::{self, Answer};
 
-const NAMED_PINS: usize = 8;
+const NAMED_NODES: usize = 8;
 const NAMED_LACKS: usize = 12;
 const LOST: &str = "seems to be lost: this node had it, and knows of no copy now; put it again";
 
@@ -60,13 +60,14 @@ pub async fn why(State(api): State<Api>, Query(query): Query<NameQuery>) -> Answ
         let pinned = pinned_on.iter().map(|&id| view::node_name(node, id));
         let pins = match pinned.len() {
             0 => String::new(),
-            1..=NAMED_PINS => format!("; it is pinned on {}", list(pinned)),
+            1..=NAMED_NODES => format!("; it is pinned on {}", list(pinned)),
             many => format!("; it is pinned on {many} nodes"),
         };
         let absence = unfinished
             .and_then(|task| {
                 let cause = programs.explain_absence(&task.kind)?;
-                matches!(node.wait(task.id), Wait::OtherNode | Wait::Holder).then_some(cause)
+                let wait = node.wait(task.id);
+                matches!(wait, Wait::OtherNode | Wait::Holder | Wait::Program(_)).then_some(cause)
             })
             .map_or(String::new(), |cause| format!("; {cause}"));
         Ok(Why {
@@ -100,7 +101,11 @@ fn about_task(
     if let Some(input) = node.flagged_input(task.id).filter(|_| task.stage == Stage::Accepted) {
         return format!("is flagged, because {}", view::built_on(input));
     }
-    let held = about_token(node, task);
+    let wait = node.wait(task.id);
+    let awaits_absentee = wait == Wait::Holder
+        && lack.is_none_or(|lack| lack.exists)
+        && task.holder.is_some_and(|holder| node.is_away(holder));
+    let held = about_token(node, task, awaits_absentee);
     let failed = match task.stage {
         Stage::Failing => "is failing",
         Stage::Disputed => "is disputed",
@@ -115,7 +120,7 @@ fn about_task(
         Stage::Disputed => "; a result has votes, so it may yet be settled",
         _ => "",
     };
-    match node.wait(task.id) {
+    match wait {
         Wait::Nothing => match (task.stage, node.choose(&task.name, None)) {
             (Stage::Accepted, Ok(dataset)) => {
                 let flag = if task.flagged { " but flagged" } else { "" };
@@ -258,6 +263,11 @@ fn about_task(
             show_size(needed_bytes),
             show_size(most_bytes)
         ),
+        Wait::Program(hosts) => format!(
+            "cannot run until the program of kind {} is installed on one of the nodes that lack it: {}{held}",
+            task.kind,
+            some_of(hosts.iter().map(|&id| view::node_name(node, id)), NAMED_NODES)
+        ),
         Wait::Run => format!("is running{held}"),
         Wait::OtherNode => {
             let mut causes = node.failures(task.id, &task.name).into_iter().rev();
@@ -348,15 +358,19 @@ fn lost(node: &Inspector, keeper: NodeId) -> String {
     format!("was lost with {}: no other copy is known", who(node, keeper))
 }
 
-fn about_token(node: &Inspector, task: &TaskReport) -> String {
+/// A claim is mentioned only where one would get the task going.
+fn about_token(node: &Inspector, task: &TaskReport, awaits_absentee: bool) -> String {
     let lease = match task.lease_left {
-        None | Some(0) => "its lease has ended, so another node may claim it".to_owned(),
-        Some(left) => format!("its lease ends within {}", span(view::seconds(left))),
+        Some(left @ 1..) => format!(", and its lease ends within {}", span(view::seconds(left))),
+        _ if awaits_absentee => {
+            ", and its lease has ended, so another node may claim it".to_owned()
+        }
+        _ => String::new(),
     };
     let Some(holder) = task.holder else { return String::new() };
     let sleep = super::fleet::wakes_in(node, holder);
     let sleep = sleep.map(|left| format!(" and sleeps for another {}", span(left)));
-    format!("; {} holds it{}, and {lease}", who(node, holder), sleep.unwrap_or_default())
+    format!("; {} holds it{}{lease}", who(node, holder), sleep.unwrap_or_default())
 }
 
 fn about_copy(node: &Inspector, dataset: &Dataset) -> String {

@@ -8,6 +8,7 @@ mod datasets;
 mod elsewhere;
 mod expectations;
 mod flags;
+mod hosts;
 mod invariants;
 mod lacks;
 mod losses;

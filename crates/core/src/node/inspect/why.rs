@@ -62,7 +62,9 @@ pub enum Wait {
         needed_bytes: u64,
         most_bytes: u64,
     },
-    /// The end of its run on this node.
+    /// Its program, on one of these nodes. No others may run it, or too few.
+    Program(Vec<NodeId>),
+    /// The end of its run, on this node or on its holder.
     Run,
     /// A node that has the program and has not had its turn.
     OtherNode,
@@ -122,6 +124,12 @@ impl Inspector<'_> {
             Stage::Waiting if self.chances.awaits_room(cell) => Wait::OutputRoom,
             _ if let Some(input) = self.doubted_input(task, cell) => Wait::Verdict(input),
             Stage::Waiting => match self.wait_to_run(task) {
+                Wait::Holder if self.is_running(task) => Wait::Run,
+                Wait::Holder | Wait::OtherNode | Wait::Input(_)
+                    if let Some(hosts) = self.hosts_without_program(block) =>
+                {
+                    Wait::Program(hosts)
+                }
                 Wait::Slot if self.puts_off(self.node.cx.me, task) => Wait::Runway(self.node.cx.me),
                 Wait::Holder
                     if let Some(holder) = cell.holder().filter(|&it| self.puts_off(it, task)) =>

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::courier::Courier;
 use crate::fleet::Role;
-use crate::ids::{NodeId, StartId};
+use crate::ids::{NodeId, StartId, TaskId};
 use crate::io::Effect;
 use crate::ledger::cards::{Latest, Profile, next_revision};
 use crate::ledger::clocks::Beacon;
@@ -27,6 +27,8 @@ pub struct Peer {
     pub kinds: Vec<u64>,
     /// No pack is offered before it arrives: once the ledgers are level, or at once from afar.
     pub load: Option<Load>,
+    /// Its long runs, as of that load.
+    pub running: Vec<TaskId>,
     pub level: bool,
     pub courier: Courier,
 
@@ -148,6 +150,12 @@ impl TransportMut<'_> {
         self.transport.contacts.meetings.entry(from).or_default().gauges =
             Some((gauges, self.cx.now));
         peer.courier.hear_load(peer.load.insert(load.bounded()), self.cx.now);
+        peer.running.clear();
+    }
+
+    pub fn hear_running(&mut self, from: NodeId, tasks: Vec<TaskId>) {
+        let Some(peer) = self.transport.peers.get_mut(&from) else { return };
+        peer.running = tasks.into_iter().take(self.cx.fleet.node(from).slots as usize).collect();
     }
 
     pub fn hear_handed(&mut self, from: NodeId, work: Millis) {
@@ -197,6 +205,10 @@ impl TransportMut<'_> {
         let mut load = self.summary().load();
         load.figures = load.figures.with(Figure::SparePercent, spare_percent);
         self.cx.send(to, Message::Status { load, taken, gauges: self.summary().gauges() });
+        let running = self.work.long_runs(self.cx);
+        if !running.is_empty() {
+            self.cx.send(to, Message::Running(running));
+        }
     }
 
     /// Tells peers how busy this node is: now and then, and when it runs out of work.

@@ -1,12 +1,16 @@
 //! What the other components may ask about the work in hand.
 
 use super::{STALL_BEATS, STALL_SETBACKS};
+use crate::ids::TaskId;
 use crate::node::context::{BUSY_TASKS, Context};
 use crate::node::plans::Plans;
 use crate::node::storage::{Storage, Tenant};
 use crate::node::work::Work;
 use crate::plan::Block;
-use crate::time::Millis;
+use crate::time::{MINUTE, Millis};
+
+/// Word of a shorter run would mostly be out of date, since a load is told every two minutes.
+const LONG_RUN: Millis = 5 * MINUTE;
 
 impl Work {
     pub fn can_run(&self, cx: &Context, block: &Block) -> bool {
@@ -40,6 +44,12 @@ impl Work {
         self.slots.setbacks >= STALL_SETBACKS && cx.now < until
             || storage.room_for(cx, Tenant::Output) == 0
             || self.is_tired(cx)
+    }
+
+    pub fn long_runs(&self, cx: &Context) -> Vec<TaskId> {
+        let jobs = self.slots.occupancy.occupants(cx.now);
+        let long = jobs.filter(|(_, job)| job.ran + job.left >= LONG_RUN);
+        long.filter_map(|(id, _)| Some(self.slots.jobs.get(&id)?.lineage.task)).collect()
     }
 
     /// The work at speed 1 that is left of the running jobs.

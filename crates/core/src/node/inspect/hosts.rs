@@ -1,0 +1,39 @@
+//! What other nodes have told of the programs that they have, and of their runs.
+
+use super::Inspector;
+use crate::ids::{NodeId, TaskId};
+use crate::ledger::task::TaskCell;
+use crate::plan::Block;
+
+impl<'a> Inspector<'a> {
+    /// The kinds whose program the node lacks, by its last word.
+    pub fn lacking_kinds(&self, node: NodeId) -> impl Iterator<Item = &'a str> + use<'a> {
+        let troubles = self.node.cx.ledger.troubles(node).into_iter().flat_map(|card| &card.value);
+        troubles.filter(|it| it.is_lack_of_program()).map(|it| it.kind.as_str())
+    }
+
+    /// The hosts of a block that lack its program, if that leaves too few to run it.
+    pub(super) fn hosts_without_program(&self, block: &Block) -> Option<Vec<NodeId>> {
+        let (mut lacking, mut needed) = (Vec::new(), 1 + u32::from(block.verify));
+        for host in self.node.cx.hosts(block.demand(self.fleet())) {
+            if self.lacking_kinds(host).any(|kind| kind == block.kind) {
+                lacking.push(host);
+            } else {
+                needed -= 1;
+            }
+            if needed == 0 {
+                return None;
+            }
+        }
+        (!lacking.is_empty()).then_some(lacking)
+    }
+
+    /// Whether it runs on this node, or is a long run of which its holder has told in this contact.
+    pub fn is_running(&self, task: TaskId) -> bool {
+        let work = &self.node.work;
+        let holder = self.cell(task).and_then(TaskCell::holder);
+        let peer = holder.and_then(|holder| self.node.transport.peers().get(&holder));
+        peer.is_some_and(|peer| peer.running.contains(&task))
+            || work.slots().runs(task) && !work.is_suspended(task)
+    }
+}
