@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Run, TaskCell};
+use super::{Marks, Run, TaskCell};
 use crate::ids::{NodeId, RunId};
 
 /// A task whose runs keep differing is given up on after this many.
@@ -59,6 +59,14 @@ impl TaskCell {
             makers.dedup();
         }
         makers.len() < (usize::from(self.mismatches) + 1).clamp(2, MOST_RESULTS)
+    }
+
+    /// Whether so many nodes' results are saved that no more are ever asked for.
+    pub fn has_had_all_results(&self) -> bool {
+        let saved = self.results().filter(|run| run.marks.has(Marks::SAVED));
+        let mut makers: SmallVec<[NodeId; 4]> = saved.map(|run| run.id.start.node).collect();
+        makers.dedup();
+        makers.len() >= MOST_RESULTS
     }
 
     /// Whether this node has given a result, and one more from it would count.

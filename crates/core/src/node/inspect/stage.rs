@@ -190,10 +190,13 @@ impl Chances {
         let (cell, block) = (retried.as_ref().unwrap_or(cell), case.block);
         let verify = block.is_some_and(|block| block.verify);
         let is_left = |node: &NodeId| !self.retired.contains(node);
-        let results = || {
-            let runs = cell.possible_results();
-            runs.filter(|run| run.marks.has(Marks::SAVED) || is_left(&run.id.start.node))
+        // Only a claim gives up on a lost run, and nobody claims a task that gets no more runs.
+        let is_awaited = |run: &Run| {
+            is_left(&run.id.start.node)
+                && (!cell.has_had_all_results() || cell.suffices(run, verify))
         };
+        let results =
+            || cell.possible_results().filter(|run| run.marks.has(Marks::SAVED) || is_awaited(run));
         // Runs that differ are all refused if an input of theirs loses, and their votes are then free.
         let is_unfounded = |run: &Run| !run.marks.has(Marks::GROUNDED | Marks::PASSED_OVER);
         let may_begin_afresh = cell.flagged() && results().any(is_unfounded);
