@@ -27,4 +27,3 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | If only one node can run a task, one signal from outside can fail it. The unsure run and the next differ, there is no third, and `why` blames the program | Seen five times |
 | The checkpoint of a task that failed because its kind's `version` changed stays on the disk. Newer ones should push it out | Seen once |
 | The test of 200 empty files ends at the run's first check, so nothing tests inodes that run out between two checks | Read |
-| A flagged task with six runs and one vote read neither disputed nor stuck for 48 hours, while a node that had not run it stayed idle | Seen once, with a rule for claims that is not in the product |

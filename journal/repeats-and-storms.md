@@ -26,11 +26,12 @@ The price is a case that the drill does not stage: a short queue whose rover die
 
 ## Claims in a storm
 
-After 48 hours every keeper of an input took its holder for lost. In [a patch](isolation-does-not-count.patch), the time in which a node heard of nobody does not count.
+After 48 hours every keeper of an input took its holder for lost. Now the time in which a node heard of nobody does not count.
 
-**That patch is not in, so a storm still repeats about 14% of its work.** With it, seed 14 of `so_do_two_plans_with_the_same_names_and_each_builds_on_its_own_results` fails:
-a flagged task with six runs and one vote reads as neither disputed nor stuck. It does so even though flagged tasks wait no longer than before.
-So it is probably an older bug that the changed schedule reaches. It was not traced, and the patch should follow its fix.
+That rule first made seed 14 of `so_do_two_plans_with_the_same_names_and_each_builds_on_its_own_results` fail, through an older bug.
+A task had five saved results that all differed, and a sixth that went unsaved with a disk. Only a claim gives up on such a run, and after five results nobody claims.
+So the task read `saved` for ever, and not `disputed`. Its state now leaves out an unsaved run once no more are asked for.
+The first guess, that an idle node should have run it a seventh time, was wrong.
 
 | Small storm, 301 | Repeats, % |
 | --- | --: |

@@ -6,12 +6,14 @@
 //! longer than it ever was before, not counting its stated sleep.
 //! That is a guess, so no promise may rest on it.
 
+mod isolation;
 mod timetable;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::isolation::Isolation;
 pub use self::timetable::Timetable;
 use crate::fleet::{Fleet, Role};
 use crate::ids::NodeId;
@@ -63,6 +65,7 @@ pub struct Absences {
     patterns: Patterns,
     nodes: Vec<Absence>,
     cut_off_for: Millis,
+    isolation: Isolation,
     /// On the local clock.
     reviewed: Option<Millis>,
 }
@@ -92,12 +95,20 @@ impl Absences {
         self.cut_off_for
     }
 
+    /// The part of a wait for news, until now, that is not explained by the observer hearing of nobody.
+    pub fn unexplained(&self, wait: Millis) -> Millis {
+        self.isolation.unexplained(wait)
+    }
+
     pub fn is_review_due(&self, fleet: &Fleet, now: Millis) -> bool {
         self.reviewed.is_none_or(|last| now - last >= fleet.silence / REVIEWS_A_SILENCE)
     }
 
     pub fn review(&mut self, me: NodeId, now: Millis, news: &News<'_>) {
         let fleet = news.fleet;
+        let others = fleet.ids().filter(|&node| node != me);
+        let latest = others.filter_map(|node| news.age(node)).min().unwrap_or(0);
+        self.isolation.review(fleet, now - self.reviewed.unwrap_or(now), latest);
         self.age_patterns(fleet, now);
         self.nodes.resize(fleet.nodes.len(), Absence::default());
         // Or else each loss would make the next harder to tell from a cut.

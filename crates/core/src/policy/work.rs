@@ -124,6 +124,8 @@ pub struct Orphan {
     pub keepers: [Option<NodeId>; 2],
     /// The nodes that have had their turn at them, and so cannot give them the run that they need.
     pub spent: Vec<NodeId>,
+    /// They have been run, and need a retry or a second run.
+    pub is_rerun: bool,
     /// From the plan's submission to its deadline.
     pub span: Millis,
     /// How long ago the last lease ended.

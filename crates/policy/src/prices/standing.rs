@@ -13,7 +13,7 @@ pub struct Standing<'a> {
     /// The age of its news of most of the nodes around it, or of most of the landers among them.
     cut_off_for: Millis,
     /// The age of its latest news of any neighbour.
-    alone_for: Millis,
+    pub alone_for: Millis,
 }
 
 /// The time that the plan allowed, up to a day. Every patience of an heir is a share of it.

@@ -1,7 +1,9 @@
 //! Slots and links are not spent on what a cut or a storm only seems to call for.
 
+use corvid_core::ids::NodeId;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};
-use corvid_sim::{Error, Script};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Error, Script, Simulation};
 
 use crate::hauling::has;
 use crate::{FAST, MB, Outcome, audited};
@@ -12,6 +14,51 @@ fn tasks(count: u32, keys: &str) -> String {
         "[[tasks]]\nname = 't/{{i}}'\neach = {{ i = '1..{count}' }}\nkind = 'work'\n\
          inputs = ['frame']\nargs = ['{{i}}']\nnear = 'rover-1'\n{keys}\n"
     )
+}
+
+/// A storm has cut every link. `rover-1` is running the task, and `rover-2` has its input too.
+fn stormbound() -> Result<(Simulation, Vec<NodeId>), Box<dyn std::error::Error>> {
+    let plan = tasks(1, "runtime = '3h'\ndeadline = '1d'\noutput_size = '1 kB'");
+    let mut world = Script::new().rovers(3, "64 GB").landers(2).submit("lander-1", &plan).start();
+    let all = Vec::from_iter(world.scenario().fleet.ids());
+    world.connect_all(&all, FAST);
+    world.run_for(3 * HOUR)?;
+    world.cut_all(&all);
+    world.connect(all[0], all[1], FAST);
+    world.put_now(all[0], "frame", MB)?;
+    world.run_for(10 * MINUTE)?;
+    assert!(has(&world, all[1], "frame"));
+    world.cut_all(&all);
+    Ok((world, all))
+}
+
+#[test]
+fn a_storm_repeats_no_work_while_it_lasts_or_as_it_lifts() -> Outcome {
+    let (mut world, all) = stormbound()?;
+    world.run_for(72 * HOUR)?;
+    world.connect_all(&all[1..], FAST);
+    world.run_for(5 * HOUR)?;
+    world.connect_all(&all, FAST);
+    assert!(world.wait_for(HOUR, |world| world.audit().is_final("t/1"))?);
+    assert_eq!(world.audit().runners("t/1"), [all[0]]);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_a_storm_destroyed_is_claimed_from_even_by_the_last_node() -> Outcome {
+    for (lifts, hours) in [(true, 40), (false, 130)] {
+        let (mut world, all) = stormbound()?;
+        world.inject(all[0], FaultKind::Destroy);
+        world.run_for(72 * HOUR)?;
+        if lifts {
+            world.connect_all(&all[1..], FAST);
+        }
+        let is_made = |world: &Simulation| all.iter().any(|&node| has(world, node, "t/1"));
+        assert!(world.wait_for(hours * HOUR, is_made)?, "lifts: {lifts}");
+        audited(world);
+    }
+    Ok(())
 }
 
 /// The mean wait that a rover publishes for a lander that it has met after each of these gaps.

@@ -202,6 +202,8 @@ impl WorkMut<'_> {
                 runtime,
                 keepers: heirs.unwrap_or(keepers),
                 spent: spent.collect(),
+                is_rerun: cell.flagged()
+                    || !cell.runs.is_empty() && cell.needs_run(block.verify, self.cx.attempts()),
                 span,
                 reader: known.plan.deliver(tasks.start).iter().copied().min_by_key(silence),
                 overdue: since,
