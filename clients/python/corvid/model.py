@@ -130,6 +130,7 @@ class Expected(TypedDict):
     on_time: int
     low: int
     high: int
+    unknown: int
     without_slot: int
 
 
@@ -155,6 +156,7 @@ class Outlook(TypedDict):
     by_priority: list[PriorityOutlook]
     by_block: list[BlockOutlook]
     limits: list[Loss]
+    doubts: list[Loss]
     awaiting_inputs: int
 
 

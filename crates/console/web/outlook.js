@@ -39,9 +39,10 @@ export function expectation(outlook) {
   const { total, limits } = outlook;
   const stopped = limits.find(({ limit }) => limit === "stopped")?.tasks ?? 0;
   const open = total.tasks - stopped;
-  return total.high < open
-    ? h("span.warning", `about ${digits(open - total.on_time)} will miss`)
-    : h("span.note", `${digits(total.on_time)} of ${digits(total.tasks)} on time`);
+  if (total.high < open)
+    return h("span.warning", `about ${digits(open - total.on_time - total.unknown)} will miss`);
+  if (total.unknown > 0) return h("span.warning", `cannot tell of ${digits(total.unknown)}`);
+  return h("span.note", `${digits(total.on_time)} of ${digits(total.tasks)} on time`);
 }
 
 let lastMeasured = { key: null };
@@ -55,15 +56,17 @@ export async function fetchMeasured(source, { plan, counts, due_in_s }) {
   return lastMeasured.rows;
 }
 
-function onTime({ on_time, tasks, low, high }) {
+function onTime({ on_time, tasks, low, high, unknown }) {
   const range = low < high ? ` (between ${digits(low)} and ${digits(high)})` : "";
-  return `${digits(on_time)} of ${count(tasks, "task")} on time${range}`;
+  const doubt = unknown > 0 ? `; cannot tell of ${digits(unknown)}` : "";
+  return `${digits(on_time)} of ${count(tasks, "task")} on time${range}${doubt}`;
 }
 
-export function outlookLines({ total, limits }) {
+export function outlookLines({ total, limits, doubts }) {
   return [
     h("p", `Expected: ${onTime(total)}.`),
     limits.map(({ text }) => h("p.warning", `Will miss ${text}.`)),
+    doubts.map(({ text }) => h("p.warning", `Cannot tell of ${text}.`)),
   ];
 }
 

@@ -17,6 +17,9 @@ pub struct Outlook {
     pub by_block: Vec<BlockOutlook>,
     /// Why the other tasks are expected to miss their deadline, the largest loss first.
     pub limits: Vec<Loss>,
+    /// Why the node cannot tell about some, the most tasks first.
+    #[serde(default)]
+    pub doubts: Vec<Loss>,
     /// Tasks whose holder is idle for want of their inputs. They may still be expected on time.
     pub awaiting_inputs: u32,
 }
@@ -28,6 +31,9 @@ pub struct Expected {
     pub on_time: u32,
     pub low: u32,
     pub high: u32,
+    /// Those of which the node cannot tell. They count toward `high` only.
+    #[serde(default)]
+    pub unknown: u32,
     /// How many would have to be dropped or postponed for the slots to suffice for the rest.
     pub without_slot: u32,
 }
@@ -81,6 +87,9 @@ impl fmt::Display for Expected {
         write!(f, "{} of {} on time", self.on_time, words::count(self.tasks, "task"))?;
         if self.low < self.high {
             write!(f, " (between {} and {})", self.low, self.high)?;
+        }
+        if self.unknown > 0 {
+            write!(f, "; cannot tell of {}", self.unknown)?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ pub fn lines(outlook: &Outlook, others: &[OtherPlan]) -> Vec<(String, String)> {
         lines.push(("block".into(), format!("from {}: {}", it.first_task, it.expected)));
     }
     lines.extend(outlook.limits.iter().map(|loss| ("will miss".into(), loss.text.clone())));
+    lines.extend(outlook.doubts.iter().map(|it| ("cannot tell".into(), it.text.clone())));
     if outlook.awaiting_inputs > 0 {
         lines.push(("lack inputs".into(), words::count(outlook.awaiting_inputs, "task")));
     }

@@ -242,6 +242,11 @@ fn the_home_names_a_program_that_no_host_has() {
         fleet.until("r1", "nodes", |ran| ran.mentions(&line));
     }
     fleet.0.submit("r1", "p", &[("loud", "shout", "nodes = ['r2', 'r3']")]).exits(0);
+    fleet
+        .0
+        .run("r1", "status p")
+        .says("0 of 1 task on time")
+        .says("lack the program of kind shout");
     fleet.0.run("r1", "why loud").says("kind shout is installed").says("lack it: r2 and r3");
 
     install("r3");

@@ -181,3 +181,20 @@ fn a_dead_holder_is_named_and_so_is_one_that_never_heard_of_the_plan() {
     let named = "10 tasks: holders that may not have heard of the plan: r4";
     basin.until("r1", "check p.toml", |ran| ran.mentions(named));
 }
+
+#[test]
+fn a_home_that_cannot_tell_says_so_and_why() {
+    let node = |name, role, slots| {
+        format!("[[node]]\nname = '{name}'\nrole = '{role}'\nstorage = '1 GB'\nslots = {slots}\n")
+    };
+    let basin = Basin::with(&(node("desk", "lander", 0) + &node("r{1..3}", "rover", 1)));
+    basin.isolate("desk");
+    let submitted = basin.submit("desk", "sol", &[("a/{1..3}", "nap", "")]).exits(0);
+    let submitted = submitted.says("0 of 3 tasks on time (between 0 and 3); cannot tell of 3");
+    assert!(!submitted.says("cannot tell: 3 tasks: the forecast").mentions("will miss"));
+    let status = basin.run("desk", "status sol --json").json();
+    assert_eq!(status["answer"]["outlook"]["doubts"][0]["limit"], "beyond_forecast");
+    basin.fleet.rejoin("desk");
+    let status = basin.until("desk", "status sol", |ran| ran.mentions("3 of 3 tasks on time"));
+    assert!(!status.mentions("cannot tell"));
+}

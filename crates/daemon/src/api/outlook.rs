@@ -1,6 +1,7 @@
 //! Whether a plan will come in, and what to do if not.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -176,15 +177,19 @@ fn describe(peers: &Peers, plan: &Plan, outlook: &Outlook) -> model::Outlook {
     let mut blocks = Vec::from_iter(outlook.by_block.iter().map(|(&at, it)| (at, expected(it))));
     blocks.sort_by_key(|(_, it)| Reverse(it.tasks - it.on_time));
     let block = |(at, expected)| BlockOutlook { first_task: plan.name(at), expected };
-    let losses = outlook.all.losses.iter().filter(|(_, tasks)| whole(**tasks) > 0);
     let loss = |(&limit, &tasks)| loss(peers, plan, outlook, &by_priority, limit, whole(tasks));
-    let mut limits: Vec<_> = losses.map(loss).collect();
-    limits.sort_by_key(|loss| Reverse(loss.tasks));
+    let [limits, doubts] = [false, true].map(|is_doubt| {
+        let losses = outlook.all.losses.iter().filter(|(_, tasks)| whole(**tasks) > 0);
+        let mut losses = Vec::from_iter(losses.filter(|it| it.0.is_doubt() == is_doubt).map(loss));
+        losses.sort_by_key(|loss| Reverse(loss.tasks));
+        losses
+    });
     model::Outlook {
         total: expected(&outlook.all),
         by_priority,
         by_block: blocks.into_iter().take(BLOCKS_LISTED).map(block).collect(),
         limits,
+        doubts,
         awaiting_inputs: outlook.awaiting_inputs,
     }
 }
@@ -196,7 +201,8 @@ fn whole(tasks: f64) -> u32 {
 fn expected(it: &Expectation) -> Expected {
     let [tasks, on_time, low, high] = [it.tasks, it.on_time, it.low, it.high].map(whole);
     let without_slot = it.losses.get(&Limit::Slots).copied().map_or(0, whole);
-    Expected { tasks, on_time, low, high, without_slot }
+    let unknown = whole(it.losses.iter().filter(|it| it.0.is_doubt()).map(|it| it.1).sum());
+    Expected { tasks, on_time, low, high, unknown, without_slot }
 }
 
 fn loss(
@@ -268,7 +274,11 @@ fn loss(
         Limit::FullDisk => (model::Limit::FullDisk, "too little room on this node's disk".into()),
         Limit::Stopped => (model::Limit::Stopped, "failed or cancelled".into()),
         Limit::NoProgram => {
-            (model::Limit::NoProgram, "no node that may run them has their program".into())
+            let blocks = outlook.by_block.iter().filter(|(_, it)| it.losses.contains_key(&limit));
+            let kinds = BTreeSet::from_iter(blocks.map(|(&task, _)| &plan.block(task).kind));
+            let kinds = words::list(kinds);
+            let why = format!("the nodes that may run them lack the program of kind {kinds}");
+            (model::Limit::NoProgram, why + "; see `corvid nodes`")
         }
         Limit::Restarts => (
             model::Limit::Restarts,

@@ -180,6 +180,7 @@ impl<'a> Inspector<'a> {
                     })
                 });
             let (mut model, mut hosts) = (None, BTreeMap::new());
+            let lacks_program = LazyCell::new(|| self.hosts_without_program(block).is_some());
             let is_cut_short = LazyCell::new(|| self.is_always_cut_short(known, block));
             let is_tied = LazyCell::new(|| self.node.cx.is_tied(block));
             let put_off_by = LazyCell::new(|| {
@@ -196,6 +197,7 @@ impl<'a> Inspector<'a> {
                 let stage = self.chances.stage(Case { block: Some(block), base }, Some(cell));
                 let unhindered = |(node, step)| match step {
                     NextStep::Trip => Ok((node, step, 0)),
+                    _ if *lacks_program => Err(Fate::Lost(Limit::NoProgram)),
                     _ if *is_cut_short => Err(Fate::LostAt(Limit::Restarts, node)),
                     _ => Ok((node, step, arrival.by(due).map_err(Fate::Lost)?)),
                 };
