@@ -1,7 +1,7 @@
 //! The checkpoints on a node's disk: one file for each task, which is whole or is never used.
 //!
 //! A file is a hash of the rest, a [`Header`] after its length, and the archive of a folder. The hash is
-//! keyed by all that a run depends on, which also names the file.
+//! keyed by all that a run depends on. Without the readable files, that also names the file.
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -12,13 +12,18 @@ use std::time::Duration;
 
 use corvid_core::fleet::Kind;
 use corvid_core::io::Job;
+use rustix::fs::{FsWord, statfs};
 use serde::{Deserialize, Serialize};
+use walkdir::{DirEntry, WalkDir};
 
+use crate::protocol::Access;
 use crate::{Doubt, Settings, find_program, protocol};
 
 /// In the runner's folder, of which it is all that outlasts a start.
 pub const FOLDER: &str = "checkpoints";
 const HASH_BYTES: usize = blake3::OUT_LEN;
+/// The file systems whose files are made anew whenever the machine starts.
+const OF_KERNEL: [FsWord; 2] = [libc::PROC_SUPER_MAGIC as FsWord, libc::SYSFS_MAGIC as FsWord];
 
 /// What all checkpoints may take together. The oldest make way.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,7 +35,10 @@ pub struct Allowance {
 /// Where one task's checkpoint is kept. Each method takes the path of the [`FOLDER`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Locker {
+    name: String,
     key: [u8; blake3::KEY_LEN],
+    /// Even if the sandbox is off.
+    access: Access,
     pub allowance: Allowance,
 }
 
@@ -44,21 +52,50 @@ pub struct Header {
 }
 
 impl Locker {
-    pub fn of(job: &Job, kind: &Kind, settings: &Settings) -> Self {
+    pub fn of(job: &Job, kind: &Kind, access: &Access, settings: &Settings) -> Self {
         // A program can be replaced without a new version.
-        let named = kind.command.iter().flatten().filter(|word| word.starts_with('/'));
-        let files = find_program(kind).into_iter().chain(named.map(PathBuf::from));
-        let files = files.flat_map(fs::metadata).filter(fs::Metadata::is_file);
-        let stamps = Vec::from_iter(files.map(|it| (it.len(), it.mtime(), it.mtime_nsec())));
+        let program = find_program(kind).and_then(|path| fs::metadata(path).ok());
+        let stamps = program.map(|it| (it.len(), it.mtime(), it.mtime_nsec()));
         let inputs = Vec::from_iter(job.inputs.iter().map(|(name, extent)| (name, extent.blob)));
         let program = (&job.kind, &kind.version, &kind.command, &kind.environment, stamps);
         let task = (job.task, &job.name, &job.args, inputs, &job.files, job.share.cores);
         let all = protocol::encode(&(program, kind.checks_writes, task)).expect("it is plain data");
-        Self { key: blake3::hash(&all).into(), allowance: settings.checkpoints }
+        let key = blake3::hash(&all);
+        let (name, allowance) = (key.to_string(), settings.checkpoints);
+        Self { name, key: key.into(), access: access.clone(), allowance }
+    }
+
+    /// Ties checkpoints to the readable files as they are now. Call it once, before the program starts.
+    /// It looks at each of them, which is why the node leaves it to the warden.
+    pub fn note_readable_files(&mut self) {
+        let private = Vec::from_iter(self.access.private.iter().flat_map(fs::canonicalize));
+        let counts = |entry: &DirEntry| {
+            let is_of_kernel =
+                || statfs(entry.path()).is_ok_and(|it| OF_KERNEL.contains(&it.f_type));
+            let may_be_mount = entry.depth() == 0 || entry.file_type().is_dir();
+            !(private.iter().any(|it| entry.path().starts_with(it))
+                || may_be_mount && is_of_kernel())
+        };
+        let mut hasher = blake3::Hasher::new_keyed(&self.key);
+        for root in self.access.readable.iter().flat_map(fs::canonicalize) {
+            let entries = WalkDir::new(root).sort_by_file_name().into_iter();
+            for entry in entries.filter_entry(counts).flatten() {
+                let path = entry.path();
+                if let Ok(it) = fs::symlink_metadata(path)
+                    && (it.is_file() || it.is_symlink())
+                {
+                    // A copy can keep a file's size and modification time, but not its time of change.
+                    let stamp =
+                        (path.as_os_str(), it.len(), it.mtime(), it.ctime(), it.ctime_nsec());
+                    hasher.update(&protocol::encode(&stamp).expect("it is plain data"));
+                }
+            }
+        }
+        self.key = hasher.finalize().into();
     }
 
     fn path(&self, folder: &Path) -> PathBuf {
-        folder.join(blake3::Hash::from(self.key).to_hex().as_str())
+        folder.join(&self.name)
     }
 
     fn hash_of(&self, mut file: &File) -> io::Result<blake3::Hash> {
@@ -128,7 +165,7 @@ impl Locker {
 
 fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)))
+    entries.filter_map(|entry| Some((entry.path(), fs::symlink_metadata(entry.path()).ok()?)))
 }
 
 /// What the checkpoints take of the disk, given the runner's folder.

@@ -57,6 +57,7 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: String) -> Or
         }
     };
     let limits = limits(job, kind, settings);
+    let checkpoint = kind.keeps_checkpoints().then(|| Locker::of(job, kind, &access, settings));
     let access = settings.sandbox.then_some(access);
     let search_path = search_path(kind).to_owned();
     let checks_writes = kind.checks_writes || kind.command.is_none();
@@ -70,7 +71,7 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: String) -> Or
         temporary: temporary_variables(kind, &limits),
         inputs,
         output,
-        checkpoint: kind.keeps_checkpoints().then(|| Locker::of(job, kind, settings)),
+        checkpoint,
         limits,
         access,
         checks_writes,

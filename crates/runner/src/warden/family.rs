@@ -4,10 +4,10 @@
 //! session or group it has moved to. The task is therefore gone exactly when the warden has no
 //! children. Only children are killed: their ids cannot be reused until the warden reaps them.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicI32, Ordering};
 use std::{fs, io};
 
 use rustix::io::Errno;
@@ -17,11 +17,26 @@ use rustix::process::{
 
 use crate::machine;
 
-/// The one child of the warden that is no part of the task.
-static LEFT_OUT: AtomicI32 = AtomicI32::new(0);
+thread_local! {
+    /// The warden's own helpers, which are no part of the task.
+    static LEFT_OUT: RefCell<Vec<Pid>> = const { RefCell::new(Vec::new()) };
+}
 
-pub fn leave_out(child: Option<Pid>) {
-    LEFT_OUT.store(Pid::as_raw(child), Ordering::Relaxed);
+pub fn leave_out(helper: Pid) {
+    LEFT_OUT.with_borrow_mut(|all| all.push(helper));
+}
+
+/// Waits for the end of one that was left out, and tells whether it ended well.
+pub fn reap_helper(helper: Pid) -> bool {
+    LEFT_OUT.with_borrow_mut(|all| all.retain(|&it| it != helper));
+    wake(helper);
+    let ended = waitpid(Some(helper), WaitOptions::empty()).ok().flatten();
+    ended.is_some_and(|(_, status)| status.exit_status() == Some(0))
+}
+
+/// Call it before waiting for a helper, which somebody may have stopped.
+pub fn wake(helper: Pid) {
+    let _ = kill_process(helper, Signal::CONT);
 }
 
 pub struct Process {
@@ -75,7 +90,7 @@ pub fn descendants() -> io::Result<Vec<Process>> {
         children.into_iter().flatten().map(move |pid| Process { pid, parent })
     };
     let mut found: Vec<_> = children_of(getpid()).collect();
-    found.retain(|child| child.pid.as_raw_pid() != LEFT_OUT.load(Ordering::Relaxed));
+    LEFT_OUT.with_borrow(|helpers| found.retain(|child| !helpers.contains(&child.pid)));
     let mut next = 0;
     while let Some(process) = found.get(next) {
         found.extend(children_of(process.pid));

@@ -10,13 +10,14 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, iter};
 
-use super::{Fault, namespaces};
+use super::{Fault, attributes, namespaces};
 use crate::protocol::INPUTS;
 
 /// What every file or folder but one counts for, so that a flood of empty ones meets the limit.
 pub const ENTRY_BYTES: u64 = 512;
 /// What the folders have that a task is given, whatever the one before did to them.
 const MODE: u32 = 0o755;
+const ROOT_MODE: u32 = 0o700;
 /// The folder of [`WRITTEN`], which the sandbox lets a task open but not replace.
 pub const OUT: &str = "../out";
 /// The task's standard output.
@@ -32,6 +33,8 @@ pub struct Folder {
 impl Folder {
     pub fn enter(root: PathBuf) -> io::Result<Self> {
         let folder = Self { root: root.canonicalize()?, in_memory: false, has_mounts: false };
+        // It has inherited from the runner's folder, which tasks and operators can change.
+        attributes::reset(&folder.root, ROOT_MODE)?;
         fs::create_dir(folder.work())?;
         env::set_current_dir(folder.work())?;
         fs::create_dir(INPUTS)?;
@@ -87,10 +90,11 @@ impl Folder {
         Ok(used("work")? + used("out")?)
     }
 
-    /// A task can change the mode of the runner's folder, its slot's, and those in that.
+    /// A task can change the attributes of the runner's folder, its slot's, and those in that.
     pub fn unlock(&self) -> io::Result<()> {
-        self.root.parent().into_iter().chain([self.root.as_path()]).try_for_each(unlock)?;
-        [&self.work(), Path::new(OUT), Path::new(INPUTS)].into_iter().try_for_each(reset_mode)
+        self.root.parent().map_or(Ok(()), unlock)?;
+        attributes::reset(&self.root, ROOT_MODE)?;
+        [&self.work(), Path::new(OUT), Path::new(INPUTS)].into_iter().try_for_each(reset)
     }
 
     /// Leaves nothing that a task wrote for the next to find. Call [`Self::unlock`] first.
@@ -100,11 +104,8 @@ impl Folder {
     }
 }
 
-pub fn reset_mode(folder: &Path) -> io::Result<()> {
-    if fs::metadata(folder)?.mode() & 0o7777 != MODE {
-        fs::set_permissions(folder, Permissions::from_mode(MODE))?;
-    }
-    Ok(())
+pub fn reset(folder: &Path) -> io::Result<()> {
+    attributes::reset(folder, MODE)
 }
 
 /// Names and modes are the task's doing. Any other error of the file system is this machine's.

@@ -1,5 +1,6 @@
 //! The process that supervises one slot's tasks, one after another.
 
+mod attributes;
 mod calls;
 mod family;
 mod folder;
@@ -99,7 +100,6 @@ struct Warden {
     sandbox: Sandbox,
     shared: SharedFolders,
     read_only: ReadOnly,
-    null: File,
     openings: LazyCell<Option<BpfProgram>>,
     counter: Option<Counter>,
     kills: Kills,
@@ -141,7 +141,6 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         sandbox: Sandbox::default(),
         shared: SharedFolders::default(),
         read_only: ReadOnly::default(),
-        null: File::open("/dev/null")?,
         openings: LazyCell::new(openings::filter),
         counter: None,
         kills: Kills::default(),
@@ -170,7 +169,7 @@ impl Warden {
         while self.receive()? != [ORDER] {}
         let mut body = vec![0; u32::from_le_bytes(self.receive()?) as usize];
         self.node.read_exact(&mut body)?;
-        let order: Order = protocol::decode(&body)?;
+        let mut order: Order = protocol::decode(&body)?;
 
         // After a failure the mounts are in no known state, so this warden must end.
         self.prepare(&order).map_err(|fault| match fault {
@@ -184,6 +183,9 @@ impl Warden {
             return Err(io::Error::other("the inputs do not match their order"));
         }
 
+        if let Some(locker) = &mut order.checkpoint {
+            locker.note_readable_files();
+        }
         let mut log = Log::new(order.limits.log_bytes);
         let mut ended = laid_out.and_then(|()| self.run(&order, &mut log));
         if let Some(locker) = &order.checkpoint
@@ -359,9 +361,11 @@ impl Warden {
             .chain(order.temporary.iter().map(|it| (&**it, &temporary)));
         environment.extend(paths.map(|(key, path)| format!("{key}={}", path.display())));
 
+        // An opening keeps the flags and locks that a task puts on it.
+        let null = File::open("/dev/null")?;
         let launch = Launch {
             environment: &environment,
-            stdin: self.null.as_fd(),
+            stdin: null.as_fd(),
             stdout: redirected.as_ref().map_or(printer.as_fd(), AsFd::as_fd),
             stderr: printer.as_fd(),
             ruleset,

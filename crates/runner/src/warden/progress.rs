@@ -2,18 +2,28 @@
 //!
 //! The program declares a checkpoint by renaming a folder to `complete-N` in it. That is one step, so
 //! there is no moment at which half of one has the name, and the program need wait for nothing.
+//!
+//! The task is never paused for one, since that would cut its blocked writes short. A helper process copies
+//! the folder while the warden goes on with its checks, and drops the copy if the folder has changed.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::{Fault, folder};
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+
+use super::{Fault, family, folder, sys};
 use crate::Doubt;
 use crate::checkpoints::{Header, Locker};
-use crate::protocol::CHECKPOINT;
+use crate::protocol::{self, CHECKPOINT};
 
 const COMPLETE: &str = "complete-";
+/// Checkpoints are being copied for at most one part in this many of a task's time.
+const COPYING_SHARE: u32 = 20;
 
 pub struct Progress<'a> {
     locker: &'a Locker,
@@ -24,6 +34,26 @@ pub struct Progress<'a> {
     pub ran_before: Duration,
     /// What makes this run unsure so far, or made one that it goes on from.
     pub doubt: Option<Doubt>,
+    copier: Option<Copier>,
+    rests_until: Instant,
+}
+
+struct Copier {
+    pid: Pid,
+    /// It sends a [`Copied`] and ends.
+    socket: UnixStream,
+    number: u64,
+    began: Instant,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Copied {
+    Durable,
+    /// The disk did not take it, and the run can go on without.
+    PassedOver,
+    Changed,
+    /// The task fails for this reason.
+    Bad(String),
 }
 
 fn path_of(number: u64) -> PathBuf {
@@ -34,17 +64,21 @@ impl<'a> Progress<'a> {
     /// Makes the folder, with the task's checkpoint in it if there is a sound one.
     pub fn resume(locker: &'a Locker, kept_in: PathBuf, doubt: Option<Doubt>) -> io::Result<Self> {
         fs::create_dir(CHECKPOINT)?;
-        let Ok((header, archive)) = locker.open(&kept_in) else {
-            return Ok(Self { locker, kept_in, last: None, ran_before: Duration::ZERO, doubt });
-        };
-        corvid_tree::unpack(archive, &path_of(header.number)).map_err(io::Error::other)?;
-        Ok(Self {
+        let mut progress = Self {
             locker,
             kept_in,
-            last: Some(header.number),
-            ran_before: header.ran,
-            doubt: doubt.or(header.doubt),
-        })
+            last: None,
+            ran_before: Duration::ZERO,
+            doubt,
+            copier: None,
+            rests_until: Instant::now(),
+        };
+        if let Ok((header, archive)) = locker.open(&progress.kept_in) {
+            corvid_tree::unpack(archive, &path_of(header.number)).map_err(io::Error::other)?;
+            (progress.last, progress.ran_before) = (Some(header.number), header.ran);
+            progress.doubt = doubt.or(header.doubt);
+        }
+        Ok(progress)
     }
 
     /// The highest number that the program has declared, if that is new.
@@ -66,34 +100,78 @@ impl<'a> Progress<'a> {
         Ok(highest.filter(|_| highest > self.last))
     }
 
-    /// Call it while the task stands still. Tells whether the disk took the checkpoint. If not, the run
-    /// can go on without.
-    pub fn keep(&mut self, ran: Duration) -> Result<bool, Fault> {
-        let Some(number) = self.declared()? else { return Ok(false) };
-        let path = path_of(number);
+    pub fn is_rested(&self) -> bool {
+        self.copier.is_none() && Instant::now() >= self.rests_until
+    }
+
+    /// Begins to copy a checkpoint to the disk. One for which no process can be had is tried again.
+    pub fn begin_copy(&mut self, number: u64, ran: Duration) -> io::Result<()> {
+        assert!(self.copier.is_none(), "an older checkpoint could replace a newer one");
+        let (socket, theirs) = UnixStream::pair()?;
+        let header = Header { number, ran: self.ran_before + ran, doubt: self.doubt };
+        let this = &*self;
+        let started = sys::assist(theirs, |mut warden| {
+            let answer = postcard::to_extend(&this.copy(header), Vec::new());
+            warden.write_all(&answer.map_err(io::Error::other)?).map(|()| true)
+        });
+        if let Ok(pid) = started {
+            family::leave_out(pid);
+            self.copier = Some(Copier { pid, socket, number, began: Instant::now() });
+        }
+        Ok(())
+    }
+
+    /// While a copy is being made: what can be read once it is over.
+    pub fn copying(&self) -> Option<BorrowedFd<'_>> {
+        self.copier.as_ref().map(|it| it.socket.as_fd())
+    }
+
+    /// Waits for the copy, if one was begun. Tells whether it is durable.
+    pub fn end_copy(&mut self) -> Result<bool, Fault> {
+        let Some(Copier { pid, mut socket, number, began }) = self.copier.take() else {
+            return Ok(false);
+        };
+        family::wake(pid);
+        let mut answer = Vec::new();
+        let copied = socket.read_to_end(&mut answer).and_then(|_| protocol::decode(&answer));
+        family::reap_helper(pid);
+        self.rests_until = began + began.elapsed() * COPYING_SHARE;
+        match copied {
+            Ok(Copied::Bad(reason)) => Err(Fault::Task(reason)),
+            Ok(Copied::Changed) | Err(_) => Ok(false),
+            Ok(dealt_with) => {
+                self.last = Some(number);
+                Ok(matches!(dealt_with, Copied::Durable))
+            }
+        }
+    }
+
+    fn copy(&self, header: Header) -> Copied {
+        let path = path_of(header.number);
         let (before, bytes) = (folder::state_of(&path), folder::size(&path));
+        // The program may be half way through deleting one that it has superseded.
+        if !self.declared().is_ok_and(|highest| highest == Some(header.number)) {
+            return Copied::Changed;
+        }
         let most = self.locker.allowance.bytes;
         if bytes > most {
-            return Err(Fault::Task(format!("exceeded the checkpoint limit of {most} bytes")));
+            return Copied::Bad(format!("exceeded the checkpoint limit of {most} bytes"));
         }
         let (mut fault, mut has_changed) = (None, false);
         let pack = |archive: &mut dyn io::Write| {
             let packed = corvid_tree::pack(&path, archive);
-            // A process stops only once its call has ended, and that call may have been a removal.
-            has_changed = folder::state_of(&path) != before
-                || !self.declared().is_ok_and(|highest| highest == Some(number));
+            has_changed = folder::state_of(&path) != before || !path.exists();
             fault = packed.err().map(|error| folder::blame("bad checkpoint", error));
             if has_changed || fault.is_some() { Err(ErrorKind::InvalidData.into()) } else { Ok(()) }
         };
-        let header = Header { number, ran: self.ran_before + ran, doubt: self.doubt };
-        let is_kept =
-            self.leaves_room(bytes) && self.locker.keep(&self.kept_in, header, pack).is_ok();
-        match fault {
-            _ if has_changed => {}
-            Some(fault @ Fault::Task(_)) => return Err(fault),
-            _ => self.last = Some(number),
+        if self.leaves_room(bytes) && self.locker.keep(&self.kept_in, header, pack).is_ok() {
+            return Copied::Durable;
         }
-        Ok(is_kept)
+        match fault {
+            _ if has_changed => Copied::Changed,
+            Some(Fault::Task(reason)) => Copied::Bad(reason),
+            _ => Copied::PassedOver,
+        }
     }
 
     /// Raw data cannot be made again, so a checkpoint takes at most half of what is free.

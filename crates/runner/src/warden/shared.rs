@@ -142,7 +142,7 @@ impl SharedFolders {
     /// Leaves nothing for the next run to find.
     pub fn clear(&self) -> io::Result<()> {
         for cover in self.mounted() {
-            folder::reset_mode(cover.folder)?;
+            folder::reset(cover.folder)?;
             if !cover.is_untouched()? {
                 folder::empty(cover.folder)?;
                 cover.link()?;

@@ -12,7 +12,7 @@ use std::process::ExitStatus;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions, pidfd_open};
+use rustix::process::{self, Pid, PidfdFlags, pidfd_open};
 
 use super::family::{self, Process};
 use super::sys;
@@ -20,6 +20,8 @@ use super::tracer::{HARMLESS, Tracer};
 
 /// Each takes a descriptor, of which a process may have only 1,024.
 const MOST_FOLLOWED: usize = 512;
+/// No process has this id. The follower answers it with 1 if no step has been disturbed so far.
+const QUESTION: i32 = i32::MAX;
 
 /// The processes that checks have found, but for the first, whose end the warden is told of.
 #[derive(Default)]
@@ -44,6 +46,20 @@ impl Steps {
         self.send([-pid.as_raw_pid()]);
     }
 
+    /// Brings [`Self::may_be_killed`] up to date, while the steps stay traced.
+    pub fn ask(&mut self) {
+        self.send([QUESTION]);
+        let Some((follower, socket)) = self.follower.as_mut().filter(|_| !self.may_be_killed)
+        else {
+            return;
+        };
+        family::wake(*follower);
+        let mut answer = [0];
+        let ready = retry_on_intr(|| poll(&mut [PollFd::new(socket, PollFlags::IN)], None));
+        self.may_be_killed =
+            ready.is_err() || socket.read_exact(&mut answer).is_err() || answer != [1];
+    }
+
     fn send(&mut self, numbers: impl IntoIterator<Item = i32>) {
         if let Some((_, socket)) = &mut self.follower {
             let bytes = Vec::from_iter(numbers.into_iter().flat_map(i32::to_ne_bytes));
@@ -55,11 +71,7 @@ impl Steps {
     pub fn conclude(&mut self) {
         let Some((follower, socket)) = self.follower.take() else { return };
         drop(socket);
-        // Somebody may have stopped it.
-        let _ = process::kill_process(follower, Signal::CONT);
-        let ended = process::waitpid(Some(follower), WaitOptions::empty()).ok().flatten();
-        self.may_be_killed |= ended.is_none_or(|(_, status)| status.exit_status() != Some(0));
-        family::leave_out(None);
+        self.may_be_killed |= !family::reap_helper(follower);
     }
 
     pub fn may_be_killed(&self) -> bool {
@@ -71,7 +83,7 @@ impl Steps {
 fn start_follower() -> io::Result<(Pid, UnixStream)> {
     let (mut ours, theirs) = UnixStream::pair()?;
     let follower = sys::assist(theirs, |socket| Follower::default().serve(socket))?;
-    family::leave_out(Some(follower));
+    family::leave_out(follower);
     // Until it answers, it has the task's standard output open. If it has died, its status says so.
     let _ = ours.read(&mut [0]).and(ours.set_nonblocking(true));
     Ok((follower, ours))
@@ -107,10 +119,13 @@ impl Follower {
             if spoke {
                 let mut number = [0; 4];
                 if warden.read_exact(&mut number).is_err() {
-                    return Ok(self.conclude());
+                    return Ok(self.are_undisturbed());
                 }
                 let number = i32::from_ne_bytes(number);
                 match Pid::from_raw(number.abs()) {
+                    _ if number == QUESTION => {
+                        warden.write_all(&[self.are_undisturbed().into()])?
+                    }
                     None => self.note_reaped(),
                     Some(pid) if number < 0 => _ = self.forgotten.insert(pid),
                     Some(pid) => self.follow(pid),
@@ -131,7 +146,7 @@ impl Follower {
         }
     }
 
-    fn conclude(mut self) -> bool {
+    fn are_undisturbed(&mut self) -> bool {
         // In this order, one that is reaped meanwhile is not missed.
         for pid in Vec::from_iter(self.followed.keys().copied()) {
             if let Some(status) = family::status_of(pid) {

@@ -32,8 +32,6 @@ const FILL_RATE: f64 = 2e9;
 const LEAST_MEMORY_GAP: Duration = Duration::from_millis(5);
 /// Each kind of check is spaced to take at most one part in this many of a core.
 const PATROL_SHARE: u32 = 50;
-/// A task stands still for its checkpoints for at most one part in this many of its time.
-const CHECKPOINT_SHARE: u32 = 20;
 const LEFTOVER_GAP: Duration = Duration::from_millis(5);
 const MAX_PROCESSES: usize = 1_000;
 /// Only the end of a log is kept, but a task that prints this much is taken to be stuck.
@@ -76,12 +74,13 @@ impl Watch<'_, '_> {
     pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
         let watched = self.watch();
         self.steps.conclude();
+        let copied = self.outwait_copy();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
         if let Err(Fault::Outgrown) = watched {
             // Another try would only pass the limit again.
             self.check_folder(&[])?;
         }
-        watched?;
+        watched.and(copied)?;
         while self.read_log()? {}
         self.stdout.as_mut().map_or(Ok(()), Stdout::take_events)?;
         self.check_folder(&[])?;
@@ -118,6 +117,7 @@ impl Watch<'_, '_> {
                 (!has_ended).then(|| exit.as_fd()),
                 Some(self.printed.as_fd()),
                 self.stdout.as_ref().and_then(Stdout::events),
+                self.progress.as_ref().and_then(|it| it.copying()),
                 self.listener.as_ref().map(AsFd::as_fd),
             ];
             let mut events: Vec<_> =
@@ -129,7 +129,8 @@ impl Watch<'_, '_> {
             let mut ready = events.iter().map(PollFd::revents);
             let [others @ .., called] = sources
                 .map(|source| source.and_then(|_| ready.next()).unwrap_or(PollFlags::empty()));
-            let [spoke, exited, has_printed, has_events] = others.map(|it| !it.is_empty());
+            let [spoke, exited, has_printed, has_events, has_copied] =
+                others.map(|it| !it.is_empty());
             self.answer_call(called)?;
             if let Some(stdout) = self.stdout.as_mut().filter(|_| has_events) {
                 stdout.take_events()?;
@@ -169,10 +170,11 @@ impl Watch<'_, '_> {
                 leftovers_at =
                     now + ((started.elapsed() - now) * 10).clamp(LEFTOVER_GAP, PATROL_GAP);
             }
+            if has_copied {
+                self.end_copy()?;
+            }
             if told || spoke {
-                // The node may be about to shut down.
-                self.keep_checkpoint(now)?;
-                started += self.obey()?;
+                started += self.obey(now)?;
             }
             if has_printed && self.read_log()? {
                 let most = MAX_PRINTED_BYTES.max(limits.log_bytes);
@@ -191,29 +193,43 @@ impl Watch<'_, '_> {
                 self.check_machine(&family::descendants()?).map(|()| PATROL_GAP)
             })?;
             when_due(started, &mut memory_at, || self.check_processes())?;
-            when_due(started, &mut checkpoint_at, || self.keep_checkpoint(now))?;
+            when_due(started, &mut checkpoint_at, || {
+                if self.progress.as_ref().is_some_and(|it| it.is_rested()) {
+                    self.begin_copy(now)?;
+                }
+                Ok(PATROL_GAP)
+            })?;
         }
     }
 
-    /// Keeps one that the program has newly declared, if its run could still give a result. Returns how
-    /// soon to look again.
-    fn keep_checkpoint(&mut self, ran: Duration) -> Result<Duration, Fault> {
-        let Some(progress) = self.progress.take() else { return Ok(PATROL_GAP) };
-        let began = Instant::now();
-        if progress.declared()?.is_some() {
-            family::suspend(self.leader)?;
-            let family = family::descendants()?;
-            self.check_machine(&family)?;
-            self.steps.conclude();
-            self.steps.follow(&family, self.leader);
-            progress.doubt = progress.doubt.or(self.steps.may_be_killed().then_some(Doubt::Killed));
-            if progress.keep(ran)? {
-                self.node.get_mut().write_all(&PROGRESSED).map_err(|_| Fault::Dismissed)?;
-            }
-            family::resume()?;
+    /// For a checkpoint that the program has newly declared, if its run could still give a result.
+    fn begin_copy(&mut self, ran: Duration) -> Result<(), Fault> {
+        // The number comes first, so that the checks cover all that led to it.
+        let declared = self.progress.as_ref().map(|it| it.declared()).transpose()?;
+        let Some(number) = declared.flatten() else { return Ok(()) };
+        self.check_machine(&family::descendants()?)?;
+        self.steps.ask();
+        let Some(progress) = &mut self.progress else { return Ok(()) };
+        progress.doubt = progress.doubt.or(self.steps.may_be_killed().then_some(Doubt::Killed));
+        Ok(progress.begin_copy(number, ran)?)
+    }
+
+    fn end_copy(&mut self) -> Result<(), Fault> {
+        if self.progress.as_mut().map_or(Ok(false), |it| it.end_copy())? {
+            // If the node has gone, the next reading shows it.
+            let _ = self.node.get_mut().write_all(&PROGRESSED);
         }
-        self.progress = Some(progress);
-        Ok((began.elapsed() * CHECKPOINT_SHARE).max(PATROL_GAP))
+        Ok(())
+    }
+
+    /// For a task that is over. Its end would take the copier with it, and leave a draft on the disk.
+    fn outwait_copy(&mut self) -> Result<(), Fault> {
+        if self.progress.as_ref().is_none_or(|it| it.copying().is_none()) {
+            return Ok(());
+        }
+        let suspended = family::suspend(self.leader);
+        self.end_copy()?;
+        Ok(suspended?)
     }
 
     fn answer_call(&mut self, called: PollFlags) -> Result<(), Fault> {
@@ -230,12 +246,16 @@ impl Watch<'_, '_> {
     }
 
     /// Does what the node has said, and returns for how long that kept the task suspended.
-    fn obey(&mut self) -> Result<Duration, Fault> {
-        if self.hear()? != SUSPEND {
+    fn obey(&mut self, ran: Duration) -> Result<Duration, Fault> {
+        if self.hear().is_ok_and(|word| word != SUSPEND) {
             return Ok(Duration::ZERO);
         }
         let since = Instant::now();
         family::suspend(self.leader)?;
+        // The node has gone, or may go before it resumes the task.
+        self.end_copy()?;
+        self.begin_copy(ran)?;
+        self.end_copy()?;
         while self.hear()? != RESUME {}
         family::resume()?;
         Ok(since.elapsed())

@@ -1,12 +1,18 @@
 //! Runs that go on after a shutdown.
 
+use std::cell::Cell;
 use std::fs;
+use std::future::pending;
+use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use corvid_core::fleet::Kind;
 use corvid_runner::{Doubt, Input, Outcome, Runner, Settings, checkpoint_bytes};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::watch;
 
 use crate::job::job;
-use crate::rig::{Rig, doubt, fails, kind, text, until};
+use crate::rig::{Rig, awaiting, doubt, fails, is_named, kind, processes_under, sure, text, until};
 
 /// A fresh run declares one checkpoint, half writes the next, and then does `next`.
 fn program(next: &str) -> Kind {
@@ -22,7 +28,7 @@ fn program(next: &str) -> Kind {
 fn long(rig: &Rig) -> Kind {
     fs::create_dir_all(rig.path("signs")).unwrap();
     let wait = format!("[ -e {} ] || sleep 600", rig.path("signs/again").display());
-    Kind { readable: vec![rig.path("signs")], ..program(&wait) }
+    program(&wait)
 }
 
 const FRAME: [(&str, &[u8]); 1] = [("raw/frame", b"one")];
@@ -118,4 +124,97 @@ pub async fn one_that_can_never_be_kept_fails_the_task() {
         fails(rig.run(&program(&format!("{next}; sleep 600")), &[]).await, cause);
         assert_eq!(checkpoint_bytes(&rig.path("tasks")), 0);
     }
+}
+
+pub async fn a_change_to_what_is_readable_begins_afresh() {
+    fn in_place(tables: &Path) {
+        let (path, time) = (tables.join("deep/a"), tables.join("deep/a").metadata().unwrap());
+        fs::write(&path, "2").unwrap();
+        fs::File::open(path).unwrap().set_modified(time.modified().unwrap()).unwrap();
+    }
+    fn relink(tables: &Path) {
+        fs::remove_file(tables.join("current")).unwrap();
+        symlink("deep/b", tables.join("current")).unwrap();
+    }
+    let changes: [(fn(&Path), _); 5] = [
+        (|_| (), "whole\n"),
+        (in_place, "fresh\n"),
+        (relink, "fresh\n"),
+        (|tables| fs::write(tables.join("deep/c"), "").unwrap(), "fresh\n"),
+        (|tables| fs::remove_file(tables.join("deep/b")).unwrap(), "fresh\n"),
+    ];
+    for (change, expected) in changes {
+        let mut rig = Rig::new();
+        let tables = rig.path("tables");
+        fs::create_dir_all(tables.join("deep")).unwrap();
+        for name in ["deep/a", "deep/b"] {
+            fs::write(tables.join(name), "1").unwrap();
+        }
+        symlink("deep/a", tables.join("current")).unwrap();
+        // The node's own files are closed to tasks, and the kernel's are new in each start.
+        let readable = vec![tables.clone(), rig.path("tasks"), "/proc".into()];
+        let kind = Kind { readable, ..long(&rig) };
+        shut_down_midway(&mut rig, &kind, "task").await;
+        change(&tables);
+        assert_eq!(text(rig.run(&kind, &FRAME).await), expected);
+        assert_eq!(checkpoint_bytes(&rig.path("tasks")), 0);
+    }
+}
+
+/// Runs a script with the output as `$0` and the folder as `$1`, and calls `kept` for each checkpoint.
+async fn run_and_note(rig: &Rig, script: &str, kept: impl Fn()) -> Outcome {
+    let (job, kind) = (job("task", &[]), kind(&["bash", "-c", script, "{output}", "{checkpoint}"]));
+    let never = watch::channel(false).1;
+    rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), never, kept).await
+}
+
+pub async fn keeping_one_cuts_no_write_to_a_pipe_short() {
+    let rig = Rig::new();
+    let script = format!(
+        "perl -e 'syswrite STDOUT, 1 x 1000001' | {{ read -n1; mkdir $1/complete-1; {}; wc -c > $0; }}",
+        awaiting(&rig.path("kept"))
+    );
+    let outcome = run_and_note(&rig, &script, || fs::write(rig.path("kept"), "").unwrap()).await;
+    assert_eq!(sure(outcome), b"1000000\n");
+}
+
+/// The step that runs Perl, and the process that traces it.
+fn traced_step(rig: &Rig) -> Option<(Pid, Pid)> {
+    let step = processes_under(rig.root.path()).into_iter().find(|it| is_named(it, "perl"))?;
+    let status = fs::read_to_string(step.join("status")).ok()?;
+    let id = |key| status.lines().find_map(|it| Pid::from_raw(it.strip_prefix(key)?.parse().ok()?));
+    id("Pid:\t").zip(id("TracerPid:\t"))
+}
+
+pub async fn steps_stay_traced_while_one_is_kept() {
+    let (rig, kept) = (Rig::new(), Cell::new(false));
+    let script = format!(
+        "perl -e '$SIG{{TERM}} = sub {{ exit }}; sleep 600' & {}; mkdir $1/complete-1; wait; touch $0",
+        awaiting(&rig.path("go"))
+    );
+    let signal = async {
+        until("it is traced", || traced_step(&rig).is_some()).await;
+        let (step, tracer) = traced_step(&rig).unwrap();
+        fs::write(rig.path("go"), "").unwrap();
+        until("it is kept", || kept.get()).await;
+        assert_eq!(traced_step(&rig), Some((step, tracer)));
+        kill_process(step, Signal::TERM).unwrap();
+    };
+    let (outcome, ()) = tokio::join!(run_and_note(&rig, &script, || kept.set(true)), signal);
+    assert_eq!(doubt(&outcome), Some(Doubt::Killed));
+}
+
+pub async fn one_that_follows_a_signal_from_outside_is_unsure() {
+    let rig = Rig::new();
+    let script = "if [ -d $1/complete-1 ]; then echo resumed > $0; exit; fi
+        perl -e '$SIG{TERM} = sub { exit }; sleep 600'; mkdir $1/complete-1; sleep 600";
+    let (job, kind) = (job("task", &[]), kind(&["sh", "-c", script, "{output}", "{checkpoint}"]));
+    let signal = async {
+        until("it is traced", || traced_step(&rig).is_some()).await;
+        kill_process(traced_step(&rig).unwrap().0, Signal::TERM).unwrap();
+        until("it is kept", || checkpoint_bytes(&rig.path("tasks")) > 0).await;
+    };
+    rig.runner.run(&job, &kind, Vec::new(), signal).await;
+    let outcome = rig.run(&kind, &[]).await;
+    assert_eq!((doubt(&outcome), &*text(outcome)), (Some(Doubt::Killed), "resumed\n"));
 }

@@ -78,6 +78,10 @@ fn main() -> ExitCode {
             a_damaged_one_is_not_resumed,
             a_run_is_unsure_if_one_that_it_goes_on_from_was,
             the_oldest_makes_way,
+            a_change_to_what_is_readable_begins_afresh,
+            keeping_one_cuts_no_write_to_a_pipe_short,
+            steps_stay_traced_while_one_is_kept,
+            one_that_follows_a_signal_from_outside_is_unsure,
             one_that_can_never_be_kept_fails_the_task,
         ],
         commands: [
@@ -168,6 +172,7 @@ fn main() -> ExitCode {
             access_follows_a_change_to_a_folder_that_had_long_been_quiet,
             the_shared_folders_are_as_new_after_any_task,
             kinds_that_take_turns_keep_their_sandboxes,
+            nothing_that_a_task_sets_on_its_folders_reaches_the_next,
         ],
         sandbox: [
             only_inputs_and_programs_are_readable,

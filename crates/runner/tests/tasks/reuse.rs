@@ -5,8 +5,9 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use corvid_core::fleet::Kind;
+use corvid_runner::{Runner, Settings};
 
-use crate::rig::{Rig, bash, play, text, until};
+use crate::rig::{Rig, bash, kind, play, text, until};
 
 /// The text of each of these files that a task can read.
 async fn read(rig: &Rig, files: &str) -> String {
@@ -92,4 +93,49 @@ pub async fn kinds_that_take_turns_keep_their_sandboxes() {
         assert!(seen[seen.len() - 1].starts_with(&format!("{name} ")), "{seen:?}");
     }
     assert_eq!(seen[1], seen[3], "nothing was mounted anew");
+}
+
+pub async fn nothing_that_a_task_sets_on_its_folders_reaches_the_next() {
+    let on_each_folder = |work: &str| {
+        let code = format!(
+            "import fcntl, os, struct, sys
+for folder in '.', '/tmp', '/dev/shm', '../out', '../in', '..':
+    try: {work}
+    except OSError as error: print(folder, error.strerror)"
+        );
+        kind(&["python3", "-c", &code, "{inputs}"])
+    };
+    // The numbers are those of FS_IOC_GETFLAGS and FS_IOC_SETFLAGS, and of `chattr +dA`.
+    let flags = "struct.unpack('i', fcntl.ioctl(os.open(folder, 0), 0x80086601, bytes(4)))[0]";
+    let look = on_each_folder(&format!(
+        "it = os.stat(folder); \
+         print(folder, os.listxattr(folder), it.st_mode, it.st_atime > 9, it.st_mtime > 9); \
+         print(os.stat(sys.argv[1]).st_mode, os.get_blocking(0)); print({flags}); \
+         print(os.stat(open(folder + '/new', 'w').name).st_mode)"
+    ));
+    let acl = "struct.pack('<I' + 'HHi' * 3, 2, 1, 7, -1, 4, 0, -1, 32, 0, -1)";
+    let large = vec![0; 17 << 20];
+    for (file_bytes, input) in [(u64::MAX, &b"1"[..]), (0, &large)] {
+        let rig = Rig::with(|_, settings| settings.file_bytes = file_bytes);
+        let new = text(rig.run(&look, &[("raw/a", input)]).await);
+        for change in [
+            &format!("os.setxattr(folder, 'system.posix_acl_default', {acl})"),
+            "os.setxattr(folder, 'user.note', b'earlier')",
+            &format!(
+                "fcntl.ioctl(os.open(folder, 0), 0x40086602, struct.pack('i', {flags} | 0xc0))"
+            ),
+            "os.utime(folder, (1, 1))",
+            "os.chmod(folder, 0o3777)",
+            "os.set_blocking(0, False)",
+        ] {
+            text(rig.run(&on_each_folder(change), &[]).await);
+            assert_eq!(text(rig.run(&look, &[("raw/a", input)]).await), new, "{change}");
+        }
+        // A new slot's folders would inherit it.
+        let above = format!("os.setxattr('../..', 'system.posix_acl_default', {acl})");
+        text(rig.run(&on_each_folder(&above), &[]).await);
+        let settings = Settings { file_bytes, ..Settings::new(rig.path("tasks")) };
+        let rig = Rig { runner: Runner::new(settings).unwrap(), root: rig.root };
+        assert_eq!(text(rig.run(&look, &[("raw/a", input)]).await), new);
+    }
 }

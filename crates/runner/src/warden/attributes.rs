@@ -1,0 +1,59 @@
+//! Takes from a folder all that a task can set on it, so that the next finds it as new.
+//!
+//! New folders for each run would need a new sandbox too, which costs more than a tiny task.
+
+use std::ffi::CStr;
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+use std::sync::LazyLock;
+
+use rustix::fs::{IFlags, Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{
+    flistxattr, flistxattr_query, fremovexattr, futimens, ioctl_getflags, ioctl_setflags,
+};
+
+/// Those of ioctl_iflags(2) that tell how a folder is stored, and that no call takes away:
+/// encrypted, indexed, with extents, and with its data inline. The last flag is that of a project's
+/// quota, which is the operator's.
+const LASTING_FLAGS: u32 = 0x800 | 0x1000 | 0x8_0000 | 0x1000_0000 | IFlags::PROJECT_INHERIT.bits();
+/// The labels that a security module gives every file.
+const LASTING_NAMES: &[u8] = b"security.";
+
+static GROUP: LazyLock<u32> = LazyLock::new(|| rustix::process::getegid().as_raw());
+
+/// The warden has every right that its tasks have. So what it is refused is no task's doing, and stays.
+pub fn reset(path: &Path, mode: u32) -> io::Result<()> {
+    let found = fs::metadata(path)?;
+    if found.mode() & 0o7777 != mode {
+        fs::set_permissions(path, Permissions::from_mode(mode))?;
+    }
+    if found.gid() != *GROUP {
+        let _ = chown(path, None, Some(*GROUP));
+    }
+    let folder = File::open(path)?;
+    if let Ok(flags) = ioctl_getflags(&folder)
+        && flags.bits() & !LASTING_FLAGS != 0
+    {
+        let _ = ioctl_setflags(&folder, IFlags::from_bits_retain(flags.bits() & LASTING_FLAGS));
+    }
+    if [found.atime(), found.mtime()] != [found.ctime(); 2] {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let _ = futimens(&folder, &Timestamps { last_access: now, last_modification: now });
+    }
+    remove_extended(&folder)
+}
+
+/// Access control lists are among them.
+fn remove_extended(folder: &File) -> io::Result<()> {
+    let Ok(length @ 1..) = flistxattr_query(folder) else { return Ok(()) };
+    let mut names = vec![0u8; length];
+    let length = flistxattr(folder, &mut names[..])?;
+    for name in names[..length].split_inclusive(|&it| it == 0).flat_map(CStr::from_bytes_with_nul) {
+        if !name.to_bytes().starts_with(LASTING_NAMES) {
+            let _ = fremovexattr(folder, name);
+        }
+    }
+    Ok(())
+}
