@@ -71,6 +71,8 @@ pub struct Kind {
     pub environment: BTreeMap<String, String>,
     /// The program fails if a write of its fails, so one run will do wherever it had to write.
     pub checks_writes: bool,
+    /// A pause cannot change its result, though its timers run on and a blocked write returns short.
+    pub suspendable: bool,
     /// This node lacks the program. It takes plans that use the kind, and leaves their tasks to
     /// others.
     pub absent: bool,

@@ -68,6 +68,7 @@ async fn an_urgent_task_suspends_a_long_one_which_then_goes_on() {
         command = ["bash", "-c", """echo $CORVID_CORES; now=$SECONDS
             while last=$now; now=$SECONDS; ((now - last < 11)); do sleep 0.05; done"""]
         cores = 2
+        suspendable = true
         memory = "200 MB"
         limits.time = "10s"
         [kind.urgent]

@@ -88,6 +88,7 @@ struct KindTable {
     #[serde(default)]
     environment: BTreeMap<String, Word>,
     checks_writes: Option<bool>,
+    suspendable: Option<bool>,
 }
 
 #[derive(Default, Deserialize)]
@@ -302,11 +303,19 @@ impl KindTable {
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
         let (command, needs) = (self.command, needs.read(plain, fleet)?);
-        let checks_writes = self.checks_writes.unwrap_or(is_built_in(command.as_deref()));
-        let absent = false;
+        let is_built_in = is_built_in(command.as_deref());
         let prints = !command.iter().flatten().any(|word| word.contains("{output}"));
-        let kind =
-            Kind { version, command, limits, needs, readable, environment, checks_writes, absent };
+        let kind = Kind {
+            version,
+            command,
+            limits,
+            needs,
+            readable,
+            environment,
+            checks_writes: self.checks_writes.unwrap_or(is_built_in),
+            suspendable: self.suspendable.unwrap_or(is_built_in),
+            absent: false,
+        };
         if prints && kind.keeps_checkpoints() {
             let cause = "{checkpoint} needs {output}, since what an earlier run printed is lost";
             return Err(Flaw::at("command", cause));
@@ -377,17 +386,19 @@ fn check_label(name: &str) -> Result<(), String> {
 }
 
 #[test]
-fn only_built_in_programs_are_taken_to_check_their_writes() {
-    for (keys, checks_writes) in [
-        ("command = ['corvid', 'kind', 'stereo']", true),
-        ("command = ['corvid', 'kind', 'stereo']\nchecks_writes = false", false),
-        ("command = ['mesh', 'kind']", false),
-        ("command = ['mesh']\nchecks_writes = true", true),
-        ("synthetic = true", true),
+fn only_built_in_programs_are_taken_to_check_their_writes_or_bear_a_pause() {
+    for (keys, checks_writes, suspendable) in [
+        ("command = ['corvid', 'kind', 'stereo']", true, true),
+        ("command = ['corvid', 'kind', 'stereo']\nchecks_writes = false", false, true),
+        ("command = ['mesh', 'kind']", false, false),
+        ("command = ['mesh']\nchecks_writes = true", true, false),
+        ("command = ['mesh']\nsuspendable = true", false, true),
+        ("synthetic = true", true, true),
     ] {
         let node = "[[node]]\nname = 'a'\nrole = 'rover'\nstorage = '1 GB'\nslots = 1";
         let text = format!("name = 'f'\nmax_drift_ppm = 1\n{node}\n[kind.k]\n{keys}");
         let fleet = parse_fleet(&Source::new("fleet.toml", &text)).unwrap();
         assert_eq!(fleet.kinds["k"].checks_writes, checks_writes, "{keys}");
+        assert_eq!(fleet.kinds["k"].suspendable, suspendable, "{keys}");
     }
 }

@@ -1,7 +1,8 @@
 //! When running jobs give way to a lane that waits for their slots.
 //!
-//! Suspending a job costs it only time, but it keeps its memory and its lease runs on. So it is done
-//! only where waiting would use up much of the time that the urgent lane can spare.
+//! Suspending a job costs it only time, but it keeps its memory and its lease runs on. Stopping one
+//! costs its work. So a job gives way only where waiting would use up much of the time that the
+//! urgent lane can spare.
 
 use std::cmp::Reverse;
 
@@ -25,7 +26,8 @@ pub fn victims(routes: &mut Routes, view: &View<'_>, lane: &Lane, jobs: &[Occupa
     let slack = |job: &Occupant| job.urgency.due.saturating_sub(now + job.left);
     // Among equal priorities, one task on time is no better than another.
     let may_yield = |job: &Occupant| {
-        let can_wait = slack(job) as f64 >= runtime.max(work / f64::from(view.load.slots.max(1)));
+        let can_wait = slack(job).saturating_sub(job.at_stake()) as f64
+            >= runtime.max(work / f64::from(view.load.slots.max(1)));
         job.rank(now) < urgency.rank(now)
             && (can_wait || job.urgency.priority < urgency.priority || slack(job) == 0)
     };
@@ -47,7 +49,9 @@ pub fn victims(routes: &mut Routes, view: &View<'_>, lane: &Lane, jobs: &[Occupa
         return Vec::new();
     }
     let mut victims: Vec<_> = (0..jobs.len()).filter(|&k| may_yield(&jobs[k])).collect();
-    victims.sort_by_key(|&k| (jobs[k].rank(now), Reverse(jobs[k].left), jobs[k].ran));
+    victims.sort_by_key(|&k| {
+        (jobs[k].rank(now), jobs[k].at_stake(), Reverse(jobs[k].left), jobs[k].ran)
+    });
     victims
 }
 

@@ -89,9 +89,16 @@ pub struct Occupant {
     pub ran: Millis,
     /// How much longer it is expected to take.
     pub left: Millis,
+    /// If not, it gives way by beginning again later.
+    pub suspendable: bool,
 }
 
 impl Occupant {
+    /// The work that it may have to do again if it gives way.
+    pub fn at_stake(&self) -> Millis {
+        if self.suspendable { 0 } else { self.ran }
+    }
+
     /// As [`Urgency::rank`], but a job that will end after its deadline is late already.
     pub fn rank(&self, now: Millis) -> (bool, u8, Reverse<Millis>) {
         self.urgency.rank(now.saturating_add(self.left))

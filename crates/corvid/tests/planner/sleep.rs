@@ -20,6 +20,7 @@ slots = 0
 
 [kind.steps]
 checks_writes = true
+suspendable = true
 command = ["sh", "-ec", """
 n=$(cat $1/complete-*/n || echo 0)
 [ $n -lt 3 ] || { echo $n steps > $0; exit; }

@@ -88,8 +88,11 @@ impl World {
 
     pub(super) fn suspend_job(&mut self, id: NodeId, job: JobId) {
         let time = self.time;
-        if let Some(running) = self.process(id).jobs.get_mut(&job) {
-            running.left = Some(running.ends.saturating_sub(time));
+        let Some(running) = self.process(id).jobs.get_mut(&job) else { return };
+        running.left = Some(running.ends.saturating_sub(time));
+        let Job { name, kind, .. } = running.job.clone();
+        if !self.setting.scenario.fleet.kinds.get(&kind).is_some_and(|it| it.suspendable) {
+            self.breach(id, format!("suspended {name}, whose result a pause may change"));
         }
     }
 

@@ -1,6 +1,7 @@
 //! Rovers that state when they are awake and what they may spend, and throttles on running tasks.
 
 use corvid_core::ids::{NodeId, TaskId};
+use corvid_core::io::Command;
 use corvid_core::node::inspect::Wait;
 use corvid_core::time::{HOUR, MINUTE, Millis, SOL};
 use corvid_formats::scenario::FaultKind;
@@ -25,11 +26,14 @@ fn tasks(count: u32, kind: &str, runtime: &str, keys: &str) -> String {
     )
 }
 
-/// A rover with these keys and three landers, all linked. The kind `long` keeps checkpoints.
+/// A rover with these keys and three landers, all linked. The kinds `long` and `brittle-long` keep
+/// checkpoints, and the brittle ones bear no pause.
 fn basin(keys: &str, plan: &str) -> Simulation {
-    let long = "[kind.long]\ncommand = ['dem', '{checkpoint}', '{output}']";
+    let kinds = "[kind.long]\ncommand = ['dem', '{checkpoint}', '{output}']\nsuspendable = true
+        [kind.brittle-long]\ncommand = ['dem', '{checkpoint}', '{output}']
+        [kind.brittle]\ncommand = ['dem']";
     let script =
-        Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}\n{long}"));
+        Script::new().nodes("rover", 1, &format!("storage = '64 GB'\nslots = 1\n{keys}\n{kinds}"));
     let mut world = script.landers(3).submit("lander-1", plan).start();
     world.connect_all(&ALL, FAST);
     world
@@ -199,6 +203,91 @@ fn a_throttle_that_outlasts_the_deadline_gives_a_run_to_another_node() -> Outcom
     world.run_until(2 * HOUR)?;
     assert_eq!(finals(&world), 0);
     assert!(world.wait_for(HOUR, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
+
+/// Throttles the rover for the last 8 hours of each day, until the task is final. Gives the nearest hour.
+fn hour_of_end_under_daily_throttles(kind: &str, runtime: &str) -> u64 {
+    let mut world = basin("", &tasks(1, kind, runtime, &format!("{TIED}\ndeadline = '9 sol'")));
+    for day in 0..8 {
+        world.run_until(day * 24 * HOUR).unwrap();
+        if world.wait_for(16 * HOUR, |world| finals(world) == 1).unwrap() {
+            break;
+        }
+        world.stand_still(ROVER, 8 * HOUR).unwrap();
+        if world.wait_for(8 * HOUR - MINUTE, |world| finals(world) == 1).unwrap() {
+            break;
+        }
+    }
+    let hour = (world.now() + HOUR / 2) / HOUR;
+    assert_eq!((lost_runs(&world), audited(world).on_time), (0, 1));
+    hour
+}
+
+#[test]
+fn throttles_stop_a_run_that_bears_no_pause_until_it_has_lost_its_runtime() {
+    assert_eq!(hour_of_end_under_daily_throttles("brittle", "30h"), 48 + 30);
+}
+
+#[test]
+fn throttles_stop_a_run_that_keeps_checkpoints_every_time() {
+    assert_eq!(hour_of_end_under_daily_throttles("brittle-long", "100h"), 6 * 24 + 4);
+}
+
+#[test]
+fn a_throttle_stops_only_the_runs_that_are_too_many() -> Outcome {
+    let keys = "storage = '64 GB'\nslots = 3\n[kind.brittle]\ncommand = ['dem']";
+    let script = Script::new().nodes("rover", 1, keys).landers(3);
+    let mut world = script.submit("lander-1", &tasks(3, "brittle", "3h", TIED)).start();
+    world.connect_all(&ALL, FAST);
+    world.run_until(HOUR)?;
+    world.command(ROVER, Command::Throttle { node: ROVER, slots: 2, after: 0, lasting: SOL })?;
+    world.run_until(3 * HOUR + 10 * MINUTE)?;
+    assert_eq!(finals(&world), 2);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_spent_budget_stops_a_run_that_bears_no_pause_and_keeps_checkpoints() -> Outcome {
+    let mut world = basin("slot_hours = 2", &tasks(1, "brittle-long", "3h", TIED));
+    world.run_until(SOL - HOUR)?;
+    assert_eq!(wait_of(&world, 0), Wait::Budget);
+    assert!(world.wait_for(140 * MINUTE, |world| finals(world) == 1)?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_run_that_bears_no_pause_gives_way_to_urgent_work_and_still_ends() -> Outcome {
+    let urgent = |k: u64| {
+        let keys =
+            format!("{TIED}\npriority = 9\ninputs = ['raw/{k}']\ndeadline = '{}m'", k * 50 + 20);
+        tasks(1, "work", "1m", &keys).replace("t/", &format!("urgent-{k}/"))
+    };
+    let plan = tasks(1, "brittle", "3h", TIED) + &String::from_iter((1..=8).map(urgent));
+    let (mut world, mut served) = (basin("", &plan), Vec::new());
+    for k in 1..=8 {
+        world.run_until(k * 50 * MINUTE)?;
+        world.put_now(ROVER, &format!("raw/{k}"), 10)?;
+        world.run_for(10 * MINUTE)?;
+        served.extend(world.audit().is_final(&format!("urgent-{k}/1")).then_some(k));
+    }
+    assert_eq!((served, finals(&world)), (vec![1, 2, 3, 4, 8], 1));
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_run_is_not_made_late_for_its_own_priority_by_beginning_again() -> Outcome {
+    let other = format!("{TIED}\ninputs = ['raw/go']\ndeadline = '150m'");
+    let plan = tasks(1, "brittle", "3h", &format!("{TIED}\ndeadline = '4h'"))
+        + &tasks(1, "work", "1m", &other).replace("t/", "other/");
+    let mut world = basin("", &plan);
+    world.run_until(2 * HOUR)?;
+    world.put_now(ROVER, "raw/go", 10)?;
+    assert!(world.wait_for(70 * MINUTE, |world| finals(world) == 1)?);
     audited(world);
     Ok(())
 }

@@ -6,6 +6,7 @@ mod measuring;
 mod occupancy;
 mod power;
 mod starting;
+mod stopping;
 
 use std::collections::BTreeMap;
 
@@ -48,6 +49,8 @@ pub struct Slots {
     opening: Vec<PackId>,
     occupancy: Occupancy,
     waiting: Waiting,
+    /// The running time that [stopping] has cost each task since its last checkpoint.
+    lost_to_stops: BTreeMap<TaskId, Millis>,
     measurements: Measurements,
     meter: Meter,
     started: u64,
@@ -275,10 +278,11 @@ impl WorkMut<'_> {
             _ = self.storage_mut().evict_for(expected.output_bytes, Tenant::Output);
         }
         let (width, left) = (share.width(self.cx.spec()), self.local_runtime(expected.runtime));
+        let suspendable = self.cx.fleet.kinds.get(&block.kind).is_some_and(|it| it.suspendable);
         self.work.slots.occupancy.occupy(
             id,
             share,
-            Occupant { urgency, width, ran: 0, left },
+            Occupant { urgency, width, ran: 0, left, suspendable },
             self.cx.now,
         );
         self.review_duties(task.plan, task.alone());

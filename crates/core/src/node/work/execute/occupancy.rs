@@ -75,7 +75,7 @@ impl Grant {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Clearance {
     pub suspend: Vec<JobId>,
-    /// Their memory is needed too, so their progress is lost.
+    /// Their memory is needed too, or they bear no pause, so their progress is lost.
     pub stop: Vec<JobId>,
 }
 
@@ -93,6 +93,19 @@ impl Occupancy {
     /// Returns for how long the job ran, leaving out the time that it was suspended.
     pub fn leave(&mut self, job: JobId, now: Millis) -> Millis {
         self.grants.remove(&job).map_or(0, |grant| grant.ran(now))
+    }
+
+    /// How long the job was expected to take at its start.
+    pub fn runtime(&self, job: JobId) -> Millis {
+        self.grants[&job].job.left
+    }
+
+    pub fn ran(&self, job: JobId, now: Millis) -> Millis {
+        self.grants[&job].ran(now)
+    }
+
+    pub fn cores(&self, job: JobId) -> u32 {
+        self.grants[&job].share.cores
     }
 
     pub fn stop(&mut self, job: JobId) {
@@ -160,7 +173,7 @@ impl Occupancy {
     }
 
     /// The fewest of the `victims`, taken in order, that make room for a share. Those that `may_stop`
-    /// are stopped where their memory is needed, and the rest are suspended.
+    /// are stopped where their memory is needed or they cannot be suspended.
     pub fn clear(
         &self,
         share: Share,
@@ -179,11 +192,18 @@ impl Occupancy {
                 clearance.stop.push(job);
             }
         }
-        for &job in victims.iter().filter(|job| !clearance.stop.contains(job)) {
-            if used.cores > room.cores && suspended < SUSPENDED_A_SLOT * room.cores as usize {
-                used.cores -= self.grants[&job].share.cores;
+        for &job in victims {
+            if used.cores <= room.cores || clearance.stop.contains(&job) {
+                continue;
+            }
+            let grant = &self.grants[&job];
+            if grant.job.suspendable && suspended < SUSPENDED_A_SLOT * room.cores as usize {
+                used.cores -= grant.share.cores;
                 suspended += 1;
                 clearance.suspend.push(job);
+            } else if !grant.job.suspendable && may_stop(job) {
+                used.cores -= grant.share.cores;
+                clearance.stop.push(job);
             }
         }
         room.covers(used).then_some(clearance)

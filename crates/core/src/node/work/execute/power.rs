@@ -17,7 +17,7 @@ use crate::time::{MINUTE, Millis, SOL};
 const LEEWAY: Millis = 10 * MINUTE;
 /// A power cut makes a node forget what it has spent in at most this time.
 const SAVING_GAP: Millis = 5 * MINUTE;
-/// A job that should end within this time is not suspended.
+/// A job that should end within this time is left to.
 const LAST_STRETCH: Millis = MINUTE;
 
 #[derive(Debug, Default)]
@@ -105,9 +105,12 @@ impl WorkMut<'_> {
         self.work.slots.meter.spending = spending;
     }
 
-    /// A task that gets further in each run will finish however often the node goes down.
+    /// A task that gets further in each run will finish however often it is cut short.
     pub fn job_progressed(&mut self, id: JobId) {
-        self.work.slots.jobs.entry(id).and_modify(|job| job.listed = false);
+        if let Some(job) = self.work.slots.jobs.get_mut(&id) {
+            job.listed = false;
+            self.work.slots.lost_to_stops.remove(&job.lineage.task);
+        }
     }
 
     pub(super) fn curfew(&self, task: TaskId) -> Option<Curfew> {
@@ -163,7 +166,7 @@ impl WorkMut<'_> {
         self.cx.is_due(bedtime.saturating_sub(LEEWAY))
     }
 
-    /// Suspends the least urgent jobs that a throttle has no slots for. A spent budget suspends only
+    /// Halts the least urgent jobs that a throttle has no slots for. A spent budget halts only
     /// those whose work will outlast the night.
     pub(super) fn shed_jobs(&mut self) {
         let (throttle, is_spent) =
@@ -172,32 +175,47 @@ impl WorkMut<'_> {
             return;
         }
         let mut jobs = Vec::from_iter(self.work.slots.occupancy.occupants(self.cx.now));
-        let ending = jobs.extract_if(.., |(_, job)| job.left <= LAST_STRETCH);
-        let ending: u32 = ending.map(|(_, job)| u32::from(job.width)).sum();
-        if ending > 0 {
+        if jobs.extract_if(.., |(_, job)| job.left <= LAST_STRETCH).count() > 0 {
             self.cx.wake_at(self.cx.now + LAST_STRETCH);
         }
-        jobs.sort_by_key(|(_, job)| job.rank(self.cx.mission_time()));
+        jobs.sort_by_key(|(_, job)| (job.rank(self.cx.mission_time()), job.at_stake()));
+        let mut lasting: u32 =
+            jobs.iter().map(|&(id, _)| self.work.slots.occupancy.cores(id)).sum();
         for (id, job) in jobs {
-            let lasting = self.work.slots.running().saturating_sub(ending);
-            if let Some((_, until)) = throttle.filter(|&(slots, _)| lasting > slots) {
-                self.set_aside(id, job, until);
-            } else if is_spent && self.work.slots.jobs[&id].keeps_checkpoints {
-                self.work.slots.occupancy.suspend(id);
+            let is_halted = match throttle.filter(|&(slots, _)| lasting > slots) {
+                Some((_, until)) if self.is_better_elsewhere(id, job, until) => {
+                    self.stop_for_now(id);
+                    true
+                }
+                Some(_) => self.halt(id, job),
+                None => {
+                    is_spent && self.work.slots.jobs[&id].keeps_checkpoints && self.halt(id, job)
+                }
+            };
+            if is_halted {
+                lasting -= self.work.slots.occupancy.cores(id);
             }
         }
     }
 
+    /// Tells whether the job could be suspended or stopped.
+    fn halt(&mut self, id: JobId, job: Occupant) -> bool {
+        if job.suspendable {
+            self.work.slots.occupancy.suspend(id);
+        } else if self.may_stop(id) {
+            self.stop_for_now(id);
+        } else {
+            return false;
+        }
+        true
+    }
+
     /// A suspended job cannot be handed on. So one is given up if only another node can be in time.
-    fn set_aside(&mut self, id: JobId, job: Occupant, until: Millis) {
+    fn is_better_elsewhere(&self, id: JobId, job: Occupant, until: Millis) -> bool {
         let task = self.work.slots.jobs[&id].lineage.task;
         let slack = job.urgency.due.saturating_sub(self.cx.mission_time().saturating_add(job.left));
         let demand = self.plans[&task.plan].plan.block(task.index).demand(&self.cx.fleet);
         let has_stand_in = self.cx.hosts(demand).any(|host| host != self.cx.me);
-        if has_stand_in && job.ran < slack && slack < until.saturating_sub(self.cx.now) {
-            self.work.slots.stop(task, &mut self.cx.step.effects);
-        } else {
-            self.work.slots.occupancy.suspend(id);
-        }
+        has_stand_in && job.ran < slack && slack < until.saturating_sub(self.cx.now)
     }
 }

@@ -17,8 +17,6 @@ use crate::node::work::lost_runs::must_run_alone;
 use crate::policy::{Lane, LaneId, Urgency};
 use crate::time::Millis;
 
-/// A task that has been stopped this often for the sake of others is left to finish.
-const MOST_STOPS: u8 = 2;
 /// The policy is asked about a waiting lane again after this share of the time to its deadline.
 const ASKING_SHARE: u64 = 32;
 const LEAST_ASKING_GAP: Millis = 100;
@@ -36,7 +34,6 @@ pub struct Waiting {
     /// When to ask again whether each lane should pre-empt.
     ask_at: BTreeMap<LaneId, Millis>,
     look_at: Millis,
-    stops: BTreeMap<TaskId, u8>,
 }
 
 /// What is next in line for cores, but does not fit yet.
@@ -253,22 +250,15 @@ impl WorkMut<'_> {
         let Some(task) = self.next_in_lane(lane).filter(can_start) else {
             return false;
         };
-        let task_of = |job| self.work.slots.jobs[&job].lineage.task;
-        let stops = &self.work.slots.waiting.stops;
-        let may_stop = |job| stops.get(&task_of(job)).is_none_or(|&stops| stops < MOST_STOPS);
+        let may_stop = |job| self.may_stop(job);
         let (share, room) = (self.share_of(task), self.room_for_jobs());
         let Some(clearance) = self.work.slots.occupancy.clear(share, room, victims, may_stop)
         else {
             return false;
         };
-        let stopped: Vec<_> = clearance.stop.iter().map(|&job| task_of(job)).collect();
         let is_new = self.work.slots.waiting.reserved.replace(task) != Some(task);
         clearance.suspend.iter().for_each(|&job| self.work.slots.occupancy.suspend(job));
-        self.work.slots.waiting.stops.retain(|&task, _| self.work.agenda.get(task).is_some());
-        for &task in &stopped {
-            *self.work.slots.waiting.stops.entry(task).or_default() += 1;
-            self.work.slots.stop(task, &mut self.cx.step.effects);
-        }
-        is_new || !clearance.suspend.is_empty() || !stopped.is_empty()
+        clearance.stop.iter().for_each(|&job| self.stop_for_now(job));
+        is_new || !clearance.suspend.is_empty() || !clearance.stop.is_empty()
     }
 }
