@@ -129,3 +129,30 @@ fn a_sure_run_needs_no_second() {
     assert!(is_accepted_whole(&mut bench, task));
     assert_eq!(bench.runs.len(), 1);
 }
+
+/// Only node 5 may run it, and only its first run is unsure.
+fn after_one_unsure_run(is_cut: bool) -> (Bench, TaskId) {
+    let (mut bench, task) = waiting(Some(vec![NodeId(5)]));
+    bench.put(5, "raw/go", "go");
+    run(&mut bench, is_cut);
+    bench.unsure.clear();
+    bench.drain();
+    (bench, task)
+}
+
+#[test]
+fn one_cut_run_does_not_fail_a_task_on_its_only_node() {
+    let (mut bench, task) = after_one_unsure_run(true);
+    bench.slow_jobs = false;
+    assert!(is_accepted_whole(&mut bench, task));
+    assert_eq!(bench.runs.len(), 3);
+}
+
+#[test]
+fn a_node_never_outvotes_a_sure_run_of_its_own() {
+    let (mut bench, task) = after_one_unsure_run(false);
+    run(&mut bench, true);
+    bench.slow_jobs = false;
+    let stage = |bench: &Bench| bench.hosts[0].node.inspect(bench.now).task(task).unwrap().stage;
+    assert!(bench.run_until(|bench| stage(bench).is_stopped()));
+}

@@ -24,8 +24,11 @@ impl TaskCell {
         if verify {
             self.confirmed(run)
         } else if self.flagged() {
-            // A node never outvotes another by repeating itself.
-            self.confirmed(run) || self.lone_unsure_maker().is_some() && is_repeated()
+            // By repeating itself, a node outvotes only unsure runs of its own.
+            let equals = self.equals_of(run);
+            let may_outvote = self.lone_unsure_maker().is_some()
+                && self.results().all(|it| it.id.is_unsure() || equals.contains(&it.id));
+            self.confirmed(run) || may_outvote && is_repeated()
         } else {
             !run.is_unsure() || is_repeated()
         }
@@ -36,10 +39,11 @@ impl TaskCell {
         self.results().next().is_some() && !self.results().any(|it| self.is_trusted(it.id, verify))
     }
 
-    /// The node that made all the results, if they are all unsure.
+    /// The node that made all the results, if any of them is unsure.
     fn lone_unsure_maker(&self) -> Option<NodeId> {
         let node = self.results().next()?.id.start.node;
-        self.results().all(|run| run.id.is_unsure() && run.id.start.node == node).then_some(node)
+        let is_lone = self.results().all(|run| run.id.start.node == node);
+        (is_lone && self.results().any(|run| run.id.is_unsure())).then_some(node)
     }
 
     /// Whether this result spares the task another run.
