@@ -127,6 +127,26 @@ pub async fn out_of_inodes(rig: &Rig, disk: &Path) {
     assert_eq!(text(Rig::on_disk(&disk.join("last")).run(&small, &[]).await), "1\n");
 }
 
+pub async fn inodes_that_run_out_between_two_checks_cut_nothing() {
+    play("briefly-out-of-inodes", "mount -t tmpfs -o size=4g,nr_inodes=32k tmpfs $1");
+}
+
+/// There are enough for the checks before and after, and room for all the bytes that a task may keep.
+pub async fn briefly_out_of_inodes(disk: &Path) {
+    let rig = Rig::on_disk(disk);
+    assert_eq!(text(between_two_checks(&rig, disk, bash, "echo 1 > a; cat a", || ()).await), "1\n");
+    for write in ["echo", ":"] {
+        let work = format!(
+            "mkdir t; for k in {{1..40000}}; do {write} > t/$k; done 2>&-; ls t | wc -l; rm -r t"
+        );
+        let outcome = between_two_checks(&rig, disk, bash, &work, || ()).await;
+        if !is_given_up(&outcome) {
+            // A kernel may take the limit and not keep to it.
+            assert_eq!(text(outcome), "40000\n", "{write}");
+        }
+    }
+}
+
 pub async fn a_file_system_that_reports_no_room_or_inodes_is_not_taken_for_full() {
     play("uncounted", "mount -t tmpfs -o size=0,nr_inodes=0 tmpfs $1");
 }
