@@ -13,6 +13,7 @@ use corvid_store::{CHUNK_BYTES, Reader, StagedBytes, Store};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::checkpoints;
 use crate::handle::{Answer, Handle, INLINE_BYTES, on_disk};
 
 /// A job that this node could not carry out keeps its slot this long, so that a lasting cause,
@@ -93,6 +94,7 @@ impl Jobs {
             let runner = runner.clone();
             runtime.spawn_blocking(move || tell_whether_sure(&runner));
         }
+        runtime.spawn(checkpoints::sweep(handle.clone()));
         let slots = Arc::new(Semaphore::new(slots));
         Self { handle, runner, runtime, slots, running: HashMap::new() }
     }
@@ -189,7 +191,11 @@ async fn run(
     }
     let store = handle.store();
     let stop = async { drop(stopped.await) };
-    let progressed = || handle.tell(Event::Progressed(job.id));
+    let progressed = || {
+        handle.tell(Event::Progressed(job.id));
+        // Until that is committed, a power cut would count against the task.
+        handle.checkpoint();
+    };
     let mut outcome =
         runner.run_suspendably(job, kind, inputs(readers)?, stop, suspended, progressed).await;
     taken.lock().take();

@@ -8,6 +8,7 @@
 mod allocator;
 mod api;
 pub mod charter;
+mod checkpoints;
 mod clearing;
 pub mod clock;
 mod counters;

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use corvid_core::fleet::Kind;
+use corvid_core::ids::{PlanId, TaskId};
 use corvid_core::io::Job;
 use rustix::fs::{FsWord, statfs};
 use serde::{Deserialize, Serialize};
@@ -61,8 +62,8 @@ impl Locker {
         let task = (job.task, &job.name, &job.args, inputs, &job.files, job.share.cores);
         let all = protocol::encode(&(program, kind.checks_writes, task)).expect("it is plain data");
         let key = blake3::hash(&all);
-        let (name, allowance) = (key.to_string(), settings.checkpoints);
-        Self { name, key: key.into(), access: access.clone(), allowance }
+        let name = format!("{:016x}-{}-{key}", u64::from_be_bytes(job.task.plan.0), job.task.index);
+        Self { name, key: key.into(), access: access.clone(), allowance: settings.checkpoints }
     }
 
     /// Ties checkpoints to the readable files as they are now. Call it once, before the program starts.
@@ -171,4 +172,16 @@ fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<>
 /// What the checkpoints take of the disk, given the runner's folder.
 pub fn checkpoint_bytes(dir: &Path) -> u64 {
     files(&dir.join(FOLDER)).map(|(_, file)| file.len()).sum()
+}
+
+/// The file of each checkpoint with its task, given the runner's folder. To delete one costs only time.
+pub fn checkpoint_files(dir: &Path) -> Vec<(PathBuf, TaskId)> {
+    let task_of = |path: &Path| {
+        let mut parts = path.file_name()?.to_str()?.split('-');
+        let plan = PlanId(u64::from_str_radix(parts.next()?, 16).ok()?.to_be_bytes());
+        Some(TaskId { plan, index: parts.next()?.parse().ok()? })
+    };
+    files(&dir.join(FOLDER))
+        .filter_map(|(path, _)| task_of(&path).map(|task| (path, task)))
+        .collect()
 }

@@ -29,7 +29,7 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tempfile::TempPath;
 use tokio::sync::watch;
 
-pub use crate::checkpoints::{Allowance, checkpoint_bytes};
+pub use crate::checkpoints::{Allowance, checkpoint_bytes, checkpoint_files};
 pub use crate::doubt::Doubt;
 use crate::protocol::Verdict;
 use crate::slot::Slot;
@@ -188,7 +188,8 @@ impl Runner {
     }
 
     /// As [`run`](Self::run), but the job's processes and its time limit stand still while
-    /// `suspended` has been changed to true. It calls `progressed` for each checkpoint that is durable.
+    /// `suspended` has been changed to true, which is safe only if the kind is [`Kind::suspendable`].
+    /// It calls `progressed` for each checkpoint that is durable.
     pub async fn run_suspendably(
         &self,
         job: &Job,

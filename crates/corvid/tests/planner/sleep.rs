@@ -71,3 +71,15 @@ fn the_home_sees_a_long_run_while_its_holder_is_in_contact() {
     basin.isolate("rover");
     basin.until("lander-1", "tasks long", |ran| ran.mentions("waiting"));
 }
+
+#[test]
+fn the_checkpoint_of_a_task_that_will_not_run_again_is_deleted() {
+    let basin = Basin::with(FLEET);
+    submit(&basin, "steps").exits(0);
+    let folder = basin.fleet.node("rover").settings().data.join("work/checkpoints");
+    let kept = || folder.read_dir().map_or(0, Iterator::count);
+    basin.until("rover", "why dem", |_| kept() == 1);
+    basin.run("rover", "cancel long").exits(0);
+    basin.restart("rover");
+    basin.until("rover", "why dem", |_| kept() == 0);
+}
