@@ -17,13 +17,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
 | A backlog [pauses for up to half an hour](letters-on-real-nodes.md#what-is-open) behind a small relay whose links are idle | Seen |
 | Packs are [sent again](letters-on-real-nodes.md#what-is-open) if their letters come in reverse, and over and over while the reader's spool cannot be written | Seen |
-| A program's own timers run on while a [throttle](../docs/power.md#throttles) suspends it. If `timeout` then ends a step and the script goes on, the cut output is accepted | Seen |
-| Suspending a run cuts a blocked write to a pipe short. If the program does not notice, as `python3 -u` does not, the cut output is accepted | Seen |
-| Keeping a [checkpoint](../docs/power.md#checkpoints) cuts such a write in the same way | Seen |
-| In a task that makes a checkpoint every 100 ms, a step can catch a `SIGTERM` from outside unseen, and the cut output is accepted | Seen in one try of six |
-| Extended attributes and default ACLs that a task sets on its folders reach the slot's later tasks. An ACL changes the modes of their files and inputs | Seen |
-| A checkpoint is resumed after a file in a `readable` folder has changed under the same `version`. The result mixes old and new | Seen |
-| A node that is killed within about a second of a run's first checkpoint can count that against the task. After five such kills the task waited for its retry, which is hours later | Seen three times |
-| If only one node can run a task, one signal from outside can fail it. The unsure run and the next differ, there is no third, and `why` blames the program | Seen five times |
-| The checkpoint of a task that failed because its kind's `version` changed stays on the disk. Newer ones should push it out | Seen once |
-| The test of 200 empty files ends at the run's first check, so nothing tests inodes that run out between two checks | Read |
+| A `SIGSTOP` that somebody else sends to a task [cuts a blocked write short](pausing-a-run.md#what-is-left), and the run stays sure | Read |

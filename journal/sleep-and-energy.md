@@ -49,3 +49,5 @@ The rules were not measured apart. On real nodes, the manual's script finished a
 - The outlook knows neither how far a checkpoint has got, nor what a node has spent. The ceiling and the roofline ignore `slot_hours`.
 - A lone rover with a wrong clock and wakes of unequal lengths counts the ends of its shorter wakes as lost runs.
 - The checkpoint of a task that ended elsewhere stays until newer ones push it out.
+
+Suspending any kind, and pausing a task for its checkpoint, [gave wrong answers](pausing-a-run.md) and were replaced.
