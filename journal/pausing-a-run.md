@@ -38,6 +38,8 @@ The worst case is still under two runtimes. Simulated, under a throttle of 8 hou
 
 Reading the code showed another fault. A job that is stopping keeps its cores until the driver answers, so a throttle from three slots to two would have stopped all three.
 
+A `SIGSTOP` from outside does the same harm as ours, and had been listed as harmless. It now makes the run unsure.
+
 ## Checkpoints
 
 | Option | Verdict |
@@ -73,7 +75,8 @@ It may now run again if any is unsure. Its repeated result counts if every sure 
 ## What is left
 
 - An update of the system's folders between two runs is not seen, unless they are named in `readable`.
-- A `SIGSTOP` from outside the node cuts a blocked write as ours did. So may a suspend of the whole machine.
+- A frozen container or a suspended machine goes unseen. So does an outside `SIGSTOP` of an untraced step, or of the first process between two checks.
+  Two runs that outsiders pause alike can confirm each other.
 - Lost time is counted in memory. A task that is throttled in every start of its node, and has neither key nor checkpoints, never ends there.
 - A task that is stopped may be handed to a neighbour, which has no checkpoint of it.
 - Process ids and inode numbers go on from run to run. Without namespaces, a task can `renice` its warden.

@@ -12,7 +12,8 @@ use std::{fs, io};
 
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, kill_process_group, wait, waitpid,
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus, getpid, kill_process,
+    kill_process_group, wait, waitid, waitpid,
 };
 
 use crate::machine;
@@ -180,6 +181,12 @@ pub fn suspend(leader: Pid) -> io::Result<()> {
             return Ok(());
         }
     }
+}
+
+/// Whether a child of the warden stands still, for a stop that has not been told before.
+pub fn has_stopped(child: Pid) -> bool {
+    waitid(WaitId::Pid(child), WaitIdOptions::STOPPED | WaitIdOptions::NOHANG)
+        .is_ok_and(|it| it.is_some())
 }
 
 /// Wakes children before their parents, so that no shell takes a job for stopped.

@@ -1,4 +1,4 @@
-//! Tells whether a signal from outside ended one of a task's processes.
+//! Tells whether a signal from outside ended or paused one of a task's processes.
 //!
 //! Only its parent is told, and a script may go on without that step. A process of its own follows the
 //! steps, since those that it [traces](super::tracer) must not wait for a busy warden.
@@ -33,6 +33,7 @@ pub struct Steps {
 
 impl Steps {
     pub fn follow(&mut self, family: &[Process], leader: Pid) {
+        self.may_be_killed |= family::has_stopped(leader);
         if self.follower.is_none() && family.len() > 1 && !self.may_be_killed {
             self.follower = start_follower().ok();
             self.may_be_killed = self.follower.is_none();

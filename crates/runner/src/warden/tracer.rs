@@ -87,11 +87,10 @@ impl Tracer {
     }
 
     fn note(&mut self, step: Pid, signal: i32) {
-        if HARMLESS.contains(&signal) {
-            return;
-        }
         match sys::sender_of_signal(step).map(Pid::from_raw) {
-            Some(None) => self.has_doubt = true,
+            // A pause too cuts a blocked write short, and lets timers run out.
+            Some(None) if signal != SIGCONT => self.has_doubt = true,
+            _ if HARMLESS.contains(&signal) => return,
             // One that signals itself may be passing on what another of its threads was sent.
             Some(Some(sender)) if sender != step => {
                 self.from_task.entry(step).or_default().insert(signal);

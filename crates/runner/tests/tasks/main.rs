@@ -129,6 +129,8 @@ fn main() -> ExitCode {
             neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure,
             a_program_that_ends_its_own_helpers_runs_once,
             a_run_is_unsure_if_a_step_catches_a_signal_from_outside,
+            a_run_is_unsure_if_somebody_else_pauses_one_of_its_processes,
+            a_run_that_its_node_suspends_stays_sure,
             a_run_whose_openings_were_held_up_is_unsure,
             joblib_keeps_its_arrays_out_of_a_small_memory_limit,
         ],
