@@ -131,6 +131,20 @@ fn foreign_relays_are_folded_into_contacts_between_nodes() {
     assert_eq!(folded(&kept.replace("0,100,2", "2000,2100,2")), [[0; 5]; 0]);
     let slow = "0,100,2,orbiter,700,0,0\n1000,2000,orbiter,3,100,0,0";
     assert_eq!(folded(slow), [[0, 50, 700, 0, 1300], [50, 100, 700, 0, 1600]]);
+    // What is kept for later delays neither the other direction, nor a slower way that is open now.
+    let later = "0,60,2,orbiter,800,0,0\n1000,1060,orbiter,3,800,0,0";
+    assert_eq!(
+        folded(&format!("{later}\n0,60,3,dish,100,0,0\n0,60,dish,2,100,0,9")),
+        [[0, 30, 0, 100, 9], [30, 60, 800, 0, 1000]]
+    );
+    assert_eq!(
+        folded(&format!("{later}\n0,60,2,dish,100,0,0\n0,60,dish,3,100,0,9")),
+        [[0, 30, 100, 0, 9], [30, 60, 800, 0, 1000]]
+    );
+    assert_eq!(
+        folded(&format!("{later}\n0,60,2,dish,900,0,0\n0,60,dish,3,900,0,9")),
+        [[0, 60, 900, 0, 9]]
+    );
     // A direct link holds while it lasts, and only it can have a session.
     assert_eq!(
         folded("0,100,2,orbiter,800,,0\n0,100,orbiter,3,400,,0\n40,60,2,3,10,,0"),

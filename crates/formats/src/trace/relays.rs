@@ -3,7 +3,8 @@
 //! Such a relay passes on at once what it can, and keeps the rest for its next contact onward. It is
 //! taken to have room for all, and to give each pair of nodes the whole of its links.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use corvid_core::fleet::{Contact, Fleet};
 use corvid_core::ids::NodeId;
@@ -15,6 +16,8 @@ use super::links::{Span, sweep};
 /// cut into pieces of one delay, which is too long by up to this much unless they would be too many.
 const DELAY_GRAIN: Millis = 5 * MINUTE;
 const MOST_PIECES: u64 = 16;
+/// The shortest turn of a hop that shares its time with another.
+const LEAST_TURN: Millis = 30 * SECOND;
 
 /// By sender and receiver, one-way contacts from `a` to `b`, in order and without overlaps.
 type Hops = BTreeMap<(NodeId, NodeId), Vec<Contact>>;
@@ -41,7 +44,7 @@ pub(super) fn fold(contacts: &mut Vec<Contact>, fleet: &Fleet) {
     }
     for (pair, hops) in pairs {
         let direct = direct.remove(&pair).unwrap_or_default();
-        for relayed in fastest(&hops) {
+        for relayed in fastest(&in_turns(&hops)) {
             // A pair has one contact at a time, and a direct one is the quicker.
             let mut start = relayed.start;
             let gaps = during(&direct, start, relayed.end).iter().map(|it| (it.start, it.end));
@@ -67,6 +70,47 @@ fn one_way(contact: Contact) -> impl Iterator<Item = Contact> {
 fn during(contacts: &[Contact], start: Millis, end: Millis) -> &[Contact] {
     let later = &contacts[contacts.partition_point(|it| it.end <= start)..];
     &later[..later.partition_point(|it| it.start < end)]
+}
+
+/// A pair has one delay at a time. So its hops take turns where they overlap and their delays differ,
+/// or a letter that a relay passes on at once would be as late as one that another keeps for hours.
+fn in_turns(hops: &[Contact]) -> Vec<Contact> {
+    let edges = BTreeSet::from_iter(hops.iter().flat_map(|hop| [hop.start, hop.end]));
+    let mut coming = hops.to_vec();
+    coming.sort_by_key(|hop| Reverse(hop.start));
+    let (mut live, mut parts) = (Vec::<Contact>::new(), Vec::new());
+    for (&start, &end) in edges.iter().zip(edges.iter().skip(1)) {
+        while let Some(hop) = coming.pop_if(|hop| hop.start <= start) {
+            live.push(hop);
+        }
+        live.retain(|hop| hop.end > start);
+        let rivals = rivals(&live);
+        let turns = ((end - start) / LEAST_TURN).clamp(1, MOST_PIECES);
+        let begins = |turn: u64| start + (end - start) / turns * turn;
+        for (turn, alike) in (0..turns).zip(rivals.iter().cycle()) {
+            let (start, end) =
+                (begins(turn), if turn + 1 < turns { begins(turn + 1) } else { end });
+            parts.extend(alike.iter().map(|hop| Contact { start, end, ..*hop }));
+        }
+    }
+    parts
+}
+
+/// Groups hops of about one delay, the soonest first. One that is both later and slower is left out.
+fn rivals(live: &[Contact]) -> Vec<Vec<Contact>> {
+    let mut hops = live.to_vec();
+    hops.sort_by_key(|hop| hop.delay);
+    let mut groups = Vec::<Vec<Contact>>::new();
+    for hop in hops {
+        if groups.iter().flatten().any(|it| it.a == hop.a && it.a_to_b_bps >= hop.a_to_b_bps) {
+            continue;
+        }
+        match groups.last_mut() {
+            Some(alike) if hop.delay - alike[0].delay <= DELAY_GRAIN => alike.push(hop),
+            _ => groups.push(vec![hop]),
+        }
+    }
+    groups
 }
 
 /// One pair's hops as contacts that do not overlap. Of two that are as fast, the sooner holds.
@@ -102,7 +146,7 @@ fn do_without(relay: NodeId, hops: &mut Hops) {
         for &((_, to), ref seconds) in outward.iter().filter(|((_, to), _)| *to != from) {
             let known = hops.entry((from, to)).or_default();
             join(firsts, seconds, known);
-            *known = fastest(known).into_iter().flat_map(one_way).collect();
+            *known = fastest(&in_turns(known)).into_iter().flat_map(one_way).collect();
         }
     }
 }
