@@ -1,5 +1,6 @@
 //! Links without a round trip.
 
+mod archive;
 mod swarm;
 
 use corvid_core::ids::{Hash, NodeId};
@@ -306,22 +307,6 @@ fn a_restart_does_not_make_news_by_letter_look_younger() -> Outcome {
     world.run_for(2 * MINUTE)?;
     let after = world.node(earth).ok_or("down")?.inspect(0).heard(mars).ok_or("unheard")?;
     assert!(after >= before, "{before}, then {after}");
-    Ok(())
-}
-
-#[test]
-fn known_issue_data_that_only_drains_leaves_an_archive_no_room_for_a_fetch() -> Outcome {
-    let sky = Sky::default().both(0, DAY).near("lander-1", "lander-2");
-    let script = Script::new().landers(2).nodes("archive", 1, "storage = '400 MB'\nslots = 0");
-    let mut world = script.file("contacts.csv", &sky.file()).start();
-    let [mars, earth] = ends(&world);
-    (0..30).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), 20 * MB))?;
-    world.run_until(12 * HOUR)?;
-    world.put_now(mars, "wanted", 60 * MB)?;
-    world.command(earth, Command::FetchAt(9, vec!["wanted".into()]))?;
-    world.run_until(DAY)?;
-    let drained = (0..30).filter(|item| has(&world, earth, &format!("raw/{item}"))).count();
-    assert!(drained > 15 && !has(&world, earth, "wanted"), "{drained}");
     Ok(())
 }
 

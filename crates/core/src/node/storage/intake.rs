@@ -110,9 +110,11 @@ impl StorageMut<'_> {
         }
         let partial = self.storage.incoming.remove(&pack);
         let bytes = self.cx.full_size(manifest.size());
+        let room = |tenant| self.storage.room_for(self.cx, tenant);
         let tenant = match self.tenant(&manifest, custody) {
             Tenant::Guest if self.shares_reserve_with(peer) => Tenant::Overflow,
             Tenant::Guest if repair => Tenant::Repair,
+            it @ Tenant::GuestResult if repair && room(Tenant::Repair) > room(it) => Tenant::Repair,
             tenant => tenant,
         };
         if by_letter && partial.is_none() && self.would_crowd_spool(&manifest, tenant) {

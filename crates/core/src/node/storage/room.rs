@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Storage;
 use super::shortage::{Shortage, Shortages};
 use crate::fleet::Role;
-use crate::ids::{PackId, PlanId};
+use crate::ids::{NodeId, PackId, PlanId};
 use crate::ledger::BatchId;
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
@@ -22,6 +22,8 @@ const AWAITED_SHARE: u64 = 2;
 const LIKE_PACKS: u64 = 16;
 /// One part in this many of a disk is kept for results, which are small and have deadlines.
 const RESULTS_SHARE: u64 = 20;
+/// One part in this many of an archive is kept for deliveries and fetches.
+const REQUESTS_SHARE: u64 = 4;
 /// One part in this many is left for the metadata store, which grows between measurements.
 const GROWTH_SHARE: u64 = 200;
 #[derive(Debug, Default)]
@@ -49,7 +51,7 @@ pub enum Tenant {
     Overflow,
     /// A copy that this node can delete again at any time.
     Cache,
-    /// A guest that is raw data, and is short of a copy or drains from a node that is full.
+    /// A guest that is short of a copy, or drains from a node that needs the room.
     Repair,
     /// A dataset that this node has asked for.
     Asked,
@@ -145,7 +147,27 @@ impl Storage {
         cx.spec().role > Role::Rover
             && self.awaited_room(cx) > 0
             && !self.is_roomy(cx)
-            && self.room_for(cx, Tenant::Guest) == 0
+            && self.room_for(cx, Tenant::Repair) <= self.awaited_beyond_reserve(cx)
+    }
+
+    /// The reserve has a share for results already.
+    fn awaited_beyond_reserve(&self, cx: &Context) -> u64 {
+        self.awaited_room(cx).saturating_sub(self.capacity(cx) / RESULTS_SHARE)
+    }
+
+    /// What an archive keeps free of data that is safe elsewhere, since it can hand none back. It takes
+    /// no token for what it is sent within this room, so each delivery or fetch can make way for the next.
+    fn kept_for_requests(&self, cx: &Context) -> u64 {
+        if cx.spec().role == Role::Archive { self.capacity(cx) / REQUESTS_SHARE } else { 0 }
+    }
+
+    /// Whether what drains from here to that node may take the room that it keeps for other uses, lest
+    /// new data be refused. A relay is always full, and the way to an archive can close for weeks.
+    pub fn is_pressed_towards(&self, cx: &Context, node: NodeId) -> bool {
+        let is_half_full = || self.room_for(cx, Tenant::Instrument) < self.capacity(cx) / 2;
+        !cx.fleet.is_relay(cx.me)
+            && (self.room_for(cx, Tenant::Guest) == 0
+                || cx.fleet.role(node) == Role::Archive && is_half_full())
     }
 
     /// A quick answer for the usual lander, which is far from full.
@@ -172,13 +194,17 @@ impl Storage {
         // A guest can never be deleted, so it must leave room for a fetch too.
         let above_guests = self.reserve(cx).max(self.fetch_margin(cx) + self.reserve(cx) / 2);
         let kept_free = match tenant {
-            Tenant::GuestResult if results < share / 2 => self.reserve(cx) / 4,
-            Tenant::GuestResult | Tenant::Repair => above_guests,
+            Tenant::GuestResult if results < share / 2 => {
+                (self.reserve(cx) / 4).max(self.kept_for_requests(cx).saturating_sub(share))
+            }
+            Tenant::GuestResult => above_guests.max(self.kept_for_requests(cx)),
+            Tenant::Repair => above_guests,
             Tenant::Overflow => {
                 above_guests.min(self.fetch_margin(cx) + cx.spec().storage_bytes / UNSHARED_SHARE)
             }
-            // The reserve has a share for results already.
-            Tenant::Guest => above_guests + self.awaited_room(cx).saturating_sub(share),
+            Tenant::Guest => {
+                (above_guests + self.awaited_beyond_reserve(cx)).max(self.kept_for_requests(cx))
+            }
             Tenant::Asked | Tenant::Output if results < share => self.reserve(cx) / 32,
             Tenant::Asked | Tenant::Output => self.reserve(cx) / 4,
             // Only raw data can displace cache while it arrives, and peers may send it without end.

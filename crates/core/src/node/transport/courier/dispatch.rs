@@ -9,7 +9,7 @@ use crate::fleet::Role;
 use crate::ids::{NodeId, PackId};
 use crate::ledger::copies::PackCell;
 use crate::node::access::TransportMut;
-use crate::node::storage::{Nodes, Stored, Tenant};
+use crate::node::storage::{Nodes, Stored};
 use crate::node::transport::mail::Past;
 use crate::node::transport::peers::Peer;
 use crate::node::work::Earmarks;
@@ -308,9 +308,7 @@ impl TransportMut<'_> {
         let is_in_danger = !self.cx.suspects.is_sound(cell)
             && (cell.was_saved() || stored.waited(self.cx.now) > patience);
         is_in_danger
-            || drains
-                && cell.kept_by(self.cx.me)
-                && self.storage.room_for(self.cx, Tenant::Guest) == 0
+            || drains && cell.kept_by(self.cx.me) && self.storage.is_pressed_towards(self.cx, to)
     }
 
     fn is_bystander(&self, peer: NodeId, manifest: &Manifest) -> bool {

@@ -1,0 +1,71 @@
+//! An archive that is too small for all that would drain to it.
+
+use corvid_core::io::Command;
+use corvid_core::time::{HOUR, MINUTE};
+use corvid_sim::{Script, Simulation};
+
+use super::{DAY, LIGHT_TIME, Sky, ends, has};
+use crate::{MB, Outcome, audited};
+
+fn with_small_archive(script: Script, sky: Sky) -> Script {
+    let script = script.nodes("archive", 1, "storage = '400 MB'\nslots = 0");
+    script.file("contacts.csv", &sky.near("lander-1", "lander-2").file())
+}
+
+fn drained(world: &Simulation, items: u32) -> usize {
+    (0..items).filter(|item| has(world, ends(world)[1], &format!("raw/{item}"))).count()
+}
+
+/// Lets raw data drain until no more will, and then asks for twice what the archive holds.
+fn check_requests(script: Script, sky: Sky) -> Outcome {
+    let plan = "home = 'lander-1'\n[[tasks]]\nname = 'map/{i}'\neach = { i = '0..7' }\nkind = 'work'\n\
+        inputs = ['cue/{i}']\nruntime = '10s'\noutput_size = '40 MB'\ndeadline = '9d'\n\
+        deliver = ['archive-1']";
+    let mut world =
+        with_small_archive(script, sky).lasting("10d").submit("archive-1", plan).start();
+    let [mars, earth] = ends(&world);
+    (0..30).try_for_each(|item| world.put_now(mars, &format!("raw/{item}"), 20 * MB))?;
+    world.run_until(12 * HOUR)?;
+    let before = drained(&world, 30);
+    assert!(before >= 12, "{before}");
+    for turn in 0..8 {
+        let (wanted, map) = (format!("wanted/{turn}"), format!("map/{turn}"));
+        world.put_now(mars, &wanted, 60 * MB)?;
+        world.command(earth, Command::FetchAt(9, vec![wanted.clone()]))?;
+        assert!(world.wait_for(4 * HOUR, |world| has(world, earth, &wanted))?, "{wanted}");
+        world.run_for(4 * HOUR)?;
+        world.put_now(mars, &format!("cue/{turn}"), 100)?;
+        assert!(world.wait_for(4 * HOUR, |world| has(world, earth, &map))?, "{map}");
+        world.run_for(4 * HOUR)?;
+    }
+    assert!(drained(&world, 30) >= before);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn data_that_only_drains_leaves_room_for_any_number_of_fetches_and_deliveries() -> Outcome {
+    check_requests(Script::new().landers(2), Sky::default().both(0, 10 * DAY))
+}
+
+#[test]
+fn so_does_data_that_fills_a_relay() -> Outcome {
+    let sky =
+        Sky::default().row((0, 10 * DAY), ["relay-1", "archive-1"], [4_000_000; 2], LIGHT_TIME);
+    let script = Script::new().landers(2).nodes("relay", 1, "storage = '400 MB'");
+    check_requests(script, sky.near("lander-1", "relay-1"))
+}
+
+#[test]
+fn landers_that_are_filling_up_may_take_that_room() -> Outcome {
+    let script = Script::new().nodes("lander", 2, "storage = '600 MB'\nslots = 1");
+    let mut world = with_small_archive(script, Sky::default().both(0, 2 * DAY)).start();
+    for item in 0..28 {
+        world.put_now(ends(&world)[0], &format!("raw/{item}"), 20 * MB)?;
+        world.run_for(30 * MINUTE)?;
+    }
+    world.run_until(2 * DAY)?;
+    assert!(drained(&world, 28) >= 17, "{}", drained(&world, 28));
+    audited(world);
+    Ok(())
+}
