@@ -130,6 +130,8 @@ impl Auditor {
         self.review_tasks(|task, _, cause| {
             let fate = match cause {
                 _ if self.tasks.home(task) != home => return,
+                // A repeat that has yet to be made is late, if at all, for a reason of its own.
+                _ if self.tasks.plans[task.plan].at > at + self.fleet.silence => return,
                 None | Some(Cause::OnTimeAtLostHome) => Cause::OnTimeAtLostHome,
                 Some(cause) if self.tasks.due(task) <= at => cause,
                 Some(_) => Cause::HomeLost,

@@ -1,8 +1,8 @@
 //! Where the shards of finished work lie, once they have left memory.
 //!
-//! They are *filed* a *dossier* at a time. A dossier is one batch of tasks, all *plain*: accepted,
-//! and never flagged, skipped or withdrawn. That of a plan's first batch also has its header and
-//! definition, and is filed only once all the others are. Dossiers share a record, their *volume*.
+//! They are *filed* a *dossier* at a time. A dossier is a batch of tasks, a series of released packs
+//! or a release. That of a plan's first batch also has its header and definition, and is filed only
+//! once all the others are. Dossiers share a record, their *volume*.
 //! A start reads only its *cards*, and its body is read through the [`Vault`] when a question needs it.
 //!
 //! A volume is never rewritten. Records of single shards, and later volumes, override it.
@@ -13,14 +13,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{BatchId, Shard, ShardKey};
+use super::dossier::{Dossier, DossierId, Stub};
 use crate::io::mail::Bytes;
 use crate::vault::{NoVault, Vault};
 
 /// A volume ends with the dossier that takes it past this. Each lookup reads a whole one.
 const VOLUME_BYTES: usize = 16_000;
-
-pub type Dossier = Vec<(ShardKey, Shard)>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Volume {
@@ -32,8 +30,8 @@ pub struct Volume {
 
 #[derive(Serialize, Deserialize)]
 pub struct Card<'a> {
-    pub batch: BatchId,
-    /// Of the batch's own shard.
+    pub id: DossierId,
+    /// See [`DossierId::digest`].
     digest: [u8; 8],
     offset: u32,
     /// What the node must know of the dossier without reading it.
@@ -46,9 +44,10 @@ impl Volume {
         Self { cards: self.cards.clone(), body: Bytes::default() }
     }
 
-    pub(super) fn add(&mut self, batch: BatchId, digest: u64, note: &[u8], dossier: &Dossier) {
+    pub(super) fn add(&mut self, id: DossierId, note: &[u8], dossier: &Dossier) {
+        let digest = id.digest(dossier);
         let card =
-            Card { batch, digest: digest.to_le_bytes(), offset: self.body.0.len() as u32, note };
+            Card { id, digest: digest.to_le_bytes(), offset: self.body.0.len() as u32, note };
         self.cards.0.extend(postcard::to_stdvec(&card).expect("a card is plain data"));
         self.body.0.extend(postcard::to_stdvec(dossier).expect("every shard has an encoding"));
     }
@@ -74,14 +73,14 @@ pub struct Cabinet(Arc<Mutex<Drawers>>);
 #[derive(Debug)]
 struct Drawers {
     vault: Arc<dyn Vault>,
-    slots: FxHashMap<BatchId, Slot>,
+    slots: FxHashMap<DossierId, Slot>,
     spines: BTreeMap<u32, Spine>,
     next_volume: u32,
     /// The volumes that the vault is not known to give.
     unwritten: BTreeMap<u32, Arc<Volume>>,
     last_read: Option<(u32, Arc<Volume>)>,
     /// Those taken out in this step. The directory needs them until it has heard of that.
-    taken: FxHashMap<BatchId, Dossier>,
+    taken: FxHashMap<DossierId, Dossier>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -124,16 +123,16 @@ impl Cabinet {
     }
 
     /// Whether [`Self::read`] would give it.
-    pub fn can_read(&self, batch: BatchId) -> bool {
+    pub fn can_read(&self, id: DossierId) -> bool {
         let drawers = self.drawers();
-        drawers.slots.contains_key(&batch) || drawers.taken.contains_key(&batch)
+        drawers.slots.contains_key(&id) || drawers.taken.contains_key(&id)
     }
 
     /// A dossier that is filed, or was when this step began.
-    pub fn read(&self, batch: BatchId) -> Option<Dossier> {
+    pub fn read(&self, id: DossierId) -> Option<Dossier> {
         let mut drawers = self.drawers();
-        let Some(&slot) = drawers.slots.get(&batch) else {
-            return drawers.taken.get(&batch).cloned();
+        let Some(&slot) = drawers.slots.get(&id) else {
+            return drawers.taken.get(&id).cloned();
         };
         let volume = drawers.volume(slot.volume)?;
         Some(
@@ -149,18 +148,22 @@ impl Cabinet {
         volume: &'v Volume,
     ) -> impl Iterator<Item = Card<'v>> {
         let is_current =
-            move |batch| self.drawers().slots.get(&batch).is_some_and(|it| it.volume == number);
-        volume.cards().filter(move |card| is_current(card.batch))
+            move |id| self.drawers().slots.get(&id).is_some_and(|it| it.volume == number);
+        volume.cards().filter(move |card| is_current(card.id))
     }
 
     /// If it is filed, a version of the ledger at or after its last change.
-    pub(super) fn version(&self, batch: BatchId) -> Option<u64> {
+    pub(super) fn version(&self, id: DossierId) -> Option<u64> {
         let drawers = self.drawers();
-        Some(drawers.spines[&drawers.slots.get(&batch)?.volume].version)
+        Some(drawers.spines[&drawers.slots.get(&id)?.volume].version)
     }
 
-    pub(super) fn has(&self, batch: BatchId) -> bool {
-        self.drawers().slots.contains_key(&batch)
+    pub(super) fn digest(&self, id: DossierId) -> Option<u64> {
+        Some(u64::from_le_bytes(self.drawers().slots.get(&id)?.digest))
+    }
+
+    pub(super) fn has(&self, id: DossierId) -> bool {
+        self.drawers().slots.contains_key(&id)
     }
 
     pub(super) fn next_volume(&self) -> u32 {
@@ -170,10 +173,9 @@ impl Cabinet {
     /// Gives the volumes that this leaves with nothing current.
     pub(super) fn add(&self, number: u32, volume: &Arc<Volume>, version: u64) -> Vec<u32> {
         let (mut drawers, mut spent, mut current) = (self.drawers(), Vec::new(), 0);
-        for Card { batch, digest, offset, .. } in volume.cards() {
+        for Card { id, digest, offset, .. } in volume.cards() {
             current += 1;
-            if let Some(earlier) =
-                drawers.slots.insert(batch, Slot { volume: number, offset, digest })
+            if let Some(earlier) = drawers.slots.insert(id, Slot { volume: number, offset, digest })
             {
                 spent.extend(drawers.vacate(earlier));
             }
@@ -187,10 +189,10 @@ impl Cabinet {
     }
 
     /// Gives its volume too, if that is left with nothing current.
-    pub(super) fn take(&self, batch: BatchId) -> Option<(Dossier, Option<u32>)> {
-        let (dossier, mut drawers) = (self.read(batch)?, self.drawers());
-        let slot = drawers.slots.remove(&batch)?;
-        drawers.taken.insert(batch, dossier.clone());
+    pub(super) fn take(&self, id: DossierId) -> Option<(Dossier, Option<u32>)> {
+        let (dossier, mut drawers) = (self.read(id)?, self.drawers());
+        let slot = drawers.slots.remove(&id)?;
+        drawers.taken.insert(id, dossier.clone());
         Some((dossier, drawers.vacate(slot)))
     }
 
@@ -209,26 +211,38 @@ impl Cabinet {
         *last_read = None;
     }
 
-    /// The batches that may have changed after `version`, with their digests, as they lie on disk.
-    pub(super) fn since(&self, version: u64) -> Vec<(BatchId, u64)> {
+    /// The dossiers that may have changed after `version`, with their digests, as they lie on disk.
+    pub(super) fn since(&self, version: u64) -> Vec<(DossierId, u64)> {
         let drawers = self.drawers();
         let later =
             drawers.slots.iter().filter(|(_, slot)| drawers.spines[&slot.volume].version > version);
         let mut later = Vec::from_iter(later);
         later.sort_unstable_by_key(|(_, slot)| (slot.volume, slot.offset));
-        later.into_iter().map(|(&batch, slot)| (batch, u64::from_le_bytes(slot.digest))).collect()
+        later.into_iter().map(|(&id, slot)| (id, u64::from_le_bytes(slot.digest))).collect()
     }
 
-    /// The batches that another node's cabinet lacks, or has otherwise.
-    pub(super) fn beyond(&self, other: &Self) -> Vec<BatchId> {
+    /// Each volume is then read only once for them.
+    pub fn sort_as_on_disk(&self, ids: &mut [DossierId]) {
+        let drawers = self.drawers();
+        ids.sort_by_cached_key(|id| drawers.slots.get(id).map(|slot| slot.volume));
+    }
+
+    /// In no order.
+    pub fn stubs(&self) -> Vec<Stub> {
+        let stub = |(id, slot): (&DossierId, &Slot)| id.stub(u64::from_le_bytes(slot.digest));
+        self.drawers().slots.iter().map(stub).collect()
+    }
+
+    /// The dossiers that another node's cabinet lacks, or has otherwise.
+    pub(super) fn beyond(&self, other: &Self) -> Vec<DossierId> {
         if Arc::ptr_eq(&self.0, &other.0) {
             return Vec::new();
         }
         let (mine, theirs) = (self.drawers(), other.drawers());
-        let differs = |(batch, slot): &(&BatchId, &Slot)| {
-            theirs.slots.get(batch).is_none_or(|it| it.digest != slot.digest)
+        let differs = |(id, slot): &(&DossierId, &Slot)| {
+            theirs.slots.get(id).is_none_or(|it| it.digest != slot.digest)
         };
-        mine.slots.iter().filter(differs).map(|(&batch, _)| batch).collect()
+        mine.slots.iter().filter(differs).map(|(&id, _)| id).collect()
     }
 }
 

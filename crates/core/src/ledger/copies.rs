@@ -89,7 +89,7 @@ impl Lattice for PackCell {
 }
 
 impl Ledger {
-    /// Visits every run of packs with equal tokens, folded or not, in no order.
+    /// Visits every run of packs with equal tokens, in no order. It may leave out released ones.
     pub fn visit_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
         for shard in self.shards() {
             if let (ShardKey::Packs(series), Shard::Packs(runs)) = shard {

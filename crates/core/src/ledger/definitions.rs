@@ -7,8 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::cards::Part;
+use super::dossier::DossierId;
 use super::runs::digest_of;
-use super::{BatchId, Ledger, ShardKey};
+use super::{Ledger, ShardKey};
 use crate::ids::PlanId;
 
 /// One encoding of a plan.
@@ -37,7 +38,7 @@ impl Ledger {
 
     /// The encodings of a plan that are here whole.
     pub fn definitions(&self, plan: PlanId) -> impl Iterator<Item = Vec<u8>> {
-        let filed = self.filed.look_up_all(BatchId { plan, number: 0 }).iter();
+        let filed = self.filed.look_up_all(DossierId::of_plan(plan)).iter();
         let filed = filed.filter_map(|(key, _)| match *key {
             ShardKey::Part(definition, 0) => Some(definition),
             _ => None,

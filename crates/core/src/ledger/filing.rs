@@ -2,12 +2,15 @@
 //!
 //! This is only how one node stores them. Every question about a shard has the same answer either way.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use super::cabinet::{Cabinet, Dossier, Volume};
+use super::cabinet::{Cabinet, Volume};
+use super::copies::PackCell;
+use super::dossier::{Dossier, DossierId};
 use super::task::{Skip, TaskCell};
 use super::{BatchId, Change, Entry, Ledger, OnDisk, Shard, ShardKey};
-use crate::ids::PlanId;
+use crate::ids::{PlanId, StartId};
 use crate::io::Write;
 use crate::lookups::Lookups;
 use crate::record::{Record, RecordKey};
@@ -16,22 +19,10 @@ use crate::vault::Vault;
 #[derive(Debug, Default)]
 pub struct Filed {
     cabinet: Cabinet,
-    lookups: Lookups<BatchId, Dossier>,
+    lookups: Lookups<DossierId, Dossier>,
     /// Nothing that is filed has changed after this version. It is 0 until something is.
     up_to: u64,
     has_taken: bool,
-}
-
-/// The dossier that a shard belongs in.
-fn dossier_of(key: ShardKey) -> Option<BatchId> {
-    match key {
-        ShardKey::Tasks(batch) => Some(batch),
-        ShardKey::Part(definition, _) => Some(BatchId { plan: definition.plan, number: 0 }),
-        ShardKey::Header(plan) | ShardKey::Takeovers(plan) | ShardKey::Late(plan) => {
-            Some(BatchId { plan, number: 0 })
-        }
-        _ => None,
-    }
 }
 
 /// Whether a start would find nothing to do about the task.
@@ -43,15 +34,15 @@ fn is_plain(cell: &TaskCell) -> bool {
 }
 
 impl Filed {
-    fn dossier_with(&self, key: ShardKey) -> Option<BatchId> {
-        dossier_of(key).filter(|&batch| self.up_to > 0 && self.cabinet.has(batch))
+    fn dossier_with(&self, key: ShardKey) -> Option<DossierId> {
+        DossierId::of(key).filter(|&id| self.up_to > 0 && self.cabinet.has(id))
     }
 
     /// A copy of a filed shard, with its version.
     pub fn read(&self, key: ShardKey) -> Option<(Shard, u64)> {
-        let batch = self.dossier_with(key)?;
-        let (_, shard) = self.cabinet.read(batch)?.into_iter().find(|(it, _)| *it == key)?;
-        Some((shard, self.cabinet.version(batch)?))
+        let id = self.dossier_with(key)?;
+        let (_, shard) = self.cabinet.read(id)?.into_iter().find(|(it, _)| *it == key)?;
+        Some((shard, self.cabinet.version(id)?))
     }
 
     /// A filed shard, which then stays in memory for a while.
@@ -60,9 +51,9 @@ impl Filed {
         dossier.iter().find(|(it, _)| *it == key).map(|(_, shard)| shard)
     }
 
-    pub fn look_up_all(&self, batch: BatchId) -> &[(ShardKey, Shard)] {
-        let read = || self.cabinet.has(batch).then(|| self.cabinet.read(batch))?;
-        self.lookups.get_or_read(batch, read).map_or(&[], Vec::as_slice)
+    pub fn look_up_all(&self, id: DossierId) -> &[(ShardKey, Shard)] {
+        let read = || self.cabinet.has(id).then(|| self.cabinet.read(id))?;
+        self.lookups.get_or_read(id, read).map_or(&[], Vec::as_slice)
     }
 
     pub fn list_since(
@@ -75,17 +66,13 @@ impl Filed {
             return;
         }
         let no_cells = Shard::Tasks(Arc::default());
-        for (batch, digest) in self.cabinet.since(version) {
-            if batch.number == 0 {
-                let picked = self
-                    .cabinet
-                    .read(batch)
-                    .into_iter()
-                    .flatten()
-                    .filter(|(key, it)| pick(*key, it));
+        for (id, digest) in self.cabinet.since(version) {
+            if id.whole_plan().is_some() {
+                let shards = self.cabinet.read(id).into_iter().flatten();
+                let picked = shards.filter(|(key, it)| pick(*key, it));
                 list.extend(picked.map(|(key, shard)| (key, shard.digest())));
-            } else if pick(ShardKey::Tasks(batch), &no_cells) {
-                list.push((ShardKey::Tasks(batch), digest));
+            } else if pick(id.main_key(), &no_cells) {
+                list.push((id.main_key(), digest));
             }
         }
     }
@@ -118,10 +105,12 @@ impl Ledger {
     /// first batch's is among them only if that leaves none.
     pub fn fileable(&self, plan: PlanId, version: u64) -> Vec<BatchId> {
         let count = self.header(plan).map_or(0, |header| header.tasks);
-        let is_quiet = |key| self.shards.get(&key).is_some_and(|entry| entry.version <= version);
+        let is_quiet = |key| self.is_quiet(key, version);
         let (mut batches, mut leaves_none) = (Vec::new(), true);
         for (batch, tasks) in BatchId::covering(plan, 0..count) {
-            if self.keys_in(batch).all(is_quiet) && self.all_tasks(plan, tasks, is_plain) {
+            if self.keys_in(DossierId::Batch(batch)).all(is_quiet)
+                && self.all_tasks(plan, tasks, is_plain)
+            {
                 batches.push(batch);
             } else if !self.is_filed(ShardKey::Tasks(batch)) {
                 leaves_none = false;
@@ -132,22 +121,40 @@ impl Ledger {
     }
 
     /// Those in memory, and any that a dossier cannot do without.
-    fn keys_in(&self, batch @ BatchId { plan, number }: BatchId) -> impl Iterator<Item = ShardKey> {
-        let values = [ShardKey::Header, ShardKey::Takeovers, ShardKey::Late].map(|key| key(plan));
-        let values = values.into_iter().filter(|key| self.shards.contains_key(key));
-        let parts = self.begun_definitions(plan).flat_map(|definition| definition.keys());
-        [ShardKey::Tasks(batch)]
-            .into_iter()
-            .chain(values.chain(parts).take_while(move |_| number == 0))
+    fn keys_in(&self, id: DossierId) -> impl Iterator<Item = ShardKey> {
+        let of_plan = |plan| {
+            let values =
+                [ShardKey::Header, ShardKey::Takeovers, ShardKey::Late].map(|key| key(plan));
+            let values = values.into_iter().filter(|key| self.shards.contains_key(key));
+            values.chain(self.begun_definitions(plan).flat_map(|definition| definition.keys()))
+        };
+        [id.main_key()].into_iter().chain(id.whole_plan().into_iter().flat_map(of_plan))
     }
 
-    /// Files dossiers that are [`Self::fileable`], each with the note for its card, and gives the
+    /// Whether the shard is in memory, and has not changed after `version`.
+    pub fn is_quiet(&self, key: ShardKey, version: u64) -> bool {
+        self.shards.get(&key).is_some_and(|entry| entry.version <= version)
+    }
+
+    /// The shards of a dossier, filed or not, each with its digest.
+    pub fn lines_of(&self, id: DossierId) -> Vec<(ShardKey, u64)> {
+        match self.filed.cabinet.digest(id) {
+            None => self.keys_in(id).filter_map(|key| Some((key, self.digest(key)?))).collect(),
+            Some(digest) if id.whole_plan().is_none() => vec![(id.main_key(), digest)],
+            Some(_) => {
+                let shards = self.filed.cabinet.read(id).into_iter().flatten();
+                shards.map(|(key, shard)| (key, shard.digest())).collect()
+            }
+        }
+    }
+
+    /// Files dossiers whose shards are in memory, each with the note for its card, and gives the
     /// writes that do the same on disk.
-    pub fn file(&mut self, dossiers: &[(BatchId, Vec<u8>)]) -> Vec<Write> {
+    pub fn file(&mut self, dossiers: &[(DossierId, Vec<u8>)]) -> Vec<Write> {
         let (mut writes, mut volume, mut version) = (Vec::new(), Volume::default(), 0);
-        for (place, (batch, note)) in dossiers.iter().enumerate() {
+        for (place, (id, note)) in dossiers.iter().enumerate() {
             let mut dossier = Dossier::new();
-            for key in Vec::from_iter(self.keys_in(*batch)) {
+            for key in Vec::from_iter(self.keys_in(*id)) {
                 let entry = self.shards.remove(&key).expect("a fileable dossier is whole");
                 if let ShardKey::Part(definition, _) = key {
                     self.definitions.remove(&definition);
@@ -156,7 +163,7 @@ impl Ledger {
                 dossier.push((key, entry.shard));
                 writes.push(Write::Delete(RecordKey::Shard(key)));
             }
-            volume.add(*batch, dossier[0].1.digest(), note, &dossier);
+            volume.add(*id, note, &dossier);
             if volume.is_full() || place + 1 == dossiers.len() {
                 let (number, volume) =
                     (self.filed.cabinet.next_volume(), Arc::new(std::mem::take(&mut volume)));
@@ -202,12 +209,13 @@ impl Ledger {
 
     /// Gives entries of their own again to the shards of this one's dossier, and of its plan's first.
     pub fn take_out(&mut self, key: ShardKey) {
-        let Some(own) = dossier_of(key).filter(|_| self.filed.up_to > 0) else { return };
-        for batch in [BatchId { number: 0, ..own }, own] {
-            let Some(version) = self.filed.cabinet.version(batch) else { continue };
-            let Some((dossier, spent)) = self.filed.cabinet.take(batch) else { continue };
+        let Some(own) = DossierId::of(key).filter(|_| self.filed.up_to > 0) else { return };
+        let first = if let DossierId::Batch(it) = own { DossierId::of_plan(it.plan) } else { own };
+        for id in [first, own] {
+            let Some(version) = self.filed.cabinet.version(id) else { continue };
+            let Some((dossier, spent)) = self.filed.cabinet.take(id) else { continue };
             self.filed.has_taken = true;
-            self.filed.lookups.remove(&batch);
+            self.filed.lookups.remove(&id);
             if let Some(spent) = spent {
                 self.writing.delete(RecordKey::Volume(spent));
             }
@@ -228,12 +236,43 @@ impl Ledger {
         }
     }
 
+    /// Forgets a filed series, of which a later state is kept elsewhere.
+    pub(super) fn override_filed(&mut self, key: ShardKey) {
+        let taken = self.filed.dossier_with(key).and_then(|id| self.filed.cabinet.take(id));
+        self.filed.has_taken |= taken.is_some();
+        if let Some((_, Some(spent))) = taken {
+            self.writing.delete(RecordKey::Volume(spent));
+        }
+    }
+
     pub(super) fn filed_batches(&self) -> impl Iterator<Item = (ShardKey, Shard)> {
-        let keys = self.filed.cabinet.since(0).into_iter().map(|(batch, _)| ShardKey::Tasks(batch));
+        let keys = self.filed.cabinet.since(0).into_iter().filter_map(|(id, _)| tokens_in(id));
         keys.filter_map(|key| Some((key, self.filed.read(key)?.0)))
     }
 
     pub(super) fn filed_beyond(&self, other: &Self) -> impl Iterator<Item = ShardKey> + use<> {
-        self.filed.cabinet.beyond(&other.filed.cabinet).into_iter().map(ShardKey::Tasks)
+        self.filed.cabinet.beyond(&other.filed.cabinet).into_iter().filter_map(tokens_in)
     }
+
+    /// Reads the runs of filed packs that may have changed after `version`. All are released.
+    pub fn visit_filed_packs(
+        &self,
+        version: u64,
+        mut visit: impl FnMut(StartId, Range<u32>, &PackCell),
+    ) {
+        if version >= self.filed.up_to {
+            return;
+        }
+        for (id, _) in self.filed.cabinet.since(version) {
+            if let DossierId::Series(series) = id
+                && let Some((Shard::Packs(runs), _)) = self.filed.read(id.main_key())
+            {
+                runs.iter().for_each(|(seqs, cell)| visit(series.start, seqs, cell));
+            }
+        }
+    }
+}
+
+fn tokens_in(id: DossierId) -> Option<ShardKey> {
+    (!matches!(id, DossierId::Release(_))).then(|| id.main_key())
 }

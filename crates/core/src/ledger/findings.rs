@@ -40,7 +40,7 @@ impl Finding {
     }
 }
 
-/// The findings for all plans of a panel. They are self-contained, so no carrier can bring a part
+/// The findings for the plans of a panel. They are self-contained, so no carrier can bring a part
 /// of them. A plan that is accepted whole takes one run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings(pub BTreeMap<PlanId, Runs<Finding>>);
@@ -106,6 +106,13 @@ impl Findings {
             *found = named;
         }
         own
+    }
+
+    /// Leaves out the plans that this ledger has filed. That is safe only where findings never get ahead
+    /// of the tasks of any plan: whoever has them then has every fact that they would have repeated.
+    pub fn without_filed(&self, ledger: &Ledger) -> Shared<Self> {
+        let open = self.0.iter().filter(|&(&plan, _)| !ledger.is_filed(ShardKey::Header(plan)));
+        Shared::new(Self(open.map(|(&plan, runs)| (plan, runs.clone())).collect()))
     }
 
     /// The tasks that are found to be accepted.

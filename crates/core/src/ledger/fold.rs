@@ -13,6 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use super::copies::PackCell;
+use super::dossier::DossierId;
 use super::runs::{Runs, digest_of};
 use super::shard::{BATCH_TASKS, SERIES_PACKS};
 use super::{BatchId, Change, Entry, Ledger, OnDisk, SeriesId, Shard, ShardKey};
@@ -149,6 +150,52 @@ impl Ledger {
         writes
     }
 
+    /// Files the folded series whose packs are all released, and gives the writes that do the same on
+    /// disk. It leaves those with a cell that `stays`, and those that cost a fold nothing.
+    pub fn file_released_series(&mut self, stays: impl Fn(&PackCell) -> bool) -> Vec<Write> {
+        let mut chosen = Vec::new();
+        for (&key, fold) in &self.folds {
+            let (FoldKey::Packs(start), Shard::Packs(runs)) = (key, &fold.runs) else { continue };
+            for number in fold.versions.iter().flat_map(|(numbers, _)| numbers.clone()) {
+                let series = SeriesId { start, number };
+                let (packs, mut cells) = (series.packs(), runs.within(series.packs()));
+                let first_run = runs.within(packs.start..packs.end.saturating_add(1)).next();
+                if cells.all(|(_, cell)| cell.released && !stays(cell))
+                    && first_run.is_none_or(|(run, _)| run.end <= packs.end)
+                {
+                    chosen.push(series);
+                }
+            }
+        }
+        chosen.sort_unstable();
+        let mut writes = Vec::new();
+        for all in chosen.chunk_by(|a, b| a.start == b.start) {
+            all.iter().for_each(|&series| self.unfold(ShardKey::Packs(series)));
+            writes.push(self.trim_fold(FoldKey::Packs(all[0].start), all));
+        }
+        let dossiers = chosen.into_iter().map(|series| (DossierId::Series(series), Vec::new()));
+        writes.extend(self.file(&Vec::from_iter(dossiers)));
+        writes
+    }
+
+    /// Cuts these series, which are sorted, out of their fold. The part of any other stays, since that
+    /// may be all that the disk has of one that is unfolded.
+    fn trim_fold(&mut self, key: FoldKey, gone: &[SeriesId]) -> Write {
+        let mut fold = self.folds.remove(&key).expect("the series were in it");
+        self.fold_sums.toggle(key, &fold.runs);
+        let starts = [0].into_iter().chain(gone.iter().map(|it| it.packs().end));
+        let ends = gone.iter().map(|it| it.packs().start).chain([u32::MAX]);
+        let kept = starts.zip(ends).map(|(start, end)| start..end);
+        fold.runs = fold.runs.slice(kept.filter(|it| !it.is_empty()));
+        if fold.runs.run_count() == 0 {
+            return Write::Delete(RecordKey::Fold(key));
+        }
+        self.fold_sums.toggle(key, &fold.runs);
+        let write = Write::Put(Record::Fold(key, fold.runs.clone()));
+        self.folds.insert(key, fold);
+        write
+    }
+
     /// Equal cells that arrived apart take memory once each, and a cell is twenty times a run.
     fn share_cells(&mut self, version: u64) {
         let (mut tasks, mut packs) = (FxHashMap::default(), FxHashMap::default());
@@ -180,6 +227,8 @@ impl Ledger {
             for number in key.numbers(indices.clone()) {
                 let (key, all) = key.shard(number);
                 if !self.shards.contains_key(&key) {
+                    // It was taken out of any volume that still has it, and folded again.
+                    self.override_filed(key);
                     versions.insert(number..number + 1, self.version);
                     let range = indices.start.max(all.start)..indices.end.min(all.end);
                     self.changes.push(Change { key, range, source: None });
@@ -252,10 +301,16 @@ impl Ledger {
     /// Gives a folded shard an entry of its own again, if these facts could change it. Tells
     /// whether they are worth merging.
     pub(super) fn unfold_for(&mut self, key: ShardKey, facts: &Shard) -> bool {
-        let Some((shard, version)) = self.folded(key) else { return true };
-        if shard.news_in(facts).is_none() {
-            return false;
+        let Some((shard, _)) = self.folded(key) else { return true };
+        let is_news = shard.news_in(facts).is_some();
+        if is_news {
+            self.unfold(key);
         }
+        is_news
+    }
+
+    fn unfold(&mut self, key: ShardKey) {
+        let Some((shard, version)) = self.folded(key) else { return };
         self.shards.insert(key, Entry::new(shard, version, OnDisk::Whole));
         self.recount_change(key, version);
         if let Some((key, number)) = FoldKey::of(key)
@@ -263,6 +318,5 @@ impl Ledger {
         {
             fold.versions.remove(number..number + 1);
         }
-        true
     }
 }

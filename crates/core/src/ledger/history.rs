@@ -36,8 +36,8 @@ impl Ledger {
         self.changed_among(version, |_, _| true)
     }
 
-    /// The same, among the shards that `pick` picks. It may be shown a filed batch without its cells,
-    /// which are all [plain](super::cabinet).
+    /// The same, among the shards that `pick` picks. In place of a filed shard it may be shown a batch
+    /// with no cells.
     pub fn changed_among(
         &self,
         version: u64,

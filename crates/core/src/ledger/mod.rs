@@ -10,6 +10,7 @@ pub mod clocks;
 pub mod copies;
 pub mod decrees;
 pub mod definitions;
+pub mod dossier;
 mod entry;
 pub mod estimates;
 mod filing;

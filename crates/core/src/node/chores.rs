@@ -25,6 +25,7 @@ impl Node {
             .pace
             .rest_from_chores(self.plans.open().count(), self.storage.custody().outbound.len());
 
+        self.transport_mut().follow_forecast();
         self.transport_mut().review_connection();
         self.acceptance_mut().review_all_panels();
         self.set_tempo();

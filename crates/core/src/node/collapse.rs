@@ -7,6 +7,7 @@ use super::Node;
 use crate::fleet::Role;
 use crate::ids::StartId;
 use crate::ledger::Shard;
+use crate::ledger::copies::PackCell;
 use crate::time::{HOUR, MINUTE, Millis, SECOND, SOL};
 
 /// Plans and relayed results are left alone until they are this old.
@@ -52,6 +53,7 @@ impl Node {
         if clears || now >= self.collapse.next_doze {
             self.collapse.next_doze = now + DOZE_GAP;
             self.plans_mut().forget_lookups();
+            self.storage_mut().forget_lookups();
             self.plans_mut().doze_old_plans(clears);
         }
         if now >= self.collapse.next_clocks {
@@ -73,6 +75,11 @@ impl Node {
             self.storage_mut().evict_unused(OLD, relayed);
         }
         self.cx.step.writes.extend(self.cx.ledger.fold(version));
+        // A rover reads no filed series to find the pages that are in its charge.
+        let rover = Some(self.cx.me).filter(|_| self.cx.spec().role == Role::Rover);
+        let stays = |cell: &PackCell| rover.is_some_and(|me| cell.kept_by(me));
+        self.cx.step.writes.extend(self.cx.ledger.file_released_series(stays));
+        self.storage_mut().file_old_releases(version);
     }
 
     fn lease_clocks(&self) -> BTreeSet<StartId> {

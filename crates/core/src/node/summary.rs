@@ -49,7 +49,7 @@ impl Summary<'_> {
             me: self.cx.me,
             now: self.cx.mission_time(),
             fleet: &self.cx.fleet,
-            forecast: &self.cx.forecast,
+            forecast: &self.cx.near_forecast,
             load: self.load(),
             links: self,
             ledger: &self.cx.ledger,

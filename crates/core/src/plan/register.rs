@@ -1,77 +1,89 @@
-//! What [`Prefixes`](super::Prefixes) does, in a tenth of the memory, for plans that never leave it.
+//! What [`Prefixes`](super::Prefixes) does, in a tenth of the memory, for values that never leave it.
 
 use crate::ids::PlanId;
 
 /// It must be [sorted](Self::sort) between adding and asking.
-#[derive(Debug, Default)]
-pub struct Register {
+#[derive(Debug)]
+pub struct Register<V = PlanId> {
     /// The texts, end to end.
     bytes: Vec<u8>,
-    lines: Vec<Line>,
+    lines: Vec<Line<V>>,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Line {
+struct Line<V> {
     start: u32,
     end: u32,
-    plan: PlanId,
+    value: V,
 }
 
-impl Line {
-    fn text(self, bytes: &[u8]) -> &[u8] {
+impl<V> Line<V> {
+    fn text<'b>(&self, bytes: &'b [u8]) -> &'b [u8] {
         &bytes[self.start as usize..self.end as usize]
     }
 }
 
-impl Register {
-    pub fn add(&mut self, text: &[u8], plan: PlanId) {
+impl<V> Default for Register<V> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), lines: Vec::new() }
+    }
+}
+
+impl<V: Copy + Ord> Register<V> {
+    pub fn add(&mut self, text: &[u8], value: V) {
         let start = self.bytes.len() as u32;
         self.bytes.extend_from_slice(text);
         let end = self.bytes.len().try_into().expect("no node has the memory for 4 GB of prefixes");
-        self.lines.push(Line { start, end, plan });
+        self.lines.push(Line { start, end, value });
     }
 
     pub fn sort(&mut self) {
         let Self { bytes, lines } = self;
-        lines.sort_by_key(|line| (line.text(bytes), line.plan));
-        lines.dedup_by_key(|line| (line.text(bytes), line.plan));
+        lines.sort_by_key(|line| (line.text(bytes), line.value));
+        lines.dedup_by_key(|line| (line.text(bytes), line.value));
         lines.shrink_to_fit();
         bytes.shrink_to_fit();
     }
 
-    /// The plans whose texts pass the test, from this text on and until one does not.
-    fn starting_at(
-        &self,
-        first: &[u8],
-        test: impl Fn(&[u8]) -> bool,
-    ) -> impl Iterator<Item = PlanId> {
+    /// The lines from this text on.
+    pub fn lines_from(&self, first: &[u8]) -> impl Iterator<Item = (&[u8], V)> + use<'_, V> {
         let lines = &self.lines[self.lines.partition_point(|it| it.text(&self.bytes) < first)..];
-        lines.iter().take_while(move |it| test(it.text(&self.bytes))).map(|it| it.plan)
+        lines.iter().map(|it| (it.text(&self.bytes), it.value))
     }
 
-    pub fn equal(&self, text: &[u8]) -> impl Iterator<Item = PlanId> {
-        self.starting_at(text, move |it| it == text)
+    pub fn equal(&self, text: &[u8]) -> impl Iterator<Item = V> {
+        self.lines_from(text).take_while(move |it| it.0 == text).map(|(_, value)| value)
     }
 
-    /// The plans with a prefix that the text starts with.
-    pub fn above(&self, mut text: &[u8]) -> impl Iterator<Item = PlanId> + use<> {
-        let (mut plans, mut lines) = (Vec::new(), &self.lines[..]);
-        // The last line before the text is either its longest prefix, or shows how short that is.
-        while let Some((last, before)) =
-            lines[..lines.partition_point(|it| it.text(&self.bytes) <= text)].split_last()
-        {
-            let key = last.text(&self.bytes);
-            let shared = key.iter().zip(text).take_while(|(a, b)| a == b).count();
-            if shared == key.len() {
-                plans.push(last.plan);
+    /// The lines with a prefix that the text starts with.
+    fn lines_above<'a>(&'a self, mut text: &'a [u8]) -> impl Iterator<Item = (&'a [u8], V)> {
+        let mut lines = &self.lines[..];
+        std::iter::from_fn(move || {
+            // The last line before the text is either its longest prefix, or shows how short that is.
+            loop {
+                let end = lines.partition_point(|it| it.text(&self.bytes) <= text);
+                let (last, before) = lines[..end].split_last()?;
+                let key = last.text(&self.bytes);
+                let shared = key.iter().zip(text).take_while(|(a, b)| a == b).count();
+                (text, lines) = (&text[..shared], before);
+                if shared == key.len() {
+                    return Some((key, last.value));
+                }
             }
-            (text, lines) = (&text[..shared], before);
-        }
-        plans.into_iter()
+        })
     }
 
-    /// Those, and the plans with a prefix that starts with the text.
-    pub fn around(&self, text: &[u8]) -> impl Iterator<Item = PlanId> {
-        self.above(text).chain(self.starting_at(text, move |it| it.starts_with(text)))
+    /// Those, and the lines with a prefix that starts with the text.
+    pub fn lines_around<'a>(&'a self, text: &'a [u8]) -> impl Iterator<Item = (&'a [u8], V)> {
+        let below = self.lines_from(text).take_while(move |it| it.0.starts_with(text));
+        self.lines_above(text).chain(below)
+    }
+
+    pub fn above<'a>(&'a self, text: &'a [u8]) -> impl Iterator<Item = V> {
+        self.lines_above(text).map(|(_, value)| value)
+    }
+
+    pub fn around<'a>(&'a self, text: &'a [u8]) -> impl Iterator<Item = V> {
+        self.lines_around(text).map(|(_, value)| value)
     }
 }

@@ -158,25 +158,26 @@ impl Session {
                 let since = since.map_or(0, |(_, version)| version);
                 let before = scope.as_ref().zip(gained).map(|(scope, gain)| scope.before(&gain));
                 let mut had = Had { version: since, scope: before.map(Arc::new) };
-                let mine = had.changed(ledger, &scope);
+                let mut mine = match since == 0 && scope.is_none() {
+                    true => Narrowing::of_all(ledger),
+                    false => Narrowing::of(had.changed(ledger, &scope)),
+                };
                 had.scope = had.scope.or_else(|| scope.clone().map(Arc::from));
                 self.known = Known::new(had);
                 (self.start, self.scope, self.listed) = (Some(start), scope, ledger.version());
                 // Pushes begin now, so these cannot wait for the peer's choice.
-                let keys = mine.iter().map(|&(key, _)| key);
-                let first = Vec::from_iter(keys.filter(|key| key.rank() == Rank::First));
+                let keys = mine.lines.iter().map(|&(key, _)| key);
+                let first = Vec::from_iter(keys.clone().filter(|key| key.rank() == Rank::First));
                 send_facts(shards_of(ledger, &first), None, &self.limits, send);
-                self.withheld = Withheld::among(ledger, mine.iter().map(|&(key, _)| key));
+                self.withheld.keep(ledger, keys);
                 self.stage = if me.node < self.peer {
-                    let listed = match &self.relist_from {
-                        Some(earlier) if since > 0 => {
-                            self.known.relist(ledger, mine, earlier.changed(ledger, &self.scope))
-                        }
-                        _ => mine,
-                    };
-                    self.narrow_or_list(ledger, Narrowing::of(listed), send)
+                    if let Some(earlier) = self.relist_from.as_ref().filter(|_| since > 0) {
+                        let earlier = earlier.changed(ledger, &self.scope);
+                        mine = Narrowing::of(self.known.relist(ledger, mine.lines, earlier));
+                    }
+                    self.narrow_or_list(ledger, mine, send)
                 } else {
-                    Stage::AwaitingSummary(Narrowing::of(mine), Vec::new())
+                    Stage::AwaitingSummary(mine, Vec::new())
                 };
             }
             (SyncMessage::Slices(theirs), Stage::AwaitingSummary(mine, _)) => {
@@ -193,6 +194,7 @@ impl Session {
             }
             (SyncMessage::Summary(last), Stage::AwaitingSummary(mine, theirs)) => {
                 theirs.extend(last);
+                self.withheld.keep(ledger, mine.spell_out(ledger));
                 let mine = &mine.lines;
                 let mut duties: BTreeMap<_, _> =
                     mine.iter().map(|&(key, _)| (key, Choice::Send)).collect();
@@ -254,7 +256,7 @@ impl Session {
     }
 
     fn narrow_or_list(
-        &self,
+        &mut self,
         ledger: &Ledger,
         mut mine: Narrowing,
         send: &mut impl FnMut(SyncMessage),
@@ -268,6 +270,7 @@ impl Session {
             send(SyncMessage::Slices(digests));
             return Stage::AwaitingEqualSlices(mine);
         }
+        self.withheld.keep(ledger, mine.spell_out(ledger));
         let summary = summarise(ledger, &mine.lines, |key| self.known.version_of(key) == 0);
         send_summary(&summary, self.limits.message_keys, send);
         Stage::AwaitingChoices(summary)

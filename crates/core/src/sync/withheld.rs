@@ -24,10 +24,9 @@ pub struct Withheld {
 
 impl Withheld {
     /// Keeps those among the `listed` shards as they are now.
-    pub fn among(ledger: &Ledger, listed: impl Iterator<Item = ShardKey>) -> Self {
+    pub fn keep(&mut self, ledger: &Ledger, listed: impl IntoIterator<Item = ShardKey>) {
         let copy = |key| Some((key, ledger.shard(key)?.into_owned()));
-        let listed = listed.filter(|&key| comes_last(key)).filter_map(copy).collect();
-        Self { listed, ..Self::default() }
+        self.listed.extend(listed.into_iter().filter(|&key| comes_last(key)).filter_map(copy));
     }
 
     /// Takes them out of a push.

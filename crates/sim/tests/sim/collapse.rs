@@ -1,5 +1,7 @@
 //! Old state shrinks, and nothing that depends on it changes.
 
+mod ageing;
+
 use std::collections::BTreeSet;
 
 use corvid_core::ids::{NodeId, TaskId};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use corvid_core::ids::{NodeId, PlanId, RunId, TaskId};
+use corvid_core::ledger::dossier::DossierId;
 use corvid_core::ledger::runs::Shared;
 use corvid_core::ledger::task::TaskCell;
 use corvid_core::ledger::{Header, Ledger, Shard, ShardKey};
@@ -25,7 +26,12 @@ fn file_plans(disk: &mut Disk) {
             0..1,
             TaskCell::acceptance(RunId { start: Default::default(), attempt: 0 }),
         );
-        dossiers.extend(ledger.fileable(plan, u64::MAX).into_iter().map(|it| (it, Vec::new())));
+        dossiers.extend(
+            ledger
+                .fileable(plan, u64::MAX)
+                .into_iter()
+                .map(|it| (DossierId::Batch(it), Vec::new())),
+        );
     }
     disk.commit(ledger.file(&dossiers));
 }

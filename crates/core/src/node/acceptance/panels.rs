@@ -125,6 +125,13 @@ impl Panel {
 impl AcceptanceMut<'_> {
     pub fn terms_changed(&mut self, id: PanelId) {
         let panel = self.acceptance.panels.touch(id);
+        if !self.cx.sync.is_scoped() {
+            // One that is taken back joins again.
+            let is_filed = |plan| self.cx.ledger.is_filed(ShardKey::Header(plan));
+            panel
+                .plans
+                .retain(|&plan, &mut rank| !is_filed(plan) || panel.foremost == Some((rank, plan)));
+        }
         let plans = self.plans.in_memory().map(|(&plan, _)| plan).chain(self.plans.undefined());
         for plan in BTreeSet::from_iter(plans.filter(|plan| panel.plans.contains_key(plan))) {
             self.follow_if_seated(plan);
@@ -252,7 +259,10 @@ impl AcceptanceMut<'_> {
     ) -> Option<Terms> {
         let ledger = &self.cx.ledger;
         if !is_scoped(&self.cx.fleet, &self.cx.limits) {
-            return candidacy.open(terms, panel.answers(id, ledger), || panel.findings(ledger));
+            let mut opened =
+                candidacy.open(terms, panel.answers(id, ledger), || panel.findings(ledger))?;
+            opened.base.iter_mut().for_each(|it| it.findings = it.findings.without_filed(ledger));
+            return Some(opened);
         }
         let nothing = Findings::default();
         let based = terms.base.as_ref().map_or(&nothing, |base| &base.findings);
@@ -355,12 +365,16 @@ impl AcceptanceMut<'_> {
         if !is_owed || last.is_some_and(|last| (last.by, last.to) == (self.cx.start, to)) {
             return;
         }
+        let mut testimony = is_asked.then(|| terms.testify(panel.findings(&self.cx.ledger)));
+        if let Some(told) = testimony.as_mut().filter(|_| !self.cx.sync.is_scoped()) {
+            told.findings = told.findings.without_filed(&self.cx.ledger);
+        }
         let answer = Answer {
             revision: next_revision(last.map(|last| last.revision)),
             by: self.cx.start,
             to,
             parties: terms.parties().into_iter().collect(),
-            testimony: is_asked.then(|| terms.testify(panel.findings(&self.cx.ledger))),
+            testimony,
         };
         self.cx.ledger.add(ShardKey::Answer(id, self.cx.me), Shard::Answer(Shared::new(answer)));
     }

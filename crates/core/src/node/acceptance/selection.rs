@@ -89,7 +89,8 @@ impl Selection<'_> {
     }
 
     fn contacts_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, &Contact)> {
-        let contacts = self.cx.forecast.contacts.iter().filter(move |c| c.a == node || c.b == node);
+        let contacts =
+            self.cx.near_forecast.contacts.iter().filter(move |c| c.a == node || c.b == node);
         contacts
             .filter(|c| c.is_interactive())
             .map(move |c| (if c.a == node { c.b } else { c.a }, c))

@@ -33,6 +33,10 @@ use crate::wire::{Message, Postmark};
 pub struct Context {
     pub fleet: Arc<Fleet>,
     pub forecast: Arc<Forecast>,
+    /// Its contacts of the sols around the present. Routine searches keep to these.
+    pub near_forecast: Arc<Forecast>,
+    /// The mission time at which those were picked.
+    pub forecast_picked: Millis,
     pub me: NodeId,
     pub start: StartId,
     pub data_scale: u64,
@@ -81,6 +85,8 @@ impl Context {
             pace: Pace::default(),
             effort: Effort::default(),
             fleet: boot.fleet,
+            near_forecast: Arc::default(),
+            forecast_picked: 0,
             forecast: boot.forecast,
         }
     }

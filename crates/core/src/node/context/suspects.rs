@@ -15,6 +15,9 @@ use crate::ledger::copies::PackCell;
 use crate::record::Record;
 use crate::time::Millis;
 
+/// No cut lasts for this many times the fleet's `silence`, though a long sleep may.
+const LONG_GONE_SILENCES: u64 = 4;
+
 #[derive(Debug, Default, PartialEq)]
 pub struct Suspects {
     /// Missed by their neighbours for longer than usual.
@@ -100,6 +103,11 @@ impl Context {
     /// released pack have deleted theirs.
     pub fn live_keepers(&self, cell: &PackCell) -> impl Iterator<Item = NodeId> {
         cell.keepers().filter(|&keeper| !cell.released && !self.is_retired(keeper))
+    }
+
+    /// Whether the fleet should spend nothing more on the node's return. No promise may rest on this.
+    pub fn is_long_gone(&self, node: NodeId) -> bool {
+        self.absences.missed_for(node) > self.fleet.silence.saturating_mul(LONG_GONE_SILENCES)
     }
 
     /// Every answer to whether data is saved rests on this.

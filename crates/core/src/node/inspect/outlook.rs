@@ -121,7 +121,9 @@ impl<'a> Inspector<'a> {
         rivals: &[Subject<'_>],
     ) -> Option<Inquiry> {
         let (cx, summary) = (&self.node.cx, self.node.summary());
-        let view = View { now: self.mission_time(), local_now: self.now, ..summary.view() };
+        let forecast = &self.node.cx.forecast;
+        let view =
+            View { now: self.mission_time(), local_now: self.now, forecast, ..summary.view() };
         let mut survey =
             Survey { sizes: LeadSizes::default(), looks: Looks::ALL, sources: BTreeMap::new() };
         let fates = own.map(|own| self.fates(&view, own, &mut survey)).unwrap_or_default();

@@ -8,9 +8,10 @@
 //! ledger never holds more than one answer for a node.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use crate::fleet::Role;
-use crate::ids::{NodeId, PackId};
+use crate::ids::{NodeId, PackId, StartId};
 use crate::ledger::cards::{Latest, next_revision};
 use crate::ledger::copies::PackCell;
 use crate::ledger::runs::Shared;
@@ -39,6 +40,9 @@ pub struct Copying {
     /// The nodes whose question or answer has changed since the last turn.
     stirred: BTreeSet<NodeId>,
     askers: BTreeSet<NodeId>,
+    /// The nodes that were not gone at the last survey, and the ledger's version then.
+    present: Vec<NodeId>,
+    surveyed_version: u64,
     next_survey: Millis,
     next_turn: Millis,
 }
@@ -86,18 +90,30 @@ impl NamesMut<'_> {
             let stands_in = is_station(&cx.me) || has_one_station && maker == cx.me;
             cell.kept_by(cx.me) || stands_in && cell.keepers().filter(is_there).count() < 2
         };
-        copying.charge = PackSet::default();
-        let mut rest = 0;
+        let present = Vec::from_iter(cx.fleet.ids().filter(is_there));
+        if copying.present != present {
+            (copying.present, copying.surveyed_version) = (present, 0);
+            (copying.charge, copying.lacking) = Default::default();
+        }
+        let (mut found, mut rest) = (std::mem::take(&mut copying.lacking), 0);
+        let mut visit = |start: StartId, seqs: Range<u32>, cell: &PackCell| {
+            if cell.released && is_scribe(start.node, cell) {
+                copying.charge.insert_run(start, seqs.clone());
+                found.insert_run(start, seqs);
+            }
+        };
         cx.ledger.visit_packs(|start, seqs, cell| {
             rest += REST_A_RUN;
-            if cell.released && is_scribe(start.node, cell) {
-                copying.charge.insert_run(start, seqs);
-            }
+            visit(start, seqs, cell)
         });
+        if is_station(&cx.me) || has_one_station {
+            cx.ledger.visit_filed_packs(copying.surveyed_version, visit);
+        }
+        copying.surveyed_version = cx.ledger.version();
         copying.next_survey = cx.now + rest.clamp(SURVEY_GAP, SOL);
-        let unbooked = copying.charge.without(cx.book.packs());
-        copying.lacking = PackSet::default();
-        copying.lacking.extend(unbooked.iter().filter(|&pack| !self.storage.shelf().has(pack)));
+        let shelf = self.storage.shelf();
+        let unbooked = found.without(cx.book.packs()).without(&shelf.stowed.inventory.packs);
+        copying.lacking.extend(unbooked.iter().filter(|&pack| !shelf.has(pack)));
 
         let next = copying.lacking.runs_around(copying.first_asked).nth(QUESTION_RUNS);
         copying.first_asked =

@@ -11,7 +11,8 @@ use super::known::Known;
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
 use crate::ledger::cabinet::Cabinet;
-use crate::ledger::{BatchId, Header, Ledger};
+use crate::ledger::dossier::DossierId;
+use crate::ledger::{Header, Ledger};
 use crate::lookups::Lookups;
 use crate::plan::{Plan, Register, StandingId};
 use crate::time::Millis;
@@ -42,10 +43,6 @@ pub struct Filed {
     tasks: u64,
 }
 
-fn first_batch(plan: PlanId) -> BatchId {
-    BatchId { plan, number: 0 }
-}
-
 impl Filed {
     pub fn new(cabinet: Cabinet, fleet: Arc<Fleet>) -> Self {
         let (lookups, makers, names, by_homes, plans, tasks) = Default::default();
@@ -71,7 +68,7 @@ impl Filed {
     }
 
     pub fn has(&self, id: PlanId) -> bool {
-        self.plans > 0 && self.cabinet.can_read(first_batch(id))
+        self.plans > 0 && self.cabinet.can_read(DossierId::of_plan(id))
     }
 
     #[inline(never)]
@@ -85,7 +82,7 @@ impl Filed {
     }
 
     fn read(&self, id: PlanId) -> Option<Known> {
-        let dossier = self.cabinet.read(first_batch(id))?;
+        let dossier = self.cabinet.read(DossierId::of_plan(id))?;
         crate::cover!("a filed plan is read");
         let mut ledger = Ledger::default();
         dossier.into_iter().for_each(|(key, shard)| ledger.add(key, shard));

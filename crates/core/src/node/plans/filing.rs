@@ -6,6 +6,7 @@ use super::filed::Entry;
 use super::known::Known;
 use crate::ids::PlanId;
 use crate::ledger::cabinet::Card;
+use crate::ledger::dossier::DossierId;
 use crate::ledger::{BatchId, Header, ShardKey};
 use crate::node::access::PlansMut;
 
@@ -36,9 +37,9 @@ impl PlansMut<'_> {
             }
             for batch in self.cx.ledger.fileable(plan, version) {
                 if batch.number > 0 {
-                    dossiers.push((batch, Vec::new()));
+                    dossiers.push((DossierId::Batch(batch), Vec::new()));
                 } else if known.open_batches.is_empty() && !self.plans.standing.needs(plan) {
-                    dossiers.push((batch, note_of(known)));
+                    dossiers.push((DossierId::Batch(batch), note_of(known)));
                 }
             }
         }
@@ -48,8 +49,9 @@ impl PlansMut<'_> {
         for write in self.cx.ledger.file(&dossiers) {
             self.cx.write(write);
         }
-        for (batch, note) in dossiers.iter().filter(|(batch, _)| batch.number == 0) {
-            self.plans.directory.file(batch.plan, &entry_in(note));
+        for (plan, note) in dossiers.iter().filter_map(|(id, note)| Some((id.whole_plan()?, note)))
+        {
+            self.plans.directory.file(plan, &entry_in(note));
         }
         self.plans.directory.filed.sort();
         is_done
@@ -62,7 +64,8 @@ impl PlansMut<'_> {
         mut show: impl FnMut(PlanId, &Header),
     ) {
         let mut repeats = BTreeMap::<_, Vec<_>>::new();
-        for Card { batch: BatchId { plan, number }, note, .. } in cards {
+        for Card { id, note, .. } in cards {
+            let DossierId::Batch(BatchId { plan, number }) = id else { continue };
             self.cx.sync.take_plan(plan);
             if number == 0 {
                 let entry = entry_in(note);

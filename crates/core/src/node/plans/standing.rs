@@ -340,14 +340,18 @@ impl PlansMut<'_> {
         }
     }
 
-    /// A home that only stood in is left out, so that a standing plan goes back to its own.
+    /// A home that only stood in is left out, so that a standing plan goes back to its own. So is one that
+    /// is long gone, for which every result would be kept for ever.
     fn make_repeat(&mut self, previous: PlanId, plan: Plan, begins: Millis) {
         let (before, takeovers) =
             (&self.plans[&previous].header, self.cx.ledger.takeovers(previous));
         let mut header = Header { submitted: begins, ..Header::clone(before) };
         header.name.clone_from(&plan.def().name);
         header.homes.retain(|&mut home| {
-            home == self.cx.me || takeovers.is_chosen(home) && !self.cx.is_retired(home)
+            home == self.cx.me
+                || takeovers.is_chosen(home)
+                    && !self.cx.is_retired(home)
+                    && !self.cx.is_long_gone(home)
         });
         let (id, takeovers) =
             (plan_id(plan.content_hash(), &header.witnesses), takeovers.among(&header));

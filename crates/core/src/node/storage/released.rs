@@ -1,10 +1,13 @@
 //! The releases that a node has heard of, by the names that they match.
 
+mod filed;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::filed::Filed;
 use crate::ids::{NameKey, NodeId, PackId};
 use crate::ledger::decrees::{ExactRelease, Release, ReleaseId};
 use crate::ledger::runs::Shared;
@@ -30,6 +33,8 @@ pub struct Released {
     /// The order in which this node heard of them, over all its starts.
     ranks: BTreeMap<ReleaseId, u32>,
     next_rank: u32,
+    /// These are in none of the fields above.
+    filed: Filed,
 }
 
 /// A release, and the one that it builds on.
@@ -85,12 +90,13 @@ impl Released {
         let rank = self.ranks.get(&id).copied().unwrap_or(self.next_rank);
         self.set_rank(id, rank);
         self.early.push((rank, exact.clone()));
-        let bases = &self.bases;
-        let whole =
-            self.early.extract_if(.., |(_, it)| it.base.is_none_or(|id| bases.contains_key(&id)));
-        let entries: Vec<_> = whole
-            .map(|(rank, own)| Entry { rank, base: own.base.map(|id| bases[&id].clone()), own })
-            .collect();
+        let mut entries = Vec::new();
+        for (rank, own) in std::mem::take(&mut self.early) {
+            match self.entry(rank, own.clone()) {
+                Some(entry) => entries.push(entry),
+                None => self.early.push((rank, own)),
+            }
+        }
         for entry in &entries {
             for prefix in &entry.release().prefixes {
                 self.prefixes.insert(prefix.clone());
@@ -104,8 +110,17 @@ impl Released {
         entries
     }
 
+    /// `None` until its base is known.
+    fn entry(&self, rank: u32, own: Shared<ExactRelease>) -> Option<Entry> {
+        let base = match own.base {
+            Some(id) => Some(self.bases.get(&id).cloned().or_else(|| self.filed.read(id))?),
+            None => None,
+        };
+        Some(Entry { rank, own, base })
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.ranks.is_empty()
+        self.next_rank == 0
     }
 
     pub fn rank(&self, id: ReleaseId) -> Option<u32> {
@@ -125,7 +140,7 @@ impl Released {
     /// The rank of the first release of just this prefix, or else the highest.
     pub fn rank_of_prefix(&self, prefix: &str) -> u32 {
         let entries = self.by_prefix.get(prefix).into_iter().flatten();
-        entries.map(|entry| entry.rank).min().unwrap_or(u32::MAX)
+        entries.map(|entry| entry.rank).chain(self.filed.ranks_of(prefix)).min().unwrap_or(u32::MAX)
     }
 
     /// The rank of the release after which all of the pack was released, if it is.
@@ -152,10 +167,6 @@ impl Released {
         Shard::ExactRelease(Shared::new(exact))
     }
 
-    pub fn prefixes(&self) -> &BTreeSet<String> {
-        &self.prefixes
-    }
-
     /// Whether a release matches the name, whichever packs it covers.
     pub fn matches(&self, name: &str) -> bool {
         self.of(name).next().is_some()
@@ -166,11 +177,12 @@ impl Released {
     }
 
     /// A failed run's log goes with its task.
-    fn of(&self, name: &str) -> impl Iterator<Item = &Entry> {
+    fn of<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Entry> {
         let name = logged_task(name).unwrap_or(name);
         let prefixes = self.prefix_lengths.iter().filter_map(|&length| name.get(..length));
         let by_prefix = prefixes.filter_map(|prefix| self.by_prefix.get(prefix));
-        by_prefix.chain(self.by_name.get(&NameKey::of(name))).flatten()
+        let by_name = (!self.by_name.is_empty()).then(|| self.by_name.get(&NameKey::of(name)));
+        by_prefix.chain(by_name.flatten()).flatten().chain(self.filed_entries(name))
     }
 }
 

@@ -3,6 +3,7 @@
 //! A release names datasets, but copy tokens belong to packs. [`super::reclaiming`] judges each pack.
 
 mod announced;
+mod filing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -91,7 +92,7 @@ pub struct Releases {
 impl Releases {
     /// Warns of a plan that reads under a released prefix.
     pub fn warning(&self, plan: &Plan) -> Option<String> {
-        let read = plan.folder_read(self.known.prefixes());
+        let read = self.known.prefix_read_by(plan);
         read.map(|prefix| format!("inputs under {prefix} were released, and may be gone"))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::absence::Timetable;
-use crate::fleet::Forecast;
+use crate::fleet::{Contact, Forecast};
 use crate::io::{Refusal, Write};
 use crate::ledger::ShardKey;
 use crate::ledger::cards::{Part, dated_revision};
@@ -13,10 +13,16 @@ use crate::node::access::TransportMut;
 use crate::node::context::Context;
 use crate::packed;
 use crate::record::RecordKey;
+use crate::time::{Millis, SOL};
 
 /// Every node holds the whole forecast in memory, at 56 bytes a contact.
 const MOST_CONTACTS: usize = 1_000_000;
 const MOST_BYTES: usize = 64 * MOST_CONTACTS;
+/// The near forecast reaches this far back and ahead at least, and is picked again after so long. Work
+/// with a later deadline goes by the usual waits until then.
+const NEAR_PAST: Millis = 3 * SOL;
+const NEAR_FUTURE: Millis = 16 * SOL;
+const PICKING_GAP: Millis = 2 * SOL;
 
 impl TransportMut<'_> {
     pub fn publish(&mut self, forecast: &Forecast) -> Result<(), Refusal> {
@@ -60,10 +66,33 @@ impl TransportMut<'_> {
 
     /// Takes up the forecast that is in use.
     pub fn expect_contacts(&mut self) {
-        let Context { me, fleet, forecast, sync, timetable, .. } = self.cx;
+        let Context { fleet, forecast, sync, timetable, .. } = self.cx;
         *timetable = Timetable::of(forecast);
         sync.note_roles(fleet);
         sync.expect(fleet, forecast);
-        self.transport.contacts.links.expect(*me, fleet, forecast);
+        self.transport.contacts.links.forget_surprises();
+        self.pick_near_contacts();
+    }
+
+    pub fn follow_forecast(&mut self) {
+        if self.cx.mission_time().abs_diff(self.cx.forecast_picked) > PICKING_GAP {
+            self.pick_near_contacts();
+        }
+    }
+
+    fn pick_near_contacts(&mut self) {
+        let (now, cx) = (self.cx.mission_time(), &mut *self.cx);
+        let (from, to) = (now.saturating_sub(NEAR_PAST), now + NEAR_FUTURE + PICKING_GAP);
+        let all = &cx.forecast.contacts;
+        let begun = &all[..all.partition_point(|contact| contact.start < to)];
+        let is_near = |contact: &Contact| contact.end >= from;
+        cx.near_forecast = match begun.len() == all.len() && all.iter().all(is_near) {
+            true => cx.forecast.clone(),
+            false => {
+                Arc::new(Forecast { contacts: begun.iter().copied().filter(is_near).collect() })
+            }
+        };
+        cx.forecast_picked = now;
+        self.transport.contacts.links.expect(cx.me, &cx.fleet, &cx.near_forecast);
     }
 }

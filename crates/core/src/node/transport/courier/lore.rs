@@ -66,7 +66,7 @@ impl Mean {
 impl LinkLore {
     pub fn expect(&mut self, me: NodeId, fleet: &Fleet, forecast: &Forecast) {
         self.neighbours.values_mut().for_each(|neighbour| neighbour.forecast.clear());
-        (self.forecast_bytes, self.surprises) = Default::default();
+        self.forecast_bytes = Mean::default();
         for contact in forecast.contacts.iter().filter(|it| it.a == me || it.b == me) {
             let (peer, bps) = match contact.a == me {
                 true => (contact.b, contact.a_to_b_bps),
@@ -79,6 +79,11 @@ impl LinkLore {
             let expected = Expected { start, end, bytes_per_s };
             self.neighbours.entry(peer).or_default().forecast.push(expected);
         }
+    }
+
+    /// A new forecast is trusted afresh.
+    pub fn forget_surprises(&mut self) {
+        self.surprises = 0.0;
     }
 
     /// Learns from a contact that has ended at this mission time.

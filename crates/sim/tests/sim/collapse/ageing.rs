@@ -1,0 +1,153 @@
+//! A mission with a rover that is lost and never retired costs no more as it gets older.
+
+use corvid_core::ids::NodeId;
+use corvid_core::io::Command;
+use corvid_core::ledger::{Shard, ShardKey};
+use corvid_core::record::Record;
+use corvid_core::time::{HOUR, SOL};
+use corvid_formats::scenario::FaultKind;
+use corvid_sim::{Script, Simulation};
+
+use super::look;
+use crate::{FAST, MB, Outcome, audited};
+
+const PRESENT: [&str; 4] = ["rover-1", "lander-1", "lander-2", "lander-3"];
+const SOLS: u64 = 16;
+
+/// Rover 2 is out of reach from the start. Each sol's tasks read a frame of each of these `rovers`, and
+/// the sol is released during the next.
+fn mission(rovers: &str) -> Simulation {
+    let plan = format!(
+        "repeat = {{ every = '1 sol', first = 0, last = {} }}\n\
+         [[tasks]]\nname = 'mesh/sol-{{sol}}/{{r}}'\neach = {{ r = '{rovers}' }}\nkind = 'work'\n\
+         inputs = ['raw/sol-{{sol}}/{{r}}']\nnear = 'rover-{{r}}'\nruntime = '600s'\n\
+         output_size = '1 kB'\ndeadline = '10h'\n",
+        SOLS - 1
+    );
+    let script = Script::new().silence("6h").rovers(2, "64 GB").landers(3);
+    let mut script = script.submit("lander-1", &plan);
+    for sol in 0..SOLS {
+        for kind in ["raw", "mesh"] {
+            let prefix = format!("prefix = '{kind}/sol-{sol}/'");
+            script = script.with(&format!(
+                "[[release]]\nat = '{}.1 sol'\nnode = 'lander-2'\n{prefix}",
+                sol + 1
+            ));
+        }
+    }
+    let mut world = script.start();
+    world.connect_all(&world.ids(PRESENT), FAST);
+    world
+}
+
+/// Rover 1 takes a frame each morning, and is off each night.
+fn live_until(world: &mut Simulation, end: u64) -> Outcome {
+    let [rover] = world.ids(["rover-1"]);
+    for sol in world.now() / SOL..end {
+        world.run_until(sol * SOL + HOUR)?;
+        world.put_now(rover, &format!("raw/sol-{sol}/1"), MB)?;
+        world.run_for(10 * HOUR)?;
+        world.inject(rover, FaultKind::Crash { lasting: 10 * HOUR });
+        world.run_until((sol + 1) * SOL)?;
+    }
+    Ok(())
+}
+
+/// How many shards and folds a start would load.
+fn loaded(world: &Simulation, node: NodeId) -> usize {
+    let records = world.disk(node).records();
+    records
+        .filter(|it| matches!(it, Record::Shard(..) | Record::Fold(..) | Record::ReleaseRank(..)))
+        .count()
+}
+
+fn holders(world: &Simulation, name: &str) -> usize {
+    world.audit().packs_of(name).into_iter().map(|pack| world.audit().holders(pack).len()).sum()
+}
+
+fn assert_level(mut world: Simulation) -> Outcome {
+    let nodes = world.ids(PRESENT);
+    live_until(&mut world, 7)?;
+    let earlier = nodes.map(|node| loaded(&world, node));
+    live_until(&mut world, 14)?;
+    let later = nodes.map(|node| loaded(&world, node));
+    assert!(later.iter().zip(earlier).all(|(&now, then)| now <= then + 3), "{earlier:?} {later:?}");
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn what_a_start_loads_is_level() -> Outcome {
+    let mut world = mission("1..1");
+    world.connect_all(&world.ids(["rover-2", "lander-3"]), FAST);
+    assert_level(world)
+}
+
+#[test]
+fn terms_name_only_the_plans_that_are_not_filed() -> Outcome {
+    let mut world = mission("1..1");
+    live_until(&mut world, 12)?;
+    let ledger = world.node(world.ids(["lander-1"])[0]).ok_or("down")?.ledger();
+    let named = ledger.shards().filter_map(|shard| match shard {
+        (ShardKey::Terms(_), Shard::Terms(terms)) => Some(terms.base.as_ref()?.findings.0.len()),
+        _ => None,
+    });
+    let most = named.max();
+    assert!(most.is_some_and(|plans| (1..=4).contains(&plans)), "{most:?}");
+    Ok(())
+}
+
+#[test]
+fn a_rover_that_was_long_gone_still_gets_what_it_pinned_before_it_heard_of_the_release() -> Outcome
+{
+    let mut world = mission("1..1");
+    let [lost, lander] = world.ids(["rover-2", "lander-3"]);
+    let names = vec!["raw/sol-1/1".to_owned()];
+    world.command(lost, Command::Pin { node: lost, names, keep: true })?;
+    live_until(&mut world, 8)?;
+    for keeper in world.ids(["lander-1", "lander-2", "lander-3"]) {
+        world.inject(keeper, FaultKind::Crash { lasting: HOUR / 60 });
+        world.run_for(HOUR)?;
+    }
+    assert!(holders(&world, "raw/sol-2/1") >= 2);
+
+    world.connect(lost, lander, FAST);
+    world.run_for(6 * HOUR)?;
+    assert!(world.node(lost).ok_or("down")?.locate("raw/sol-1/1").is_some());
+    assert_eq!(holders(&world, "raw/sol-2/1"), 0);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_filed_release_deletes_what_an_unpin_lets_go_after_a_restart() -> Outcome {
+    let mut world = mission("1..1");
+    let nodes @ [_, lander, ..] = world.ids(PRESENT);
+    world.connect(world.ids(["rover-2"])[0], lander, FAST);
+    let names = vec!["raw/sol-1/1".to_owned()];
+    world.command(lander, Command::Pin { node: lander, names: names.clone(), keep: true })?;
+    live_until(&mut world, 6)?;
+    for node in nodes {
+        world.inject(node, FaultKind::Crash { lasting: HOUR / 60 });
+        world.run_for(HOUR)?;
+    }
+    assert!(holders(&world, "raw/sol-1/1") >= 2);
+    world.command(lander, Command::Pin { node: lander, names, keep: false })?;
+    world.run_for(6 * HOUR)?;
+    assert_eq!(holders(&world, "raw/sol-1/1"), 0);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn new_repeats_keep_no_results_for_a_home_that_is_long_gone() -> Outcome {
+    let mut world = mission("1..1");
+    let [home, next] = world.ids(["lander-1", "lander-2"]);
+    live_until(&mut world, 2)?;
+    world.inject(home, FaultKind::Destroy);
+    live_until(&mut world, 7)?;
+    let latest = look(&world, next).bare_states().pop().ok_or("no plan")?;
+    assert_eq!(latest.header.homes[..], [next]);
+    audited(world);
+    Ok(())
+}
