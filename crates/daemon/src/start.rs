@@ -26,7 +26,7 @@ use crate::event_log::{self, EventLog};
 use crate::handle::{Handle, Input, Places, Shared};
 use crate::holding::Holding;
 use crate::jobs::Jobs;
-use crate::mail::{Office, Register};
+use crate::mail::{Office, Register, open_spool};
 use crate::process::Signals;
 use crate::settings::{SettingsError, replace_file};
 use crate::setup::Setup;
@@ -58,6 +58,7 @@ pub fn run(
         publish_address(path, &address)?;
     }
     let runner = Runner::new(setup.runner())?;
+    let spool = open_spool(setup, &handle);
     let node = start_node(setup, &handle, policy, records, committer.usage()?);
 
     let runtime = runtime(setup)?;
@@ -67,7 +68,7 @@ pub fn run(
     let roster = links.roster_handle();
     runtime.spawn(retirement::enforce(handle.clone(), roster.clone()));
     retirement::declare(&handle, &setup.charter);
-    let office = runtime.block_on(async { Office::open(setup, &handle, roster.watch()) });
+    let office = runtime.block_on(async { Office::open(setup, &handle, roster.watch(), spool) });
     let office = office.map_err(Error::Mail)?;
     let introductions = [links.introductions(), office.introductions()];
     let succession = Succession::new(setup.clone(), handle.clone(), roster.clone(), introductions);
@@ -247,8 +248,8 @@ fn start_node(
     }
 
     let mut node = Node::start(boot, policy, records);
-    let (metadata_bytes, free_bytes) =
-        (usage.metadata_bytes, usage.free_bytes + usage.partial_bytes);
+    let arriving = usage.partial_bytes + handle.counters().spool_bytes.get();
+    let (metadata_bytes, free_bytes) = (usage.metadata_bytes, usage.free_bytes + arriving);
     node.handle(handle.now(), Event::Disk { metadata_bytes, free_bytes });
     missing.into_iter().for_each(|pack| handle.send(Input::Rotten(pack)));
     node

@@ -302,6 +302,26 @@ impl Disk {
         self.metadata_bytes
     }
 
+    /// What the packs take that have yet to arrive whole, or are about to go.
+    pub fn passing_bytes(&self, is_going: impl Fn(PackId) -> bool) -> u64 {
+        let is_coming = |it: &PackBytes| !it.whole && !matches!(it.content, Content::Appended(_));
+        let passing = self.packs.iter().filter(|&(&pack, it)| is_coming(it) || is_going(pack));
+        self.spool.bytes() + passing.map(|(_, it)| it.len).sum::<u64>()
+    }
+
+    /// Whether a start would find the dataset here, in a whole pack or an open one.
+    pub fn has_item(&self, name: &str) -> bool {
+        self.records().any(|record| match record {
+            Record::Pack(it) => {
+                self.has_whole(it.id) && it.items.iter().any(|it| &*it.name == name)
+            }
+            Record::OpenItem { pack, offset, item, .. } => {
+                &*item.name == name && offset + item.blob.size <= self.len(*pack)
+            }
+            _ => false,
+        })
+    }
+
     /// Pack bytes, and metadata as last measured.
     pub fn used_bytes(&self) -> u64 {
         self.pack_bytes + self.spool.bytes() + self.metadata_bytes

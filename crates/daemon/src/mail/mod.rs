@@ -47,12 +47,22 @@ pub(crate) struct Office {
     spool: mpsc::UnboundedSender<Job>,
 }
 
+/// Call before the disk is first measured, since what is spooled counts as free.
+pub(crate) fn open_spool(setup: &Setup, handle: &Handle) -> Spool {
+    // The node sets room aside for what it spools. This limit only backs that up.
+    let limit = setup.fleet.node(setup.me).storage_bytes / setup.settings.data_scale();
+    let spool = Spool::open(setup.settings.data.join(SPOOL), limit.max(LEAST_SPOOL_BYTES));
+    handle.counters().spool_bytes.set(spool.disk_bytes());
+    spool
+}
+
 impl Office {
     /// Runs on the present runtime, until that is dropped.
     pub fn open(
         setup: &Setup,
         handle: &Handle,
         roster: watch::Receiver<Roster>,
+        spool: Spool,
     ) -> io::Result<Arc<Self>> {
         let (settings, me) = (&setup.settings, setup.me);
         let sealer =
@@ -67,9 +77,6 @@ impl Office {
             time_scale: settings.time_scale(),
             data_scale: settings.data_scale(),
         })?;
-        // The node sets room aside for what it spools. This limit only backs that up.
-        let limit = setup.fleet.node(me).storage_bytes / settings.data_scale();
-        let spool = Spool::open(settings.data.join(SPOOL), limit.max(LEAST_SPOOL_BYTES));
         let (jobs, queue) = mpsc::unbounded_channel();
         let (introductions, desks) = Default::default();
         let office = Arc::new(Self {

@@ -26,19 +26,17 @@ pub fn check_repair(world: &Simulation) -> Result<(), String> {
 /// producer before it was saved. The audit cannot see this, because such data may never have been in a whole pack.
 pub fn check_disks(world: &Simulation, record: &Record) -> Result<(), String> {
     let scenario = world.scenario();
-    let nodes = || scenario.fleet.ids().filter_map(|id| world.node(id));
     for id in scenario.fleet.ids() {
         let spec = scenario.fleet.node(id);
         if world.disk(id).used_bytes() > spec.storage_bytes {
             return Err(format!("{} wrote {} bytes", spec.name, world.disk(id).used_bytes()));
         }
-        let is_kept = |name: &str| nodes().any(|node| node.locate(name).is_some());
         // A whim can put a name early, on a node that does not live to put it on time.
         let put_at =
             |item: &RawItem| record.last_put(&item.name, id).unwrap_or(item.at).min(item.at);
         let is_lost = |item: &RawItem| {
             world.audit().was_produced(&item.name)
-                && !is_kept(&item.name)
+                && !is_kept(world, &item.name)
                 && !world.audit().was_released(&item.name)
                 && !lost_data_since(world, id, put_at(item))
         };
@@ -47,6 +45,14 @@ pub fn check_disks(world: &Simulation, record: &Record) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether a running node finds the dataset, or it is on the disk of one that is switched off.
+pub fn is_kept(world: &Simulation, name: &str) -> bool {
+    world.scenario().fleet.ids().any(|id| match world.node(id) {
+        Some(node) => node.locate(name).is_some(),
+        None => world.disk(id).has_item(name),
+    })
 }
 
 /// Whether two of the nodes could each keep one more pack for others. Released data counts as free,

@@ -11,7 +11,7 @@ use corvid_core::pack::Item;
 use corvid_core::time::{Millis, SECOND};
 
 use super::pool::Contents;
-use super::progress::lost_data_since;
+use super::progress::{is_kept, lost_data_since};
 use crate::{Simulation, Whim};
 
 /// A put is answered after a sync or two.
@@ -59,9 +59,8 @@ impl Record {
     pub fn check_puts(&self, world: &Simulation) -> Result<(), String> {
         let fleet = &world.scenario().fleet;
         for ((name, maker), &at) in &self.puts {
-            let mut nodes = fleet.ids().filter_map(|id| world.node(id));
             let asked = at.saturating_sub(ANSWER_TIME);
-            if !nodes.any(|node| node.locate(name).is_some())
+            if !is_kept(world, name)
                 && !world.audit().was_released_since(name, asked)
                 && !lost_data_since(world, *maker, asked)
             {

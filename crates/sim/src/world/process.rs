@@ -2,7 +2,7 @@
 
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use corvid_audit::Clock;
@@ -203,10 +203,17 @@ impl World {
             Stimulus::Scrub => self.scrub(id),
             Stimulus::MeasureDisk => {
                 let metadata_bytes = self.hosts[id].disk.measure_metadata();
-                self.handle(id, Event::Disk { metadata_bytes, free_bytes: self.free_bytes(id) });
+                self.report_disk(id, metadata_bytes);
                 self.later(id, micros(MEASURE_PERIOD), Stimulus::MeasureDisk);
             }
         }
+    }
+
+    /// The node sets room aside for what is arriving, and counts what it has deleted as gone.
+    pub(super) fn report_disk(&mut self, id: NodeId, metadata_bytes: u64) {
+        let going = BTreeSet::from_iter(self.process(id).writer.dropping());
+        let passing = self.hosts[id].disk.passing_bytes(|pack| going.contains(&pack));
+        self.handle(id, Event::Disk { metadata_bytes, free_bytes: self.free_bytes(id) + passing });
     }
 
     pub(super) fn free_bytes(&self, id: NodeId) -> u64 {

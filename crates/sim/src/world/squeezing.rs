@@ -1,7 +1,6 @@
 //! A shortage of room that lasts for a moment, for tests that need released data to be gone.
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Event;
 
 use super::World;
 
@@ -10,9 +9,9 @@ impl World {
     pub fn squeeze(&mut self, id: NodeId) {
         let storage = self.setting.scenario.fleet.node(id).storage_bytes;
         let used = self.process(id).node.inspect(0).report(id).used_bytes.unwrap_or(0);
-        let (bloated, free_bytes) = (storage - storage / 200 - used, self.free_bytes(id));
+        let bloated = storage - storage / 200 - used;
         for metadata_bytes in [bloated, self.hosts[id].disk.measure_metadata()] {
-            self.handle(id, Event::Disk { metadata_bytes, free_bytes });
+            self.report_disk(id, metadata_bytes);
         }
     }
 }

@@ -45,10 +45,13 @@ impl Writer {
     }
 
     pub fn is_dropping(&self, pack: PackId) -> bool {
-        self.unsynced
-            .iter()
-            .flatten()
-            .any(|write| matches!(*write, Write::DropPack(it) if it == pack))
+        self.dropping().any(|it| it == pack)
+    }
+
+    /// The packs whose deletion waits for a sync.
+    pub fn dropping(&self) -> impl Iterator<Item = PackId> {
+        let dropped = |it: &Write| if let Write::DropPack(pack) = it { Some(*pack) } else { None };
+        self.unsynced.iter().flatten().filter_map(dropped)
     }
 
     pub fn into_unanswered(mut self) -> Vec<Receipt> {
