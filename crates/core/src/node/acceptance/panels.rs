@@ -65,6 +65,14 @@ struct Panel {
     stalled_since: Option<Millis>,
 }
 
+/// Which start to expect of a node that is out of reach, and has not answered the highest term.
+#[derive(Clone, Copy, PartialEq)]
+enum Starts {
+    /// The one that this term asks or seats, so that late news of another unsettles nothing.
+    Named,
+    LastHeard,
+}
+
 impl Panels {
     fn touch(&mut self, id: PanelId) -> &mut Panel {
         self.due.insert(id, 0);
@@ -234,8 +242,9 @@ impl AcceptanceMut<'_> {
         let foremost = panel.foremost.map(|(_, plan)| plan);
         let team = self.cx.fleet.team_with_panel(&terms.witnesses);
         let circle = team.map(|team| self.circle(&team, foremost, panel.has_team_plans));
-        let attendance = self.attendance(id, panel, &terms, circle.as_ref());
-        let (proposal, again) = self.weigh_proposal(panel, &terms, &attendance, circle.as_ref());
+        let attendance = self.attendance(id, panel, &terms, circle.as_ref(), Starts::Named);
+        let (proposal, again) =
+            self.weigh_proposal(id, panel, &terms, &attendance, circle.as_ref());
         self.acceptance.panels.due.extend(again.map(|at| (id, at)));
         match proposal {
             Some((terms, candidacy)) => {
@@ -291,6 +300,7 @@ impl AcceptanceMut<'_> {
     /// A term to propose now, if any, and when to look again though nothing has happened.
     fn weigh_proposal(
         &self,
+        id: PanelId,
         panel: &mut Panel,
         terms: &Terms,
         attendance: &Attendance,
@@ -340,8 +350,14 @@ impl AcceptanceMut<'_> {
             }
             _ => true,
         };
-        let propose =
-            || terms.propose(self.cx.start, seats(), attendance.starts(), attendance.destroyed());
+        let propose = || {
+            // A further attempt would fail as the last did, if it asked the same ended starts.
+            let afresh = (!terms.proposed.is_empty())
+                .then(|| self.attendance(id, panel, terms, circle, Starts::LastHeard));
+            let attendance = afresh.as_ref().unwrap_or(attendance);
+            let seats = attendance.choose_seats(terms, &choosing);
+            terms.propose(self.cx.start, seats, attendance.starts(), attendance.destroyed())
+        };
         let again = [
             turn_at,
             attendance.changes_in().map(|span| self.cx.now + span),
@@ -397,6 +413,7 @@ impl AcceptanceMut<'_> {
         panel: &Panel,
         terms: &Terms,
         circle: Option<&Circle>,
+        starts: Starts,
     ) -> Attendance {
         let highest = terms.highest();
         let sight = |node| {
@@ -412,7 +429,8 @@ impl AcceptanceMut<'_> {
             if !seen.is_linked {
                 let seated = highest.and_then(|term| term.start_of(node));
                 let seated = seated.filter(|&start| start != Sighting::unknown_start(node));
-                let known = answered.or(asked).or(seated).or(seen.start);
+                let heard = seen.start.filter(|_| starts == Starts::LastHeard);
+                let known = answered.or(heard).or(asked).or(seated).or(seen.start);
                 seen.start = known.or(answer.map(|it| it.by));
             }
             (node, seen)

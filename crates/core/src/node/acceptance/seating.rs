@@ -20,6 +20,8 @@ const LEAST_NOTES: usize = 2;
 pub const ORDINARY_GAP: Millis = 2 * HOUR;
 /// The same where links are steady.
 const STEADY_GAP: Millis = MINUTE;
+/// A node leaves the proposing to the next once so many of its starts have ended with a term unopened.
+const STARTS_A_TURN: usize = 2;
 
 /// The latest news of a node.
 #[derive(Clone, Copy, Debug)]
@@ -153,15 +155,24 @@ impl Attendance {
         term.seats.iter().any(|seat| self.present(seat.node).is_some_and(|start| start != *seat))
     }
 
-    /// The order in which nodes see to the terms. Whoever made a proposal sees it through.
+    /// The order in which nodes see to the terms. Whoever made a proposal sees it through, unless it
+    /// keeps restarting before the answers come.
     fn line(&self, terms: &Terms) -> Vec<NodeId> {
-        let mut voters = terms.voters();
+        let mut line = terms.voters();
         if terms.highest().is_none() {
-            voters.sort_by_key(|node| {
+            line.sort_by_key(|node| {
                 self.nodes.get(node).map(|it| it.role) != Some(self.founding_role)
             });
         }
-        terms.proposed.last().map(|term| term.proposer.node).into_iter().chain(voters).collect()
+        if let Some(last) = terms.proposed.last() {
+            line.insert(0, last.proposer.node);
+            if self.present(last.proposer.node).is_some_and(|start| start != last.proposer) {
+                let tries =
+                    |node| terms.proposed.iter().filter(|it| it.proposer.node == node).count();
+                line.sort_by_key(|&node| tries(node) / STARTS_A_TURN);
+            }
+        }
+        line
     }
 
     /// The one node that proposes when there is no hurry, so that proposals seldom collide.
@@ -175,10 +186,12 @@ impl Attendance {
         let linked = |node| self.nodes.get(&node).filter(|seen| seen.is_linked)?.start;
         let term = terms.opened().filter(|_| terms.proposed.is_empty());
         let works = term.is_some_and(|it| it.has_majority(|seat| linked(seat.node) == Some(seat)));
-        let mut line = self.line(terms).into_iter().filter(|&node| linked(node).is_some());
-        let place = line.position(|node| node == self.me).filter(|_| !works)?;
+        let line = self.line(terms);
+        let mut near = line.iter().filter(|&&node| linked(node).is_some());
+        let place = near.position(|&node| node == self.me).filter(|_| !works)?;
         // A proposer that is linked here can still be waiting for answers from far away.
-        let is_in_hand = terms.proposed.last().is_some_and(|it| linked(it.proposer.node).is_some());
+        let proposer = terms.proposed.last().map(|term| term.proposer.node);
+        let is_in_hand = proposer.is_some_and(|node| node == line[0] && linked(node).is_some());
         (!is_in_hand && self.are_enough(terms, |seen| seen.is_linked)).then_some(place as u64)
     }
 
