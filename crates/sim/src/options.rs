@@ -27,6 +27,10 @@ pub struct Options {
     /// For some nodes, by name, whose runs are all unsure: the share of outputs that are cut.
     pub unsure: BTreeMap<String, f64>,
     pub mishaps: Mishaps,
+    /// The letters of each span of this length arrive in the next, the last first.
+    pub reversed_post: Option<Millis>,
+    /// Until then, no piece of a pack can be written to a spool.
+    pub spools_fail_until: Millis,
     /// Two-way contacts of any delay hold sessions, as between real nodes that have no carrier.
     pub dials_far: bool,
     /// Prints every event and effect of these nodes on standard error.
@@ -62,6 +66,8 @@ impl Default for Options {
             failing: BTreeMap::new(),
             unsure: BTreeMap::new(),
             mishaps: Mishaps::default(),
+            reversed_post: None,
+            spools_fail_until: 0,
             dials_far: false,
             trace: Vec::new(),
             parallel: false,

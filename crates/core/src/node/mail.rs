@@ -33,9 +33,8 @@ impl Node {
                 self.storage_mut().fetched(manifest);
             }
             MailEvent::NotAssembled(pack) => {
-                let me = self.cx.me;
                 self.transport_mut().note_assembled(pack);
-                self.storage_mut().fetch_failed(me, pack);
+                self.storage_mut().assembly_failed(pack);
             }
         }
     }
@@ -82,8 +81,8 @@ impl Node {
             self.read_consignment(from, message);
             self.settle();
         }
-        for (piece, bytes) in &letter.pieces {
-            self.storage_mut().piece_arrived(*piece, bytes);
+        for (piece, bytes) in letter.pieces {
+            self.storage_mut().piece_arrived(from, piece, bytes);
         }
     }
 

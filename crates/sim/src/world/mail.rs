@@ -87,6 +87,7 @@ impl World {
             MailEffect::Spool(piece, _) => {
                 let is_rotten = self.hosts[id].rotten_in_post.remove(&piece.pack);
                 if piece.length <= self.free_bytes(id)
+                    && self.now() >= self.setting.options.spools_fail_until
                     && let Err(cause) = self.hosts[id].disk.spool.keep(piece, is_rotten)
                 {
                     self.breach(id, cause);
@@ -144,6 +145,8 @@ impl World {
             return;
         }
         let delay = self.link(direction.link).carrier.quality.map_or(0, |it| it.delay);
+        let reversal = self.setting.options.reversed_post.map(micros);
+        let delay = delay + reversal.map_or(0, |span| 2 * (span - self.time % span));
         let mishaps = self.setting.options.mishaps;
         for held in mishaps.befall(&mut self.hosts[direction.link.owner()].rng) {
             let arrives = Happening::LetterArrives(direction.ends().1, posted.clone());

@@ -1,6 +1,7 @@
 //! Links without a round trip.
 
 mod archive;
+mod spool;
 mod swarm;
 
 use corvid_core::ids::{Hash, NodeId};

@@ -120,10 +120,14 @@ fn data_that_was_put_early_may_go_unsaved_with_its_node() {
     check(2_002_001_129..=2_002_001_129);
 }
 
-/// The check would excuse the result once its last released copy had gone.
 #[test]
-#[should_panic(expected = "free/0/1 is saved, but not accepted and readable at its home")]
-fn known_issue_a_lander_that_restarts_often_deletes_what_was_released() {
+fn data_on_the_disk_of_a_sleeping_rover_is_not_lost() {
+    check(2_500_100_100..=2_500_100_100);
+    check(2_500_100_574..=2_500_100_574);
+}
+
+#[test]
+fn a_lander_that_restarts_often_deletes_what_was_released() {
     check(3_000_000_132..=3_000_000_132);
 }
 

@@ -70,6 +70,7 @@ impl StorageMut<'_> {
         ] {
             let short = |this: &Self| this.taken_bytes() + free > file_system_bytes;
             if reach == Reach::Needed {
+                self.drop_partials_while(|_, _| true, |it| short(it) && it.has_ample_partials());
                 self.reclaim_while(Class::Undrained, short);
             }
             if short(self) {
@@ -142,7 +143,8 @@ impl StorageMut<'_> {
     }
 
     /// Deletes idle cache while that is `welcome`, and released packs only while it is `needed`. Those
-    /// may have a hold that has yet to be heard of, so the cache goes first, down to a working share.
+    /// may have a hold that has yet to be heard of, so the cache and the idle partial packs go first, each
+    /// down to a working share.
     fn evict_cache_while(
         &mut self,
         welcome: impl Fn(&Self) -> bool + Copy,
@@ -157,6 +159,7 @@ impl StorageMut<'_> {
         if is_ample(self) {
             self.evict_while(Reach::Cached, |this| welcome(this) && is_ample(this));
         }
+        self.drop_partials_while(|_, _| true, |this| needed(this) && this.has_ample_partials());
         self.reclaim_while(Class::Done(u32::MAX), needed);
         if needed(self) {
             self.evict_while(Reach::Cached, welcome);

@@ -73,7 +73,7 @@ impl Storage {
             packing: Packing::default(),
             custody: Custody::new(&boot.fleet),
             incoming: BTreeMap::new(),
-            spool: BTreeMap::new(),
+            spool: spool::Spool::default(),
             loans: Loans::default(),
             relayed: Relayed::new(),
             disk: Disk::default(),

@@ -12,8 +12,22 @@ use crate::wire::{Message, Outcome};
 
 /// A result that nobody here has asked for within this long of its delivery will not be asked for.
 const RESULT_PATIENCE: Millis = 2 * HOUR;
+/// Packs that may never be whole take at most one part in this many of a disk from released data.
+const WORKING_SHARE: u64 = 32;
 
 impl StorageMut<'_> {
+    pub(super) fn share_of_partials(&self) -> u64 {
+        self.storage.capacity(self.cx) / WORKING_SHARE
+    }
+
+    /// Whether the partial packs that no peer is sending must give way to released ones. A single one
+    /// need not, or a large pack would never get onto a disk that is full of those.
+    pub(super) fn has_ample_partials(&self) -> bool {
+        let idle = self.storage.incoming.values().filter(|it| it.from.is_none()).map(|it| it.bytes);
+        let most = idle.clone().fold(self.share_of_partials(), u64::max);
+        self.storage.reclaimable_bytes() > 0 && idle.sum::<u64>() > most
+    }
+
     pub(super) fn drop_partial(&mut self, pack: PackId) {
         if let Some(incoming) = self.storage.incoming.remove(&pack) {
             self.cx.write(Write::Delete(RecordKey::Partial(pack)));
@@ -74,7 +88,8 @@ impl StorageMut<'_> {
         }
     }
 
-    /// Gives up the chosen partial packs that no peer is sending, the longest idle first.
+    /// Gives up the chosen partial packs that no peer is sending, the longest idle first. Those that
+    /// letters are bringing go last, by their urgency.
     pub(super) fn drop_partials_while(
         &mut self,
         chosen: impl Fn(&Self, &Manifest) -> bool,
@@ -85,9 +100,10 @@ impl StorageMut<'_> {
             .incoming
             .values()
             .filter(|it| it.from.is_none() && chosen(self, &it.manifest));
-        let mut packs: Vec<_> = idle.map(|it| (it.since, it.manifest.id)).collect();
+        let mut packs: Vec<_> =
+            idle.map(|it| (self.urgency_in_post(it), it.since, it.manifest.id)).collect();
         packs.sort_unstable();
-        for (_, pack) in packs {
+        for (.., pack) in packs {
             if !pressed(self) {
                 break;
             }

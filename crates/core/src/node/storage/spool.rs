@@ -3,31 +3,55 @@
 //! Such a pack is admitted like any other, and then waits as a partial pack that no peer is sending.
 //! So its pieces lie within room that was set aside, and go when that room is needed.
 
+mod strays;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
 
+use self::strays::Strays;
 use super::Storage;
-use super::intake::Source;
+use super::intake::{Incoming, Source};
 use super::room::Tenant;
-use crate::ids::PackId;
+use crate::ids::{NodeId, PackId};
 use crate::io::Effect;
 use crate::io::mail::{Bytes, MailEffect, Piece};
 use crate::ledger::copies::PackCell;
 use crate::node::access::StorageMut;
 use crate::pack::{Manifest, SharedManifest};
+use crate::time::{HOUR, Millis};
 use crate::wire::{Fate, Outcome};
 
-/// The ranges of each pack that the driver holds.
-pub type Spool = BTreeMap<PackId, RangeSet<u64>>;
+/// A pack that its sender no longer asks about counts as coming for this long after its last consignment.
+const LAST_WORD: Millis = HOUR;
+/// A pack that cannot be stored is still tried this often.
+const LONGEST_PAUSE: Millis = 12 * HOUR;
+
+#[derive(Debug, Default)]
+pub struct Spool {
+    /// What the driver holds of each pack.
+    ranges: BTreeMap<PackId, RangeSet<u64>>,
+    strays: Strays,
+    /// For each pack that could not be stored, from its first failure to its next try.
+    pauses: BTreeMap<PackId, Range<Millis>>,
+}
+
+type Urgency = (bool, u8);
+
+fn urgency(manifest: &Manifest) -> Urgency {
+    (manifest.label.is_results(), manifest.label.priority)
+}
 
 impl Storage {
-    pub fn fate_of(&self, pack: PackId) -> Fate {
+    pub fn fate_of(&self, pack: PackId, now: Millis) -> Fate {
         if self.shelf.has(pack) {
             Fate::Whole
+        } else if self.spool.pauses.get(&pack).is_some_and(|pause| pause.contains(&now)) {
+            Fate::NotNow
         } else if let Some(incoming) = self.incoming.get(&pack) {
-            let spooled = self.spool.get(&pack).into_iter().flat_map(RangeSet::iter).cloned();
+            let spooled =
+                self.spool.ranges.get(&pack).into_iter().flat_map(RangeSet::iter).cloned();
             let coming = incoming.from.map(|_| 0..incoming.manifest.size());
             Fate::Begun(spooled.chain(coming).collect())
         } else {
@@ -47,7 +71,12 @@ impl StorageMut<'_> {
     ) -> Option<Fate> {
         let manifest = self.manifest_at_hand(pack).or(manifest)?;
         self.cx.ledger.add_to_pack(pack, cell);
+        let strays = self.storage.spool.strays.take(pack);
+        if self.storage.spool.pauses.get(&pack).is_some_and(|pause| pause.contains(&self.cx.now)) {
+            return Some(Fate::NotNow);
+        }
         let outcome = self.admit(source, manifest);
+        strays.iter().for_each(|(piece, bytes)| self.spool_piece(*piece, bytes));
         self.assemble_if_whole(pack);
         match outcome? {
             Outcome::Stored { .. } => None,
@@ -59,15 +88,36 @@ impl StorageMut<'_> {
     /// Whether the pack fits only in place of its like that are still coming. Such packs would drive
     /// each other out before any was whole.
     pub(super) fn would_crowd_spool(&self, manifest: &Manifest, tenant: Tenant) -> bool {
-        let urgency = |it: &Manifest| (it.label.is_results(), it.label.priority);
-        let begun = self.storage.spool.keys().filter_map(|pack| self.storage.incoming.get(pack));
-        let alike = begun.filter(|it| {
-            self.cx.now - it.since < self.cx.fleet.silence
-                && urgency(&it.manifest) >= urgency(manifest)
-        });
-        let room = self.storage.room_for(self.cx, tenant);
-        let left = room.checked_sub(self.cx.full_size(manifest.size()));
-        left.is_some_and(|left| left < alike.map(|it| it.bytes).sum())
+        let (mut alike, mut lesser) = (0, 0);
+        for idle in self.storage.incoming.values().filter(|it| it.from.is_none()) {
+            let is_alike = self.urgency_in_post(idle) >= Some(urgency(manifest));
+            *if is_alike { &mut alike } else { &mut lesser } += idle.bytes;
+        }
+        let (bytes, room) =
+            (self.cx.full_size(manifest.size()), self.storage.room_for(self.cx, tenant));
+        if alike == 0 || bytes > room {
+            return false;
+        } else if alike + bytes > room {
+            return true;
+        } else if self.taken_bytes() + bytes <= self.storage.capacity(self.cx) {
+            return false;
+        }
+        // That room counts copies that are deleted only after partial packs.
+        let released = self.storage.reclaimable_bytes();
+        let spared = match released > 0 && alike + bytes > self.share_of_partials() {
+            true => released + self.storage.custody.spare_bytes.min(self.room_margin()),
+            false => 0,
+        };
+        bytes + spared > self.freeable_bytes(Tenant::Guest) + lesser
+    }
+
+    /// `None` unless letters have brought some of the pack, and the rest is to be expected.
+    pub(super) fn urgency_in_post(&self, incoming: &Incoming) -> Option<Urgency> {
+        let (pack, idle_for) = (incoming.manifest.id, self.cx.now - incoming.since);
+        let is_coming = self.storage.spool.ranges.contains_key(&pack)
+            && idle_for < self.cx.fleet.silence
+            && (idle_for < LAST_WORD || self.transport.is_asked_about(pack));
+        is_coming.then(|| urgency(&incoming.manifest))
     }
 
     /// The parts of a piece that are awaited and not here yet.
@@ -77,26 +127,36 @@ impl StorageMut<'_> {
             return Vec::new();
         }
         let none = RangeSet::new();
-        self.storage.spool.get(&piece.pack).unwrap_or(&none).gaps(&piece.range()).collect()
+        self.storage.spool.ranges.get(&piece.pack).unwrap_or(&none).gaps(&piece.range()).collect()
     }
 
-    pub fn piece_arrived(&mut self, piece: Piece, bytes: &Bytes) {
+    pub fn piece_arrived(&mut self, from: NodeId, piece: Piece, bytes: Bytes) {
+        if self.storage.incoming.contains_key(&piece.pack) {
+            self.spool_piece(piece, &bytes);
+            self.assemble_if_whole(piece.pack);
+        } else if !self.storage.shelf.has(piece.pack)
+            && !self.transport.has_refused(from, piece.pack)
+        {
+            self.storage.spool.strays.keep(piece, bytes, self.cx.now);
+        }
+    }
+
+    fn spool_piece(&mut self, piece: Piece, bytes: &Bytes) {
         for gap in self.gaps_in(piece) {
             let within = (gap.start - piece.offset) as usize..(gap.end - piece.offset) as usize;
             let bytes = Bytes(bytes.0.get(within).unwrap_or_default().into());
-            self.storage.spool.entry(piece.pack).or_default().insert(gap.clone());
+            self.storage.spool.ranges.entry(piece.pack).or_default().insert(gap.clone());
             self.cx.effect(Effect::Mail(MailEffect::Spool(Piece::of(piece.pack, gap), bytes)));
         }
-        self.assemble_if_whole(piece.pack);
     }
 
     pub fn resume_piece(&mut self, piece: Piece) {
         let gaps = self.gaps_in(piece);
         if gaps.is_empty() {
-            self.storage.spool.remove(&piece.pack);
+            self.storage.spool.ranges.remove(&piece.pack);
             return self.cx.effect(Effect::Mail(MailEffect::Unspool(piece.pack)));
         }
-        self.storage.spool.entry(piece.pack).or_default().extend(gaps);
+        self.storage.spool.ranges.entry(piece.pack).or_default().extend(gaps);
         self.assemble_if_whole(piece.pack);
     }
 
@@ -104,18 +164,28 @@ impl StorageMut<'_> {
     fn assemble_if_whole(&mut self, pack: PackId) {
         let Storage { incoming, spool, .. } = self.storage;
         let Some(incoming) = incoming.get_mut(&pack).filter(|it| it.from.is_none()) else { return };
-        let first = spool.get(&pack).and_then(|ranges| ranges.get(&0));
+        let first = spool.ranges.get(&pack).and_then(|ranges| ranges.get(&0));
         if first.map_or(0, |range| range.end) >= incoming.manifest.size() {
-            spool.remove(&pack);
+            spool.ranges.remove(&pack);
             (incoming.from, incoming.since) = (Some(self.cx.me), self.cx.now);
             self.cx.effect(Effect::Mail(MailEffect::Assemble(incoming.manifest.clone())));
         }
     }
 
+    /// Each try costs the link the whole pack. So the next waits as long as the trouble has lasted.
+    pub fn assembly_failed(&mut self, pack: PackId) {
+        let (me, now) = (self.cx.me, self.cx.now);
+        let pause = self.storage.spool.pauses.entry(pack).or_insert(now..now);
+        pause.end = now + LONGEST_PAUSE.min(now - pause.start);
+        self.fetch_failed(me, pack);
+    }
+
     /// Deletes the pieces of the packs that have been given up, or have come another way.
     pub fn clear_spool(&mut self) {
         let Storage { incoming, spool, .. } = self.storage;
-        for (pack, _) in spool.extract_if(.., |pack, _| !incoming.contains_key(pack)) {
+        spool.strays.shed(self.cx.now);
+        spool.pauses.retain(|pack, _| incoming.contains_key(pack));
+        for (pack, _) in spool.ranges.extract_if(.., |pack, _| !incoming.contains_key(pack)) {
             self.cx.effect(Effect::Mail(MailEffect::Unspool(pack)));
         }
     }

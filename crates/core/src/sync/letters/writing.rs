@@ -121,6 +121,12 @@ impl Editions {
         }
     }
 
+    /// Lines up again the leaves of the letters after this one.
+    pub fn take_back(&mut self, left: u64) {
+        let cut = self.backlog.iter().filter(|&(_, &(_, serial))| serial > left);
+        self.unsent.extend(cut.map(|(&number, _)| number));
+    }
+
     /// Lines up about this much of the backlog again, going round, since no report may ever come.
     pub fn repeat(&mut self, bytes: usize) {
         let round =

@@ -51,6 +51,16 @@ fn a_reader_that_skips_editions_is_held_to_the_scope_of_the_one_that_it_merged()
 }
 
 #[test]
+fn half_arrived_packs_do_not_push_out_what_an_unheard_pin_holds() {
+    check(&[649]);
+}
+
+#[test]
+fn a_proposer_that_keeps_restarting_before_the_answers_come_leaves_the_term_to_another() {
+    check(&[492]);
+}
+
+#[test]
 fn mailed_with_plans_that_have_a_start() {
     check(&[1_000_000, 1_000_001, 1_000_002]);
 }

@@ -105,13 +105,14 @@ fn fetches_overtake_a_backlog_of_raw_data_in_the_order_of_their_priorities() -> 
     for (priority, name) in &asked {
         world.command(EARTH, Command::FetchAt(*priority, vec![name.clone()]))?;
     }
-    let (all, mut order) = (asked.clone(), Vec::new());
+    let (mut all, mut order, mut landed) = (asked.clone(), Vec::new(), Vec::new());
     while world.now() < 116 * HOUR {
         world.run_for(MINUTE)?;
         order.extend(asked.extract_if(.., |it| has(&world, ORBITER, &it.1)).map(|it| it.0));
+        landed.extend(all.extract_if(.., |it| has(&world, EARTH, &it.1)).map(|it| it.0));
     }
     assert_eq!(order, [9, 8, 7, 5, 3, 2]);
-    assert!(all.iter().all(|(_, name)| has(&world, EARTH, name)));
+    assert_eq!(landed, order);
     audited(world);
     Ok(())
 }

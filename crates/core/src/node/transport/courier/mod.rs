@@ -270,7 +270,10 @@ impl Courier {
         now: Millis,
     ) {
         let stock = match outcome {
-            Outcome::Stored { cell, .. } => {
+            Outcome::Stored { cell, fetched } => {
+                if *fetched || cell.kept_by(peer) {
+                    self.room.note_taken(bytes);
+                }
                 self.cached.extend((!cell.kept_by(peer)).then_some((pack, now)));
                 Stock::Receipted
             }

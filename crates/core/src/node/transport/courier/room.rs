@@ -15,11 +15,20 @@ pub struct PeerRoom {
     /// A peer can tell of room and still refuse, so the tries get ever rarer.
     pause: Millis,
     next_try: Millis,
+    /// The last try has succeeded if the peer takes a pack of this size.
+    hoped_for: u64,
 }
 
 impl PeerRoom {
     pub fn note_refusal(&mut self, bytes: u64) {
         self.refused = Some(self.refused.map_or(bytes, |least| least.min(bytes)));
+    }
+
+    /// A small relay fills up over and over, and none of its refusals is a reason to wait longer.
+    pub fn note_taken(&mut self, bytes: u64) {
+        if bytes >= self.hoped_for {
+            (self.pause, self.next_try) = (0, 0);
+        }
     }
 
     /// Whether the peer has lately had no room for a pack of about this size.
@@ -41,6 +50,7 @@ impl PeerRoom {
         if tries {
             self.pause = longer_pause(self.pause);
             self.next_try = now + self.pause;
+            self.hoped_for = self.refused.unwrap_or(0);
         }
         tries
     }

@@ -25,7 +25,7 @@ impl TransportMut<'_> {
         let correspondent = self.transport.correspondents.entry(to).or_default();
         let (mut answers, mut ranges_left) = (Vec::new(), MOST_RANGES);
         for &pack in &correspondent.asks {
-            let mut fate = self.storage.fate_of(pack);
+            let mut fate = self.storage.fate_of(pack, now);
             if let Some(refusal) = correspondent.refusals.get(&pack).filter(|_| fate != Fate::Whole)
             {
                 fate = refusal.clone();
@@ -156,7 +156,7 @@ impl TransportMut<'_> {
 
     /// Notes how a correspondent's consignment was met.
     pub fn note_consigned(&mut self, from: NodeId, pack: PackId, refusal: Option<Fate>) {
-        let is_taken = self.storage.fate_of(pack) != Fate::Unknown;
+        let is_taken = self.storage.fate_of(pack, self.cx.now) != Fate::Unknown;
         let Correspondent { refusals, shipments, .. } = self.correspondent(from);
         refusals.remove(&pack);
         if refusals.len() < MOST_SHIPMENTS {

@@ -24,8 +24,11 @@ use crate::node::context::Context;
 use crate::record::Record;
 use crate::sync::sweeps::SweepSet;
 use crate::sync::{Bookmark, Editions, Reading, Scope};
-use crate::time::Millis;
+use crate::time::{Millis, SECOND};
 use crate::wire::{Fate, Message};
+
+/// A letter leaves up to this much later than its size has it, since it waits for a sync.
+const DEPARTURE_SLACK: Millis = SECOND;
 
 #[derive(Debug, Default)]
 pub struct Correspondent {
@@ -40,6 +43,8 @@ pub struct Correspondent {
     bytes_per_s: Option<u64>,
     can_post: bool,
     serial: u64,
+    /// When the last letter but one, and the last, should have left.
+    departures: [Millis; 2],
     /// How long passes have lasted in all, as of this reading of the local clock.
     airtime: (Millis, Millis),
     /// That time when a bulletin last came, and when leaves were last repeated.
@@ -70,6 +75,15 @@ pub struct Correspondent {
 }
 
 impl Correspondent {
+    /// Lines up again all that was in the letters which the end of a pass may have cut off. A carrier
+    /// asks for the next letter before the last has left, so there can be two.
+    fn take_back(&mut self, now: Millis) {
+        let leaving = self.departures.iter().filter(|&&at| now < at + DEPARTURE_SLACK).count();
+        let left = self.serial.saturating_sub((leaving as u64).max(u64::from(!self.can_post)));
+        self.editions.take_back(left);
+        self.shipments.take_back(left);
+    }
+
     fn count_airtime(&mut self, now: Millis) -> Millis {
         let (total, counted_at) = self.airtime;
         self.airtime = (total + self.bytes_per_s.map_or(0, |_| now - counted_at), now);
@@ -86,6 +100,16 @@ impl Transport {
     pub fn scope_of(&self, cx: &Context, reader: NodeId) -> Option<Box<Scope>> {
         let stated = self.correspondents.get(&reader).filter(|it| it.latest.is_some());
         stated.map_or_else(|| cx.sync.least_scope(reader), |it| it.scope.clone())
+    }
+
+    /// Whether a correspondent's latest bulletin asks what has become of the pack.
+    pub fn is_asked_about(&self, pack: PackId) -> bool {
+        self.correspondents.values().any(|it| it.asks.binary_search(&pack).is_ok())
+    }
+
+    /// Whether the correspondent's last consignment of the pack was turned away.
+    pub fn has_refused(&self, from: NodeId, pack: PackId) -> bool {
+        self.correspondents.get(&from).is_some_and(|it| it.refusals.contains_key(&pack))
     }
 
     /// Whether a pack could leave now, in a session or in a letter.
@@ -162,9 +186,7 @@ impl TransportMut<'_> {
         self.suspend_pass(to);
         if let Some(correspondent) = self.transport.correspondents.get_mut(&to) {
             correspondent.count_airtime(self.cx.now);
-            if !correspondent.can_post {
-                correspondent.shipments.take_back(correspondent.serial);
-            }
+            correspondent.take_back(self.cx.now);
             (correspondent.bytes_per_s, correspondent.can_post) = (None, false);
         }
     }

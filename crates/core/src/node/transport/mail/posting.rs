@@ -1,10 +1,9 @@
 //! Writing a letter when a carrier asks for one: the bulletin first, then state, then packs.
 
-use rangemap::RangeSet;
-
+use super::DEPARTURE_SLACK;
 use super::bulletins::ASSUMED_ROOM_SHARE;
 use super::ration::{ROUND, SHARE};
-use super::shipments::{ENTRY_BYTES, Past, Shipment, all_but};
+use super::shipments::{ENTRY_BYTES, Past, Progress, Shipment};
 use crate::ids::{NodeId, PackId};
 use crate::io::Effect;
 use crate::io::mail::{Bytes, Letter, MAX_LETTER_BYTES, MailEffect};
@@ -79,6 +78,10 @@ impl TransportMut<'_> {
         correspondent.is_bulletin_due |= has_cargo || letter.bulletin.is_none();
         (correspondent.serial, correspondent.can_post) = (serial, false);
         correspondent.last_posted = Some(now);
+        let [_, last] = correspondent.departures;
+        // The carrier has asked for this letter, so the last has nearly left, whatever the rate says.
+        let last = last.min(now + DEPARTURE_SLACK);
+        correspondent.departures = [last, last.max(now) + used * SECOND / rate];
         Some(letter)
     }
 
@@ -169,10 +172,10 @@ impl TransportMut<'_> {
         let courier = &mut self.transport.passes.get_mut(&to)?.courier;
         let shipments = &mut self.transport.correspondents.get_mut(&to)?.shipments;
         if let Some((_, pack, true)) = shipments.first() {
-            let Shipment { unsent, .. } = shipments.remove(pack)?;
+            let Shipment { progress, .. } = shipments.remove(pack)?;
             courier.window.end(pack, false, self.cx.now);
             courier.lacks(pack);
-            self.ship(to, pack, Some(unsent));
+            self.ship(to, pack, Some(progress));
             return Some(());
         }
         let told = shipments.load.as_ref().map_or(0, |load| load.result_room_bytes);
@@ -185,17 +188,17 @@ impl TransportMut<'_> {
         Some(())
     }
 
-    /// Consigns the pack if the policy still wants that, with just the `rest` if a part has gone.
-    fn ship(&mut self, to: NodeId, pack: PackId, rest: Option<RangeSet<u64>>) {
+    /// Consigns the pack if the policy still wants that, and goes on from any `earlier` progress.
+    fn ship(&mut self, to: NodeId, pack: PackId, earlier: Option<Progress>) {
         self.reckon_room(to);
         let Some((message, rank)) = self.consignment(to, pack) else { return };
         let Some(stored) = self.storage.shelf().get(pack) else { return };
         let sizes = (stored.manifest.size(), stored.usage.bytes);
         let correspondent = self.transport.correspondents.entry(to).or_default();
         // The bytes of a pack that it has had or refused go only once it has said that it wants them.
-        let unsent = rest.unwrap_or_else(|| match correspondent.shipments.past(pack) {
-            Some(Past::Had | Past::Refused) => RangeSet::new(),
-            Some(Past::Unanswered(_)) | None => all_but(sizes.0, &[]),
+        let progress = earlier.unwrap_or_else(|| match correspondent.shipments.past(pack) {
+            Some(Past::Had | Past::Refused) => Progress::default(),
+            Some(Past::Unanswered(_)) | None => Progress::none_of(sizes.0),
         });
         let mut consignment = message.encode();
         if consignment.len() > MOST_CONSIGNMENT_BYTES
@@ -204,7 +207,7 @@ impl TransportMut<'_> {
             consignment = Message::Entrust { pack, cell, custody, repair, rank, holders }.encode();
             correspondent.enclosures.push(message);
         }
-        correspondent.shipments.add(pack, Shipment::new(rank, sizes, consignment, unsent));
+        correspondent.shipments.add(pack, Shipment::new(rank, sizes, consignment, progress));
     }
 
     /// Ends the shipments that the ledger has overtaken, or of which no word has come.

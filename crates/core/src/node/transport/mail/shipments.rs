@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
 use crate::ids::PackId;
 use crate::io::mail::{Bytes, Letter, Piece, grain};
@@ -29,8 +29,6 @@ pub struct Shipments {
     line: BTreeSet<(u64, PackId)>,
     /// How each earlier shipment ended.
     past: BTreeMap<PackId, Past>,
-    /// The last letter that had pieces, and those.
-    last_pieces: (u64, Vec<Piece>),
     /// As the correspondent last told it.
     pub load: Option<Load>,
 }
@@ -51,35 +49,34 @@ pub struct Shipment {
     size: u64,
     pub bytes: u64,
     consignment: Bytes,
-    pub unsent: RangeSet<u64>,
+    pub progress: Progress,
     /// The bytes that may go before the consignment does again.
     covered: u64,
-    /// The first and the last letter with any of it, and when that one was written.
-    letters: Option<(u64, u64, Millis)>,
     /// The policy chose it on knowledge that may be out of date.
     is_doubted: bool,
 }
 
-impl Shipment {
-    pub fn new(rank: u64, sizes: (u64, u64), consignment: Vec<u8>, unsent: RangeSet<u64>) -> Self {
-        let ((size, bytes), consignment) = (sizes, Bytes(consignment));
-        Self {
-            rank,
-            size,
-            bytes,
-            consignment,
-            unsent,
-            covered: 0,
-            letters: None,
-            is_doubted: false,
-        }
+/// What has been posted of a pack. By default there is only its consignment to send.
+#[derive(Debug, Default)]
+pub struct Progress {
+    unsent: RangeSet<u64>,
+    /// The ranges that no report can have covered yet, each with the letter that has it.
+    posted: RangeMap<u64, u64>,
+    /// The first and the last letter with any of it, and when that one was written.
+    letters: Option<(u64, u64, Millis)>,
+}
+
+impl Progress {
+    pub fn none_of(size: u64) -> Self {
+        Self { unsent: RangeSet::new().gaps(&(0..size)).collect(), ..Self::default() }
     }
 }
 
-/// The ranges of a pack of this size, but for those.
-pub fn all_but(size: u64, ranges: &[Range<u64>]) -> RangeSet<u64> {
-    let ranges = RangeSet::from_iter(ranges.iter().filter(|range| !range.is_empty()).cloned());
-    ranges.gaps(&(0..size)).collect()
+impl Shipment {
+    pub fn new(rank: u64, sizes: (u64, u64), consignment: Vec<u8>, progress: Progress) -> Self {
+        let ((size, bytes), consignment) = (sizes, Bytes(consignment));
+        Self { rank, size, bytes, consignment, progress, covered: 0, is_doubted: false }
+    }
 }
 
 impl Shipments {
@@ -102,7 +99,7 @@ impl Shipments {
     /// Whether all of the pack has been posted, and may well have arrived.
     pub fn is_in_the_post(&self, pack: PackId) -> bool {
         match self.open.get(&pack) {
-            Some(shipment) => shipment.unsent.is_empty(),
+            Some(shipment) => shipment.progress.unsent.is_empty(),
             None => matches!(self.past(pack), Some(Past::Unanswered(_))),
         }
     }
@@ -113,7 +110,7 @@ impl Shipments {
 
     /// Those of which some letter has told.
     pub fn begun(&self) -> impl Iterator<Item = PackId> {
-        self.open.iter().filter(|(_, it)| it.letters.is_some()).map(|(&pack, _)| pack)
+        self.open.iter().filter(|(_, it)| it.progress.letters.is_some()).map(|(&pack, _)| pack)
     }
 
     pub fn add(&mut self, pack: PackId, shipment: Shipment) {
@@ -129,13 +126,16 @@ impl Shipments {
         Some(shipment)
     }
 
-    /// Lines up again the pieces of the letter that was leaving when its pass ended.
-    pub fn take_back(&mut self, serial: u64) {
-        let (last, pieces) = std::mem::take(&mut self.last_pieces);
-        for piece in pieces.into_iter().filter(|_| last == serial) {
-            if let Some(shipment) = self.open.get_mut(&piece.pack) {
-                shipment.unsent.insert(piece.range());
-                self.line.insert((shipment.rank, piece.pack));
+    /// Lines up again the pieces and consignments of the letters after this one.
+    pub fn take_back(&mut self, left: u64) {
+        for (&pack, Shipment { rank, progress, .. }) in &mut self.open {
+            if progress.letters.is_some_and(|(_, last, _)| last > left) {
+                let cut = progress.posted.iter().filter(|&(_, &serial)| serial > left);
+                for range in Vec::from_iter(cut.map(|(range, _)| range.clone())) {
+                    progress.posted.remove(range.clone());
+                    progress.unsent.insert(range);
+                }
+                self.line.insert((*rank, pack));
             }
         }
     }
@@ -159,27 +159,25 @@ impl Shipments {
     ) -> Option<(u64, Option<PackId>)> {
         let &(_, pack) = self.line.first()?;
         let (shipment, mut used) = (self.open.get_mut(&pack)?, ENTRY_BYTES);
-        let first = shipment.letters.map_or(letter.serial, |(first, ..)| first);
-        shipment.letters = Some((first, letter.serial, now));
+        let Progress { unsent, posted, letters } = &mut shipment.progress;
+        let first = letters.map_or(letter.serial, |(first, ..)| first);
+        *letters = Some((first, letter.serial, now));
         if shipment.covered == 0 && letter.consigned().last() != Some(pack) {
             used += shipment.consignment.0.len() as u64 + ENTRY_BYTES;
             shipment.covered = used * CONSIGNMENT_SHARE;
             letter.consignments.push((pack, shipment.consignment.clone()));
         }
-        if let Some(Range { start, end }) = shipment.unsent.first().cloned() {
+        if let Some(Range { start, end }) = unsent.first().cloned() {
             let grain = grain(data_scale);
             let grains = (room.saturating_sub(used) / data_scale / grain).max(1);
             let piece = Piece::of(pack, start..end.min(start + grains * grain));
-            shipment.unsent.remove(piece.range());
-            if self.last_pieces.0 != letter.serial {
-                self.last_pieces = (letter.serial, Vec::new());
-            }
-            self.last_pieces.1.push(piece);
+            unsent.remove(piece.range());
+            posted.insert(piece.range(), letter.serial);
             letter.pieces.push((piece, Bytes::default()));
             used += piece.length * data_scale;
             shipment.covered = shipment.covered.saturating_sub(used);
         }
-        let is_all = shipment.unsent.is_empty();
+        let is_all = unsent.is_empty();
         Some((used, is_all.then(|| self.line.pop_first()).map(|_| pack)))
     }
 
@@ -187,7 +185,8 @@ impl Shipments {
     /// Gives the shipment if that ends it.
     pub fn hear(&mut self, pack: PackId, fate: &Fate, heard: u64) -> Option<Shipment> {
         let shipment = self.open.get_mut(&pack)?;
-        let (_, last, _) = shipment.letters.filter(|&(first, ..)| first < heard)?;
+        let Progress { unsent, posted, letters } = &mut shipment.progress;
+        let (_, last, _) = letters.filter(|&(first, ..)| first < heard)?;
         let there = match fate {
             Fate::Unknown => &[][..],
             Fate::Begun(ranges) => ranges,
@@ -197,18 +196,17 @@ impl Shipments {
                 return self.remove(pack);
             }
         };
-        if last >= heard {
-            // An earlier start of this node may have sent these.
-            there
-                .iter()
-                .filter(|it| !it.is_empty())
-                .for_each(|it| shipment.unsent.remove(it.clone()));
-        } else {
-            self.past.remove(&pack);
-            (shipment.unsent, shipment.is_doubted) = (all_but(shipment.size, there), true);
-            if !shipment.unsent.is_empty() || *fate == Fate::Unknown {
-                self.line.insert((shipment.rank, pack));
-            }
+        self.past.remove(&pack);
+        *posted =
+            std::mem::take(posted).into_iter().filter(|&(_, serial)| serial >= heard).collect();
+        // An earlier start of this node may have sent some of those that are there.
+        let there = there.iter().filter(|range| !range.is_empty());
+        let done = RangeSet::from_iter(there.chain(posted.iter().map(|it| it.0)).cloned());
+        let was_sent = unsent.is_empty();
+        *unsent = done.gaps(&(0..shipment.size)).collect();
+        if was_sent && !unsent.is_empty() || *fate == Fate::Unknown && last < heard {
+            shipment.is_doubted = true;
+            self.line.insert((shipment.rank, pack));
         }
         None
     }
@@ -218,10 +216,12 @@ impl Shipments {
         let mut ended = Vec::new();
         for (&pack, shipment) in &self.open {
             let tries = if let Some(Past::Unanswered(it)) = self.past.get(&pack) { *it } else { 0 };
-            let waited = shipment.letters.map_or(0, |(.., written)| now - written);
+            let waited = shipment.progress.letters.map_or(0, |(.., written)| now - written);
             if needless(pack) {
                 ended.push(pack);
-            } else if shipment.unsent.is_empty() && waited > SOL << tries.min(MOST_DOUBLINGS) {
+            } else if shipment.progress.unsent.is_empty()
+                && waited > SOL << tries.min(MOST_DOUBLINGS)
+            {
                 self.past.insert(pack, Past::Unanswered(tries + 1));
                 ended.push(pack);
             }
