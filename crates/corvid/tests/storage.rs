@@ -534,6 +534,31 @@ async fn the_scrub_finds_rot_that_nobody_reads_and_the_copy_is_replaced() {
 }
 
 #[tokio::test]
+async fn a_rover_that_restarts_four_times_in_a_pass_finds_rot_in_that_pass() {
+    const SIZE: u64 = 100_000;
+    let options = Options { time_scale: 1500.0, ..Options::new(CORVID) };
+    let Basin { fleet, _dir } = basin("1 GB", 1, options).await;
+    let (rover, all) = (fleet.node("rover"), names("pack", 40));
+    fleet.isolate("rover");
+    let client = rover.start().await.unwrap();
+    for name in &all {
+        put(&client, name, SIZE).await.unwrap();
+        client.flush().await.unwrap();
+    }
+    terminate(rover).await;
+    flip_a_bit_of(rover, &all[30]);
+    let is_found = || log(rover).contains("missing or wrong");
+    for _ in 0..4 {
+        let client = rover.start().await.unwrap();
+        let is_done =
+            async || is_found() || gauge(&client, "scrubbed_bytes_total").await >= 10 * SIZE;
+        until("it has read a quarter", is_done).await;
+        terminate(rover).await;
+    }
+    assert!(is_found());
+}
+
+#[tokio::test]
 async fn a_receiver_killed_halfway_is_sent_little_again() {
     let mut contacts = corvid_emulator::always_up(2, 80_000_000);
     contacts[0].delay = 1;
