@@ -7,8 +7,8 @@ use crate::fleet::{Fleet, Role};
 use crate::plan::MAX_PRIORITY;
 use crate::time::Millis;
 
-/// A runway is short if it is under this many times the `silence`: by default, about ten sols.
-const SHORT_SILENCES: u64 = 5;
+/// A runway is short if it is under this many times the `silence`: by default, two weeks.
+const SHORT_SILENCES: u64 = 7;
 /// No work is put off for more than this many times the `silence` past its deadline.
 const OVERDUE_SILENCES: u64 = 5;
 

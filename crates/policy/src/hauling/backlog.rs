@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use corvid_core::fleet::Role;
 use corvid_core::ids::NodeId;
 use corvid_core::policy::{Cargo, Load, UNSHARED_SHARE, View};
+use corvid_core::time::{Millis, SECOND};
 
 use super::keeping::{self, is_backlogged, is_dead_end};
 use crate::routes::Routes;
@@ -28,6 +29,13 @@ const BEHIND: Limit = Limit { room_percent: 21, silences: 15 };
 const LEVEL_SHARE: u64 = 32;
 /// A backlog of one part in this many of a disk begins to use links that are idle.
 const SPILL_SHARE: u64 = 16;
+/// Among rovers that are behind, one with this many times the contacts upward has its room counted
+/// as many times. Teammates differ by less, and would only make double copies for each other.
+const FAR_MORE: u64 = 3;
+/// Those are the forecast contacts of this many times the `silence`.
+const AHEAD_SILENCES: u64 = 4;
+/// They are counted again after this share of it.
+const RECOUNT_SHARE: u64 = 16;
 /// Rovers that have this many [`LEVEL_SHARE`]s less room than this one are all equally needy.
 pub const MOST_NEED: u64 = 6;
 
@@ -67,6 +75,8 @@ pub enum Flow {
 struct Standing {
     /// It is behind too, and has no more room.
     shares_shortage: bool,
+    /// It is behind too, and has little more room.
+    is_cramped: bool,
     /// It has more room, and under half the backlog.
     is_light: bool,
     is_short: bool,
@@ -74,15 +84,59 @@ struct Standing {
 }
 
 impl Standing {
-    fn of(view: &View<'_>, peer: NodeId, load: &Load) -> Self {
-        let margin = margin(view, peer);
-        let is_roomier = load.headroom_bytes() > view.load.headroom_bytes() + margin;
-        let lack = (view.load.raw_room_bytes + margin).saturating_sub(load.raw_room_bytes);
+    fn of(view: &View<'_>, outlets: &mut Outlets, peer: NodeId, load: &Load) -> Self {
+        let (margin, is_behind) = (margin(view, peer), BEHIND.is_passed(view, peer, load));
+        let [mine, theirs] = if is_behind { outlets.weights(view, peer) } else { [1, 1] };
+        let compare = |room: fn(&Load) -> u64| [mine * room(&view.load), theirs * room(load)];
+        let [my_headroom, headroom] = compare(Load::headroom_bytes);
+        let [my_room, room] = compare(|load| load.raw_room_bytes);
+        let is_roomier = headroom > my_headroom + margin;
+        let lack = (my_room + margin).saturating_sub(room);
         Self {
-            shares_shortage: BEHIND.is_passed(view, peer, load) && !is_roomier,
+            shares_shortage: is_behind && !is_roomier,
+            is_cramped: is_behind && room < my_room + 2 * margin,
             is_light: is_roomier && load.undrained_bytes < view.load.undrained_bytes / 2,
             is_short: load.is_short_of_links(view.fleet),
             need: MOST_NEED.min(lack / margin),
+        }
+    }
+}
+
+/// What the forecast lets each node send to higher roles in the coming days. Of two rovers that are
+/// equally full, one may have just left a cut while the other has lost its lander.
+#[derive(Default)]
+struct Outlets {
+    bytes: BTreeMap<NodeId, u64>,
+    counted_at: Option<Millis>,
+}
+
+impl Outlets {
+    /// How many times the room of this rover counts, and that of the peer.
+    fn weights(&mut self, view: &View<'_>, peer: NodeId) -> [u64; 2] {
+        let life = view.fleet.silence / RECOUNT_SHARE;
+        if self.counted_at.is_none_or(|at| view.now.abs_diff(at) > life) {
+            self.count(view);
+        }
+        let [mine, theirs] = [view.me, peer].map(|it| self.bytes.get(&it).copied().unwrap_or(0));
+        let is_far_more = |one: u64, other| one / FAR_MORE > margin(view, peer).max(other);
+        [(mine, theirs), (theirs, mine)]
+            .map(|(one, other)| if is_far_more(one, other) { FAR_MORE } else { 1 })
+    }
+
+    fn count(&mut self, view: &View<'_>) {
+        *self = Self { counted_at: Some(view.now), ..Self::default() };
+        let contacts = &view.forecast.contacts;
+        let end = view.now.saturating_add(view.fleet.silence.saturating_mul(AHEAD_SILENCES));
+        let [first, last] = [view.now, end].map(|at| contacts.partition_point(|it| it.start < at));
+        for contact in &contacts[first..last] {
+            for (from, to) in [(contact.a, contact.b), (contact.b, contact.a)] {
+                if view.role(to) > view.role(from) && !view.absences.is_overdue(to) {
+                    let time = contact.end.saturating_sub(contact.start);
+                    let bytes = contact.bps_from(from).saturating_mul(time) / (8 * SECOND);
+                    let sum = self.bytes.entry(from).or_default();
+                    *sum = sum.saturating_add(bytes);
+                }
+            }
         }
     }
 }
@@ -94,6 +148,7 @@ fn margin(view: &View<'_>, peer: NodeId) -> u64 {
 #[derive(Default)]
 pub struct Team {
     standings: BTreeMap<NodeId, Standing>,
+    outlets: Outlets,
 }
 
 impl Team {
@@ -107,7 +162,7 @@ impl Team {
         if view.role(view.me) != Role::Rover {
             return Flow::Usual;
         }
-        let standing = Standing::of(view, peer, load);
+        let standing = Standing::of(view, &mut self.outlets, peer, load);
         self.standings.insert(peer, standing);
         let is_raw_for_rover = !cargo.label.is_results() && view.role(peer) == Role::Rover;
         let fits = cargo.bytes <= room(view, peer, load, cargo);
@@ -121,10 +176,7 @@ impl Team {
         }
         let frees = self.frees(view, peer, cargo);
         // A second copy takes room at once, and frees none until the pack has gone further.
-        let crowds_peer = is_raw_for_rover
-            && frees == Frees::One
-            && BEHIND.is_passed(view, peer, load)
-            && load.raw_room_bytes < view.load.raw_room_bytes + 2 * margin(view, peer);
+        let crowds_peer = is_raw_for_rover && frees == Frees::One && standing.is_cramped;
         if fits && !standing.shares_shortage && !crowds_peer {
             Flow::Out(frees)
         } else if relieves {

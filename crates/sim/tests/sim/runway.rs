@@ -351,3 +351,44 @@ fn a_backlog_uses_idle_links_before_there_is_a_runway() -> Outcome {
     audited(world);
     Ok(())
 }
+
+#[test]
+fn a_day_shows_a_shortage_that_follows_the_loss_of_a_lander() -> Outcome {
+    for is_lost in [false, true] {
+        let mut team = Team::beside(Script::new().landers(3));
+        let [third] = team.world.ids(["lander-3"]);
+        team.world.connect(team.lander, third, FAST);
+        // The backlog grows slowly for days, which is no guide to what follows.
+        team.play(90, [19, 19])?;
+        if is_lost {
+            team.world.inject(third, FaultKind::Crash { lasting: 40 * HOUR });
+        }
+        team.play(17, [6, 6])?;
+        assert_eq!(team.report(team.rovers[0]).is_short_of_links, is_lost);
+        team.recover()?;
+        audited(team.world);
+    }
+    Ok(())
+}
+
+#[test]
+fn of_two_rovers_that_are_equally_behind_the_one_with_contacts_ahead_takes_more() -> Outcome {
+    let forecast = "start,end,a,b,rate\n72000,75600,rover-2,lander-1,10000000\n";
+    let script = Script::new().with("forecast = 'forecast.csv'\n").file("forecast.csv", forecast);
+    let mut world = script.silence("4h").rovers(2, "1 GB").landers(2).start();
+    let [poor, rich, near, far] = world.ids(["rover-1", "rover-2", "lander-1", "lander-2"]);
+    world.connect(near, far, FAST);
+    world.connect(poor, near, 30_000);
+    world.connect(rich, near, 30_000);
+    for k in 0..600 {
+        world.put_now(poor, &format!("poor/{k}"), MB)?;
+        world.put_now(rich, &format!("rich/{k}"), MB)?;
+        world.run_for(MINUTE)?;
+    }
+    world.connect(poor, rich, FAST);
+    world.run_for(10 * MINUTE)?;
+    let saved = |by| (0..600).filter(|k| world.audit().was_saved(&format!("{by}/{k}"))).count();
+    assert!(saved("poor") > saved("rich") + 100, "{} {}", saved("poor"), saved("rich"));
+    audited(world);
+    Ok(())
+}

@@ -5,6 +5,7 @@ use super::room::Tenant;
 use crate::fleet::Role;
 use crate::io::Write;
 use crate::node::access::StorageMut;
+use crate::policy::is_short_runway;
 use crate::record::{Record, RecordKey, Trend};
 use crate::time::Millis;
 use crate::vault::PackSet;
@@ -13,6 +14,9 @@ use crate::vault::PackSet;
 const LEAST_SHARE: u64 = 32;
 /// An ordinary cut, and the draining after it, are over in this many halves of the `silence`.
 const LEAST_HALF_SILENCES: u64 = 3;
+/// For this many times the `silence` after a lander's loss, one half is enough: a day's round of
+/// making data and draining it.
+const ALERT_SILENCES: u64 = 3;
 /// The past counts for this many times the `silence`, so that it does not hide a new shortage.
 const MEMORY_SILENCES: u64 = 5;
 /// A review goes through every pack, so there is one in this share of the `silence`.
@@ -74,6 +78,7 @@ impl StorageMut<'_> {
         let is_way_out =
             |node| self.cx.fleet.role(node) > Role::Rover && !self.cx.suspects.is_silent(node);
         let is_cut_off = !self.cx.fleet.ids().any(is_way_out);
+        let since_loss = self.since_lander_was_lost().filter(|&age| age / ALERT_SILENCES < silence);
 
         let runway = &mut self.storage.runway;
         runway.doubled_bytes = 2 * backlog.other_halves;
@@ -100,13 +105,25 @@ impl StorageMut<'_> {
         let is_draining =
             trend.peaked - trend.since <= least_age && now - trend.peaked > silence / 2;
         let has_drained = is_draining && now - trend.peaked > least_age;
-        if is_stuck || has_drained || backlog.bytes <= trend.low_bytes.max(least) {
+        // The slow growth of better days would hide what the loss has done, unless it was too fast already.
+        let is_outdated = since_loss.is_some_and(|age| age < now - trend.since)
+            && !is_short_runway(&self.cx.fleet, runway.left);
+        if is_stuck || has_drained || is_outdated || backlog.bytes <= trend.low_bytes.max(least) {
             *trend = Trend { drained: trend.drained, ..fresh };
         }
         let (age, growth) = (memory.min(now - trend.since), backlog.bytes - trend.low_bytes);
+        let least_age = if since_loss.is_some() { silence / 2 } else { least_age };
         runway.left = (age > least_age && !is_draining)
             .then(|| (age as f64 * room as f64 / growth as f64) as Millis);
         self.save_trend(backlog.bytes > least);
+    }
+
+    /// The age of the news of the lander that went missing last.
+    fn since_lander_was_lost(&self) -> Option<Millis> {
+        let cx = &*self.cx;
+        let landers = cx.fleet.ids().filter(|&node| cx.fleet.role(node) == Role::Lander);
+        let lost = landers.filter(|&node| cx.suspects.is_overdue(node));
+        lost.map(|node| cx.clocks.silence_over_restarts(node, cx.now)).min()
     }
 
     /// A rover with no backlog writes nothing.

@@ -369,11 +369,12 @@ impl TransportMut<'_> {
         if packs.is_empty() && count == 0 {
             return;
         }
+        let is_last_lot = lot.len() < count;
         packs.append(&mut lot);
         let ranked = self.rank(to, packs);
         let Some(Peer { courier, .. }) = self.transport.receiver_mut(to) else { return };
         // A rover takes a backlog only by exception, and the next sweep goes on from here.
-        if count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
+        if is_last_lot || count > 0 && ranked.is_empty() && self.cx.fleet.role(to) == Role::Rover {
             courier.allow_backlog(0);
         }
         let unknown = courier.enqueue(ranked, self.cx.now);

@@ -121,17 +121,16 @@ impl Sweeps {
     }
 
     /// The next `count` of the packs for this neighbour, going round so that each has its turn.
-    /// Those that are passed over lose theirs.
+    /// Pressing ones have had theirs, and thousands that are unsaved must not hide the few others.
     pub fn backlog(&mut self, peer: NodeId, packs: &BTreeSet<PackId>, count: usize) -> Vec<PackId> {
         if count == 0 {
             return Vec::new();
         }
         let cursor = self.cursors.entry(peer).or_default();
         let round = packs.range((Excluded(*cursor), Unbounded)).chain(packs.range(..=*cursor));
-        let mut lot: Vec<_> = round.copied().take(count).collect();
+        let others = round.filter(|pack| !self.pressing.contains_key(pack));
+        let lot: Vec<_> = others.copied().take(count).collect();
         *cursor = lot.last().copied().unwrap_or(*cursor);
-        let is_passed_over = self.is_passed_over(peer);
-        lot.retain(|&pack| !is_passed_over(pack));
         lot
     }
 }
@@ -152,6 +151,16 @@ mod tests {
         assert_eq!(sweeps.pressing_for(NodeId(2), 3).len(), 10);
         sweeps.set_pressing(packs[4], true);
         assert_eq!(sweeps.pressing_for(peer, 0), [packs[4]]);
+    }
+
+    #[test]
+    fn pressing_packs_take_no_place_in_a_lot_of_the_backlog() {
+        let pack = |seq| PackId { seq, ..PackId::default() };
+        let (packs, mut sweeps) = (BTreeSet::from_iter((0..100).map(pack)), Sweeps::default());
+        packs.iter().for_each(|&pack| sweeps.set_pressing(pack, pack.seq % 40 != 30));
+        for _ in 0..2 {
+            assert_eq!(sweeps.backlog(NodeId(1), &packs, 3), [pack(30), pack(70)]);
+        }
     }
 
     #[test]
