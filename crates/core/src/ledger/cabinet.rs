@@ -7,13 +7,15 @@
 //!
 //! A volume is never rewritten. Records of single shards, and later volumes, override it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::dossier::{Dossier, DossierId, Stub};
+use super::{BatchId, Shard};
+use crate::ids::PlanId;
 use crate::io::mail::Bytes;
 use crate::vault::{NoVault, Vault};
 
@@ -34,6 +36,8 @@ pub struct Card<'a> {
     /// See [`DossierId::digest`].
     digest: [u8; 8],
     offset: u32,
+    /// It is a batch with a task that is not accepted.
+    is_unfinished: bool,
     /// What the node must know of the dossier without reading it.
     pub note: &'a [u8],
 }
@@ -46,8 +50,14 @@ impl Volume {
 
     pub(super) fn add(&mut self, id: DossierId, note: &[u8], dossier: &Dossier) {
         let digest = id.digest(dossier);
-        let card =
-            Card { id, digest: digest.to_le_bytes(), offset: self.body.0.len() as u32, note };
+        let is_unfinished = matches!(&dossier[0].1, Shard::Tasks(runs) if runs.iter().any(|(_, cell)| !cell.closed));
+        let card = Card {
+            id,
+            digest: digest.to_le_bytes(),
+            offset: self.body.0.len() as u32,
+            is_unfinished,
+            note,
+        };
         self.cards.0.extend(postcard::to_stdvec(&card).expect("a card is plain data"));
         self.body.0.extend(postcard::to_stdvec(dossier).expect("every shard has an encoding"));
     }
@@ -74,6 +84,7 @@ pub struct Cabinet(Arc<Mutex<Drawers>>);
 struct Drawers {
     vault: Arc<dyn Vault>,
     slots: FxHashMap<DossierId, Slot>,
+    unfinished: BTreeSet<DossierId>,
     spines: BTreeMap<u32, Spine>,
     next_volume: u32,
     /// The volumes that the vault is not known to give.
@@ -110,6 +121,7 @@ impl Cabinet {
         Self(Arc::new(Mutex::new(Drawers {
             vault,
             slots,
+            unfinished: BTreeSet::new(),
             spines,
             next_volume,
             unwritten,
@@ -162,6 +174,12 @@ impl Cabinet {
         Some(u64::from_le_bytes(self.drawers().slots.get(&id)?.digest))
     }
 
+    /// The plan's filed batches that have a task which is not accepted.
+    pub fn unfinished(&self, plan: PlanId) -> Vec<BatchId> {
+        let [first, last] = [0, u32::MAX].map(|number| DossierId::Batch(BatchId { plan, number }));
+        self.drawers().unfinished.range(first..=last).filter_map(|id| id.batch()).collect()
+    }
+
     pub(super) fn has(&self, id: DossierId) -> bool {
         self.drawers().slots.contains_key(&id)
     }
@@ -173,7 +191,11 @@ impl Cabinet {
     /// Gives the volumes that this leaves with nothing current.
     pub(super) fn add(&self, number: u32, volume: &Arc<Volume>, version: u64) -> Vec<u32> {
         let (mut drawers, mut spent, mut current) = (self.drawers(), Vec::new(), 0);
-        for Card { id, digest, offset, .. } in volume.cards() {
+        for Card { id, digest, offset, is_unfinished, .. } in volume.cards() {
+            match is_unfinished {
+                true => drawers.unfinished.insert(id),
+                false => drawers.unfinished.remove(&id),
+            };
             current += 1;
             if let Some(earlier) = drawers.slots.insert(id, Slot { volume: number, offset, digest })
             {
@@ -192,6 +214,7 @@ impl Cabinet {
     pub(super) fn take(&self, id: DossierId) -> Option<(Dossier, Option<u32>)> {
         let (dossier, mut drawers) = (self.read(id)?, self.drawers());
         let slot = drawers.slots.remove(&id)?;
+        drawers.unfinished.remove(&id);
         drawers.taken.insert(id, dossier.clone());
         Some((dossier, drawers.vacate(slot)))
     }

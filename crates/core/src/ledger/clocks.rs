@@ -43,6 +43,9 @@ pub struct Clocks {
     others: BTreeMap<StartId, Clock>,
     /// Those that leases named when old ones were last dropped.
     leased: BTreeSet<StartId>,
+    /// Readings that clocks are known to have passed. They time the leases of filed plans, and tell
+    /// nothing of when a node was last heard of, so they are not passed on.
+    passed: BTreeMap<StartId, Millis>,
     /// At least this long before this start, its node had another.
     lived_before: Millis,
 }
@@ -54,6 +57,7 @@ impl Clocks {
             drift_ppm: drift_ppm.into(),
             others: BTreeMap::new(),
             leased: BTreeSet::new(),
+            passed: BTreeMap::new(),
             lived_before: 0,
         }
     }
@@ -73,6 +77,16 @@ impl Clocks {
             None if start == self.me => now,
             None => 0,
         }
+    }
+
+    fn lease_bound(&self, start: StartId, now: Millis) -> Millis {
+        self.bound(start, now).max(self.passed.get(&start).copied().unwrap_or(0))
+    }
+
+    /// Takes a lease that this node has found to be [overdue](Self::overdue), in any start.
+    pub fn note_ended(&mut self, lease: Lease) {
+        let passed = self.passed.entry(lease.clock).or_default();
+        *passed = (end_of(lease) + CLAIM_MARGIN).max(*passed);
     }
 
     pub fn knows(&self, start: StartId) -> bool {
@@ -181,7 +195,7 @@ impl Clocks {
     /// The most time that can be left before every known lease of the task is over by the margin.
     pub fn until_claimable(&self, cell: &TaskCell, now: Millis) -> Millis {
         let left = |lease: &Lease| {
-            (end_of(*lease) + CLAIM_MARGIN).saturating_sub(self.bound(lease.clock, now))
+            (end_of(*lease) + CLAIM_MARGIN).saturating_sub(self.lease_bound(lease.clock, now))
         };
         cell.leases.iter().map(left).max().unwrap_or(0)
     }
@@ -189,7 +203,8 @@ impl Clocks {
     /// How long every known lease of the task has been over by the margin, at least.
     pub fn overdue(&self, cell: &TaskCell, now: Millis) -> Option<Millis> {
         cell.leases.iter().try_fold(Millis::MAX, |least, lease| {
-            let over = self.bound(lease.clock, now).checked_sub(end_of(*lease) + CLAIM_MARGIN)?;
+            let over =
+                self.lease_bound(lease.clock, now).checked_sub(end_of(*lease) + CLAIM_MARGIN)?;
             Some(least.min(over))
         })
     }

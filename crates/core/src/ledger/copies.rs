@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::thread::LocalKey;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::recurring::Recurring;
@@ -20,7 +20,7 @@ use crate::planted::Bug;
 /// the hops of any usual journey.
 const ROUND: u32 = 128;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PackCell {
     /// The highest tokens of two different nodes, highest first.
     pub top: SmallVec<[CopyToken; 2]>,
@@ -28,6 +28,40 @@ pub struct PackCell {
     pub arrivals: SmallVec<[Arrival; 2]>,
     /// Nobody need keep it. `top` then stays as it was, to tell who had acknowledged the pack.
     pub released: bool,
+    /// A keeper has found that releases cover it, and that it waits only for sweeps which may never end.
+    /// This changes no obligation. It only lets nodes put the pack out of mind.
+    pub spent: bool,
+}
+
+/// A [`PackCell`] as it is encoded. Up to disk format 1.5 the last byte was just `released`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "PackCell")]
+struct Encoded<T, A> {
+    top: T,
+    arrivals: A,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Fate {
+    Kept,
+    Released,
+    Spent,
+}
+
+impl Serialize for PackCell {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let unreleased = if self.spent { Fate::Spent } else { Fate::Kept };
+        let fate = if self.released { Fate::Released } else { unreleased };
+        Encoded { top: &self.top, arrivals: &self.arrivals, fate }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PackCell {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Encoded { top, arrivals, fate } = Encoded::deserialize(deserializer)?;
+        Ok(Self { top, arrivals, released: fate == Fate::Released, spent: fate == Fate::Spent })
+    }
 }
 
 /// The obligation to keep a pack, and the acknowledgment that its bytes are fsynced.
@@ -73,6 +107,7 @@ impl Lattice for PackCell {
             }
             return;
         }
+        self.spent |= other.spent;
         let mut all: SmallVec<[CopyToken; 4]> =
             self.top.iter().chain(&other.top).copied().collect();
         all.sort_unstable_by(|a, b| b.cmp(a));
@@ -89,7 +124,7 @@ impl Lattice for PackCell {
 }
 
 impl Ledger {
-    /// Visits every run of packs with equal tokens, in no order. It may leave out released ones.
+    /// Visits every run of packs with equal tokens, in no order. It may leave out released and spent ones.
     pub fn visit_packs(&self, mut visit: impl FnMut(StartId, Range<u32>, &PackCell)) {
         for shard in self.shards() {
             if let (ShardKey::Packs(series), Shard::Packs(runs)) = shard {
@@ -162,6 +197,10 @@ impl PackCell {
         top.iter_mut().for_each(|token| token.number = 0);
         top.sort_unstable_by(|a, b| b.cmp(a));
         Self { top, released: true, ..Self::default() }
+    }
+
+    pub fn is_released_or_spent(&self) -> bool {
+        self.released || self.spent
     }
 
     pub fn arrival(&self, node: NodeId) -> Option<Arrived> {

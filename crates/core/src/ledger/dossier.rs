@@ -74,12 +74,13 @@ impl DossierId {
         }
     }
 
+    pub fn batch(self) -> Option<BatchId> {
+        if let Self::Batch(batch) = self { Some(batch) } else { None }
+    }
+
     /// The plan whose header and definition it has. Any other dossier is one shard.
     pub fn whole_plan(self) -> Option<PlanId> {
-        match self {
-            Self::Batch(BatchId { plan, number: 0 }) => Some(plan),
-            _ => None,
-        }
+        self.batch().filter(|batch| batch.number == 0).map(|batch| batch.plan)
     }
 
     /// That of its only shard, or the [`Sums::content`] of a whole plan's.

@@ -25,12 +25,15 @@ pub struct Filed {
     has_taken: bool,
 }
 
-/// Whether a start would find nothing to do about the task.
-fn is_plain(cell: &TaskCell) -> bool {
-    !cell.accepted.is_empty()
-        && !cell.flagged()
-        && cell.withdrawn().is_none()
-        && cell.skip() == Skip::NEVER
+impl TaskCell {
+    /// Whether it has never been flagged, withdrawn or skipped. A start must act on any of those.
+    pub fn is_uneventful(&self) -> bool {
+        !self.flagged() && self.withdrawn().is_none() && self.skip() == Skip::NEVER
+    }
+
+    fn is_plain(&self) -> bool {
+        !self.accepted.is_empty() && self.is_uneventful()
+    }
 }
 
 impl Filed {
@@ -101,7 +104,7 @@ impl Ledger {
         self.filed.dossier_with(key).is_some()
     }
 
-    /// The plan's dossiers that could be filed, and that have not changed after `version`. The
+    /// The plan's dossiers whose tasks are all plain, and that have not changed after `version`. The
     /// first batch's is among them only if that leaves none.
     pub fn fileable(&self, plan: PlanId, version: u64) -> Vec<BatchId> {
         let count = self.header(plan).map_or(0, |header| header.tasks);
@@ -109,7 +112,7 @@ impl Ledger {
         let (mut batches, mut leaves_none) = (Vec::new(), true);
         for (batch, tasks) in BatchId::covering(plan, 0..count) {
             if self.keys_in(DossierId::Batch(batch)).all(is_quiet)
-                && self.all_tasks(plan, tasks, is_plain)
+                && self.all_tasks(plan, tasks, TaskCell::is_plain)
             {
                 batches.push(batch);
             } else if !self.is_filed(ShardKey::Tasks(batch)) {
@@ -118,6 +121,16 @@ impl Ledger {
         }
         batches.retain(|batch| batch.number > 0 || leaves_none);
         batches
+    }
+
+    /// The plan's dossiers that are in memory, if none has changed after `version`.
+    pub fn quiet_dossiers(&self, plan: PlanId, version: u64) -> Option<Vec<BatchId>> {
+        let all = BatchId::covering(plan, 0..self.header(plan)?.tasks).map(|(batch, _)| batch);
+        let all = Vec::from_iter(all.filter(|&batch| !self.is_filed(ShardKey::Tasks(batch))));
+        let is_quiet = |&batch: &BatchId| {
+            self.keys_in(DossierId::Batch(batch)).all(|key| self.is_quiet(key, version))
+        };
+        all.iter().all(is_quiet).then_some(all)
     }
 
     /// Those in memory, and any that a dossier cannot do without.
@@ -207,11 +220,14 @@ impl Ledger {
         true
     }
 
-    /// Gives entries of their own again to the shards of this one's dossier, and of its plan's first.
+    /// Gives entries of their own again to the shards of this one's dossier, and of its plan's first and
+    /// unfinished ones.
     pub fn take_out(&mut self, key: ShardKey) {
         let Some(own) = DossierId::of(key).filter(|_| self.filed.up_to > 0) else { return };
-        let first = if let DossierId::Batch(it) = own { DossierId::of_plan(it.plan) } else { own };
-        for id in [first, own] {
+        let plan = own.batch().map(|batch| batch.plan);
+        let unfinished = plan.map(|plan| self.filed.cabinet.unfinished(plan)).unwrap_or_default();
+        let others = unfinished.into_iter().map(DossierId::Batch).chain([own]);
+        for id in plan.map(DossierId::of_plan).into_iter().chain(others) {
             let Some(version) = self.filed.cabinet.version(id) else { continue };
             let Some((dossier, spent)) = self.filed.cabinet.take(id) else { continue };
             self.filed.has_taken = true;
@@ -254,7 +270,7 @@ impl Ledger {
         self.filed.cabinet.beyond(&other.filed.cabinet).into_iter().filter_map(tokens_in)
     }
 
-    /// Reads the runs of filed packs that may have changed after `version`. All are released.
+    /// Reads the runs of filed packs that may have changed after `version`. All are released or spent.
     pub fn visit_filed_packs(
         &self,
         version: u64,

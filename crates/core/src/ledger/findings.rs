@@ -60,7 +60,9 @@ impl Findings {
         let closed = Shared::new(Finding { closed: true, ..Finding::default() });
         let of_plan = |(plan, count)| {
             let mut runs = Runs::with_capacity(1);
-            if ledger.is_filed(ShardKey::Header(plan)) {
+            if ledger.is_filed(ShardKey::Header(plan))
+                && ledger.cabinet().unfinished(plan).is_empty()
+            {
                 runs.push(0..count, closed.clone());
                 return Some((plan, runs));
             }

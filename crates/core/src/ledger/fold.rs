@@ -150,7 +150,7 @@ impl Ledger {
         writes
     }
 
-    /// Files the folded series whose packs are all released, and gives the writes that do the same on
+    /// Files the folded series whose packs are all released or spent, and gives the writes that do the same on
     /// disk. It leaves those with a cell that `stays`, and those that cost a fold nothing.
     pub fn file_released_series(&mut self, stays: impl Fn(&PackCell) -> bool) -> Vec<Write> {
         let mut chosen = Vec::new();
@@ -160,7 +160,7 @@ impl Ledger {
                 let series = SeriesId { start, number };
                 let (packs, mut cells) = (series.packs(), runs.within(series.packs()));
                 let first_run = runs.within(packs.start..packs.end.saturating_add(1)).next();
-                if cells.all(|(_, cell)| cell.released && !stays(cell))
+                if cells.all(|(_, cell)| cell.is_released_or_spent() && !stays(cell))
                     && first_run.is_none_or(|(run, _)| run.end <= packs.end)
                 {
                     chosen.push(series);

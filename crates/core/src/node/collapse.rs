@@ -54,6 +54,7 @@ impl Node {
             self.collapse.next_doze = now + DOZE_GAP;
             self.plans_mut().forget_lookups();
             self.storage_mut().forget_lookups();
+            self.plans_mut().review_stalls();
             self.plans_mut().doze_old_plans(clears);
         }
         if now >= self.collapse.next_clocks {
@@ -75,7 +76,7 @@ impl Node {
             self.storage_mut().evict_unused(OLD, relayed);
         }
         self.cx.step.writes.extend(self.cx.ledger.fold(version));
-        // A rover reads no filed series to find the pages that are in its charge.
+        // A rover reads no filed series at a start, so it files none that it answers for.
         let rover = Some(self.cx.me).filter(|_| self.cx.spec().role == Role::Rover);
         let stays = |cell: &PackCell| rover.is_some_and(|me| cell.kept_by(me));
         self.cx.step.writes.extend(self.cx.ledger.file_released_series(stays));

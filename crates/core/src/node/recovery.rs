@@ -79,6 +79,7 @@ impl Node {
         self.settle();
         // Damage may have taken the tokens of a stowed pack, and then no change speaks of it.
         self.storage_mut().stir_all();
+        self.storage_mut().retract_filed_tokens();
         self.cx.ledger.loaded_by = Some(self.cx.start);
         taken_over.into_iter().for_each(|plan| self.plans_mut().announce_as_new_home(plan));
         // A put may come before the first poll, and must not delete on the word of a lost keeper.

@@ -176,14 +176,14 @@ impl Inspector<'_> {
         self.headers().into_iter().filter_map(|(id, _)| self.bare_state(id)).collect()
     }
 
-    /// The same without the filed plans, whose tasks are all accepted. It reads nothing from disk.
+    /// The same without the filed plans. It reads nothing from disk.
     pub fn unfiled_states(&self) -> Vec<PlanState> {
         let plans = &self.node.plans;
         let ids = plans.in_memory().map(|(&id, _)| id).chain(plans.undefined());
         ids.filter_map(|id| self.bare_state(id)).collect()
     }
 
-    /// As [`Self::plan_states`], but it may leave out any filed plan that is not among the `latest`
+    /// As [`Self::plan_states`], but it may leave out any finished plan that is not among the `latest`
     /// of them. Gives the number of tasks in those too, which are all accepted, and none flagged.
     pub fn recent_states(&self, latest: usize) -> (Vec<PlanState>, u64) {
         if self.taint().has_flags() {
@@ -191,7 +191,8 @@ impl Inspector<'_> {
         }
         let filed = &self.node.plans.filed;
         let recent = filed.by_homes().flat_map(|(_, dated)| dated.iter().rev().take(latest));
-        let mut states = Vec::from_iter(recent.filter_map(|&(_, id)| self.bare_state(id)));
+        let ids = BTreeSet::from_iter(recent.map(|&(_, id)| id).chain(filed.stalled()));
+        let mut states = Vec::from_iter(ids.into_iter().filter_map(|id| self.bare_state(id)));
         let shown: u64 = states.iter().map(|state| u64::from(state.header.tasks)).sum();
         states.extend(self.unfiled_states());
         states.sort_unstable_by_key(|state| (state.header.submitted, state.id));

@@ -50,7 +50,7 @@ impl PlansMut<'_> {
         }
     }
 
-    fn adopt(&mut self, id: PlanId, mut known: Known) {
+    pub(super) fn adopt(&mut self, id: PlanId, mut known: Known) {
         // What is on the shelf is counted for the new plan below, and must not be again.
         self.count_names();
         known.home = self.acting_home(id).unwrap_or(known.home);

@@ -97,8 +97,9 @@ impl Directory {
         self.plans.iter()
     }
 
-    /// Lets go of a finished plan whose shards have been filed.
+    /// Lets go of a plan whose shards have been filed.
     pub fn file(&mut self, id: PlanId, entry: &Entry<'_>) {
+        self.close(id);
         let known = self.plans.remove(&id).expect("only a plan in memory is filed");
         self.makers.remove(known.plan.outputs_outline(), id);
         self.named.remove(&(NameKey::of(&known.header.name), id));
@@ -215,6 +216,11 @@ impl Directory {
                 self.makers.around(prefix).chain(self.filed.makers.around(prefix))
             }),
         )
+    }
+
+    /// True only if no other plan makes a name with this prefix.
+    pub fn is_sole_maker_under(&self, prefix: &[u8], id: PlanId) -> bool {
+        self.filed.makers.around(prefix).chain(self.makers.around(prefix)).all(|it| it == id)
     }
 
     /// Every open plan that reads what this one makes is among these.

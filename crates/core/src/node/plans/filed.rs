@@ -1,6 +1,7 @@
 //! What a node keeps in mind of the plans that are [filed](crate::ledger::cabinet): enough to tell
 //! which of them a name concerns, and so to read only those.
 
+use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -10,8 +11,10 @@ use smallvec::SmallVec;
 use super::known::Known;
 use crate::fleet::Fleet;
 use crate::ids::{NodeId, PlanId};
+use crate::io::Lease;
 use crate::ledger::cabinet::Cabinet;
 use crate::ledger::dossier::DossierId;
+use crate::ledger::runs::digest_of;
 use crate::ledger::{Header, Ledger};
 use crate::lookups::Lookups;
 use crate::plan::{Plan, Register, StandingId};
@@ -25,6 +28,19 @@ pub struct Entry<'a> {
     #[serde(borrow)]
     pub prefixes: Vec<&'a [u8]>,
     pub repeat: Option<(StandingId, u32)>,
+    #[serde(borrow)]
+    pub stall: Option<StallEntry<'a>>,
+}
+
+/// A [`Stall`](super::stalled::Stall), with prefixes for its names.
+#[derive(Serialize, Deserialize)]
+pub struct StallEntry<'a> {
+    #[serde(borrow)]
+    pub awaited: Vec<&'a [u8]>,
+    #[serde(borrow)]
+    pub needed: Vec<&'a [u8]>,
+    pub leases: Vec<Lease>,
+    pub fleet_digest: u64,
 }
 
 /// Plans, each after when it was submitted.
@@ -35,9 +51,14 @@ pub struct Filed {
     cabinet: Cabinet,
     fleet: Arc<Fleet>,
     pub(super) lookups: Lookups<PlanId, Known>,
-    /// These two go on listing a plan that is taken back into memory.
+    /// These go on listing a plan that is taken back into memory.
     pub(super) makers: Register,
     pub(super) names: Register,
+    pub(super) awaited: Register,
+    pub(super) needed: Register,
+    /// Each with the [`Self::fleet_digest`] at its filing.
+    stalled: BTreeMap<PlanId, u64>,
+    file_digest: OnceCell<u64>,
     by_homes: BTreeMap<SmallVec<[NodeId; 2]>, Dated>,
     plans: usize,
     tasks: u64,
@@ -45,15 +66,28 @@ pub struct Filed {
 
 impl Filed {
     pub fn new(cabinet: Cabinet, fleet: Arc<Fleet>) -> Self {
-        let (lookups, makers, names, by_homes, plans, tasks) = Default::default();
-        Self { cabinet, fleet, lookups, makers, names, by_homes, plans, tasks }
+        let (file_digest, lookups, makers, names, awaited, needed, stalled, by_homes, plans, tasks) =
+            Default::default();
+        Self {
+            cabinet,
+            fleet,
+            file_digest,
+            lookups,
+            makers,
+            names,
+            awaited,
+            needed,
+            stalled,
+            by_homes,
+            plans,
+            tasks,
+        }
     }
 
     pub fn len(&self) -> usize {
         self.plans
     }
 
-    /// All are accepted.
     pub fn task_count(&self) -> u64 {
         self.tasks
     }
@@ -69,6 +103,43 @@ impl Filed {
 
     pub fn has(&self, id: PlanId) -> bool {
         self.plans > 0 && self.cabinet.can_read(DossierId::of_plan(id))
+    }
+
+    /// Whether it is filed, though unfinished.
+    pub fn is_stalled(&self, id: PlanId) -> bool {
+        self.stalled.contains_key(&id)
+    }
+
+    pub fn stalled(&self) -> impl Iterator<Item = PlanId> {
+        self.stalled.keys().copied()
+    }
+
+    /// Of the fleet file, and of who is retired.
+    pub(super) fn fleet_digest(&self, ledger: &Ledger) -> u64 {
+        let file = self.file_digest.get_or_init(|| digest_of(&*self.fleet));
+        digest_of(&(file, ledger.retired().count()))
+    }
+
+    pub(super) fn stalled_in_other_fleets(&self, ledger: &Ledger) -> Vec<PlanId> {
+        let present = LazyCell::new(|| self.fleet_digest(ledger));
+        self.stalled.iter().filter(|&(_, &then)| then != *present).map(|(&id, _)| id).collect()
+    }
+
+    /// Every stalled plan that the name could set going is among these.
+    pub fn awaiting<'a>(&'a self, name: &'a str) -> impl Iterator<Item = PlanId> {
+        self.awaited.above(name.as_bytes()).filter(|&id| self.is_stalled(id))
+    }
+
+    /// Every stalled plan with an unfinished task that reads the name is among these.
+    pub fn readers<'a>(&'a self, name: &'a str) -> impl Iterator<Item = PlanId> {
+        let others = self.needed.above(name.as_bytes()).filter(|&id| self.is_stalled(id));
+        self.awaiting(name).chain(others)
+    }
+
+    /// The same for the names with this prefix.
+    pub fn readers_under(&self, prefix: &str) -> BTreeSet<PlanId> {
+        let all = [&self.awaited, &self.needed].map(|it| it.around(prefix.as_bytes()));
+        all.into_iter().flatten().filter(|&id| self.is_stalled(id)).collect()
     }
 
     #[inline(never)]
@@ -88,12 +159,17 @@ impl Filed {
         dossier.into_iter().for_each(|(key, shard)| ledger.add(key, shard));
         let plan = ledger.definitions(id).find_map(|it| Plan::from_bytes(&it, &self.fleet).ok())?;
         let mut known = Known::new(Arc::new(plan), ledger.header(id)?.clone(), &self.fleet);
-        known.open_batches.clear();
+        known.open_batches = self.cabinet.unfinished(id).iter().map(|it| it.number).collect();
         Some(known)
     }
 
     /// [`Self::sort`] must follow.
-    pub(super) fn add(&mut self, id: PlanId, Entry { header, prefixes, .. }: &Entry<'_>) {
+    pub(super) fn add(&mut self, id: PlanId, Entry { header, prefixes, stall, .. }: &Entry<'_>) {
+        if let Some(StallEntry { awaited, needed, fleet_digest, .. }) = stall {
+            awaited.iter().for_each(|prefix| self.awaited.add(prefix, id));
+            needed.iter().for_each(|prefix| self.needed.add(prefix, id));
+            self.stalled.insert(id, *fleet_digest);
+        }
         prefixes.iter().for_each(|prefix| self.makers.add(prefix, id));
         self.names.add(header.name.as_bytes(), id);
         self.by_homes.entry(header.homes.clone()).or_default().insert((header.submitted, id));
@@ -104,6 +180,8 @@ impl Filed {
     pub(super) fn sort(&mut self) {
         self.makers.sort();
         self.names.sort();
+        self.awaited.sort();
+        self.needed.sort();
     }
 
     /// Gives the plan as it was filed.
@@ -111,6 +189,7 @@ impl Filed {
         let known = self.lookups.remove(&id).or_else(|| self.read(id))?;
         crate::cover!("a filed plan is taken back");
         self.by_homes.get_mut(&known.header.homes)?.remove(&(known.header.submitted, id));
+        self.stalled.remove(&id);
         self.plans -= 1;
         self.tasks -= u64::from(known.header.tasks);
         Some(known)

@@ -1,22 +1,35 @@
 //! Choosing the finished work that leaves memory, and taking note of it again at a start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::filed::Entry;
+use super::filed::{Entry, StallEntry};
 use super::known::Known;
+use super::stalled::Stall;
 use crate::ids::PlanId;
 use crate::ledger::cabinet::Card;
 use crate::ledger::dossier::DossierId;
 use crate::ledger::{BatchId, Header, ShardKey};
 use crate::node::access::PlansMut;
+use crate::node::signals::Signal;
+use crate::plan::Register;
 
-fn note_of(known: &Known) -> Vec<u8> {
-    let entry = Entry {
-        header: Header::clone(&known.header),
-        prefixes: known.plan.outputs_outline().prefixes().collect(),
-        repeat: known.plan.def().repeat().map(|it| (it.standing, it.number)),
-    };
-    postcard::to_stdvec(&entry).expect("an entry is plain data")
+/// A prefix with fewer slashes stands for no names but itself, since later plans are likely to share it.
+const LEAST_SLASHES: usize = 2;
+
+/// Replaces neighbours among these sorted texts by what they begin with, wherever that `is_free`.
+fn abridge<'t>(texts: &[&'t [u8]], is_free: &impl Fn(&[u8]) -> bool) -> Vec<&'t [u8]> {
+    let [first, .., last] = *texts else { return texts.into() };
+    let shared = &first[..first.iter().zip(last).take_while(|(a, b)| a == b).count()];
+    if shared.iter().filter(|&&byte| byte == b'/').count() >= LEAST_SLASHES && is_free(shared) {
+        return vec![shared];
+    }
+    let groups = texts.chunk_by(|a, b| a.get(shared.len()) == b.get(shared.len()));
+    groups.flat_map(|group| abridge(group, is_free)).collect()
+}
+
+fn abridge_for<'n>(register: &Register, names: &'n BTreeSet<String>) -> Vec<&'n [u8]> {
+    let names = Vec::from_iter(names.iter().map(String::as_bytes));
+    abridge(&names, &|prefix| register.around(prefix).next().is_none())
 }
 
 fn entry_in(note: &[u8]) -> Entry<'_> {
@@ -35,11 +48,16 @@ impl PlansMut<'_> {
                 is_done = false;
                 break;
             }
-            for batch in self.cx.ledger.fileable(plan, version) {
+            let may_leave = !self.plans.standing.needs(plan);
+            let quiet = (may_leave && !known.open_batches.is_empty())
+                .then(|| self.cx.ledger.quiet_dossiers(plan, version));
+            let stalled = quiet.flatten().and_then(|all| Some((self.stall_of(plan, &all)?, all)));
+            let (stall, batches) = stalled.unzip();
+            for batch in batches.unwrap_or_else(|| self.cx.ledger.fileable(plan, version)) {
                 if batch.number > 0 {
                     dossiers.push((DossierId::Batch(batch), Vec::new()));
-                } else if known.open_batches.is_empty() && !self.plans.standing.needs(plan) {
-                    dossiers.push((DossierId::Batch(batch), note_of(known)));
+                } else if may_leave && known.open_batches.is_empty() || stall.is_some() {
+                    dossiers.push((DossierId::Batch(batch), self.note_of(plan, stall.as_ref())));
                 }
             }
         }
@@ -51,10 +69,38 @@ impl PlansMut<'_> {
         }
         for (plan, note) in dossiers.iter().filter_map(|(id, note)| Some((id.whole_plan()?, note)))
         {
-            self.plans.directory.file(plan, &entry_in(note));
+            let entry = entry_in(note);
+            self.note_leases(&entry);
+            self.plans.directory.file(plan, &entry);
+            if entry.stall.is_some() {
+                self.cx.signal(Signal::DutiesStale(plan, 0..entry.header.tasks));
+            }
         }
         self.plans.directory.filed.sort();
         is_done
+    }
+
+    fn note_of(&self, plan: PlanId, stall: Option<&Stall>) -> Vec<u8> {
+        let (known, filed) = (&self.plans[&plan], &self.plans.filed);
+        let outputs = Vec::from_iter(known.plan.outputs_outline().prefixes());
+        let entry = Entry {
+            header: Header::clone(&known.header),
+            prefixes: abridge(&outputs, &|prefix| self.plans.is_sole_maker_under(prefix, plan)),
+            repeat: known.plan.def().repeat().map(|it| (it.standing, it.number)),
+            stall: stall.map(|stall| StallEntry {
+                awaited: abridge_for(&filed.awaited, &stall.awaited),
+                needed: abridge_for(&filed.needed, &stall.needed),
+                leases: stall.leases.iter().copied().collect(),
+                fleet_digest: filed.fleet_digest(&self.cx.ledger),
+            }),
+        };
+        postcard::to_stdvec(&entry).expect("an entry is plain data")
+    }
+
+    fn note_leases(&mut self, entry: &Entry<'_>) {
+        for &lease in entry.stall.iter().flat_map(|stall| &stall.leases) {
+            self.cx.clocks.note_ended(lease);
+        }
     }
 
     /// Takes the current cards of a start's volumes, and shows the header of each plan among them.
@@ -70,6 +116,7 @@ impl PlansMut<'_> {
             if number == 0 {
                 let entry = entry_in(note);
                 show(plan, &entry.header);
+                self.note_leases(&entry);
                 self.plans.directory.filed.add(plan, &entry);
                 if let Some((standing, number)) = entry.repeat {
                     repeats.entry(standing).or_default().push((number, plan));
@@ -83,7 +130,14 @@ impl PlansMut<'_> {
     /// Keeps the plan in memory again, if the ledger has taken it out of its volume.
     pub(super) fn take_back(&mut self, plan: PlanId) {
         if !self.is_filed(plan) {
+            let was_stalled = self.plans.filed.is_stalled(plan);
             self.plans.directory.take_back(plan);
+            if was_stalled && let Some(known) = self.plans.get(&plan) {
+                self.adopt(
+                    plan,
+                    Known::new(known.plan.clone(), known.header.clone(), &self.cx.fleet),
+                );
+            }
         }
     }
 

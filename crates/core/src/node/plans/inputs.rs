@@ -39,6 +39,9 @@ impl PlansMut<'_> {
 
     /// Counts a name that now has a usable copy, for one plan or for all.
     pub(super) fn name_arrived(&mut self, place: Place, only: Option<PlanId>) {
+        if only.is_none() {
+            self.end_stalls(place);
+        }
         let (item, extent) = self.storage.shelf().open(place);
         let made_here = extent.pack.start.node == self.cx.me;
         // Data that is older than the plan may have left its maker, so its keepers speak up too.

@@ -14,6 +14,7 @@ mod minting;
 mod orders;
 mod producers;
 mod sites;
+mod stalled;
 mod standing;
 mod voids;
 

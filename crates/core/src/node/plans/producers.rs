@@ -59,6 +59,15 @@ impl Plans {
         }
         uses
     }
+
+    /// Those of all plans, also of the stalled ones that are filed. Each of those is read in its turn.
+    pub fn all_uses_of<'a>(
+        &'a self,
+        name: &'a str,
+    ) -> impl Iterator<Item = (PlanId, Range<u32>, u32)> {
+        let filed = self.filed.readers(name).flat_map(|plan| self.uses_of(name, Some(plan)));
+        self.uses_of(name, None).into_iter().chain(filed)
+    }
 }
 
 impl PlansMut<'_> {

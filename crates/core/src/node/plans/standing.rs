@@ -481,7 +481,9 @@ impl PlansMut<'_> {
     pub fn follow_orders(&mut self, standing: StandingId, numbers: RangeInclusive<u32>) {
         let Some(chain) = self.plans.standing.chain(standing) else { return };
         for (number, plan) in chain.plans(numbers) {
-            if self.is_filed(plan) {
+            if self.is_filed(plan)
+                && !(self.plans.filed.is_stalled(plan) && self.cx.has_recovered())
+            {
                 continue;
             }
             let orders =

@@ -17,7 +17,9 @@ impl PlansMut<'_> {
     pub fn apply_new_seal(&mut self, prefix: NameKey) {
         let Some(seal) = self.cx.ledger.seal(prefix) else { return };
         let prefixes = BTreeSet::from([seal.prefix.clone()]);
-        for plan in self.plans.readers_under(&seal.prefix) {
+        let mut readers = self.plans.readers_under(&seal.prefix);
+        readers.extend(self.plans.filed.readers_under(&seal.prefix));
+        for plan in readers {
             self.apply_seals(&prefixes, plan);
         }
     }
@@ -76,14 +78,20 @@ impl PlansMut<'_> {
         // The shelf tells whether the name has been counted only if the counts are up to date.
         self.count_names();
         let counted = self.storage.shelf().holds(NameKey::of(name));
-        for (plan, tasks, position) in self.plans.uses_of(name, only) {
+        let uses = match only {
+            Some(_) => self.plans.uses_of(name, only),
+            None => self.plans.all_uses_of(name).collect(),
+        };
+        for (plan, tasks, position) in uses {
             if self.plans.may_yet_be_made(self.cx, plan, name) {
                 continue;
             }
+            // Its inputs are counted when it is taken back.
+            let is_filed = self.plans.filed.is_stalled(plan);
             let Some(known) = self.plans.directory.get_mut(&plan) else { continue };
             if !known.plan.block(tasks.start).gather {
                 self.cx.ledger.apply(plan, tasks, skip);
-            } else {
+            } else if !is_filed {
                 known.do_without(tasks.clone(), position, counted);
                 self.skip_emptied(plan, tasks.clone());
                 self.cx.signal(Signal::InputsLost(plan, tasks.clone()));

@@ -141,6 +141,7 @@ impl StorageMut<'_> {
         self.storage.releases.reclaimable.remove(pack);
         self.storage.releases.last_held.remove(&pack);
         self.storage.stowing.forget(pack);
+        self.storage.stowing.spent.forget(pack);
         if stored.open {
             self.storage.packing.abandon(pack);
             self.delete_open_items(pack, 0..stored.manifest.items.len() as u32);
@@ -164,6 +165,7 @@ impl StorageMut<'_> {
         let makes_way = cell.kept_by(self.cx.me) && self.storage.is_crowded_out(self.cx);
 
         let is_written_off = self.storage.is_written_off(self.cx, pack, &cell);
+        self.storage.stowing.spent.review(self.cx.me, pack, &cell, is_written_off);
         let releases = &mut self.storage.releases;
         if !cell.kept_by(self.cx.me) {
             // It may now be spare, and its room must not count twice.

@@ -91,7 +91,7 @@ impl StorageMut<'_> {
         if Bug::IgnoreInputs.is_planted() {
             return false;
         }
-        self.plans.uses_of(name, None).into_iter().any(|(plan, tasks, _)| {
+        self.plans.all_uses_of(name).any(|(plan, tasks, _)| {
             counts(plan) && !self.cx.ledger.all_tasks(plan, tasks, |cell| !may_run(cell))
         }) || self.plans.later_readers(self.cx, name, Plan::is_read_later).next().is_some()
     }

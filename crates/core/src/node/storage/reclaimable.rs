@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::ids::PackId;
 use crate::recount::{Outcome, agrees};
 use crate::sync::sweeps::Ticket;
+use crate::vault::PackSet;
 
 /// What it costs to delete a pack for its room, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +39,8 @@ pub struct Reclaimable {
     entries: FxHashMap<PackId, Entry>,
     by_class: BTreeSet<(Class, PackId)>,
     by_ticket: BTreeSet<(Ticket, PackId)>,
+    /// Those of them that have been judged since it was last asked whether they are spent.
+    unspent: PackSet,
     bytes: Bytes,
 }
 
@@ -87,6 +90,7 @@ impl Reclaimable {
         self.by_class.insert((entry.class, pack));
         if let Some(ticket) = entry.due() {
             self.by_ticket.insert((ticket, pack));
+            self.unspent.insert(pack);
         }
         *self.bytes.of(entry.class) += entry.bytes;
     }
@@ -97,6 +101,7 @@ impl Reclaimable {
         self.by_class.remove(&(entry.class, pack));
         if let Some(ticket) = entry.due() {
             self.by_ticket.remove(&(ticket, pack));
+            self.unspent.remove(pack);
         }
         *self.bytes.of(entry.class) -= entry.bytes;
         true
@@ -116,6 +121,15 @@ impl Reclaimable {
     /// The pack that the sweeps let go first.
     pub fn next_due(&self) -> Option<(Ticket, PackId)> {
         self.by_ticket.first().copied()
+    }
+
+    pub fn next_unspent(&self) -> Option<PackId> {
+        self.unspent.iter().next()
+    }
+
+    /// It comes up again once it has been judged again.
+    pub fn pass_over(&mut self, pack: PackId) {
+        self.unspent.remove(pack);
     }
 
     pub fn check_invariants(&self) -> Outcome {

@@ -65,7 +65,7 @@ pub fn of_known_packs(ledger: &Ledger, me: NodeId) -> ExactRelease {
         known.extend(
             (start.node == me || cell.top.len() > 1).then_some((start, seqs.start, seqs.end)),
         );
-        kept.extend((!cell.released).then_some(start));
+        kept.extend((!cell.is_released_or_spent()).then_some(start));
     });
     known.retain(|(start, ..)| kept.contains(start));
     known.sort_unstable();

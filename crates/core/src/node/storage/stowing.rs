@@ -5,6 +5,8 @@
 //! could have work to do for it: when its turn for a repair comes, a new plan makes one of its names,
 //! another copy of an item arrives, or an archive that lacks it has time for it.
 
+mod spent;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -42,6 +44,7 @@ pub struct Stowing {
     backlog: PackSet,
     /// Stowed packs that this node does not keep. It may hold others too.
     pub(super) cached: PackSet,
+    pub(super) spent: spent::Spent,
     /// For each archive since the last search, where in the backlog to go on, if any is left.
     next_for: BTreeMap<NodeId, Option<PackId>>,
 }
@@ -189,14 +192,19 @@ impl StorageMut<'_> {
 
     /// The same, of all stowed packs.
     pub fn stir_all(&mut self) {
-        self.sort_stowed(Vec::from_iter(self.storage.shelf.stowed.inventory.packs.iter()));
+        let packs = self.stowed_packs_to_stir();
+        self.sort_stowed(packs.iter());
     }
 
     pub(super) fn sort_stowed(&mut self, packs: impl IntoIterator<Item = PackId>) {
         for pack in packs {
             let cell = self.cx.ledger.pack(pack);
-            if cell.is_some_and(|cell| self.storage.is_written_off(self.cx, pack, cell)) {
-                continue;
+            if let Some(cell) = cell {
+                let is_written_off = self.storage.is_written_off(self.cx, pack, cell);
+                self.storage.stowing.spent.review(self.cx.me, pack, cell, is_written_off);
+                if is_written_off {
+                    continue;
+                }
             }
             self.storage.doubt_reclaimable(pack);
             match cell.is_some_and(|cell| cell.kept_by(self.cx.me)) {

@@ -93,6 +93,8 @@ impl StorageMut<'_> {
         self.count_awaited_results();
         self.shed_tokens();
         self.review_holds();
+        self.declare_spent();
+        self.evict_spent_copies();
         self.drop_relayed();
         self.trim();
         self.review_runway();

@@ -47,7 +47,7 @@ impl WorkMut<'_> {
         let mut arrears = std::mem::take(&mut self.work.agenda.arrears);
         let ended = |tasks| self.work.agenda.within(plan, tasks).map(|(task, _)| (task, None));
         for (tasks, cell) in self.cx.ledger.tasks(plan, tasks) {
-            let held = cell.holder() == Some(self.cx.me);
+            let held = cell.holder() == Some(self.cx.me) && !self.plans.filed.is_stalled(plan);
             if !(held || self.cx.habits.flood && !cell.closed) {
                 if let Some(holder) = cell.holder() {
                     self.cx.sync.follow(plan, holder);

@@ -1,14 +1,15 @@
 //! A mission with a rover that is lost and never retired costs no more as it gets older.
 
 use corvid_core::ids::NodeId;
-use corvid_core::io::Command;
+use corvid_core::io::{Command, Order, Sealing};
 use corvid_core::ledger::{Shard, ShardKey};
+use corvid_core::node::inspect::Stage;
 use corvid_core::record::Record;
 use corvid_core::time::{HOUR, SOL};
 use corvid_formats::scenario::FaultKind;
 use corvid_sim::{Script, Simulation};
 
-use super::look;
+use super::{is_final_on, look};
 use crate::{FAST, MB, Outcome, audited};
 
 const PRESENT: [&str; 4] = ["rover-1", "lander-1", "lander-2", "lander-3"];
@@ -109,7 +110,7 @@ fn a_rover_that_was_long_gone_still_gets_what_it_pinned_before_it_heard_of_the_r
         world.inject(keeper, FaultKind::Crash { lasting: HOUR / 60 });
         world.run_for(HOUR)?;
     }
-    assert!(holders(&world, "raw/sol-2/1") >= 2);
+    assert_eq!(["raw/sol-1/1", "raw/sol-2/1"].map(|name| holders(&world, name)), [2, 2]);
 
     world.connect(lost, lander, FAST);
     world.run_for(6 * HOUR)?;
@@ -149,5 +150,98 @@ fn new_repeats_keep_no_results_for_a_home_that_is_long_gone() -> Outcome {
     let latest = look(&world, next).bare_states().pop().ok_or("no plan")?;
     assert_eq!(latest.header.homes[..], [next]);
     audited(world);
+    Ok(())
+}
+
+#[test]
+fn released_data_that_waits_for_a_lost_rover_is_repaired() -> Outcome {
+    for fault in [FaultKind::Destroy, FaultKind::Wipe { lasting: HOUR }] {
+        let mut world = mission("1..1");
+        live_until(&mut world, 8)?;
+        let pack = world.audit().packs_of("raw/sol-2/1")[0];
+        let [_, keeper] = *world.audit().holders(pack) else { panic!("a further copy is left") };
+        world.inject(keeper, fault);
+        world.run_for(SOL)?;
+        assert_eq!(holders(&world, "raw/sol-2/1"), 2, "{fault:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn what_a_start_loads_is_level_though_every_plan_waits_for_the_lost_rover() -> Outcome {
+    assert_level(mission("1..2"))
+}
+
+/// The gather has one of its two inputs, and that is released. The frame for the other was never taken.
+fn stalled() -> Result<Simulation, Box<dyn std::error::Error>> {
+    let keys = "kind = 'work'\nruntime = '600s'\noutput_size = '1 kB'\ndeadline = '10h'\n";
+    let plan = format!(
+        "[[tasks]]\nname = 'mesh/sol-0/{{r}}'\neach = {{ r = '1..2' }}\ninputs = ['raw/sol-0/{{r}}']\n\
+         near = 'rover-{{r}}'\n{keys}[[tasks]]\nname = 'map/sol-0'\ninputs = ['mesh/sol-0/{{1..2}}']\n{keys}"
+    );
+    let script = Script::new().rovers(2, "64 GB").landers(3).submit("lander-1", &plan);
+    let mut world =
+        script.with("[[release]]\nat = '5 sol'\nnode = 'lander-1'\nprefix = 'mesh/'").start();
+    let all = world.ids(["rover-1", "rover-2", "lander-1", "lander-2", "lander-3"]);
+    world.connect_all(&all, FAST);
+    world.put_now(all[0], "raw/sol-0/1", MB)?;
+    world.run_until(4 * SOL)?;
+    for node in all {
+        world.inject(node, FaultKind::Crash { lasting: HOUR / 60 });
+        world.run_for(HOUR)?;
+    }
+    world.run_until(8 * SOL)?;
+    for node in all {
+        assert!(look(&world, node).unfiled_states().is_empty());
+        assert_eq!(look(&world, node).recent_states(0).0.len(), 1, "it does not count as finished");
+    }
+    Ok(world)
+}
+
+#[test]
+fn a_filed_plan_keeps_its_inputs_and_finishes_when_the_last_one_comes() -> Outcome {
+    for (site, is_holder_lost) in [("rover-2", false), ("rover-1", false), ("rover-1", true)] {
+        let mut world = stalled()?;
+        let [site, holder, home] = world.ids([site, "rover-2", "lander-1"]);
+        if is_holder_lost {
+            world.inject(holder, FaultKind::Destroy);
+            world.run_for(SOL)?;
+        }
+        world.put_now(site, "raw/sol-0/2", MB)?;
+        assert!(world.wait_for(2 * HOUR, |world| is_final_on(world, home, "map/sol-0"))?);
+        audited(world);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cancelled_plan_is_filed_and_a_retry_takes_it_back() -> Outcome {
+    let mut world = mission("1..1");
+    let [rover, home, ..] = world.ids(PRESENT);
+    world.run_for(HOUR)?;
+    let plan = look(&world, home).producer("mesh/sol-0/1").ok_or("no task")?.plan;
+    let order = |order| Command::Order { plan, tasks: Vec::from_iter(Some(0..1)), order };
+    world.command(home, order(Order::Cancel))?;
+    world.run_until(2 * SOL)?;
+    world.put_now(rover, "raw/sol-0/1", MB)?;
+    world.run_until(4 * SOL)?;
+    assert!(world.node(rover).ok_or("down")?.ledger().is_filed(ShardKey::Header(plan)));
+    world.command(home, order(Order::Retry))?;
+    assert!(world.wait_for(HOUR, |world| is_final_on(world, home, "mesh/sol-0/1"))?);
+    audited(world);
+    Ok(())
+}
+
+#[test]
+fn a_seal_skips_the_tasks_of_a_filed_plan() -> Outcome {
+    let mut world = stalled()?;
+    let [rover, home] = world.ids(["rover-1", "lander-1"]);
+    world.command(
+        rover,
+        Command::Seal(Sealing { prefix: "raw/sol-0/".into(), empty: false, partial: false }),
+    )?;
+    world.run_for(HOUR)?;
+    assert_eq!(look(&world, home).plan_states()[0].progress().counts[&Stage::Skipped], 2);
+    assert_eq!(holders(&world, "mesh/sol-0/1"), 0);
     Ok(())
 }
