@@ -1,6 +1,7 @@
 //! Links without a round trip.
 
 mod archive;
+mod overtaking;
 mod spool;
 mod swarm;
 

@@ -36,6 +36,7 @@ struct Neighbour {
 struct Expected {
     start: Millis,
     end: Millis,
+    delay: Millis,
     bytes_per_s: f64,
 }
 
@@ -76,7 +77,7 @@ impl LinkLore {
             let bytes_per_s = radios.into_iter().flatten().fold(bps, u64::min) as f64 / 8.0;
             let (start, end) = (contact.start, contact.end);
             self.forecast_bytes.add(bytes_in(end.saturating_sub(start), bytes_per_s), f64::MAX);
-            let expected = Expected { start, end, bytes_per_s };
+            let expected = Expected { delay: contact.delay, start, end, bytes_per_s };
             self.neighbours.entry(peer).or_default().forecast.push(expected);
         }
     }
@@ -125,6 +126,13 @@ impl LinkLore {
             Some(contact) => contact.end.saturating_sub(mission_time).max(SLIP / 6),
             None => self.usual(peer, |it| it.length).map_or(FIRST_LENGTH, |it| it as u64).max(age),
         }
+    }
+
+    /// The time that is left of the forecast's contact with the peer, and its delay.
+    pub fn left_and_delay(&self, peer: NodeId, at: Millis) -> Option<(Millis, Millis)> {
+        let forecast = &self.neighbours.get(&peer)?.forecast;
+        let contact = forecast[..forecast.partition_point(|it| it.start <= at)].last()?;
+        (at < contact.end).then(|| (contact.end - at, contact.delay))
     }
 
     /// What one of this node's contacts can carry, on average.

@@ -4,12 +4,14 @@
 //! They share no work, since that takes answers within seconds.
 
 mod bulletins;
+mod overtaking;
 mod posting;
 mod ration;
 mod shipments;
 
 use std::collections::BTreeMap;
 
+use self::overtaking::Transit;
 use self::ration::Ration;
 pub use self::shipments::Past;
 use self::shipments::Shipments;
@@ -52,6 +54,7 @@ pub struct Correspondent {
     airtime_at_round: Millis,
     /// When to repeat leaves and send a bulletin, though nothing has changed.
     next_round: Millis,
+    transit: Transit,
 
     /// What the latest edition was cut from.
     version: u64,

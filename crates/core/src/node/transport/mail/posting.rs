@@ -44,6 +44,7 @@ impl TransportMut<'_> {
         let mut used = 0;
         self.begin_round_in_time(to, rate);
         self.cut_edition_in_time(to, rate);
+        self.overtake(to, rate);
 
         let correspondent = &self.transport.correspondents[&to];
         if (correspondent.is_bulletin_due || correspondent.growth != self.cx.sync.growth())
@@ -82,6 +83,7 @@ impl TransportMut<'_> {
         // The carrier has asked for this letter, so the last has nearly left, whatever the rate says.
         let last = last.min(now + DEPARTURE_SLACK);
         correspondent.departures = [last, last.max(now) + used * SECOND / rate];
+        correspondent.transit.note_posted(now);
         Some(letter)
     }
 
@@ -159,8 +161,9 @@ impl TransportMut<'_> {
         if correspondent.enclosures.iter().any(|it| matches!(it, Message::Consign { .. })) {
             return None;
         }
+        let transit = self.cx.now..correspondent.transit.landing(self.cx.now);
         let (bytes, ended) =
-            correspondent.shipments.write(letter, room, self.cx.data_scale, self.cx.now)?;
+            correspondent.shipments.write(letter, room, self.cx.data_scale, transit)?;
         if let Some(pack) = ended {
             self.transport.passes.get_mut(&to)?.courier.window.end(pack, false, self.cx.now);
         }

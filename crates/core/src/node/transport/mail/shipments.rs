@@ -64,6 +64,8 @@ pub struct Progress {
     posted: RangeMap<u64, u64>,
     /// The first and the last letter with any of it, and when that one was written.
     letters: Option<(u64, u64, Millis)>,
+    /// When the last of its pieces will land, by the forecast.
+    lands: Millis,
 }
 
 impl Progress {
@@ -140,6 +142,21 @@ impl Shipments {
         }
     }
 
+    /// Lines up again the packs that land after that time, the lowest rank first, up to so many bytes.
+    pub fn repeat_later_than(&mut self, time: Millis, mut bytes: u64) {
+        let mut slow =
+            Vec::from_iter(self.open.iter_mut().filter(|(_, it)| it.progress.lands > time));
+        slow.sort_by_key(|(_, it)| it.rank);
+        for (&pack, shipment) in slow {
+            let Some(rest) = bytes.checked_sub(shipment.bytes) else { continue };
+            bytes = rest;
+            let Progress { unsent, posted, lands, .. } = &mut shipment.progress;
+            unsent.extend(std::mem::take(posted).into_iter().map(|(range, _)| range));
+            (*lands, shipment.is_doubted) = (0, true);
+            self.line.insert((shipment.rank, pack));
+        }
+    }
+
     pub fn doubt_all(&mut self) {
         self.open.values_mut().for_each(|shipment| shipment.is_doubted = true);
     }
@@ -155,11 +172,11 @@ impl Shipments {
         letter: &mut Letter,
         room: u64,
         data_scale: u64,
-        now: Millis,
+        Range { start: now, end: landing }: Range<Millis>,
     ) -> Option<(u64, Option<PackId>)> {
         let &(_, pack) = self.line.first()?;
         let (shipment, mut used) = (self.open.get_mut(&pack)?, ENTRY_BYTES);
-        let Progress { unsent, posted, letters } = &mut shipment.progress;
+        let Progress { unsent, posted, letters, lands } = &mut shipment.progress;
         let first = letters.map_or(letter.serial, |(first, ..)| first);
         *letters = Some((first, letter.serial, now));
         if shipment.covered == 0 && letter.consigned().last() != Some(pack) {
@@ -173,6 +190,7 @@ impl Shipments {
             let piece = Piece::of(pack, start..end.min(start + grains * grain));
             unsent.remove(piece.range());
             posted.insert(piece.range(), letter.serial);
+            *lands = landing.max(*lands);
             letter.pieces.push((piece, Bytes::default()));
             used += piece.length * data_scale;
             shipment.covered = shipment.covered.saturating_sub(used);
@@ -185,7 +203,7 @@ impl Shipments {
     /// Gives the shipment if that ends it.
     pub fn hear(&mut self, pack: PackId, fate: &Fate, heard: u64) -> Option<Shipment> {
         let shipment = self.open.get_mut(&pack)?;
-        let Progress { unsent, posted, letters } = &mut shipment.progress;
+        let Progress { unsent, posted, letters, .. } = &mut shipment.progress;
         let (_, last, _) = letters.filter(|&(first, ..)| first < heard)?;
         let there = match fate {
             Fate::Unknown => &[][..],
