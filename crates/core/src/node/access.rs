@@ -95,6 +95,7 @@ pub struct Selection<'a> {
 pub struct Summary<'a> {
     pub cx: &'a Context,
     pub storage: &'a Storage,
+    pub plans: &'a Plans,
     pub work: &'a Work,
     pub transport: &'a Transport,
 }
@@ -141,8 +142,8 @@ impl Node {
     }
 
     pub(super) fn summary(&self) -> Summary<'_> {
-        let Self { cx, storage, work, transport, .. } = self;
-        Summary { cx, storage, work, transport }
+        let Self { cx, storage, plans, work, transport, .. } = self;
+        Summary { cx, storage, plans, work, transport }
     }
 }
 
@@ -153,8 +154,8 @@ impl StorageMut<'_> {
     }
 
     pub fn summary(&self) -> Summary<'_> {
-        let Self { cx, storage, work, transport, .. } = self;
-        Summary { cx, storage, work, transport }
+        let Self { cx, storage, plans, work, transport, .. } = self;
+        Summary { cx, storage, plans, work, transport }
     }
 }
 
@@ -165,8 +166,8 @@ impl PlansMut<'_> {
     }
 
     pub fn summary(&self) -> Summary<'_> {
-        let Self { cx, storage, work, transport, .. } = self;
-        Summary { cx, storage, work, transport }
+        let Self { cx, storage, plans, work, transport, .. } = self;
+        Summary { cx, storage, plans, work, transport }
     }
 }
 
@@ -206,14 +207,14 @@ impl WorkMut<'_> {
     }
 
     pub fn summary(&self) -> Summary<'_> {
-        let Self { cx, storage, work, transport, .. } = self;
-        Summary { cx, storage, work, transport }
+        let Self { cx, storage, plans, work, transport, .. } = self;
+        Summary { cx, storage, plans, work, transport }
     }
 }
 
 impl TransportMut<'_> {
     pub fn summary(&self) -> Summary<'_> {
-        let Self { cx, storage, work, transport, .. } = self;
-        Summary { cx, storage, work, transport }
+        let Self { cx, storage, plans, work, transport, .. } = self;
+        Summary { cx, storage, plans, work, transport }
     }
 }

@@ -1,6 +1,6 @@
 //! Contacts, as a policy sees them.
 
-use super::View;
+use super::{Urgency, View};
 use crate::ids::NodeId;
 use crate::time::{Millis, SECOND};
 
@@ -42,6 +42,17 @@ pub trait Links {
 
     /// The results here that other nodes await, and that can be on time. It takes time to count them.
     fn awaited_bytes(&self) -> u64;
+
+    /// The delivery whose last pass has lent work this deadline, if one has.
+    fn delivery(&self, urgency: Urgency) -> Option<Delivery>;
+}
+
+/// Results that are due both at their home and at an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub archive: NodeId,
+    /// In mission time.
+    pub due: Millis,
 }
 
 impl View<'_> {

@@ -84,7 +84,7 @@ impl<'a> Desk<'a> {
     }
 
     pub fn way(&mut self, node: NodeId, group: &Group) -> Way {
-        self.ways.way(self.routes, self.view, node, group.urgency.home, group.urgency.due)
+        self.ways.way_of(self.routes, self.view, node, group.urgency)
     }
 
     /// Lays out the parties' shifts, far enough for all their work and for `more`. Only the first

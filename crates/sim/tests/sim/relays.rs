@@ -1,6 +1,7 @@
 //! What a rover keeps of the results that pass through it.
 
 mod earth;
+mod passes;
 
 use corvid_core::io::Command;
 use corvid_core::time::{HOUR, MINUTE, Millis, SECOND};

@@ -11,7 +11,7 @@ use rangemap::RangeMap;
 
 use super::Candidates;
 use crate::fleet::Role;
-use crate::ids::PlanId;
+use crate::ids::{NodeId, PlanId};
 use crate::ledger::decrees::Edition;
 use crate::ledger::runs::Shared;
 use crate::ledger::task::{Orders, TaskCell};
@@ -21,6 +21,7 @@ use crate::node::plans::Plans;
 use crate::node::plans::known::Known;
 use crate::node::signals::Signal;
 use crate::plan::{Block, Makers, Reads};
+use crate::policy::{Delivery, Urgency};
 use crate::time::Millis;
 
 /// So few names are quicker to look up than to compare with other plans' templates.
@@ -77,6 +78,9 @@ impl Amendment {
 /// For the tasks of one plan, what they are lent beyond their own urgency.
 pub type Loans = RangeMap<u32, Need>;
 
+/// By a plan's home and the deadline that is lent.
+type Deliveries = BTreeMap<(NodeId, Millis), Delivery>;
+
 /// What has happened since the loans were worked out.
 #[derive(Debug, Default)]
 pub struct Lending {
@@ -87,6 +91,7 @@ pub struct Lending {
     /// The earliest deadline that is lent.
     expires: Option<Millis>,
     forecast: Option<Edition>,
+    deliveries: Deliveries,
 }
 
 impl Lending {
@@ -141,9 +146,19 @@ struct Pass<'a> {
     adds: bool,
     unfollowed: Vec<(PlanId, Range<u32>, Need)>,
     names: u64,
+    deliveries: Deliveries,
 }
 
-impl Pass<'_> {
+impl<'a> Pass<'a> {
+    fn new(
+        plans: &'a Plans,
+        cx: &Context,
+        amended: &'a BTreeMap<PlanId, RangeMap<u32, Amendment>>,
+    ) -> Self {
+        let (now, (loans, unfollowed, deliveries)) = (cx.mission_time(), Default::default());
+        Self { plans, now, amended, loans, adds: false, unfollowed, names: 0, deliveries }
+    }
+
     /// What these tasks need for themselves, in runs.
     fn own(&self, plan: PlanId, tasks: Range<u32>) -> Vec<(Range<u32>, Need)> {
         let (known, none) = (&self.plans[&plan], RangeMap::new());
@@ -164,7 +179,7 @@ impl Pass<'_> {
         }
     }
 
-    /// Makes what is delivered to an archive due when it must leave home.
+    /// Makes what is delivered to an archive due when it must leave the last node that could make it.
     fn lend_send_offs(&mut self, cx: &Context, plan: PlanId) {
         let (known, mut searches) = (&self.plans[&plan], BTreeMap::new());
         for block in known.plan.blocks() {
@@ -176,9 +191,19 @@ impl Pass<'_> {
                     let search =
                         || cx.forecast.latest_departures(cx.fleet.nodes.len(), archive, due);
                     let leaves = searches.entry((archive, due)).or_insert_with(search);
-                    if let Some(&due) = leaves.get(known.home.index()).filter(|&&it| it > self.now)
-                    {
-                        self.lend(plan, tasks, Need { due, ..Need::NONE });
+                    let runners = cx
+                        .fleet
+                        .nodes
+                        .iter()
+                        .zip(leaves.iter())
+                        .filter(|it| it.0.slots > 0 && it.0.role < Role::Archive);
+                    // A moment early, so that no round deadline of other work is taken for this one.
+                    let last = runners.map(|(_, &leaves)| leaves.saturating_sub(1)).max();
+                    if let Some(last) = last.filter(|&it| it > self.now) {
+                        self.deliveries
+                            .entry((known.home, last))
+                            .or_insert(Delivery { archive, due });
+                        self.lend(plan, tasks, Need { due: last, ..Need::NONE });
                     }
                 }
             }
@@ -279,6 +304,10 @@ impl Pass<'_> {
 }
 
 impl Plans {
+    pub fn delivery(&self, Urgency { home, due, .. }: Urgency) -> Option<Delivery> {
+        self.directory.lending.deliveries.get(&(home, due)).copied()
+    }
+
     /// The loans that all plans would have, if these were the amendments of one of them.
     pub fn loans_if(
         &self,
@@ -288,9 +317,7 @@ impl Plans {
     ) -> BTreeMap<PlanId, Loans> {
         let mut amended = self.directory.lending.amended.clone();
         amended.insert(plan, its);
-        let (now, loans, unfollowed) = (cx.mission_time(), BTreeMap::new(), Vec::new());
-        let mut pass =
-            Pass { plans: self, now, amended: &amended, loans, adds: false, unfollowed, names: 0 };
+        let mut pass = Pass::new(self, cx, &amended);
         pass.lend_from(cx, self.directory.open_ids().into_iter());
         pass.loans
     }
@@ -315,17 +342,18 @@ impl PlansMut<'_> {
         new.retain(|plan| !self.plans[plan].open_batches.is_empty());
         new.sort_unstable();
         let stale = std::mem::take(&mut self.plans.directory.lending.stale);
-        let (now, loans, unfollowed) = (self.cx.mission_time(), BTreeMap::new(), Vec::new());
-        let amended = &self.plans.directory.lending.amended;
-        let mut pass =
-            Pass { plans: self.plans, now, amended, loans, adds: true, unfollowed, names: 0 };
+        let mut pass = Pass::new(self.plans, self.cx, &self.plans.directory.lending.amended);
         pass.adds = !stale && !new.iter().any(|&plan| pass.is_awaited(plan, &new));
         if !pass.adds {
             new = self.plans.open_ids();
             pass.loans = new.iter().map(|&plan| (plan, Loans::new())).collect();
         }
         pass.lend_from(self.cx, new.into_iter());
-        let Pass { loans, adds, .. } = pass;
+        let Pass { loans, adds, mut deliveries, .. } = pass;
+        if adds {
+            deliveries.append(&mut self.plans.directory.lending.deliveries);
+        }
+        self.plans.directory.lending.deliveries = deliveries;
         let dues = loans.values().flat_map(|loans| loans.iter()).map(|(_, need)| need.due);
         self.plans.directory.lending.expires =
             dues.chain(self.plans.directory.lending.expires.filter(|_| adds)).min();

@@ -5,7 +5,7 @@ use crate::node::access::Summary;
 use crate::node::transport::Transport;
 use crate::node::transport::peers::Peer;
 use crate::pack::Label;
-use crate::policy::{Figure, Link, Links};
+use crate::policy::{Delivery, Figure, Link, Links, Urgency};
 use crate::time::{MINUTE, Millis, SECOND};
 
 /// A transfer is left to one peer for this many times as long as another would need for it, and a
@@ -54,6 +54,10 @@ impl Links for Summary<'_> {
 
     fn forecast_share(&self) -> f64 {
         self.transport.contacts.links.forecast_share()
+    }
+
+    fn delivery(&self, urgency: Urgency) -> Option<Delivery> {
+        self.plans.delivery(urgency)
     }
 
     fn awaited_bytes(&self) -> u64 {
