@@ -17,4 +17,4 @@ Testers and developers that are models saw or read these. None was fixed, and no
 | A part of an [unsigned program](a-copy-that-pauses.md) is vouched for and run, if it lies there when the node first has its kind | Read |
 | A backlog [pauses for up to half an hour](letters-on-real-nodes.md#what-is-open) behind a small relay whose links are idle | Seen |
 | Packs are [sent again](letters-on-real-nodes.md#what-is-open) if their letters come in reverse, and over and over while the reader's spool cannot be written | Seen |
-| A run stays sure after [a pause that the warden cannot see](pausing-a-run.md#what-is-left), as of its whole container. That may cut a blocked write short | Read |
+| A run stays sure after [a pause that the warden cannot see](pausing-a-run.md#what-is-left), as of one untraced step. That may cut a blocked write short | Read |

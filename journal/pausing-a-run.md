@@ -38,7 +38,20 @@ The worst case is still under two runtimes. Simulated, under a throttle of 8 hou
 
 Reading the code showed another fault. A job that is stopping keeps its cores until the driver answers, so a throttle from three slots to two would have stopped all three.
 
-A `SIGSTOP` from outside does the same harm as ours, and had been listed as harmless. It now makes the run unsure.
+## Pauses from outside
+
+A `SIGSTOP` from outside does the same harm as ours. It first made the run unsure. A second tester then got 65,537 bytes accepted in three ways:
+by freezing the node's cgroup for 0.2 s, by stopping a kind with `checks_writes`, which drops every doubt, and by stopping two runs alike.
+The table above had the last two already. So a paused run is now given up, as one is during which the kernel killed for memory.
+
+| How to see a pause | Verdict |
+| --- | --- |
+| A gap in the clock | It misses a short freeze, which cuts a write as well as a long one. Kept for hypervisors, which cut none. |
+| `epoll_wait` in the warden, which a freezer ends with `EINTR` | The warden is busy for some percent of the time. |
+| The same in a thread of the node | To stop only the node would cost runs that never stood still. |
+| **The same in the keeper** | It has nothing else to do. A run costs one more round trip. |
+
+The price: a machine that is suspended during every run of a task fails that task, with a log line that names `suspendable`.
 
 ## Checkpoints
 
@@ -75,8 +88,8 @@ It may now run again if any is unsure. Its repeated result counts if every sure 
 ## What is left
 
 - An update of the system's folders between two runs is not seen, unless they are named in `readable`.
-- A frozen container or a suspended machine goes unseen. So does an outside `SIGSTOP` of an untraced step, or of the first process between two checks.
-  Two runs that outsiders pause alike can confirm each other.
+- An outside `SIGSTOP` of only an untraced step goes unseen, and so does one of only the first process after the last check.
+  So does a hypervisor's pause of under 5 s, or one that falls within a check.
 - Lost time is counted in memory. A task that is throttled in every start of its node, and has neither key nor checkpoints, never ends there.
 - A task that is stopped may be handed to a neighbour, which has no checkpoint of it.
 - Process ids and inode numbers go on from run to run. Without namespaces, a task can `renice` its warden.

@@ -17,6 +17,6 @@ pub enum Doubt {
     OnDisk,
     #[error("its openings were held up, as those of a program that opens /dev/stdout are")]
     HeldUp,
-    #[error("a signal from outside may have ended or paused one of its processes")]
+    #[error("a signal from outside may have ended one of its processes")]
     Killed,
 }

@@ -75,6 +75,7 @@ pub fn for_job(job: &Job, kind: &Kind, settings: &Settings, spool: String) -> Or
         limits,
         access,
         checks_writes,
+        suspendable: kind.suspendable || kind.command.is_none(),
         starts_in_memory: expected_bytes <= limits.file_bytes,
         machine: settings.machine.clone(),
         spool,

@@ -48,6 +48,7 @@ pub struct Order {
     /// `None` turns the sandbox off.
     pub access: Option<Access>,
     pub checks_writes: bool,
+    pub suspendable: bool,
     /// Whether its files are expected to fit in memory.
     pub starts_in_memory: bool,
     /// The folder that holds `proc` and `sys`.

@@ -183,10 +183,10 @@ pub fn suspend(leader: Pid) -> io::Result<()> {
     }
 }
 
-/// Whether a child of the warden stands still, for a stop that has not been told before.
+/// Whether a child of the warden has been stopped, or has gone on after that, since it was last asked about.
 pub fn has_stopped(child: Pid) -> bool {
-    waitid(WaitId::Pid(child), WaitIdOptions::STOPPED | WaitIdOptions::NOHANG)
-        .is_ok_and(|it| it.is_some())
+    let changes = WaitIdOptions::STOPPED | WaitIdOptions::CONTINUED;
+    waitid(WaitId::Pid(child), changes | WaitIdOptions::NOHANG).is_ok_and(|it| it.is_some())
 }
 
 /// Wakes children before their parents, so that no shell takes a job for stopped.

@@ -37,6 +37,7 @@ use seccompiler::BpfProgram;
 use self::folder::Folder;
 pub use self::folder::empty_but_for;
 use self::inputs::Inputs;
+use self::keeper::Keeper;
 use self::log::Log;
 pub use self::program::find as find_program;
 use self::progress::Progress;
@@ -104,7 +105,7 @@ struct Warden {
     counter: Option<Counter>,
     kills: Kills,
     events: Option<OwnedFd>,
-    has_keeper: bool,
+    keeper: Option<Keeper>,
     /// What leaves every run of a program here unsure.
     doubt: Option<Doubt>,
 }
@@ -145,7 +146,7 @@ pub fn serve(folder: PathBuf) -> io::Result<()> {
         counter: None,
         kills: Kills::default(),
         events: None,
-        has_keeper: false,
+        keeper: None,
         doubt: None,
     };
     loop {
@@ -221,12 +222,11 @@ impl Warden {
     fn prepare(&mut self, order: &Order) -> Result<(), Fault> {
         // The synthetic program is one process, which dies with its parent and checks its writes.
         let is_command = matches!(order.program, Program::Command(_));
-        if is_command && !self.has_keeper {
+        if is_command && self.keeper.is_none() {
             if order.access.is_some() && namespaces::enter_for_mounts(self.folder.root()) {
                 self.folder.reenter(self.shared.lasting_path_to(self.folder.root())?)?;
             }
-            keeper::stand_by(self.folder.has_mounts())?;
-            self.has_keeper = true;
+            self.keeper = Some(keeper::stand_by(self.folder.has_mounts())?);
             self.doubt = find_doubt(self.folder.has_mounts(), &order.machine);
         }
         let Some(access) = order.access.as_ref().filter(|_| self.folder.has_mounts()) else {
@@ -381,6 +381,8 @@ impl Warden {
                 room = Some(Room::measure(root, *counter));
             }
         }
+        // An earlier pause does this run no harm.
+        self.keeper.as_ref().map(Keeper::has_told_of_pause);
         let started = match &order.program {
             Program::Command(command) => sys::spawn(&launch, program, command, filter),
             Program::Synthetic(args) => {
@@ -409,6 +411,7 @@ impl Warden {
             shared: &self.shared,
             log,
             steps: &mut steps,
+            keeper: self.keeper.as_ref().filter(|_| !order.suspendable),
             progress: progress.as_mut(),
         };
         let next = watch.until_over()?;

@@ -20,8 +20,10 @@ use super::tracer::{HARMLESS, Tracer};
 
 /// Each takes a descriptor, of which a process may have only 1,024.
 const MOST_FOLLOWED: usize = 512;
-/// No process has this id. The follower answers it with 1 if no step has been disturbed so far.
+/// No process has this id. The follower answers it with these bits, for what the steps have met so far.
 const QUESTION: i32 = i32::MAX;
+const MAY_BE_KILLED: u8 = 1;
+const PAUSED: u8 = 2;
 
 /// The processes that checks have found, but for the first, whose end the warden is told of.
 #[derive(Default)]
@@ -29,14 +31,15 @@ pub struct Steps {
     /// It is sent 0 for each check, then the id of each step, and the negated id of one to forget.
     follower: Option<(Pid, UnixStream)>,
     may_be_killed: bool,
+    were_paused: bool,
 }
 
 impl Steps {
     pub fn follow(&mut self, family: &[Process], leader: Pid) {
-        self.may_be_killed |= family::has_stopped(leader);
-        if self.follower.is_none() && family.len() > 1 && !self.may_be_killed {
+        self.were_paused |= family::has_stopped(leader);
+        if self.follower.is_none() && family.len() > 1 {
             self.follower = start_follower().ok();
-            self.may_be_killed = self.follower.is_none();
+            self.may_be_killed |= self.follower.is_none();
         }
         let steps = family.iter().filter(|it| it.pid != leader).map(|it| it.pid.as_raw_pid());
         self.send([0].into_iter().chain(steps));
@@ -47,25 +50,25 @@ impl Steps {
         self.send([-pid.as_raw_pid()]);
     }
 
-    /// Brings [`Self::may_be_killed`] up to date, while the steps stay traced.
+    /// Brings what is known up to date, while the steps stay traced.
     pub fn ask(&mut self) {
-        self.send([QUESTION]);
-        let Some((follower, socket)) = self.follower.as_mut().filter(|_| !self.may_be_killed)
-        else {
-            return;
-        };
+        let is_sent = self.send([QUESTION]);
+        let Some((follower, socket)) = self.follower.as_mut().filter(|_| is_sent) else { return };
         family::wake(*follower);
-        let mut answer = [0];
-        let ready = retry_on_intr(|| poll(&mut [PollFd::new(socket, PollFlags::IN)], None));
-        self.may_be_killed =
-            ready.is_err() || socket.read_exact(&mut answer).is_err() || answer != [1];
+        let mut answer = [MAY_BE_KILLED];
+        let _ = retry_on_intr(|| poll(&mut [PollFd::new(socket, PollFlags::IN)], None));
+        let _ = socket.read(&mut answer);
+        self.may_be_killed |= answer[0] & MAY_BE_KILLED != 0;
+        self.were_paused |= answer[0] & PAUSED != 0;
     }
 
-    fn send(&mut self, numbers: impl IntoIterator<Item = i32>) {
-        if let Some((_, socket)) = &mut self.follower {
-            let bytes = Vec::from_iter(numbers.into_iter().flat_map(i32::to_ne_bytes));
-            self.may_be_killed |= socket.write_all(&bytes).is_err();
-        }
+    /// Tells whether they were sent.
+    fn send(&mut self, numbers: impl IntoIterator<Item = i32>) -> bool {
+        let Some((_, socket)) = &mut self.follower else { return false };
+        let bytes = Vec::from_iter(numbers.into_iter().flat_map(i32::to_ne_bytes));
+        let is_sent = socket.write_all(&bytes).is_ok();
+        self.may_be_killed |= !is_sent;
+        is_sent
     }
 
     /// Call it before the warden ends those that are left.
@@ -77,6 +80,10 @@ impl Steps {
 
     pub fn may_be_killed(&self) -> bool {
         self.may_be_killed
+    }
+
+    pub fn were_paused(&self) -> bool {
+        self.were_paused
     }
 }
 
@@ -125,7 +132,9 @@ impl Follower {
                 let number = i32::from_ne_bytes(number);
                 match Pid::from_raw(number.abs()) {
                     _ if number == QUESTION => {
-                        warden.write_all(&[self.are_undisturbed().into()])?
+                        let killed = if self.are_undisturbed() { 0 } else { MAY_BE_KILLED };
+                        let paused = if self.tracer.saw_pause { PAUSED } else { 0 };
+                        warden.write_all(&[killed | paused])?
                     }
                     None => self.note_reaped(),
                     Some(pid) if number < 0 => _ = self.forgotten.insert(pid),

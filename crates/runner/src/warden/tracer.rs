@@ -14,6 +14,7 @@ use super::sys::{self, Trace};
 
 /// The end of a pipe's reader, and those that only stop a process or let it go on.
 pub const HARMLESS: [i32; 6] = [SIGPIPE, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT];
+const STOPS: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
 const IGNORED_UNLESS_CAUGHT: [i32; 3] = [SIGCHLD, libc::SIGURG, libc::SIGWINCH];
 /// The calls that a signal can end with only a part of their bytes sent.
 const WRITES: [i64; 4] = [libc::SYS_write, libc::SYS_writev, libc::SYS_sendto, libc::SYS_sendmsg];
@@ -28,6 +29,8 @@ pub struct Tracer {
     /// The signals that each step has had from other processes of the task.
     from_task: HashMap<Pid, HashSet<i32>>,
     has_doubt: bool,
+    /// Whether an outsider has stopped a step.
+    pub saw_pause: bool,
 }
 
 impl Tracer {
@@ -88,7 +91,7 @@ impl Tracer {
 
     fn note(&mut self, step: Pid, signal: i32) {
         match sys::sender_of_signal(step).map(Pid::from_raw) {
-            // A pause too cuts a blocked write short, and lets timers run out.
+            Some(None) if STOPS.contains(&signal) => self.saw_pause = true,
             Some(None) if signal != SIGCONT => self.has_doubt = true,
             _ if HARMLESS.contains(&signal) => return,
             // One that signals itself may be passing on what another of its threads was sent.

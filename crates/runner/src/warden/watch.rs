@@ -15,6 +15,7 @@ use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid
 
 use super::folder::Folder;
 use super::inputs::Inputs;
+use super::keeper::{Keeper, STANDSTILL};
 use super::log::Log;
 use super::progress::Progress;
 use super::room::Room;
@@ -40,6 +41,8 @@ const MAX_PRINTED_BYTES: u64 = 256_000_000;
 const HEAVY_FILE_BYTES: u64 = 16 << 20;
 const OUT_OF_MEMORY: &str =
     "the machine ran out of memory, and the kernel may have killed one of the task's processes";
+const PAUSED: &str = "the run was paused, as by a frozen container, a suspended machine or SIGSTOP, \
+    which may have cut its output; if no pause can, give the kind `suspendable = true`";
 const FOREIGN: &str = ": the sandbox ends so a program for another processor, such as a 32-bit one \
     on anything but x86-64; build it for this one";
 const LEFT_A_WRITER: &str = ": the program ended, but left a process that may still write its \
@@ -65,6 +68,8 @@ pub struct Watch<'a, 'o> {
     pub shared: &'a SharedFolders,
     pub log: &'a mut Log,
     pub steps: &'a mut Steps,
+    /// `None` if the task bears a pause.
+    pub keeper: Option<&'a Keeper>,
     pub progress: Option<&'a mut Progress<'o>>,
 }
 
@@ -72,7 +77,10 @@ impl Watch<'_, '_> {
     /// Returns when every process of the task is gone, with `Ok` if it ended well within its limits.
     /// That holds the terms of another try, if one is needed.
     pub fn until_over(mut self) -> Result<Option<Terms>, Fault> {
-        let watched = self.watch();
+        let mut watched = self.watch();
+        if matches!(watched, Ok(()) | Err(Fault::Task(_))) {
+            watched = self.ask_about_pauses().and(watched);
+        }
         self.steps.conclude();
         let copied = self.outwait_copy();
         let status = ExitStatus::from_raw(family::end(self.leader)?.as_raw());
@@ -111,7 +119,8 @@ impl Watch<'_, '_> {
             let told = !self.node.buffer().is_empty();
             let due = time_left.min(folder_at).min(machine_at).min(memory_at).min(leftovers_at);
             let next = if told { Duration::ZERO } else { due.min(checkpoint_at) };
-            let timeout = Timespec::try_from(next.saturating_sub(started.elapsed())).ok();
+            let since = started.elapsed();
+            let timeout = Timespec::try_from(next.saturating_sub(since)).ok();
             let sources = [
                 Some(self.node.get_ref().as_fd()),
                 (!has_ended).then(|| exit.as_fd()),
@@ -126,6 +135,7 @@ impl Watch<'_, '_> {
                 Ok(_) | Err(Errno::INTR) => {}
                 Err(errno) => return Err(errno.into()),
             }
+            self.give_up_if_paused(started.elapsed().saturating_sub(next.max(since)) > STANDSTILL)?;
             let mut ready = events.iter().map(PollFd::revents);
             let [others @ .., called] = sources
                 .map(|source| source.and_then(|_| ready.next()).unwrap_or(PollFlags::empty()));
@@ -208,10 +218,24 @@ impl Watch<'_, '_> {
         let declared = self.progress.as_ref().map(|it| it.declared()).transpose()?;
         let Some(number) = declared.flatten() else { return Ok(()) };
         self.check_machine(&family::descendants()?)?;
-        self.steps.ask();
+        self.ask_about_pauses()?;
         let Some(progress) = &mut self.progress else { return Ok(()) };
         progress.doubt = progress.doubt.or(self.steps.may_be_killed().then_some(Doubt::Killed));
         Ok(progress.begin_copy(number, ran)?)
+    }
+
+    /// Waits for the helpers' word, so that the answer covers all that the task has done so far.
+    fn ask_about_pauses(&mut self) -> Result<(), Fault> {
+        self.steps.ask();
+        self.give_up_if_paused(self.keeper.is_some_and(Keeper::was_paused))
+    }
+
+    /// A pause cuts blocked writes short and lets timers run out. It would do so alike in a second run.
+    fn give_up_if_paused(&self, was_paused: bool) -> Result<(), Fault> {
+        if self.keeper.is_some() && (was_paused || self.steps.were_paused()) {
+            return Err(io::Error::other(PAUSED).into());
+        }
+        Ok(())
     }
 
     fn end_copy(&mut self) -> Result<(), Fault> {
@@ -280,6 +304,7 @@ impl Watch<'_, '_> {
     fn check_processes(&mut self) -> Result<Duration, Fault> {
         let family = family::descendants()?;
         self.steps.follow(&family, self.leader);
+        self.give_up_if_paused(self.keeper.is_some_and(Keeper::has_told_of_pause))?;
         family::reap_orphans(&family, self.leader);
         refuse_if(family.len() > MAX_PROCESSES, || format!("ran over {MAX_PROCESSES} processes"))?;
         let (file_bytes, shared_bytes) =

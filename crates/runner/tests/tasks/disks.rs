@@ -214,6 +214,8 @@ pub async fn between_two_checks<T>(
 ) -> Outcome {
     let go = disk.join("go");
     let program = shell(&format!("{}; {work}; touch done", awaiting(&go)));
+    // Or the warden's own pause could be why the run is given up.
+    let program = Kind { suspendable: true, ..program };
     let pause = async {
         let folder = warden_of_waiting_task(disk).await;
         let warden = crate::descendants::pid(&folder);

@@ -1,20 +1,18 @@
 //! A run is sure only if no write of it can have failed, and no process of it was killed unseen.
 
 use std::fs;
-use std::future::pending;
 use std::path::Path;
 
 use corvid_core::fleet::{Kind, Limits};
 use corvid_runner::{Doubt, Outcome, Settings};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, setrlimit};
-use tokio::sync::watch;
 
 use crate::descendants::pid;
 use crate::disks::{between_two_checks, patrols_pass, warden_of_waiting_task};
 use crate::job::job;
 use crate::rig::{
     Rig, awaiting, bash, bytes, doubt, fails, is_given_up, is_named, kind, limited, play,
-    processes_under, sh, sure, text, until,
+    processes_under, sh, sure, text,
 };
 
 /// The node says so at its start, each run says so, and a kind that checks its writes is spared.
@@ -143,47 +141,6 @@ pub async fn a_run_is_unsure_if_a_step_catches_a_signal_from_outside() {
         kill_process(pid(&step.unwrap()), Signal::TERM).unwrap();
     };
     assert_eq!(doubt(&tokio::join!(rig.run(&program, &[]), kill).0), Some(Doubt::Killed));
-}
-
-/// That cuts a blocked write short, and its timers run on.
-pub async fn a_run_is_unsure_if_somebody_else_pauses_one_of_its_processes() {
-    for name in ["perl", "bash"] {
-        let rig = Rig::new();
-        let (root, go) = (rig.root.path(), rig.path("go"));
-        let script = format!("perl -e 'sleep 600' >&- & sh -c '{}'; echo last", awaiting(&go));
-        let pause = async {
-            let warden = warden_of_waiting_task(root).await;
-            patrols_pass(&warden, root).await;
-            let process = processes_under(root).into_iter().find(|it| is_named(it, name)).unwrap();
-            kill_process(pid(&process), Signal::STOP).unwrap();
-            patrols_pass(&warden, root).await;
-            kill_process(pid(&process), Signal::CONT).unwrap();
-            fs::write(&go, "").unwrap();
-        };
-        let program = bash(&script);
-        let (outcome, ()) = tokio::join!(rig.run(&program, &[]), pause);
-        assert_eq!(doubt(&outcome), Some(Doubt::Killed), "{name}");
-    }
-}
-
-pub async fn a_run_that_its_node_suspends_stays_sure() {
-    let rig = Rig::new();
-    let (root, go) = (rig.root.path(), rig.path("go"));
-    let program = bash(&format!("sh -c '{}'; echo last", awaiting(&go)));
-    let (job, (suspend, suspended)) = (job("task", &[]), watch::channel(false));
-    let run = rig.runner.run_suspendably(&job, &program, Vec::new(), pending(), suspended, || ());
-    let steer = async {
-        let warden = warden_of_waiting_task(root).await;
-        patrols_pass(&warden, root).await;
-        let first = processes_under(root).into_iter().find(|it| is_named(it, "bash")).unwrap();
-        suspend.send_replace(true);
-        let state = || fs::read_to_string(first.join("stat")).unwrap();
-        until("it has stopped", || state().contains(") T ")).await;
-        suspend.send_replace(false);
-        patrols_pass(&warden, root).await;
-        fs::write(&go, "").unwrap();
-    };
-    assert_eq!(sure(tokio::join!(run, steer).0), b"last\n");
 }
 
 pub async fn a_limit_that_is_passed_between_two_checks_fails_no_single_write() {

@@ -107,7 +107,8 @@ pub async fn a_suspended_task_stands_still_and_so_does_its_time_limit() {
     let rig = Rig::new();
     let script = "setsid sh -c 'while :; do echo >> ticks; done' &
         until [ -e go ]; do :; done; kill $!; touch $0";
-    let kind = limited(script, Limits { time: Some(3_000), ..Limits::default() });
+    let mut kind = limited(script, Limits { time: Some(3_000), ..Limits::default() });
+    kind.suspendable = true;
     let (suspend, suspended) = watch::channel(false);
     let job = job("task", &[]);
     let run = rig.runner.run_suspendably(&job, &kind, Vec::new(), pending(), suspended, || ());

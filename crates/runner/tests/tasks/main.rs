@@ -10,6 +10,7 @@ mod job;
 mod known_issues;
 mod limits;
 mod outputs;
+mod pauses;
 mod reuse;
 mod rig;
 mod sandbox;
@@ -129,10 +130,15 @@ fn main() -> ExitCode {
             neither_a_closed_pipe_nor_the_wardens_own_kills_make_a_run_unsure,
             a_program_that_ends_its_own_helpers_runs_once,
             a_run_is_unsure_if_a_step_catches_a_signal_from_outside,
-            a_run_is_unsure_if_somebody_else_pauses_one_of_its_processes,
-            a_run_that_its_node_suspends_stays_sure,
             a_run_whose_openings_were_held_up_is_unsure,
             joblib_keeps_its_arrays_out_of_a_small_memory_limit,
+        ],
+        pauses: [
+            a_run_that_somebody_else_pauses_gives_no_result,
+            a_run_during_which_the_clock_leaps_gives_no_result,
+            a_suspendable_run_that_somebody_else_pauses_stays_sure,
+            a_pause_between_two_runs_costs_neither,
+            a_run_that_its_node_suspends_stays_sure,
         ],
         known_issues: [
             a_signal_interrupts_an_opening_of_a_program_that_opens_standard_output,
