@@ -1,0 +1,107 @@
+//! A pause cuts a blocked write short and lets timers run out, so only some kinds' runs outlast one.
+
+use std::fs;
+use std::future::pending;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use corvid_core::fleet::Kind;
+use corvid_runner::Outcome;
+use rustix::process::{Signal, kill_process};
+use tokio::sync::watch;
+
+use crate::descendants::pid;
+use crate::disks::{patrols_pass, warden_of_waiting_task};
+use crate::job::job;
+use crate::rig::{Rig, awaiting, bash, is_given_up, is_named, processes_under, sure, until};
+
+/// Tests may have no cgroup to freeze. To stop this process does to it what a freezer would.
+const KEEPER: &str = "corvid-keeper";
+
+fn waiting(go: &Path, suspendable: bool) -> Kind {
+    let script = format!("perl -e 'sleep 600' >&- & sh -c '{}'; echo last", awaiting(go));
+    Kind { suspendable, ..bash(&script) }
+}
+
+/// The folder in `/proc` of the process of that name.
+fn find(root: &Path, name: &str) -> PathBuf {
+    if name != KEEPER {
+        return processes_under(root).into_iter().find(|it| is_named(it, name)).unwrap();
+    }
+    let status = fs::read_to_string(find(root, "corvid-warden").join("status")).unwrap();
+    Path::new("/proc").join(status.lines().find_map(|it| it.strip_prefix("PPid:\t")).unwrap())
+}
+
+async fn pause(process: &Path, least: Duration) {
+    kill_process(pid(process), Signal::STOP).unwrap();
+    let state = || fs::read_to_string(process.join("stat")).map(|it| it.to_lowercase());
+    until("it has stopped", || state().map_or(true, |it| it.contains(") t "))).await;
+    let since = Instant::now();
+    until("the pause is over", || since.elapsed() >= least).await;
+    // Its run may have been given up already.
+    let _ = kill_process(pid(process), Signal::CONT);
+}
+
+async fn run_and_pause(name: &str, least: Duration, kind: impl Fn(&Path) -> Kind) -> Outcome {
+    let rig = Rig::new();
+    let (root, go) = (rig.root.path(), rig.path("go"));
+    let outsider = async {
+        patrols_pass(&warden_of_waiting_task(root).await, root).await;
+        pause(&find(root, name), least).await;
+        fs::write(&go, "").unwrap();
+    };
+    let program = kind(&go);
+    tokio::join!(rig.run(&program, &[]), outsider).0
+}
+
+pub async fn a_run_that_somebody_else_pauses_gives_no_result() {
+    // The warden sees the first process's pause at its next check.
+    for (name, seconds) in [(KEEPER, 0), ("perl", 0), ("bash", 1)] {
+        let careful = |go: &Path| Kind { checks_writes: true, ..waiting(go, false) };
+        let outcome = run_and_pause(name, Duration::from_secs(seconds), careful).await;
+        assert!(is_given_up(&outcome), "{name}: {outcome:?}");
+    }
+}
+
+pub async fn a_run_during_which_the_clock_leaps_gives_no_result() {
+    let leap = Duration::from_secs(7);
+    let outcome = run_and_pause("corvid-warden", leap, |go| waiting(go, false)).await;
+    assert!(is_given_up(&outcome), "{outcome:?}");
+}
+
+pub async fn a_suspendable_run_that_somebody_else_pauses_stays_sure() {
+    for name in [KEEPER, "perl", "bash"] {
+        let outcome = run_and_pause(name, Duration::ZERO, |go| waiting(go, true)).await;
+        assert_eq!(sure(outcome), b"last\n", "{name}");
+    }
+}
+
+pub async fn a_pause_between_two_runs_costs_neither() {
+    let (rig, program) = (Rig::new(), bash("echo last"));
+    assert_eq!(sure(rig.run(&program, &[]).await), b"last\n");
+    let keeper = find(rig.root.path(), KEEPER);
+    pause(&keeper, Duration::ZERO).await;
+    let state = || fs::read_to_string(keeper.join("stat")).unwrap();
+    until("it waits again", || state().contains(") S ")).await;
+    assert_eq!(sure(rig.run(&program, &[]).await), b"last\n");
+}
+
+pub async fn a_run_that_its_node_suspends_stays_sure() {
+    let rig = Rig::new();
+    let (root, go) = (rig.root.path(), rig.path("go"));
+    let program = waiting(&go, true);
+    let (job, (suspend, suspended)) = (job("task", &[]), watch::channel(false));
+    let run = rig.runner.run_suspendably(&job, &program, Vec::new(), pending(), suspended, || ());
+    let steer = async {
+        let warden = warden_of_waiting_task(root).await;
+        patrols_pass(&warden, root).await;
+        let first = processes_under(root).into_iter().find(|it| is_named(it, "bash")).unwrap();
+        suspend.send_replace(true);
+        let state = || fs::read_to_string(first.join("stat")).unwrap();
+        until("it has stopped", || state().contains(") T ")).await;
+        suspend.send_replace(false);
+        patrols_pass(&warden, root).await;
+        fs::write(&go, "").unwrap();
+    };
+    assert_eq!(sure(tokio::join!(run, steer).0), b"last\n");
+}
