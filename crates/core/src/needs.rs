@@ -92,7 +92,7 @@ impl<'a> Demand<'a> {
                 BlockKey::Cores(cores) => demand.share.cores = (*cores).max(1),
                 BlockKey::Memory(bytes) => demand.share.memory_bytes = Some(*bytes),
                 BlockKey::Nodes(nodes) => demand.nodes[1] = Some(nodes),
-                BlockKey::Files(_) => {}
+                _ => {}
             }
         }
         demand

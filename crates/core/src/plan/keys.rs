@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_PLAN_BYTES, PlanError, Repeat};
+use super::{MAX_PLAN_BYTES, Output, PlanError, Repeat};
 use crate::ids::NodeId;
 use crate::packed;
 use crate::time::Millis;
@@ -43,6 +43,7 @@ pub enum BlockKey {
     /// The first and last position of each group of inputs that are read for one file. The files'
     /// paths differ from task to task as arguments do, so they are stored after those.
     Files(Vec<[u32; 2]>),
+    Output(Output),
 }
 
 /// Being sorted, these are encoded alike in whatever order they were given.

@@ -1,0 +1,68 @@
+//! Tasks that one process makes together.
+//!
+//! Each output of a written task is an ordinary task in a block of its own, with its own token and
+//! votes. Any of them can be made alone, by running the whole program and keeping one file.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Block, BlockKey, Plan};
+
+/// The most outputs of one process.
+pub const MAX_OUTPUTS: usize = 16;
+
+/// What makes a block's tasks one output of several.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Output {
+    /// The names of all outputs of the process, the most urgent first.
+    pub names: Vec<String>,
+    /// The place of this one among them. The last part of each task's name starts with that name.
+    pub own: u8,
+    /// Its path in the folder that the program writes.
+    pub file: String,
+    /// It is saved as raw data is, and goes home only when it is asked for.
+    pub on_request: bool,
+}
+
+impl Output {
+    /// What stands before and after `/` and this output's name in the name of a task.
+    fn split<'n>(&self, name: &'n str) -> Option<(&'n str, &'n str)> {
+        let (process, last) = name.rsplit_once('/')?;
+        Some((process, last.strip_prefix(self.names.get(usize::from(self.own))?)?))
+    }
+}
+
+impl Block {
+    pub fn output(&self) -> Option<&Output> {
+        self.keys.iter().find_map(|key| match key {
+            BlockKey::Output(output) => Some(output),
+            _ => None,
+        })
+    }
+
+    pub fn is_on_request(&self) -> bool {
+        self.output().is_some_and(|output| output.on_request)
+    }
+
+    /// Whether its tasks are usually made by the run of a more urgent output.
+    pub fn rides(&self) -> bool {
+        self.output().is_some_and(|output| output.own > 0)
+    }
+}
+
+impl Plan {
+    /// The tasks that the same process makes, this one included, the most urgent first.
+    pub fn outputs_with(&self, task: u32) -> Vec<u32> {
+        let Some(output) = self.block(task).output() else { return vec![task] };
+        let name = self.name(task);
+        let Some((process, suffix)) = output.split(&name) else { return vec![task] };
+        let find = |(place, other): (u8, &String)| {
+            if place == output.own {
+                return Some(task);
+            }
+            let sibling = self.producer(&format!("{process}/{other}{suffix}"))?;
+            let its = self.block(sibling).output()?;
+            (its.own == place && its.names == output.names).then_some(sibling)
+        };
+        (0..=u8::MAX).zip(&output.names).filter_map(find).collect()
+    }
+}
