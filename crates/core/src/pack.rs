@@ -207,7 +207,7 @@ pub struct Manifest {
 /// Where a pack is going and how urgently. All items of a pack share it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {
-    /// The nodes that wait for these results. Empty for raw data.
+    /// The nodes that wait for these results. Empty for raw data, and for results that are sent on request.
     pub to: Vec<NodeId>,
     /// From 0 to 9, 9 first.
     pub priority: u8,
@@ -234,6 +234,11 @@ impl Label {
 impl Manifest {
     pub fn raw(&self) -> impl Iterator<Item = &Item> {
         self.items.iter().filter(|item| item.is_raw())
+    }
+
+    /// Whether it holds results that no node waits for. They are kept and drained as raw data is.
+    pub fn is_on_request(&self) -> bool {
+        self.label.is_results() && self.label.to.is_empty()
     }
 
     /// The tasks whose results or logs it holds.

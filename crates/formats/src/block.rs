@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt;
+use std::marker::PhantomData;
 
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
@@ -143,20 +144,35 @@ pub(crate) fn each_block<B>(
     numbered.try_for_each(|(k, block)| read(k, block).map_err(|flaw| flaw.within(k).within(key)))
 }
 
+/// A table in the order written, with any key that JSON lets stand twice.
+pub(crate) struct Entries<T>(pub Vec<(String, T)>);
+
+/// Holds what it expects, in words.
+struct InOrder<T>(&'static str, PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for InOrder<T> {
+    type Value = Vec<(String, T)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.0)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Entries<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(InOrder("a table with a key for each", PhantomData)).map(Self)
+    }
+}
+
 impl<'de> Deserialize<'de> for Variables {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct InOrder;
-        impl<'de> Visitor<'de> for InOrder {
-            type Value = Variables;
-            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-                f.write_str("a table of variables, such as { r = \"1..60\" }")
-            }
-            fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Variables, A::Error> {
-                let entries = std::iter::from_fn(|| map.next_entry().transpose());
-                entries.map_ok(|(name, Spec(values))| (name, values)).try_collect().map(Variables)
-            }
-        }
-        deserializer.deserialize_map(InOrder)
+        let expected = "a table of variables, such as { r = \"1..60\" }";
+        let entries = deserializer.deserialize_map(InOrder(expected, PhantomData))?;
+        Ok(Self(entries.into_iter().map(|(name, Spec(values))| (name, values)).collect()))
     }
 }
 

@@ -150,6 +150,19 @@ impl Node {
         Some(header.witnesses.clone())
     }
 
+    /// Refuses an input that names another plan's task with several outputs.
+    fn check_input_single(&self, plan: &Plan, input: &str) -> Result<(), Refusal> {
+        if plan.producer(input).is_some() || self.plans.producer_of(input).is_some() {
+            return Ok(());
+        }
+        let makers = self.plans.makers_under([format!("{input}/").as_bytes()]);
+        let cause = makers.iter().find_map(|id| self.plans.get(id)?.plan.explain_several(input));
+        match cause.filter(|_| self.lookup().locate(input).is_none()) {
+            Some(cause) => Err(Refusal::Invalid(cause)),
+            None => Ok(()),
+        }
+    }
+
     /// Refuses an input inside the output of another plan's task. It runs on the node's thread, so it
     /// samples: a block's first and last task stand for the rest, which come from the same templates.
     fn check_inputs_outside(&self, plan: &Plan) -> Result<(), Refusal> {
@@ -159,6 +172,7 @@ impl Node {
             positions.flat_map(move |position| tasks.map(|task| plan.input(task, position)))
         });
         for input in inputs.take(SAMPLED_INPUTS) {
+            self.check_input_single(plan, &input)?;
             let mut cuts = input.rmatch_indices('/').map(|(at, _)| at);
             let enclosing = cuts.find_map(|at| Some((at, self.plans.producer_of(&input[..at])?)));
             let Some((at, maker)) = enclosing else { continue };

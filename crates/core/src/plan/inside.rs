@@ -23,6 +23,7 @@ impl Plan {
     /// Refuses an input that no task makes, and that lies under the name of a task. A task `site` that
     /// is itself built on `site/0` shows that such names are data of their own.
     pub(super) fn check_inputs_outside(&self, written: &impl Written) -> Result<(), PlanError> {
+        self.check_inputs_single(written)?;
         if self.table.is_some() && !self.inputs_outline().meets(self.outputs_outline()) {
             return Ok(());
         }

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Block, BlockKey, Plan};
+use super::check::Written;
+use super::{Block, BlockKey, Plan, PlanError};
 
 /// The most outputs of one process.
 pub const MAX_OUTPUTS: usize = 16;
@@ -64,5 +65,42 @@ impl Plan {
             (its.own == place && its.names == output.names).then_some(sibling)
         };
         (0..=u8::MAX).zip(&output.names).filter_map(find).collect()
+    }
+
+    /// The outputs of the task that was written with this name. Empty if there is none with several.
+    pub fn outputs_of(&self, process: &str) -> Vec<u32> {
+        let first = self.output_under(&format!("{process}/")).and_then(|name| {
+            let task = self.producer(&name)?;
+            (self.block(task).output()?.split(&name)?.0 == process).then_some(task)
+        });
+        first.map_or_else(Vec::new, |task| self.outputs_with(task))
+    }
+
+    /// Why nothing can read this name, if it stands for several outputs.
+    pub fn explain_several(&self, input: &str) -> Option<String> {
+        let first = *self.outputs_of(input).first().filter(|_| self.producer(input).is_none())?;
+        Some(format!(
+            "the input {input:?} is a task with `outputs`, so it can never exist; read one of them, \
+             such as {:?}",
+            self.name(first)
+        ))
+    }
+
+    /// Refuses such an input. In a block of templates, the first and last task stand for the rest.
+    pub(super) fn check_inputs_single(&self, written: &impl Written) -> Result<(), PlanError> {
+        if self.blocks.iter().all(|block| block.output().is_none()) {
+            return Ok(());
+        }
+        for block in &self.blocks {
+            let stride = if self.table.is_some() { 1 } else { (block.tasks.len() - 1).max(1) };
+            for task in block.tasks.clone().step_by(stride) {
+                if let Some(cause) =
+                    self.inputs(task).iter().find_map(|it| self.explain_several(it))
+                {
+                    return Err(PlanError::of_key("inputs", cause).in_block(written.block_of(task)));
+                }
+            }
+        }
+        Ok(())
     }
 }

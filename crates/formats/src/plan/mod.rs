@@ -1,6 +1,7 @@
 //! Plans, as TOML, JSON or a spreadsheet.
 
 mod ahead;
+mod outputs;
 mod pieces;
 mod repeat;
 mod sheet;
@@ -12,21 +13,21 @@ use std::path::Path;
 use corvid_core::fleet::Fleet;
 use corvid_core::ids::NodeId;
 use corvid_core::plan::{
-    BlockDef, DEFAULT_PRIORITY, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys,
-    Repeat,
+    BlockDef, Draft, Each, MAX_PRIORITY, Plan, PlanError, PlanKey, PlanKeys, Repeat,
 };
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use self::outputs::{OutputKeys, Results};
 use self::pieces::{BLOCKS_A_PIECE, Pieces};
 use self::repeat::RepeatKeys;
 use self::times::{MissionTime, Start};
-use crate::block::{Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
+use crate::block::{Entries, Filler, MAX_REPEATS, Nodes, Variables, Word, each_block};
 use crate::needs::NeedsKeys;
 use crate::numbers::{keep_in_json, keep_in_toml};
 use crate::source::{Error, Flaw, Source};
-use crate::values::{parse_duration, parse_size};
+use crate::values::parse_duration;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,8 +60,9 @@ struct TaskBlock {
     #[serde(default)]
     args: Vec<Word>,
     runtime: String,
-    output_size: String,
-    deadline: String,
+    output_size: Option<String>,
+    outputs: Option<Entries<OutputKeys>>,
+    deadline: Option<String>,
     priority: Option<Word>,
     near: Option<String>,
     #[serde(default)]
@@ -283,13 +285,16 @@ impl Blocks {
     }
 
     /// Token state is stored in runs of tasks, so in a plan without `each` those of the same kind
-    /// and `near` are brought together.
-    fn grouped(mut self) -> (Draft, Vec<usize>) {
+    /// and `near` are brought together, one output after the other.
+    fn grouped(self) -> (Draft, Vec<usize>) {
         if self.has_each {
             return (self.draft, self.written);
         }
-        self.written.sort_by_key(|&block| self.groups[block]);
-        (self.draft.reordered(&self.written), self.written)
+        let outputs = self.written.chunk_by(|a, b| a == b).flat_map(|blocks| 0..blocks.len());
+        let mut order = Vec::from_iter(outputs.enumerate());
+        order.sort_by_key(|&(block, output)| (self.groups[self.written[block]], output));
+        let order = Vec::from_iter(order.into_iter().map(|(block, _)| block));
+        (self.draft.reordered(&order), order.into_iter().map(|block| self.written[block]).collect())
     }
 }
 
@@ -309,19 +314,19 @@ impl TaskBlock {
         draft: &mut Draft,
     ) -> Result<(), Flaw> {
         let priority = self.priority.map(|Word(text)| text);
-        let shared = [
-            &self.kind,
-            &self.runtime,
-            &self.output_size,
-            &self.deadline,
-            priority.as_deref().unwrap_or(""),
-        ];
+        let results = Results {
+            size: self.output_size,
+            deadline: self.deadline,
+            priority,
+            outputs: self.outputs,
+        };
         let cores = self.cores.map(|Word(cores)| cores);
         let needs = NeedsKeys { cores, memory: self.memory, nodes: self.nodes };
         let parts = if self.each.0.is_empty() {
             vec![self.each]
         } else {
-            self.each.split(&shared.into_iter().chain(needs.texts()).collect::<Vec<_>>())?
+            let shared = [&*self.kind, &*self.runtime].into_iter().chain(results.texts());
+            self.each.split(&Vec::from_iter(shared.chain(needs.texts())))?
         };
         let common = BlockDef {
             name: self.name,
@@ -341,17 +346,13 @@ impl TaskBlock {
                 kind_version: fleet.kinds.get(&kind).map(|k| k.version.clone()).unwrap_or_default(),
                 kind,
                 runtime: filler.value("runtime", &self.runtime, parse_duration)?,
-                output_bytes: filler.value("output_size", &self.output_size, parse_size)?,
-                deadline: filler
-                    .value("deadline", &self.deadline, |text| start.parse_deadline(text))?,
-                priority: filler
-                    .optional("priority", &priority, parse_priority)?
-                    .unwrap_or(DEFAULT_PRIORITY),
                 keys: needs.read(filler, fleet)?.into_keys(),
                 each: part.0,
                 ..common
             };
-            draft.push(&block.with_files_apart(repeat).map_err(|error| Flaw::at("inputs", error))?);
+            let block =
+                block.with_files_apart(repeat).map_err(|error| Flaw::at("inputs", error))?;
+            results.define(block, filler, start, fleet, |block| draft.push(block))?;
         }
         Ok(())
     }

@@ -3,7 +3,8 @@
 //!
 //! Token state names runs and holds no hashes. Whoever has two runs' manifests compares them and
 //! publishes the outcome. All results flow to their plan's home and drain to the landers, which keep
-//! a fingerprint of what they delete, so some node always does.
+//! a fingerprint of what they delete, so some node always does. A result that is sent on request has no
+//! home to look after it, so every node that has it does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -224,13 +225,15 @@ impl AcceptanceMut<'_> {
                 told.push(task);
             }
             if accepted.is_none() {
+                let is_tended =
+                    awaited_here || self.storage.shelf().pack_at(place).manifest.is_on_request();
                 if !settled {
-                    self.ground(name, lineage, awaited_here);
+                    self.ground(name, lineage, is_tended);
                 }
-                if awaited_here || places.len() > 1 {
+                if is_tended || places.len() > 1 {
                     self.acceptance.watch.add(task, name);
                 }
-                if awaited_here {
+                if is_tended {
                     self.ask_about_delivery(task, place);
                 }
             }
@@ -249,7 +252,8 @@ impl AcceptanceMut<'_> {
         let (ledger, pack) = (&self.cx.ledger, &self.storage.shelf().pack_at(place).manifest);
         if ledger.task(task).is_some_and(|cell| !cell.accepted.is_empty())
             && !ledger.is_print_asked_for(task)
-            && self.acceptance.is_delivered_here(self.cx, self.plans, task, pack)
+            && (pack.is_on_request()
+                || self.acceptance.is_delivered_here(self.cx, self.plans, task, pack))
         {
             self.acceptance.unposted.insert((task, Post::Asked));
         }
@@ -368,6 +372,8 @@ impl AcceptanceMut<'_> {
             let is_mine = |run: RunId| run.start.node == self.cx.me;
             if cell.runs.len() > 1 && cell.unconfirmed_runs().any(is_mine) {
                 rivals.push(tasks.clone());
+            } else if cell.runs.len() > 1 && !cell.closed {
+                rivals.extend(self.unsent_to_this_home(plan, tasks.clone()));
             }
             if !cell.accepted.is_empty() && !self.acceptance.watch.0.is_empty() {
                 accepted.push(tasks);
@@ -388,6 +394,13 @@ impl AcceptanceMut<'_> {
                 self.output_of(task).filter(|_| !self.lookup().runs_to_compare(task).is_empty());
             name.into_iter().for_each(|name| self.cx.signal(Signal::Wanted(name, REQUEST_LIFE)));
         }
+    }
+
+    /// Those of these tasks whose results come only on request, if this node is their home.
+    fn unsent_to_this_home(&self, plan: PlanId, tasks: Range<u32>) -> Vec<Range<u32>> {
+        let known = self.plans.get(&plan).filter(|it| it.header.homes.contains(&self.cx.me));
+        let blocks = known.into_iter().flat_map(|known| known.plan.by_block(tasks.clone()));
+        blocks.filter(|(_, block)| block.is_on_request()).map(|(tasks, _)| tasks).collect()
     }
 
     /// Takes an accepted result that an earlier start made. If it is delivered here and was lost with

@@ -21,7 +21,9 @@ impl Inspector<'_> {
         let Some(task) = self.producer(name) else { return self.trail_of_input(name) };
         let known = &self.node.plans[&task.plan];
         let mut destinations = known.plan.deliver(task.index);
-        destinations.extend(&known.header.homes);
+        if !known.plan.block(task.index).is_on_request() {
+            destinations.extend(&known.header.homes);
+        }
         destinations.sort_unstable();
         destinations.dedup();
         let maker = self.best_run(task).map(|(run, _)| run.start.node);

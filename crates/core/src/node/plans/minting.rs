@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeMap;
 use rustc_hash::FxHashMap;
 
 use super::Plans;
@@ -42,6 +43,31 @@ struct Cut {
     anchored: bool,
     /// The nodes that can run them, if some cannot.
     hosts: Option<Vec<NodeId>>,
+    /// They are further outputs of the runs of other tasks, and start where those do.
+    rides: bool,
+}
+
+/// Cuts tasks that ride by who was given the first output of each. The rest go to `holder`.
+fn beside_first_outputs(
+    plan: &Plan,
+    mut tasks: Range<u32>,
+    given: &RangeMap<u32, NodeId>,
+    holder: NodeId,
+) -> Vec<(Range<u32>, NodeId)> {
+    let mut pieces = RangeMap::new();
+    while !tasks.is_empty() {
+        let first = plan.outputs_with(tasks.start)[0];
+        let (mut count, holder) = match given.get_key_value(&first) {
+            Some((run, &holder)) => ((run.end - first).min(tasks.len() as u32), holder),
+            None => (1, holder),
+        };
+        if plan.outputs_with(tasks.start + count - 1)[0] != first + count - 1 {
+            count = 1;
+        }
+        pieces.insert(tasks.start..tasks.start + count, holder);
+        tasks.start += count;
+    }
+    pieces.into_iter().collect()
 }
 
 impl Plans {
@@ -68,7 +94,7 @@ impl Plans {
         let mut cuts: Vec<Cut> = Vec::new();
         for block in known.plan.blocks() {
             let urgency = known.block_urgency(block);
-            let has_inputs = block.input_count > 0;
+            let (has_inputs, rides) = (block.input_count > 0, block.rides());
             // In a block that would keep the node busy for seconds, neighbours share a guess.
             let (stride, mut expected) = (block.tasks.len().div_ceil(SITES_A_BLOCK) as u32, None);
             let demand = block.demand(&cx.fleet);
@@ -90,7 +116,7 @@ impl Plans {
                 let most = if has_inputs || site.is_some() { LOT_TASKS } else { dealt_tasks };
                 let takes_it = |cut @ Cut { lot, tasks, .. }: &Cut| {
                     (lot.site, lot.urgency, lot.has_inputs) == (site, urgency, has_inputs)
-                        && cut.anchored == anchored
+                        && (cut.anchored, cut.rides) == (anchored, rides)
                         && tasks.len() < most as usize
                         && cut.hosts == hosts
                 };
@@ -108,6 +134,7 @@ impl Plans {
                         longest_runtime: longest,
                         anchored,
                         hosts: hosts.clone(),
+                        rides,
                     }),
                 }
             }
@@ -166,7 +193,11 @@ impl PlansMut<'_> {
         // A repeat that is made ahead of time gets the leases that it would get when it begins.
         let wait = known.header.submitted.saturating_sub(view.now);
         let wait_s = (wait / SECOND).try_into().unwrap_or(u32::MAX);
-        for Cut { mut lot, tasks, leased_work, longest_runtime, anchored, hosts } in cuts {
+        let mut given = RangeMap::new();
+        for Cut { mut lot, tasks, leased_work, longest_runtime, anchored, hosts, rides } in cuts {
+            if rides {
+                lot.work = 0;
+            }
             lot.urgency.due = lot.urgency.due.saturating_sub(wait);
             let (holder, length) = self.cx.policy.borrow_mut().place(&view, &lot);
             let holder = if self.cx.is_retired(holder) { self.cx.me } else { holder };
@@ -177,15 +208,23 @@ impl PlansMut<'_> {
                 Some(hosts) => self.cx.policy.borrow_mut().host(&view, &lot, &hosts),
                 None => holder,
             };
-            let mut lease = self.cx.lease_for(holder, leased_work, longest_runtime, length);
-            lease.end_s = lease.end_s.saturating_add(wait_s);
-            let sites = lot.site.filter(|_| anchored).map(Site::anchor).map(Sites::of);
-            let sites = sites.unwrap_or_default();
-            let cell = Shared::new(TaskCell { sites, ..self.cx.clocks.mint(holder, lease, now) });
-            for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {
-                batches.entry(batch).or_default().push(tasks, cell.clone());
+            let pieces = match rides {
+                true => beside_first_outputs(&known.plan, tasks, &given, holder),
+                false => vec![(tasks, holder)],
+            };
+            for (tasks, holder) in pieces {
+                given.insert(tasks.clone(), holder);
+                let mut lease = self.cx.lease_for(holder, leased_work, longest_runtime, length);
+                lease.end_s = lease.end_s.saturating_add(wait_s);
+                let sites = lot.site.filter(|_| anchored).map(Site::anchor).map(Sites::of);
+                let sites = sites.unwrap_or_default();
+                let cell =
+                    Shared::new(TaskCell { sites, ..self.cx.clocks.mint(holder, lease, now) });
+                for (batch, tasks) in BatchId::covering(plan, tasks.clone()) {
+                    batches.entry(batch).or_default().push(tasks, cell.clone());
+                }
+                notices.push(Notice::Leased { plan, tasks, epoch: 0, holder, lease, now });
             }
-            notices.push(Notice::Leased { plan, tasks, epoch: 0, holder, lease, now });
         }
         notices.into_iter().for_each(|notice| self.cx.notice(notice));
         for (batch, runs) in batches {

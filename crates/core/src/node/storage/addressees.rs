@@ -19,6 +19,9 @@ impl Storage {
     /// homes of its plans.
     pub fn addressees(&self, cx: &Context, manifest: &Manifest) -> Nodes {
         let mut nodes = Nodes::from_slice(&manifest.label.to);
+        if manifest.is_on_request() {
+            return nodes;
+        }
         let stored = self.shelf.in_memory(manifest.id);
         for plan in stored.map_or_else(|| manifest.plans(), |stored| stored.plans.clone()) {
             for &home in cx.ledger.header(plan).iter().flat_map(|header| &header.homes) {

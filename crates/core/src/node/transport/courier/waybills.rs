@@ -76,7 +76,9 @@ impl TransportMut<'_> {
     /// A pack's results by their present urgency. The label has only the greatest at their making,
     /// and stands in for those whose plan is not known here.
     pub(super) fn results_in(&self, manifest: &Manifest) -> Stakes {
-        let Some(due) = manifest.label.due else { return Stakes::new() };
+        let Some(due) = manifest.label.due.filter(|_| !manifest.is_on_request()) else {
+            return Stakes::new();
+        };
         let count = || {
             let (node, priority) = (manifest.id.start.node, manifest.label.priority);
             let mut stakes = Stakes::new();

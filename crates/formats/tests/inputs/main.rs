@@ -1,5 +1,7 @@
 //! Lists in names, and inputs that can never exist.
 
+mod outputs;
+
 use corvid_core::plan::Plan;
 use corvid_formats::{Source, parse_compact_plan, parse_fleet, parse_plan};
 
